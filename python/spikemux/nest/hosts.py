@@ -50,6 +50,7 @@ class Hosts:
         self._process = os.getpid()
         self._provided: set[str] = set()  # Since the last meeting.
         self._denied: set[str] = set()  # What the script was not given, since this host was not the first.
+        self._may_be_evicted = False  # From the order for a run, until the others have spoken after it.
         self._has_failed = False
         self._failed: set[int] = set()  # The others whose scripts have failed, as the first host knows.
 
@@ -65,6 +66,10 @@ class Hosts:
     def may_hold_lost_results(self) -> bool:
         """Whether the first host has gone, and its results may be nowhere but in this host's runs."""
         return self._has_failed or (self.is_first and bool(self._denied))
+
+    @property
+    def can_evict(self) -> bool:
+        return len(self._members) > 2 and self._evict_after_s is not None
 
     @property
     def members(self) -> list[int]:
@@ -190,7 +195,7 @@ class Hosts:
         If all come, one was away for a while, or the run cannot start at all: so they retry only once.
         None joins a host that the run has evicted: those and a later one could outnumber the run's rest.
         """
-        if self._evict_after_s is None or len(self._members) < 3:
+        if not self.can_evict:
             return False
         before, is_first_failure = len(self._members), not self._voters
         own = replace(self._next_round(), timeout_s=START_PHASES * self._timeout_s)
@@ -234,6 +239,18 @@ class Hosts:
             side.close(["go", END, self.members], self.members if has_failed else [], RELINK_S)
         elif side is not None:
             side.close(FAILED if has_failed and not self._has_failed else None)
+
+    def confirm_first(self) -> None:
+        """Before the first host acts as such. Its run may have finished while the others evicted it.
+
+        They can do so only from its order to the end of that order's runs, so it may act until its next one.
+        """
+        if self._may_be_evicted and self.is_first and self.can_evict:
+            self.start()
+            assert isinstance(self._side, Desk)
+            if not self._side.hears_all_but(len(self._members) // 2):
+                raise RunStopped(f"no word from most hosts, which may have evicted host {self._index}")
+        self._may_be_evicted = False
 
     def check_events(self) -> None:
         """On the first host. Whatever its script has made of none, as one of the others, is wrong."""
@@ -311,9 +328,11 @@ class Hosts:
 
     @contextmanager
     def _carrying_out(self, order: Message) -> Iterator[None]:
+        self._may_be_evicted = order[1] != END
         self._follow(order)
         yield
         self.start()
+        self.confirm_first()
 
     def _follow(self, order: Message) -> None:
         self._rounds += 1

@@ -57,6 +57,7 @@ class Kernel:
     def prepare(self) -> None:
         if self.preparation:
             raise NESTError("Prepare was called twice without Cleanup")
+        self._hosts.confirm_first()  # The script may be going on after a run that raised.
         self._catch_up()
         for recording in self.recorders.of_node.values():
             recording.prepare(self._hosts.is_first)

@@ -57,6 +57,7 @@ class Desk:
         self._returned = float("-inf")  # When a host last spoke again after a silence.
         self.failed = set(failed) & own.hosts.keys()  # Those whose scripts have said so.
         self._heard = {index: time.monotonic() for index in list(own.hosts)[1:] if index not in barred}
+        self._unheard = set(self._heard)  # Those that have not yet said a word in this round.
         self._requests: dict[int, Message] = {}
         self._answers: dict[str, Rows] = {}
         self._order: Message | None = None
@@ -103,6 +104,11 @@ class Desk:
                     if not self._is_silent(index, silence_s)
                 }
             return dict(self._requests)
+
+    def hears_all_but(self, most: int) -> bool:
+        """Waits for their first words. Only one that has the same hosts in this round can say any."""
+        with self._arrived:
+            return self._wait_for(lambda: len(self._unheard) <= most, self._round.timeout_s)
 
     def call_the_silent(self) -> None:
         """A script says nothing while it waits for its run, so until it comes, that run's answer counts."""
@@ -187,6 +193,9 @@ class Desk:
             if now - self._heard[index] > 3 * BEAT_S:
                 self._returned = now
             self._heard[index] = now
+            if index in self._unheard:
+                self._unheard.remove(index)
+                self._arrived.notify()
             if request == FAILED:
                 self.failed.add(index)
                 self._requests.pop(index, None)
@@ -279,7 +288,8 @@ class Caller:
             self._link = None
 
     def _show_life(self) -> None:
-        while not self._closed.wait(BEAT_S):
+        # The first host's script may be waiting for the first word.
+        while not self._closed.wait(BEAT_S if self._link else RETRY_S):
             with self._calling, suppress(OSError):
                 if self._order is None and not self._closed.is_set():
                     self._call(ALIVE)

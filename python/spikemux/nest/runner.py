@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from ..errors import InputError, RunStopped, SpikemuxError
 from ..model import Model, Table
+from ..program import Bond, bound_by
 from ..runs import Run, branch, resume, run
 from .lookahead import Lookahead
 from .model_files import DEVICES, NETWORK, ModelFiles, refusals_at_script_lines
@@ -311,15 +312,17 @@ class Runner:
         )
 
     def _timed(self, simulate: Callable[[], Run], folder: Path, first_step: Callable[[], int]) -> Run:
-        began = time.monotonic()
+        began, hosts = time.monotonic(), self._options.hosts
+        # To hosts that can go on without it, a killed script must look like a lost machine.
+        bond = Bond(dies_too=hosts.can_evict, held=self._scratch.holders if self._scratch else ())
         try:
-            done = simulate()
+            with bound_by(bond):
+                done = simulate()
         except SpikemuxError as error:
-            hosts = self._options.hosts
             if hosts.may_mend(error) and hosts.regroup(folder, lambda: _is_final(folder, first_step())):
                 raise _HostsLost from error
             raise
-        self._options.hosts.note_run(done)
+        hosts.note_run(done)
         if self._options.may_run_ahead:
             report = done.report()
             steps = report["last_step"] - report["first_step"]

@@ -61,6 +61,11 @@ class Scratch:
     def is_own(self) -> bool:
         return self._owner == os.getpid()
 
+    @property
+    def holders(self) -> tuple[int, ...]:
+        """After a signal has ended Python, the folder stays for as long as a process has these open."""
+        return () if self._janitor.closed else (self._janitor.fileno(),)
+
     def claim(self, folder: Path) -> None:
         """For a run. Those that the user keeps elsewhere are never discarded."""
         if folder.parent == self.path:

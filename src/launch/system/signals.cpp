@@ -43,9 +43,10 @@ void hold_signals() {
 void stop_with_parent() {
   const char* parent = std::getenv("SPIKEMUX_PARENT");
   if (parent == nullptr) return;
-  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  const int number = std::getenv("SPIKEMUX_DIES_WITH_PARENT") == nullptr ? SIGTERM : SIGKILL;
+  prctl(PR_SET_PDEATHSIG, number);
   const bool has_ended_already = kill(std::atoi(parent), 0) != 0 && errno == ESRCH;
-  if (has_ended_already) raise(SIGTERM);
+  if (has_ended_already) raise(number);
 }
 
 bool is_stop_pending() {

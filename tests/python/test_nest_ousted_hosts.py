@@ -1,0 +1,55 @@
+"""What the script of a host that is gone, or that the others have evicted, still does to them."""
+
+import pytest
+import spikemux
+from test_nest_frozen_hosts import wait_until
+from test_nest_host_faults import START
+from test_nest_hosts import EVICTING, Hosts, alone
+
+
+def test_a_first_host_that_finishes_after_its_eviction_leaves_its_successors_file_alone(tmp_path):
+    text = """
+import json, os, sys, time
+import nest, spikemux
+
+def finish_unaware(model, folder, duration, **_):
+    "As a launcher does that was paused just before its last message."
+    while not os.path.exists("../wake"):
+        time.sleep(0.05)
+    done = spikemux.run(model, folder, duration=duration, threads=1, progress=False)
+    (folder / "generation-0.json").write_text(json.dumps({"ran": {"hosts": [0, 1, 2]}}))
+    return done
+
+if sys.argv[1] == "0":
+    nest.runner.run = finish_unaware
+nest.set(data_path="..", overwrite_files=True)
+recorder = nest.Create("spike_recorder", params={"record_to": "ascii"})
+nest.Connect(nest.Create("iaf_psc_exp", params={"I_e": 500.0}), recorder)
+try:
+    nest.Simulate(50)
+    print(nest.Rank())
+finally:
+    nest.Simulate(0)  # It begins the file anew, also in a script that goes on after an error.
+    nest.Simulate(50)
+"""
+    with Hosts(tmp_path, text, 3, "--evict-after", "2", "--timeout", "7") as hosts:
+        wait_until(lambda: all(each.poll() is not None for each in hosts.processes[1:]))
+        file = tmp_path / "spike_recorder-1-0.dat"
+        written = file.read_text()
+        (tmp_path / "wake").touch()
+        ends = hosts.ends()
+        assert file.read_text() == written and len(written.splitlines()) == 3 + 3
+        assert ends == [(3, ""), (0, "0\n"), (0, "2\n")]
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+def test_the_others_go_on_if_only_a_hosts_python_is_killed_in_a_simulate(victim, tmp_path):
+    text = START + "nest.Simulate(20000)\nprint(recorder.n_events)\n"
+    with Hosts(tmp_path, text, 3, *EVICTING) as hosts:
+        wait_until(
+            lambda: any(spikemux.Run(run).status().done_step > 1000 for run in hosts.runs_left(victim))
+        )
+        hosts.processes[victim].kill()
+        left = [end for index, end in enumerate(hosts.ends()) if index != victim]
+        assert left == [(0, alone(text, tmp_path)), (0, "0\n")]
+        assert not hosts.runs_left(victim)
