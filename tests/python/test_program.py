@@ -66,6 +66,16 @@ def test_the_run_saves_and_stops_when_its_caller_is_ended(tmp_path: Path, number
                 os.kill(pid, signal.SIGTERM)
 
 
+def test_no_run_begins_whose_caller_has_ended_as_it_starts(tmp_path: Path) -> None:
+    with subprocess.Popen(["true"]) as caller:
+        os.waitid(os.P_PID, caller.pid, os.WEXITED | os.WNOWAIT)  # It stays a zombie.
+        done = subprocess.run(
+            [program_path(), "run", MODEL, "--out", tmp_path / "run", "--threads", "1", "--duration", "1"],
+            env=os.environ | {"SPIKEMUX_PARENT": str(caller.pid)},
+        )
+    assert done.returncode == -signal.SIGTERM
+
+
 def test_the_last_lines_are_shown_after_a_ctrl_c(tmp_path: Path, monkeypatch, capsys) -> None:
     """This program's output outlasts it, as that of a launcher's ranks can."""
     program = tmp_path / "program"

@@ -45,7 +45,9 @@ void stop_with_parent() {
   if (parent == nullptr) return;
   const int number = std::getenv("SPIKEMUX_DIES_WITH_PARENT") == nullptr ? SIGTERM : SIGKILL;
   prctl(PR_SET_PDEATHSIG, number);
-  const bool has_ended_already = kill(std::atoi(parent), 0) != 0 && errno == ESRCH;
+  const int pid = std::atoi(parent);
+  const bool has_ended_already =
+      (kill(pid, 0) != 0 && errno == ESRCH) || state_of(fmt::format("/proc/{}", pid)) == 'Z';
   if (has_ended_already) raise(number);
 }
 
