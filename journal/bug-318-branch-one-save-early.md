@@ -11,6 +11,7 @@ hold the same bytes whether the crash came just before the lost disk's mark or j
 
 A branch could err towards the later step, as `resume` does. But a folder cannot decide that alone: if no disk is lost, every `status` gives 3600, and a branch from 3900 would be wrong after a plain crash. And with three disks no one
 folder shows that a checkpoint is complete. So the launchers would have to compare their lists of parts first, and then check the changes, such as a `rescale`'s `at`, for the step that they find. That change of the agreement has not been tried.
+A refusal needs that change too: it is right only if a disk is missing while another has parts beyond its mark, and no machine knows both. It would also meet every new machine that joins after such a crash.
 Resuming and stopping the origin first avoids it.
 
 **Test.** `test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked` in `tests/cli/test_origins_of_machines.py`, expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause.** The check allows for a next save like the newest segment, which may be the whole record.
 
-**Fix.** The changelog's step now gives that room. The check stays on the safe side, since its refusal changes nothing and names the bytes. No test was added.
+**Fix.** The changelog's step now gives that room. The check stays on the safe side, since its refusal changes nothing and names the bytes. Scaling it by the extension would let a livelier network fill the disk after the upgrade, when the earlier release no longer takes the folder: that is bug 409. No test was added.

@@ -74,11 +74,12 @@ def test_a_run_without_its_mark_cannot_end_before_its_saved_step(lab):
     lab.check()
 
 
-def test_a_machine_rejoins_although_it_lost_run_json_the_lock_and_the_model(lab):
+@pytest.mark.parametrize("also", [[], ["run.json.spare"]])  # which an earlier release's folder lacks
+def test_a_machine_rejoins_although_it_lost_run_json_the_lock_and_the_model(lab, also):
     cluster = Cluster(lab, 2)
     assert [each.end() for each in [cluster.run(machine) for machine in cluster.all]] == [0, 0]
     shutil.rmtree(lab.path / "disk1/model")
-    for name in ("run.json", "lock"):
+    for name in ("run.json", "lock", *also):
         (lab.path / "disk1" / name).unlink()
     first, second = (cluster.resume(machine, "--duration", 210) for machine in cluster.all)
     assert second.end() == 0, second.log

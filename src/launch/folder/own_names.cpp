@@ -34,7 +34,17 @@ bool is_checked_json(const Path& file) try {
   return false;
 }
 
+bool is_machine_file(std::string_view name) {
+  return is_numbered(name, "machine-", ".json") || is_numbered(name, "generation-", ".json");
+}
+
 bool is_locked_folder(const Path& folder) { return type_of(folder / "lock") == file_type::regular; }
+
+bool has_machine_file(const Path& folder) {
+  return std::ranges::any_of(make_system_disk()->list(folder), [&](const std::string& name) {
+    return is_machine_file(name) && is_checked_json(folder / name);
+  });
+}
 
 /// Without its run.json, no single sign is enough: a command that only waited leaves a lock, a library's host
 /// leaves checkpoints, and users copy a run's model.
@@ -45,7 +55,8 @@ bool has_held_a_run(const Path& folder) {
   };
   const bool has_copy = copy_has(sim::given_name) || copy_has(sim::origin_name) || copy_has(spare_model_name);
   if (has_stored_files(folder))
-    return is_locked_folder(folder) || has_copy || has_manifest(folder) || has_spare_manifest(folder);
+    return is_locked_folder(folder) || has_copy || has_manifest(folder) || has_spare_manifest(folder) ||
+           has_machine_file(folder);
   return is_locked_folder(folder) && has_copy;
 }
 
@@ -61,8 +72,7 @@ bool is_foreign(const Path& folder, const std::string& name) {
   if (name == "lock-probe") return !is_locked_folder(folder) || !is_file_of_at_most(path, 8);
   if (name == "status" || name == "rendezvous" || is_numbered(name, "model.", ".tmp"))
     return !is_locked_folder(folder);
-  if (name == "report.json" || is_numbered(name, "machine-", ".json") ||
-      is_numbered(name, "generation-", ".json"))
+  if (name == "report.json" || is_machine_file(name))
     return !is_locked_folder(folder) || !is_checked_json(path);
   return false;
 }
