@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/record_fit.hpp"
 #include "checkpoint/summary.hpp"
 
 namespace spikemux::checkpoint {
@@ -19,9 +20,15 @@ std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts
 }
 
 CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& folders,
-                                   const RecoveryOptions& options, Step saved, Step record_end,
+                                   const RecoveryOptions& options, Step saved, const RecordSurvey& record,
                                    RunObserver& observer) {
+  const Step record_end = record.whole_through();
   CheckpointChoice choice;
+  const auto choose = [&](const CheckpointId& id, PartSurvey parts, ReplayStart replay) {
+    choice.id = id;
+    choice.parts = std::move(parts);
+    choice.replay = std::move(replay);
+  };
   for (const CheckpointId& id : list_checkpoints(context, folders)) {
     // An interrupted rewriting may lack copies that the checkpoint which it came from has.
     if (choice.id && (choice.parts.is_safe || id.step < choice.step())) break;
@@ -34,11 +41,14 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
       loss = describe_missing(id, parts.missing);
     } else if (parts.needs_record_through > record_end) {
       loss = fmt::format("no disk holds the intact record after step {}", record_end);
+    } else if (!fits_checkpoint(context, record, id, parts)) {
+      loss = "what is left of the record has other spikes than led to it";
+      choice.doubts_later_record = true;
     } else if (!parts.anchor) {
-      choice = {id, std::move(parts), {}, choice.loss, choice.incomplete};
+      choose(id, std::move(parts), {});
     } else if (auto start = find_replay_start(context, folders, {*parts.anchor, id.step}, options.distrusted,
                                               observer)) {
-      choice = {id, std::move(parts), std::move(*start), choice.loss, choice.incomplete};
+      choose(id, std::move(parts), std::move(*start));
     } else {
       loss =
           fmt::format("it builds on that of step {}, of which a part is missing or damaged", *parts.anchor);
@@ -56,10 +66,13 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
                                 record.whole_through() >= options.last_step;
   std::optional<Counts> summary =
       summary_would_do ? find_summary(context, folders, options.last_step) : std::nullopt;
-  CheckpointChoice choice =
-      choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
+  CheckpointChoice choice = choose_checkpoint(context, folders, options, saved, record, observer);
   // A checkpoint of that step is the newer one.
   if ((choice.id || options.needs_final_state) && choice.step() == options.last_step) summary.reset();
+  if (summary && !fits_summary(context, record, options.last_step, *summary)) {
+    summary.reset();
+    choice.doubts_later_record = true;
+  }
   return {std::move(record), std::move(summary), std::move(choice)};
 }
 

@@ -77,6 +77,23 @@ Step RecordSurvey::stored_since(Epoch epoch, StepRange range) const {
   return covered_through(ids, range);
 }
 
+bool RecordSurvey::is_all_of(Epoch epoch, Step through) const {
+  return std::ranges::all_of(cover(ids_, {0, through}),
+                             [&](const SegmentPiece& piece) { return ids_[piece.segment].epoch == epoch; });
+}
+
+Counts RecordSurvey::count_spikes_here(Step through) const {
+  Counts counts;
+  for (const SegmentPiece& piece : cover(ids_, {0, through})) {
+    const Found& segment = found_[piece.segment];
+    if (segment.lister != context_.rank()) continue;
+    SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id, segment.series);
+    for (std::span<const Spike> spikes; spikes = reader.next<Spike>(piece.range), !spikes.empty();)
+      counts.add_spikes(spikes);
+  }
+  return counts;
+}
+
 SeriesEpochs RecordSurvey::restore(Step through) const {
   for (const Found& damaged : damaged_) {
     if (damaged.lister != context_.rank()) continue;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/archive.hpp"
+#include "checkpoint/counts.hpp"
 #include "checkpoint/search_path.hpp"
 #include "spikemux/run.hpp"
 
@@ -17,6 +18,11 @@ class RecordSurvey {
 
   /// The same for `range`, by the segments of that epoch or a later one.
   Step stored_since(Epoch epoch, StepRange range) const;
+
+  /// Whether the segments that count up to that step are all of this epoch.
+  bool is_all_of(Epoch epoch, Step through) const;
+  /// This process's share of their spikes.
+  Counts count_spikes_here(Step through) const;
 
   /// Collective. Afterwards each keeper holds the steps up to `through` in each of its series, as the latest
   /// epoch has them, and no damaged segment counts. Returns the epochs of those segments: of this site if it

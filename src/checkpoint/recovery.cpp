@@ -14,6 +14,7 @@
 #include "checkpoint/form_choice.hpp"
 #include "checkpoint/mark.hpp"
 #include "checkpoint/one_model.hpp"
+#include "checkpoint/record_fit.hpp"
 #include "checkpoint/replaying.hpp"
 #include "checkpoint/rewrite.hpp"
 
@@ -102,20 +103,16 @@ SeriesEpochs restore_record(const Context& context, const RecordSurvey& record, 
                             const CheckpointChoice& choice) {
   remove_unfinished_files(context);
   if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder);
-  StepRange only_in_tails = {choice.step(), choice.step()};
-  // An earlier epoch's segment of the tails' steps need not fit the state.
-  if (choice.id)
-    only_in_tails.after =
-        record.stored_since(choice.id->epoch, {choice.parts.needs_record_through, choice.step()});
-  SeriesEpochs epochs = record.restore(step > choice.step() ? step : only_in_tails.after);
-  for (RecordEpochs& series : epochs) series.set(only_in_tails, context.epoch);
+  const StepRange tail_steps = choice.id ? only_in_tails(record, *choice.id, choice.parts) : StepRange();
+  SeriesEpochs epochs = record.restore(step > choice.step() ? step : tail_steps.after);
+  for (RecordEpochs& series : epochs) series.set(tail_steps, context.epoch);
   Archive archive(context, epochs);
-  if (!only_in_tails.empty()) {
+  if (!tail_steps.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : choice.parts.supplied) tails.push_back(PartReader(context.disk, file).tail());
     std::vector<RecordBlocks> sequences(tails.size());
     std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return RecordBlocks{tail}; });
-    collect_record(context, archive, only_in_tails, sequences);
+    collect_record(context, archive, tail_steps, sequences);
   }
   if (context.keeps_record()) {
     archive.prune(step);
@@ -214,7 +211,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   }
 
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
-  start.held = std::max(start.step, std::min(held, record.whole_through()));
+  start.held = std::max(start.step, choice.doubts_later_record ? 0 : std::min(held, record.whole_through()));
   const CleanUp clean_up(context, simulation, options, observer);
   ReplayStart first;
   if (choice.step() > context.origin_step()) {

@@ -1,4 +1,7 @@
 // A crash leaves segments of steps that were never saved, and a host may compute those otherwise next time.
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "checkpoint/names.hpp"
@@ -62,6 +65,15 @@ class UnsavedSegment : public ToyRun, public testing::WithParamInterface<Machine
                                       return id.value().range.last == step && fs::remove(file);
                                     }),
               1);
+  }
+
+  void lose_all_that_end_at(Step step) {
+    for (Machine each = 0; each < machines(); ++each) {
+      for (const Path& file : segments(each)) {
+        if (file.filename().string().find(fmt::format("-{:010}-", step)) != std::string::npos)
+          fs::remove(file);
+      }
+    }
   }
 
   /// Once, and when the first machine has that segment.
@@ -209,6 +221,50 @@ TEST_P(UnsavedSegment, IsNotReadInPlaceOfOneThatWasLostBeforeAMark) {
   after_interval = [](Communicator&, Step) { throw Error("killed"); };
   ASSERT_EQ(run_all(machines(), machines(), 55)[0].status, 1);
   EXPECT_THROW(read_record(folder()), FormatError);
+}
+
+TEST_P(UnsavedSegment, DoesNotStandInForOneThatIsLostWithItsCopy) {
+  leave_unsaved_segments();
+  finish_at(50);
+  finish_at(55);
+  lose_all_that_end_at(50);
+  const Outcome outcome = finish_at(80);
+  EXPECT_THAT(outcome.notices, testing::HasSubstr("the checkpoint of step 55 is lost"));
+  EXPECT_LE(outcome.result.first_step, 50U);
+}
+
+TEST_P(UnsavedSegment, IsNotReadWhileOneThatIsLostWithItsCopyIsRecomputed) {
+  leave_unsaved_segments();
+  finish_at(50);
+  finish_at(55);
+  lose_all_that_end_at(50);
+  after_interval = [](Communicator&, Step) { throw Error("killed"); };
+  ASSERT_EQ(run_all(machines(), machines(), 80)[0].status, 1);
+  EXPECT_EQ(read_record(folder()), simulate_plainly(model, RecordReader(disk, folder()).last_step()).record);
+  after_interval = [](Communicator&, Step) {};
+  finish_at(80);
+}
+
+TEST_P(UnsavedSegment, DoesNotStandInForOneOfARunThatFinishedWithoutACheckpoint) {
+  leave_unsaved_segments();
+  policy.when = When::never;
+  finish_at(50);
+  lose_all_that_end_at(50);
+  EXPECT_EQ(finish_at(50).result.first_step, 40U);
+}
+
+// Expected to fail: bug 439.
+TEST_P(UnsavedSegment, DoesNotStandInWithOtherSamplesAlone) {
+  model.first_sampled_step = 100;
+  leave_unsaved_segments();
+  model.disturbed_from = max_step;
+  model.first_sampled_step = 41;
+  finish_at(50);
+  finish_at(55);
+  lose_all_that_end_at(50);
+  run_all(machines(), machines(), 80);
+  const bool is_right = read_samples(folder()) == simulate_plainly(model, 80).samples;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
 }
 
 INSTANTIATE_TEST_SUITE_P(Machines, UnsavedSegment, testing::Values(1, 2));

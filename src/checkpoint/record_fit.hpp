@@ -1,0 +1,19 @@
+// Whether the record that is left is the one that led to a saved state. If all files of some steps are lost,
+// a crashed call's segment may hold them, and a host may have computed them otherwise then.
+#pragma once
+
+#include "checkpoint/counts.hpp"
+#include "checkpoint/part_survey.hpp"
+#include "checkpoint/record_survey.hpp"
+
+namespace spikemux::checkpoint {
+
+/// The steps that must come from the checkpoint's tails: an earlier epoch's segment need not fit its state.
+StepRange only_in_tails(const RecordSurvey& record, const CheckpointId& id, const PartSurvey& parts);
+
+/// Both are collective, and compare the spikes' digests.
+bool fits_checkpoint(const Context& context, const RecordSurvey& record, const CheckpointId& id,
+                     const PartSurvey& parts);
+bool fits_summary(const Context& context, const RecordSurvey& record, Step step, const Counts& summary);
+
+}  // namespace spikemux::checkpoint
