@@ -57,14 +57,17 @@ class UnsavedSegment : public ToyRun, public testing::WithParamInterface<Machine
     return files;
   }
 
+  /// Of the first machine. Other files may come and go meanwhile.
+  std::vector<checkpoint::SegmentId> segments_that_end_at(Step step) const {
+    auto ids = checkpoint::parse_all<checkpoint::SegmentId>(disk.list(folder() / "record"));
+    std::erase_if(ids, [&](const checkpoint::SegmentId& id) { return id.range.last != step; });
+    return ids;
+  }
+
   void lose_the_segment_that_ends_at(Step step) {
-    const std::vector<Path> files = files_in(folder(), ".spikes");
-    ASSERT_EQ(std::ranges::count_if(files,
-                                    [&](const Path& file) {
-                                      const auto id = checkpoint::SegmentId::parse(file.filename().string());
-                                      return id.value().range.last == step && fs::remove(file);
-                                    }),
-              1);
+    const std::vector<checkpoint::SegmentId> ids = segments_that_end_at(step);
+    ASSERT_EQ(ids.size(), 1U);
+    ASSERT_TRUE(fs::remove(folder() / "record" / ids[0].name()));
   }
 
   void lose_all_that_end_at(Step step) {
@@ -80,12 +83,8 @@ class UnsavedSegment : public ToyRun, public testing::WithParamInterface<Machine
   void lose_after(Step interval_end, Step segment_end) {
     after_interval = [=, this](Communicator& communicator, Step step) {
       if (step != interval_end || communicator.rank() != 0 || std::exchange(has_lost_, true)) return;
-      const auto is_there = [&] {
-        return std::ranges::any_of(
-            checkpoint::parse_all<checkpoint::SegmentId>(disk.list(folder() / "record")),
-            [&](const checkpoint::SegmentId& id) { return id.range.last == segment_end; });
-      };
-      while (!is_there()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      while (segments_that_end_at(segment_end).empty())
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
       lose_the_segment_that_ends_at(segment_end);
     };
   }
