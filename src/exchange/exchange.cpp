@@ -324,7 +324,7 @@ void Exchange::connect() {
                "every worker must deliver() before connect(), unless cancel_exchange() or join() gave the "
                "interval up");
   self.phase = Phase::finished;
-  compare_options(self.options, self.communicator);
+  self.router.relay_during([&] { compare_options(self.options, self.communicator); });
   self.router.connect();
   self.inbox->connect();
   self.driver->reset();

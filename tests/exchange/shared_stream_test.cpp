@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <numeric>
 #include <random>
 
@@ -75,6 +76,34 @@ TEST(SharedStream, AnIntervalThatIsDoneAgainHasOnlyItsNewSpikes) {
           if (round == 0 || random() % 4 != 0) host.begin(3);
           if (round > 0 && random() % 2 == 0) host.exchange.progress();
           host.cancel();
+          host.exchange.connect();
+          host.begin(9);
+          EXPECT_THAT(host.deliver(), testing::AllOf(SizeIs(size.processes), Each(9)));
+        }
+        host.exchange.close();
+      });
+    }
+  }
+}
+
+// Another process may need those frames to meet the spike that makes it cancel too.
+TEST(SharedStream, AProcessThatHasCancelledStillRelaysWhileItConnects) {
+  const CommunicatorOptions options{.routing = Routing::routed, .progress_timeout = std::chrono::seconds(30)};
+  for (const Compression compression : {Compression::automatic, Compression::off}) {
+    for (const Size size : {Size{5, 1}, Size{9, 3}}) {
+      std::atomic<Rank> cancels = 0;
+      run_group(make_machines(size.processes, size.machines), options, [&](Communicator& communicator) {
+        AllToAll host(communicator, compression);
+        for (Rank last = 0; last < size.processes; ++last) {
+          while (host.rank == last && cancels < (last + 1) * size.processes - 1 &&
+                 !communicator.liveness().failed)
+            communicator.scheduler().sleep(std::chrono::milliseconds(1));
+          host.begin(3);
+          if (host.rank == last) {
+            EXPECT_THAT(host.deliver(), SizeIs(size.processes));
+          }
+          host.cancel();
+          ++cancels;
           host.exchange.connect();
           host.begin(9);
           EXPECT_THAT(host.deliver(), testing::AllOf(SizeIs(size.processes), Each(9)));

@@ -197,8 +197,19 @@ void Member::receive(StreamId stream, std::span<const Transfer> from, std::span<
     while (arrived < from.size() && streams_.has_message(from[arrived].peer, stream)) ++arrived;
     return arrived == from.size();
   };
-  begin_wait(stream, from);
-  if (!ready()) block(lock, stream, ready);
+  const auto has_frame_to_relay = [&] {
+    if (channel_of(stream) != Channel::main || frame_relay_ == nullptr) return false;
+    const std::span<const Transfer> senders = frame_relay_->senders();
+    return first_arrived(spike_stream, senders) < senders.size();
+  };
+  for (begin_wait(stream, from); !ready(); begin_wait(stream, from)) {
+    block(lock, stream, [&] { return ready() || has_frame_to_relay(); });
+    if (ready()) break;
+    wait_of(stream).blocked = false;
+    lock.unlock();
+    frame_relay_->relay();
+    lock.lock();
+  }
   wait_of(stream).blocked = false;
   for (std::size_t i = 0; i < from.size(); ++i) take(lock, stream, from[i].peer, messages[i]);
   pump_.on_return(channel_of(stream));

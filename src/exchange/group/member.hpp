@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <span>
 
 #include "exchange/group/plan.hpp"
@@ -49,6 +50,13 @@ class Member final : Pump::Client, Roster::Listener {
   void send(StreamId stream, Rank to, ByteView message);
   /// Waits for one message from each transfer's peer, and replaces `messages` with them.
   void receive(StreamId stream, std::span<const Transfer> from, std::span<Bytes> messages);
+  /// What the main channel's receive() does beside waiting.
+  struct FrameRelay {
+    std::function<std::span<const Transfer>()> senders;  ///< Whose spike frames it waits for.
+    std::function<void()> relay;                         ///< Once one has come.
+  };
+  /// By the main channel's task. Null ends it.
+  void set_frame_relay(const FrameRelay* relay) { frame_relay_ = relay; }
   /// Whether a message from any of `from` has come. With `wait` it blocks until then. Otherwise the task may
   /// go back to its work, but counts as blocked on the first `needed` of them until it has taken their
   /// messages.
@@ -122,6 +130,7 @@ class Member final : Pump::Client, Roster::Listener {
 
   std::exception_ptr failure_;  // of this process alone
   std::optional<PendingAbort> pending_abort_;
+  const FrameRelay* frame_relay_ = nullptr;
   Duration since_repeat_{};
   bool has_left_ = false;
 };

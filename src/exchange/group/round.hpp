@@ -25,6 +25,7 @@ class Round {
   /// Sends what depends on no message.
   void begin(Content& content);
   bool is_complete() const { return missing_.empty(); }
+  std::span<const Transfer> missing() const { return missing_; }
   /// Whether relay() has something to do. With `wait` it blocks until then.
   bool look(bool wait);
   /// Reads the messages that have come, and sends those that had to wait for them.

@@ -45,6 +45,24 @@ class SpikeRouter::Impl final : group::Round::Content {
         post_(member_, group::spike_stream,
               make_plan(member_, member_.options().routing != Routing::routed, shape)) {}
 
+  void relay_during(const std::function<void()>& collective) {
+    if (number_ == 0 || open_exchange_ != number_ || epoch_ != member_.check()) return collective();
+    bool is_spoilt = false;
+    const group::Member::FrameRelay frame_relay = {
+        [&] { return is_spoilt ? std::span<const group::Transfer>() : under_way_->missing(); },
+        [&] {
+          try {
+            relay(false);
+          } catch (const Error&) {  // The collective meets those that matter.
+            is_spoilt = true;
+          }
+        }};
+    member_.set_frame_relay(&frame_relay);
+    const std::unique_ptr<group::Member, void (*)(group::Member*)> unset(
+        &member_, [](group::Member* member) { member->set_frame_relay(nullptr); });
+    collective();
+  }
+
   void connect() {
     if (member_.options().stand_ins != nullptr) return;  // They play one exchange, and count nothing.
     number_ = ++communicator_.impl().connects;
@@ -234,6 +252,7 @@ SpikeRouter::SpikeRouter(Communicator& communicator, Placement placement, const 
 
 SpikeRouter::~SpikeRouter() = default;
 
+void SpikeRouter::relay_during(const std::function<void()>& collective) { impl_->relay_during(collective); }
 void SpikeRouter::connect() { impl_->connect(); }
 void SpikeRouter::subscribe(std::span<const std::uint64_t> wanted) { impl_->subscribe(wanted); }
 

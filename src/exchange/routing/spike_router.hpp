@@ -1,6 +1,7 @@
 // The interval protocol: gets each spike once to every process that subscribed to its source.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -27,6 +28,9 @@ class SpikeRouter {
   SpikeRouter(Communicator& communicator, Placement placement, const group::RouteShape& shape = {});
   ~SpikeRouter();
 
+  /// Runs a collective of the main channel, and meanwhile goes on relaying the exchange that is under way. A
+  /// peer may need those frames before it can come to that collective.
+  void relay_during(const std::function<void()>& collective);
   /// Collective. Ends every exchange that is under way on the communicator, and sets this router's frames
   /// apart from all others'.
   void connect();
