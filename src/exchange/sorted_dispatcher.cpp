@@ -206,12 +206,18 @@ Duration SortedDispatcher::deliver(Worker worker, const Receive& receive, Then t
   state.last_step = interval.last;
   state.is_under_run = guard.has_rule();
 
-  Visitor visitor(*this, worker, receive);
-  const Duration time = exchange_.deliver(worker, visitor);
-  if (state.waiting.empty()) return time;
-  if (then == Then::anything || (guard.has_rule() && guard.saves_after(exchange_.end_exchange(worker))))
-    deliver_waiting(worker, receive);
-  return time;
+  const bool host_knows_of_waiting = then == Then::next_interval || !state.waiting.empty();
+  try {
+    Visitor visitor(*this, worker, receive);
+    const Duration time = exchange_.deliver(worker, visitor);
+    if (state.waiting.empty()) return time;
+    if (then == Then::anything || (guard.has_rule() && guard.saves_after(exchange_.end_exchange(worker))))
+      deliver_waiting(worker, receive);
+    return time;
+  } catch (...) {
+    if (!host_knows_of_waiting) state.waiting.clear();  // They go with the rest of the interval's input.
+    throw;
+  }
 }
 
 void SortedDispatcher::deliver_waiting(Worker worker, const Receive& receive) {

@@ -259,6 +259,26 @@ TEST(SortedStorage, AHostsOwnLoopMaySaveAfterAPlainDeliver) {
   });
 }
 
+TEST(SortedStorage, NothingWaitsAfterAPlainDeliverThatThrew) {
+  with_exchange(1, [&](Exchange& exchange) {
+    SortedDispatcher dispatcher(exchange);
+    dispatcher.index(
+        0, 0, 2, [](Slot) { return 0; }, [](Slot slot) { return 1 + slot; });
+    exchange.finish();
+    exchange.connect();
+    exchange.exchange({1, 1}, std::array{Spike{1, 0}});
+    EXPECT_THROW(dispatcher.deliver(0, [](auto...) { throw std::bad_alloc(); }), std::bad_alloc);
+    exchange.cancel_exchange(std::make_exception_ptr(std::bad_alloc()));
+    exchange.connect();
+    exchange.exchange({1, 1}, std::array{Spike{1, 0}});
+    std::size_t delivered = 0;
+    dispatcher.deliver(0, [&](SynapseType, std::span<const RowSpike> rows) {
+      for (const RowSpike& row : rows) delivered += row.count;
+    });
+    EXPECT_EQ(delivered, 2U);
+  });
+}
+
 TEST(SortedStorage, WhatWaitsIsNotLostInSilenceAtAJoinOrAtTheEnd) {
   const auto receive = [](auto...) {};
   with_a_late_synapse([&](Communicator& communicator, Exchange& exchange, SortedDispatcher& dispatcher) {
