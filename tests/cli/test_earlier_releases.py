@@ -27,6 +27,8 @@ def assert_equals_reference(lab, folder, model, duration, *changes):
 @pytest.mark.parametrize(
     ("release", "name"),
     [
+        ("0.5.1", "static"),
+        ("0.5.1", "brief"),
         ("0.5.0", "static"),
         ("0.5.0", "brief"),
         ("0.4.0", "static"),
@@ -48,7 +50,18 @@ def test_a_right_run_goes_on_to_the_references_record(lab, release, name):
     assert json.loads((run / "run.json").read_text())["format"] == 4  # which earlier releases refuse
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("name", ["static", "brief", "branch"])
+def test_stored_copies_make_up_for_a_lost_record(lab, name):
+    run = stored(lab, "0.5.1", name)
+    saved, spikes = lab.report()["last_step"], lab.call("spikes", "run").stdout
+    assert len(spikes.splitlines()) == lab.report()["spikes"]
+    for segment in list(run.glob("record/*.spikes")):
+        segment.unlink()
+    lab.call("resume", "run", "--duration", 150)
+    assert lab.report()["first_step"] == saved and lab.call("spikes", "run").stdout.startswith(spikes)
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.5.1"])
 def test_a_branch_goes_on_without_its_origin(lab, release):
     stored(lab, release, "branch")
     change = ("--set", "population.E.params.I_e=320")
