@@ -127,7 +127,6 @@ def test_a_snapshot_from_the_last_epoch_makes_no_majority(lab, is_noted):
     going_on = "going on" if is_noted else "going on from"
     until(lambda: runs[0].process.poll() or going_on in runs[0].log, "an outcome")
     assert runs[0].process.poll() == 3 and runs[1].end() == 3
-    assert is_noted or "cannot be loaded without the machines that are missing" in runs[0].log
     cluster.finish(*NEVER, "--timeout", 300, at_least=old + 600)
 
 

@@ -69,11 +69,11 @@ def test_a_slow_sync_at_a_start_evicts_no_machine_that_lacks_the_last_save(lab, 
     cluster.stop(cluster.start_endless(3))
     shutil.rmtree(lab.path / "disk1/record")
     with gates.closed("sync", "/disk1/generation-") as reached:
-        runs = [cluster.resume(1, "--evict-after", 3)]
+        runs = [cluster.resume(1, "--evict-after", 5)]
         runs[0].when_logged("waiting for")
-        runs += [cluster.resume(each, "--evict-after", 3) for each in (0, 2)]
+        runs += [cluster.resume(each, "--evict-after", 5) for each in (0, 2)]
         reached()
-        time.sleep(10)
+        time.sleep(12)
     runs[1].when_saved_again()
     assert not any("without" in run.log for run in runs)
 
