@@ -9,6 +9,7 @@
 
 namespace spikemux {
 
+/// If only the folder is set, and perhaps `changes`, run() finds the rest on whichever machine has it.
 struct Origin {
   Path folder;  ///< The other run's, on this machine. It is only read, and may be missing on some machines.
   Step step = 0;

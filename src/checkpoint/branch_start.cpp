@@ -14,6 +14,19 @@
 namespace spikemux::checkpoint {
 namespace {
 
+/// For an origin that no longer says how far it is saved. A branch that has begun knows its first step.
+constexpr Step unknown_step = max_step;
+
+/// As far as this machine's folder tells.
+Origin own_view_of(Disk& disk, const Path& folder) {
+  const Digest model = digest_of_files(disk, folder).value_or(0);
+  try {
+    return origin_in(disk, folder);
+  } catch (const InputError&) {  // another machine may know more
+    return {.folder = folder, .model = model};
+  }
+}
+
 /// None if it was lost.
 std::optional<Mark> real_mark(Disk& disk, const Path& folder) {
   const std::optional<Mark> mark = newest_mark(disk, folder);
@@ -74,6 +87,20 @@ Step first_step_in_any_folder(Disk& disk, const RunOptions& options, Digest mode
 
 }  // namespace
 
+Origin find_origin(Communicator& communicator, Disk& disk, Origin given) {
+  if (given.step > 0 || given.model != 0) return given;
+  const Origin own = is_first_on_machine(communicator) ? own_view_of(disk, given.folder) : Origin();
+  const std::vector<std::uint64_t> highest =
+      all_reduce(communicator, Channel::main,
+                 {own.step, own.unsaved_end, own.model, own.model == 0 ? 0 : ~own.model}, Reduction::max);
+  if (highest[2] != 0 && highest[2] != ~highest[3])
+    throw InputError(fmt::format("the machines have different runs in {}", given.folder.string()));
+  given.step = highest[0] > 0 ? static_cast<Step>(highest[0]) : unknown_step;
+  given.unsaved_end = highest[1] > given.step ? static_cast<Step>(highest[1]) : 0;
+  given.model = highest[2];
+  return given;
+}
+
 std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options,
                                       Digest model) {
   if (!options.origin) return std::nullopt;
@@ -94,6 +121,8 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
                     origin.folder.string(), unsaved_end, origin.step));
   }
   if (first_step > 0) origin.step = static_cast<Step>(first_step);
+  if (origin.step == unknown_step)
+    throw InputError(fmt::format("{} holds no intact saved checkpoint", origin.folder.string()));
   // The recovery looks at no checkpoint before a branch's first step, and would remove these.
   if (const std::uint64_t saved = highest[1]; first_step == 0 && saved > 0 && saved < origin.step) {
     throw InputError(

@@ -109,7 +109,12 @@ void Call::end_with(const StepPassed& passed) const {
     if (!std::string_view(aborted.what()).ends_with(passed.what())) throw;
   }
   // A host that does not catch it never leaves, and a peer may yet lack the barrier's last message.
-  communicator_.impl().member.abort_unless_going_on(exit_status_of(passed), passed.what());
+  // One that catches it may yet fail for another cause, which is all that a peer beyond the barrier can know.
+  const Fault exit(
+      fmt::format("it has exited without leave(), for a cause that its own log may name; its last "
+                  "call of run() had said: {}",
+                  passed.what()));
+  communicator_.impl().member.abort_unless_going_on(exit_status_of(exit), exit.what());
 }
 
 void Call::end() const {

@@ -100,7 +100,7 @@ class Runner {
     context.sites = find_sites(context);
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_earlier_checkpoints(context, model_);
-    remove_unsaved_start(context, options_, model_);
+    remove_unsaved_start(context, with_origin_, model_);
     return recover(context, simulation_, recovery_, notices);
   } catch (const Error& error) {
     const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
@@ -112,7 +112,8 @@ class Runner {
     const Epoch epoch = call_.join();
     model_ = simulation_.connect();
     const Placement placement = simulation_.placement().value_or(options_.placement);
-    const std::optional<Origin> origin = origin_as_begun(communicator_, disk_, options_, model_);
+    if (options_.origin) with_origin_.origin = find_origin(communicator_, disk_, *options_.origin);
+    const std::optional<Origin> origin = origin_as_begun(communicator_, disk_, with_origin_, model_);
     call_.compare(model_, placement, origin ? origin->step : 0);
     if (origin && origin->step > options_.last_step) {
       throw InputError(
@@ -164,6 +165,7 @@ class Runner {
   Communicator& communicator_;
   Disk& disk_;
   const RunOptions& options_;
+  RunOptions with_origin_ = options_;  // as this epoch has found it
   RunObserver& observer_;
   TimePoint called_;
   Call call_;

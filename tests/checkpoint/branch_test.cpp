@@ -57,6 +57,28 @@ TEST_F(Branch, EqualsARunFromTheStartOnAnyLayoutAndWithADiskOfTheOriginLost) {
   EXPECT_THAT(checkpoints(), SizeIs(3));
 }
 
+TEST_F(Branch, FindsItsOriginOnAnyMachineIfOnlyItsFolderIsGiven) {
+  finish(4, 2, 53);
+  branch_off();
+  origin_on = [this](Machine machine) { return Origin{origins_folder(machine)}; };
+  std::filesystem::remove_all(origins_folder(0));
+  EXPECT_EQ(finish(4, 2, 130).result.first_step, 53U);
+  std::filesystem::remove_all(folder(0));
+  EXPECT_EQ(finish(4, 2, 160).result.first_step, 130U);
+}
+
+TEST_F(Branch, GoesOnButNeverBeginsIfItsOriginHasLostItsMark) {
+  finish(2, 1, 53);
+  branch_off();
+  origin_on = [this](Machine machine) { return Origin{origins_folder(machine)}; };
+  finish(2, 1, 130);
+  for (const Path& mark : files_in(origins_folder(0), ".ended")) std::filesystem::remove(mark);
+  EXPECT_THROW(origin_in(disk, origins_folder(0)), InputError);
+  EXPECT_EQ(finish(2, 1, 160).result.first_step, 130U);
+  std::filesystem::remove_all(folder(0));
+  EXPECT_THAT([&] { finish(1, 1, 160); }, testing::ThrowsMessage<InputError>(HasSubstr("no intact saved")));
+}
+
 TEST_F(Branch, MayShareAFolderThoughItsOriginDoesNot) {
   finish(7, 4, 53);
   branch_off();

@@ -1,4 +1,6 @@
 // Hosts that let a StepPassed end them, without leave().
+#include <latch>
+
 #include "checkpoint/toy_run.hpp"
 #include "exchange/group/wire.hpp"
 
@@ -73,6 +75,20 @@ TEST_F(PassedStep, IsNoLongerTheCauseOfAnEndOnceTheHostHasGoneOn) {
     if (communicator.rank() == 0) return;
     scheduler.sleep(100ms);
     EXPECT_FALSE(communicator.liveness().failed);
+  });
+}
+
+TEST_F(PassedStep, IsNotGivenAsTheCauseOfALaterExitToAPeerThatHasCaughtIt) {
+  std::latch has_caught(2);
+  run_ranks(make_machines(2), [&](Transport& transport) {
+    Communicator communicator(transport, scheduler, {.timeout = 60s});
+    ask_for_passed_step(communicator);
+    has_caught.arrive_and_wait();
+    if (communicator.rank() == 0) return;
+    const auto is_fault = testing::Field(&PeerAborted::code, exit_status_of(Fault("")));
+    const auto names_exit = testing::Property(&PeerAborted::what, testing::HasSubstr("without leave()"));
+    EXPECT_THAT([&] { communicator.barrier(Channel::main); },
+                testing::Throws<PeerAborted>(testing::AllOf(is_fault, names_exit)));
   });
 }
 
