@@ -14,6 +14,4 @@
 
 ## Not yet tried
 
-- A host that catches `StepPassed` and then fails otherwise may make its peers report the old `StepPassed`. Seen once.
-- With a mark lost on one of two machines, `origin_in` throws there, although the other machine has the origin.
 - MPICH's `mpirun` may outstay a timeout while a rank is paused.
