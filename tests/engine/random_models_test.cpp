@@ -8,6 +8,7 @@
 
 #include "engine/harness.hpp"
 #include "simulator/numerics/vector_targets.hpp"
+#include "support/sanitizer.hpp"
 
 namespace spikemux::sim::test {
 namespace {
@@ -196,11 +197,8 @@ class Generator {
 };
 
 void for_random_seeds(const std::function<void(Generator&)>& property) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  setenv("RC_PARAMS", "seed=2027 max_success=15", 0);
-#else
-  setenv("RC_PARAMS", "seed=2027 max_success=40", 0);
-#endif
+  setenv("RC_PARAMS", spikemux::test::is_sanitized ? "seed=2027 max_success=15" : "seed=2027 max_success=40",
+         0);
   EXPECT_TRUE(rc::check([&] {
     Generator generator(
         *rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<std::uint64_t>())));
