@@ -8,3 +8,4 @@ Most runs had a tracer beside them that held random threads of the test for up t
 | `Names.EveryAddressIsTriedForDatagramsAndLinks`, 3 of 151 runs | It looked only at the last message. A datagram that had waited for its look-up came after it, in the same poll. | It looks at all new messages: 0 of 400. |
 | `cli.folders.a_lost_step_no_longer_shows_as_saved` | After only two saves, the first checkpoint still has the spikes of the spoilt segment, so less is lost than the test expected. | It waits for four saves. |
 | The exchange's `Property.*` | They drew a new seed in each run. None was seen to fail. | A fixed seed; `RC_PARAMS` gives others. |
+| `cli.marks.a_mark_that_is_lost_at_the_end_is_written_anew` | It took the first reading of a segment for the last check. If the first save ends before the run does, that save reads one. | It holds readings only from the last mark on. |

@@ -1,21 +1,26 @@
 """The file that says how far a record is saved, when it is lost or is another run's."""
 
+import contextlib
 import shutil
 
 import pytest
 from gates import Gates, needs_gates
-from lab import MODEL, ROOT
+from lab import MODEL, ROOT, until
 
 
 @needs_gates
 @pytest.mark.parametrize("every", [20, "never"])
 def test_a_mark_that_is_lost_at_the_end_is_written_anew(lab, monkeypatch, every):
-    # Nothing merges so few segments, so only the last check reads one.
-    with Gates(lab, monkeypatch).closed("pread", "record/steps*.spikes") as reached:
-        words = ("--audit", "--duration", 30, "--processes", 2, "--checkpoint-every", every)
-        run = lab.start("run", MODEL, "--out", "run", *words)
+    gates = Gates(lab, monkeypatch)
+    with contextlib.ExitStack() as last_check:
+        # An earlier save may read segments too, so that gate closes only with the last mark.
+        with gates.closed("sync", "record/saved*.ended") as marking:
+            words = ("--audit", "--duration", 30, "--processes", 2, "--checkpoint-every", every)
+            run = lab.start("run", MODEL, "--out", "run", *words)
+            marking()
+            reached = last_check.enter_context(gates.closed("pread", "record/steps*.spikes"))
         reached()
-        (mark,) = (lab.path / "run/record").glob("saved*.ended")
+        (mark,) = until(lambda: [*(lab.path / "run/record").glob("saved*.ended")], "the last mark")
         mark.unlink()
     assert run.end() == 0
     lab.check()
