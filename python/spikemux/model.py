@@ -1,5 +1,6 @@
 """Describes a model in the keys of the model file. The program checks them, and knows their defaults."""
 
+import filecmp
 import itertools
 import os
 import tomllib
@@ -93,7 +94,10 @@ class Model:
         except (OSError, ValueError) as error:
             raise InputError(f"{file}: {error}") from None
         for projection in _projections_with_files(model.document):
-            projection["file"] = Path(file).parent.resolve() / str(projection["file"])
+            # Beside the given name, as for the program, or else beside the file that it is a link to.
+            folders = (Path(file).parent.resolve(), Path(file).resolve().parent)
+            places = [folder / str(projection["file"]) for folder in folders]
+            projection["file"] = next(filter(os.path.exists, places), places[0])
         return model
 
     def add_synapse_type(self, name: str, model: str | None = None, **keys: Any) -> Table:
@@ -138,6 +142,8 @@ class Model:
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
                 edges = save_edges([edges], path, number)[0]
+            elif is_linked:
+                _refuse_namesake(edges, real.parent / os.path.relpath(edges, path.parent.resolve()))
             projection["file"] = os.path.abspath(edges) if is_linked else os.path.relpath(edges, real.parent)
         replace_text(path, format_document(document))
         return path
@@ -147,6 +153,12 @@ class Model:
         added: Table = own_copy(table)
         self.document.setdefault(section, []).append(added)
         return added
+
+
+def _refuse_namesake(edges: PathLike, namesake: Path) -> None:
+    """A model that was loaded through the link has the one, where the real file means the other."""
+    if os.path.isfile(edges) and namesake.is_file() and not filecmp.cmp(edges, namesake, shallow=False):
+        raise InputError(f"through a link, {edges} and {namesake} have one name; save under the real one")
 
 
 def _projections_with_files(document: Table) -> list[Table]:

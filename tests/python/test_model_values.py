@@ -63,12 +63,23 @@ def test_a_model_that_is_saved_through_a_link_has_its_edges_under_both_names(has
     file, link = pair(1).save(tmp_path / "models/model.toml"), tmp_path / "work/model.toml"
     link.parent.mkdir()
     link.symlink_to(file)
-    model = pair(2) if has_arrays else spikemux.Model.load(pair(2).save(link.with_name("model.txt")))
+    model = pair(2) if has_arrays else spikemux.Model.load(pair(2).save(link.with_name("other.toml")))
     model.save(link)
     assert link.is_symlink()
     for name in (file, link):
         run = spikemux.run(name, name.with_name("run"))
         assert run.weights("static_synapse")["weight"].tolist() == [2, 2]
+
+
+def test_loading_and_saving_through_a_link_keeps_the_real_models_edges(tmp_path):
+    file, link = pair(2).save(tmp_path / "models/model.toml"), pair(1).save(tmp_path / "work/model.toml")
+    link.unlink()
+    link.symlink_to(file)
+    with pytest.raises(spikemux.InputError, match="have one name"):
+        spikemux.Model.load(link).save(link)
+    link.with_name("model_edges_0.csv").unlink()
+    spikemux.Model.load(link).save(link)
+    assert edges_in(file)[0, 2] == edges_in(link)[0, 2] == 2
 
 
 def test_a_refused_save_leaves_the_earlier_model(tmp_path):
