@@ -7,32 +7,39 @@ from test_nest_host_faults import START
 from test_nest_hosts import EVICTING, Hosts, alone
 
 
-def test_a_first_host_that_finishes_after_its_eviction_leaves_its_successors_file_alone(tmp_path):
+@pytest.mark.parametrize("afterwards", ["pass", "nest.ResetKernel(), build()"], ids=["goes on", "resets"])
+def test_a_first_host_that_finishes_after_its_eviction_leaves_its_successors_file_alone(afterwards, tmp_path):
     text = """
-import json, os, sys, time
-import nest, spikemux
+import os, sys, time
+import nest
 
-def finish_unaware(model, folder, duration, **_):
+def finish_unaware(run, **_):
     "As a launcher does that was paused just before its last message."
     while not os.path.exists("../wake"):
         time.sleep(0.05)
-    done = spikemux.run(model, folder, duration=duration, threads=1, progress=False)
-    (folder / "generation-0.json").write_text(json.dumps({"ran": {"hosts": [0, 1, 2]}}))
-    return done
+    return run
 
 if sys.argv[1] == "0":
-    nest.runner.run = finish_unaware
-nest.set(data_path="..", overwrite_files=True)
-recorder = nest.Create("spike_recorder", params={"record_to": "ascii"})
-nest.Connect(nest.Create("iaf_psc_exp", params={"I_e": 500.0}), recorder)
+    nest.runner.resume = finish_unaware
+def build():
+    nest.set(data_path="..", overwrite_files=True)
+    recorder = nest.Create("spike_recorder", params={"record_to": "ascii"})
+    nest.Connect(nest.Create("iaf_psc_exp", params={"I_e": 500.0}), recorder)
+
+build()
+open("ready", "w").close()
+while not all(os.path.exists(f"../host-{index}/ready") for index in range(3)):
+    time.sleep(0.05)  # The short timeout is not for Python's start.
+nest.Simulate(1)
 try:
-    nest.Simulate(50)
+    nest.Simulate(49)
     print(nest.Rank())
 finally:
+    AFTERWARDS
     nest.Simulate(0)  # It begins the file anew, also in a script that goes on after an error.
     nest.Simulate(50)
-"""
-    with Hosts(tmp_path, text, 3, "--evict-after", "2", "--timeout", "7") as hosts:
+""".replace("AFTERWARDS", afterwards)
+    with Hosts(tmp_path, text, 3, "--evict-after", "4", "--timeout", "12") as hosts:
         wait_until(lambda: all(each.poll() is not None for each in hosts.processes[1:]))
         file = tmp_path / "spike_recorder-1-0.dat"
         written = file.read_text()

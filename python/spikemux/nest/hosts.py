@@ -328,11 +328,13 @@ class Hosts:
 
     @contextmanager
     def _carrying_out(self, order: Message) -> Iterator[None]:
-        self._may_be_evicted = order[1] != END
+        has_runs = order[1] != END  # An end needs no majority, so it neither raises nor settles a doubt.
+        self._may_be_evicted |= has_runs
         self._follow(order)
         yield
         self.start()
-        self.confirm_first()
+        if has_runs:
+            self.confirm_first()
 
     def _follow(self, order: Message) -> None:
         self._rounds += 1

@@ -172,6 +172,7 @@ class Kernel:
     def _fetch(self, more: list[Harvest]) -> list[tuple[Harvest, dict[int, Events]]]:
         if not (self._hosts.is_first and (record := self._runner.record())):
             return []
+        self._hosts.confirm_first()
         self._hosts.check_events()
         sections = self._description.meters.sections
         return [(each, self.recorders.fetch(each, record, sections)) for each in self._owed + more]
