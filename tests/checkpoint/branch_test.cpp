@@ -76,7 +76,9 @@ TEST_F(Branch, GoesOnButNeverBeginsIfItsOriginHasLostItsMark) {
   EXPECT_THROW(origin_in(disk, origins_folder(0)), InputError);
   EXPECT_EQ(finish(2, 1, 160).result.first_step, 130U);
   std::filesystem::remove_all(folder(0));
-  EXPECT_THAT(run_all(1, 1, 160)[0].error, HasSubstr("no intact saved"));
+  const Outcome refused = run_all(1, 1, 160)[0];
+  EXPECT_THAT(refused.error, HasSubstr("no intact saved"));
+  EXPECT_EQ(refused.status, 2);
 }
 
 TEST_F(Branch, MayShareAFolderThoughItsOriginDoesNot) {

@@ -123,10 +123,11 @@ def test_a_snapshot_from_the_last_epoch_makes_no_majority(lab, is_noted):
         until(lambda each=each: noted_save(lab, cluster, each) > old, "a note of them")
     kill_all(runs)
     put_back(lab, "run")
-    runs = [cluster.resume(each, *EVICT, "--timeout", 1) for each in (0, 2)]
+    runs = [cluster.resume(each, *EVICT, "--timeout", 1 if is_noted else 60) for each in (0, 2)]
     going_on = "going on" if is_noted else "going on from"
     until(lambda: runs[0].process.poll() or going_on in runs[0].log, "an outcome")
     assert runs[0].process.poll() == 3 and runs[1].end() == 3
+    assert is_noted or "cannot be loaded without the machines that are missing" in runs[0].log
     cluster.finish(*NEVER, "--timeout", 300, at_least=old + 600)
 
 

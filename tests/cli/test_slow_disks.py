@@ -57,7 +57,7 @@ def test_a_slow_sync_in_an_eviction_evicts_no_second_machine(lab, monkeypatch, s
     with gates.closed("sync", f"/{cluster.folders[slow]}/generation-") as reached:
         runs.pop().crash()
         reached()
-        time.sleep(10)
+        time.sleep(120 if slow == 3 else 10)
     runs[slow].when_saved_again()
     assert runs[1].log.count("trying to go on without") == 1
 
@@ -73,7 +73,7 @@ def test_a_slow_sync_at_a_start_evicts_no_machine_that_lacks_the_last_save(lab, 
         runs[0].when_logged("waiting for")
         runs += [cluster.resume(each, "--evict-after", 5) for each in (0, 2)]
         reached()
-        time.sleep(12)
+        time.sleep(17)
     runs[1].when_saved_again()
     assert not any("without" in run.log for run in runs)
 

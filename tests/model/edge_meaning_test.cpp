@@ -79,6 +79,14 @@ TEST_F(EdgeMeaningTest, AnEmptyCellBesideATabMakesNoComment) {
     EXPECT_EQ(read(fmt::format("{}\n{}\n{}\n", titles, comment, row)), first) << comment;
 }
 
+TEST_F(EdgeMeaningTest, StrayQuotesJoinNoRows) {
+  expect_newly_refused("source,target,weight,delay,note\n1,2,5,1,\"\n3,4,5,1,\"\n", "e.csv:2: a quote",
+                       "1>2 5 10;");
+  expect_newly_refused("note," + header + "\"a,1,2,5,1\n\"b,3,4,5,1\n", "e.csv:2: a quote", "3>4 5 10;");
+  EXPECT_EQ(read("source,target,weight,delay,note\n1,2,5,1,\"see\na, b, 3, 4, 5\n1,2,3\"\n"), "1>2 5 10;");
+  EXPECT_EQ(read("note," + header + "\"two\nlines\",3,4,5,1\n"), "3>4 5 10;");
+}
+
 TEST_F(EdgeMeaningTest, TitlesThatMayMakeUpForRowNamesAreRefused) {
   expect_newly_refused("source target weight delay path length\n1 3 4 5 2 7\n2 3 6 5 2 7",
                        "e.csv:1: 'path length' may be two titles", "1>3 4 50;2>3 6 50;");

@@ -395,12 +395,24 @@ void EdgeTable::fit_row_to_header() {
       one_more ? " (if the rows begin with names or numbers of their own, give those a title)" : ""));
 }
 
+bool EdgeTable::is_a_row_but_for_quotes(std::string_view line) {
+  std::string plain(line);
+  std::erase(plain, '"');
+  if (!split_to_width(plain)) return false;
+  return std::ranges::equal(header_.columns, fields_, [](Column column, std::string_view field) {
+    return column == other || number_in(field).has_value();
+  });
+}
+
 void EdgeTable::split_record(std::string_view line) {
   record_.clear();
   if (split_fields(line, header_.separator, fields_)) return;
   const std::uint64_t first_line = lines_.line_number();
   record_ = line;
+  const bool begins_as_row = is_since_0_5_1_ && is_a_row_but_for_quotes(record_);
   while (const auto more = lines_.next()) {
+    if (begins_as_row && is_a_row_but_for_quotes(*more))
+      lines_.refuse_at(first_line, "a quote is never closed in this row, and would join it with a later one");
     record_.append("\n").append(*more);
     if (more->find('"') != none && split_fields(record_, header_.separator, fields_)) return;
     if (record_.size() > LineReader::longest_line) break;

@@ -64,6 +64,7 @@ class EdgeTable {
   bool quotes_end_as_in_r() const;
   bool has_row_name() const;
   void fit_row_to_header();
+  bool is_a_row_but_for_quotes(std::string_view line);
   void split_record(std::string_view line);
   double read_number(std::string_view text, Column column);
   void note_comma(std::string_view number);
