@@ -106,6 +106,7 @@ void Driver::fail(std::exception_ptr failure) {
   }
   failed_ = true;
   news_.advance();
+  communicator_.impl().member.interrupt_wait_for_frames();  // A peer that has failed too sends none.
 }
 
 void Driver::throw_if_failed() const {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <numeric>
 #include <random>
+#include <thread>
 
 #include "protocol/group.hpp"
 #include "spikemux/dispatcher.hpp"
@@ -112,6 +113,27 @@ TEST(SharedStream, AProcessThatHasCancelledStillRelaysWhileItConnects) {
       });
     }
   }
+}
+
+TEST(SharedStream, CancellingWakesTheWorkerThatWaitsForAPeer) {
+  run_group(make_machines(2), {.progress_timeout = std::chrono::seconds(60)}, [](Communicator& communicator) {
+    AllToAll host(communicator);
+    if (host.rank == 0) {
+      host.cancel();
+    } else {
+      host.begin(3);
+      const std::jthread other_worker([&] {
+        for (Liveness seen; seen.waiting_for.empty() && !seen.failed; seen = communicator.liveness())
+          communicator.scheduler().sleep(std::chrono::milliseconds(1));
+        host.cancel();
+      });
+      EXPECT_THAT([&] { host.deliver(); }, ThrowsMessage<Error>(HasSubstr("the host failed")));
+    }
+    host.exchange.connect();
+    host.begin(9);
+    EXPECT_THAT(host.deliver(), testing::AllOf(SizeIs(2), Each(9)));
+    host.exchange.close();
+  });
 }
 
 TEST(SharedStream, ServesExchangesInTurn) {

@@ -221,10 +221,16 @@ bool Member::expect(StreamId stream, std::span<const Transfer> from, std::size_t
   bool has_come = false;
   block(lock, stream, [&] {
     has_come = first_arrived(stream, from) < from.size();
-    return has_come || !wait;
+    return has_come || !wait || (stream == spike_stream && std::exchange(is_interrupted_, false));
   });
   pump_.on_return(channel_of(stream));
   return has_come;
+}
+
+void Member::interrupt_wait_for_frames() {
+  const Pump::Lock lock = pump_.lock();
+  is_interrupted_ = true;
+  pump_.notify(Channel::main);
 }
 
 std::size_t Member::take_any(StreamId stream, std::span<const Transfer> from, Bytes& message) {

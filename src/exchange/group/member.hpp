@@ -61,6 +61,8 @@ class Member final : Pump::Client, Roster::Listener {
   /// go back to its work, but counts as blocked on the first `needed` of them until it has taken their
   /// messages.
   bool expect(StreamId stream, std::span<const Transfer> from, std::size_t needed, bool wait);
+  /// From any thread. The present or next expect() that waits for a spike frame returns without one.
+  void interrupt_wait_for_frames();
   /// Replaces `message` by one that has come, and returns its index in `from`, or from.size() if none has.
   std::size_t take_any(StreamId stream, std::span<const Transfer> from, Bytes& message);
   std::vector<MessageCounts> message_counts(StreamId stream) const;
@@ -133,6 +135,7 @@ class Member final : Pump::Client, Roster::Listener {
   const FrameRelay* frame_relay_ = nullptr;
   Duration since_repeat_{};
   bool has_left_ = false;
+  bool is_interrupted_ = false;
 };
 
 enum class Joiner { host, run };

@@ -25,7 +25,9 @@ Round& ParcelPost::begin(std::vector<Addressed>& parcels, Preamble& preamble) {
 
 void ParcelPost::deliver(std::vector<Addressed>& parcels, Preamble& preamble) {
   begin(parcels, preamble);
-  while (!round_.is_complete() && round_.look(true)) round_.relay();
+  while (!round_.is_complete()) {
+    if (round_.look(true)) round_.relay();
+  }
 }
 
 void ParcelPost::send(std::size_t stage) {
