@@ -9,3 +9,4 @@ Most runs had a tracer beside them that held random threads of the test for up t
 | `cli.folders.a_lost_step_no_longer_shows_as_saved` | After only two saves, the first checkpoint still has the spikes of the spoilt segment, so less is lost than the test expected. | It waits for four saves. |
 | The exchange's `Property.*` | They drew a new seed in each run. None was seen to fail. | A fixed seed; `RC_PARAMS` gives others. |
 | `cli.marks.a_mark_that_is_lost_at_the_end_is_written_anew` | It took the first reading of a segment for the last check. If the first save ends before the run does, that save reads one. | It holds readings only from the last mark on. |
+| `cli.balance.a_replacement_with_less_memory_makes_no_other_rank_grow` | It waited for a first move. If the calibration finds the slow machine slow by chance, none is needed. Pausing that machine meanwhile shows it. | Both begin with room for an equal share only. It still fails without its fix. |

@@ -46,20 +46,26 @@ def test_a_replacement_with_less_memory_makes_no_other_rank_grow(lab, monkeypatc
     plan = json.loads(lab.call("plan", model, "--processes", 2, "--threads", 1, "--json").stdout)
     cluster = Cluster(lab, 2)
     options = (*ENDLESS, "--threads", 1, "--checkpoint-every", 150)
-    fast = cluster.run(0, *options, model=model)
     # The two hosts share a machine, of which a rank may take 85%. So an equal share just fits.
     monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libmemory.so"))
     monkeypatch.setenv("MOCK_MEMORY", str(int(2 * plan["memory_bytes"]["peak_rss"] / 0.85)))
+    fast = cluster.run(0, *options, model=model)
     with monkeypatch.context() as environment:
         environment.setenv("SPIKEMUX_VECTORS", "off")
         slow = cluster.run(1, *options, model=model)
+    # Only now does one get more, so that they begin alike whatever the calibration measures.
+    slow.when_saved_again()
+    fast.crash()
+    with monkeypatch.context() as environment:
+        environment.delenv("LD_PRELOAD")
+        fast = cluster.resume(0)
     fast.when_logged("moving neurons")
     (rank,) = slow.when_saved_again()["pids"]
 
     def peak():
         return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{rank}/status").read_text())[1])
 
-    before = peak()
+    before, moves = peak(), slow.log.count("moving neurons")
     fast.crash()
     cluster.resume(0).when_saved_again()
-    assert slow.log.count("moving neurons") >= 2 and peak() < 1.15 * before
+    assert slow.log.count("moving neurons") > moves and peak() < 1.15 * before
