@@ -9,7 +9,7 @@
 **Fix.** For given weights onto a potential, the planes go up to 53 bits further. That alone mended the reference and the rings, but not the queues: their float32 parts cannot hold such digits, and the engine
 parted from the reference at 1.3e-38. Those digits now go straight into their block. Forcing rings instead would have ruled out sharing by source.
 
-**Cost.** About two more planes, and a block for each pending window, in models with such weights or with weights that learn from 0 onto a potential.
+**Cost.** About two more planes, and a block for each pending window, in models with such weights.
 
 A stored run keeps the grid of its edition. It is refused by name if even a projection's largest weight onto a population lost digits. Refusing more would lock out the tails of ordinary Gaussian kernels.
 

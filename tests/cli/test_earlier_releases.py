@@ -88,6 +88,7 @@ def test_a_branch_goes_on_without_its_origin(lab, release):
         ("0.4.0", "frozen-branch", "rounded frozen weights"),
         ("0.4.0", "cancelling", "where large ones cancel"),
         ("0.5.0", "tiny-jumps", "weights below 5e-23 mV"),
+        ("0.5.0", "tiny-jumps-branch", "weights below 5e-23 mV"),
         ("0.3.0", "conductances", "release 0.3.0 computed iaf_cond_exp inexactly"),
     ],
 )

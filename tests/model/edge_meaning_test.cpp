@@ -79,6 +79,23 @@ TEST_F(EdgeMeaningTest, AnEmptyCellBesideATabMakesNoComment) {
     EXPECT_EQ(read(fmt::format("{}\n{}\n{}\n", titles, comment, row)), first) << comment;
 }
 
+TEST_F(EdgeMeaningTest, ASpaceAfterTheMarkMakesACommentAlsoBehindATab) {
+  EXPECT_EQ(read("note\tkind\tsource\ttarget\tweight\tdelay\n\ta\t1\t2\t5\t1\n\t# a\t3\t4\t5\t1\n"),
+            "1>2 5 10;");
+  EXPECT_EQ(read("source\ttarget\tweight\tdelay\n1\t2\t5\t1\n\t# rows\tfrom\t2024\n"), "1>2 5 10;");
+}
+
+TEST_F(EdgeMeaningTest, AnEmptyTitleBeforeOneWithAMarkIsAColumn) {
+  for (const std::string title : {"#syn", "% of all"}) {
+    const std::string table = "\t" + title + "\tsource\ttarget\tweight\tdelay\tnote\n0\t5\t1\t2\t7\t1\t\n";
+    const std::string turned = "\t" + title + "\ttarget\tsource\tweight\tdelay\tnote\n0\t5\t1\t2\t7\t1\t\n";
+    EXPECT_EQ(read(table + "0\t6\t3\t4\t7\t1\t\n"), "1>2 7 10;3>4 7 10;");
+    EXPECT_EQ(read(table + turned), "1>2 7 10;2>1 7 10;");
+    EXPECT_EQ(read(table + "0\t6\t3\t4\t7\t1\t\n", Release::v0_5), "5>1 2 70;6>3 4 70;");
+  }
+  EXPECT_EQ(read("\t# source\ttarget\tweight\tdelay\n1\t2\t5\t1\n"), "1>2 5 10;");
+}
+
 TEST_F(EdgeMeaningTest, StrayQuotesJoinNoRows) {
   expect_newly_refused("source,target,weight,delay,note\n1,2,5,1,\"\n3,4,5,1,\"\n", "e.csv:2: a quote",
                        "1>2 5 10;");

@@ -199,7 +199,8 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
   if (!is_judged && has_conductances(model) && may_have_refined(model, saved))
     return "releases up to 0.4.0 computed iaf_cond_exp inexactly near its threshold and under strong input";
   // A run keeps the arithmetic of its edition, so a change in a branch may yet meet one of its flaws.
-  if (model.edition < Release::v0_5_1 && rounds_tiny_jumps(model))
+  if (model.edition < Release::v0_5_1 && std::ranges::any_of(model.populations, jumps) &&
+      std::ranges::any_of(line_of(model), rounds_tiny_jumps))
     return "releases up to 0.5.0 dropped digits of weights below 5e-23 mV onto iaf_psc_delta";
   if (model.edition >= Release::v0_5) return {};
   double finest = infinity;

@@ -92,6 +92,23 @@ std::optional<double> number_in(std::string_view text) {
   return parse_number(number, value) ? std::optional(value) : std::nullopt;
 }
 
+/// Whether text follows a comment's marks at once, as in a cell such as #NV.
+bool may_be_a_cell(std::string_view comment) {
+  const std::size_t text = comment.find_first_not_of("#%", comment.find_first_of("#%"));
+  return text != none && comment[text] != '"' &&
+         comment.substr(text).starts_with(trimmed(comment.substr(text)));
+}
+
+/// Whether a tab before a # ends an empty title, such as that of a table's index. Before a known title it
+/// indents a commented header.
+bool has_empty_first_title(std::string_view line) {
+  std::vector<std::string_view> titles;
+  if (!is_comment(line) || !split_fields(line, '\t', titles) || !titles.front().empty()) return false;
+  const std::string_view marked = *std::ranges::find_if_not(titles, &std::string_view::empty);
+  return !letters_of(marked).empty() && column_named(marked, true) == EdgeTable::other &&
+         missing_from(columns_in(line, '\t', true)).empty();
+}
+
 bool looks_like_a_row(std::string_view line) {
   std::vector<std::string_view> fields;
   double ignored = 0;
@@ -166,6 +183,9 @@ std::size_t EdgeTable::width(const std::vector<std::string>& titles) const {
 }
 
 std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) const {
+  const bool has_quotes = line.find('"') != none;
+  std::string unmarked;
+  if (is_since_0_5_1_ && has_empty_first_title(line)) line = unmarked = "\"\"" + std::string(line);
   for (const char separator : separators) {
     std::vector<Column> columns = columns_in(line, separator, is_strict_);
     if (!missing_from(columns).empty()) continue;
@@ -177,7 +197,7 @@ std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) con
                            in_quotes(titles[index])));
     }
     return Header{separator,        std::move(columns),   std::move(titles),
-                  is_comment(line), lines_.line_number(), line.find('"') != none};
+                  is_comment(line), lines_.line_number(), has_quotes};
   }
   return std::nullopt;
 }
@@ -197,9 +217,11 @@ bool EdgeTable::split_to_width(std::string_view line) {
   return fields_.size() == header_.columns.size();
 }
 
-/// Whether a tab before a # ends a row's empty first cell. It may also indent a comment.
-bool EdgeTable::is_row_with_empty_start(std::string_view line) {
-  if (!is_since_0_5_1_ || !split_to_width(line) || !fields_.front().empty()) return false;
+/// Whether a tab before a # ends the empty first cell of a row or a header. It may also indent a comment.
+bool EdgeTable::has_empty_first_cell(std::string_view line) {
+  if (!is_since_0_5_1_) return false;
+  if (has_empty_first_title(line)) return true;
+  if (!may_be_a_cell(line) || !split_to_width(line) || !fields_.front().empty()) return false;
   return std::ranges::any_of(fields_, [](std::string_view field) { return number_in(field).has_value(); });
 }
 
@@ -227,10 +249,7 @@ void EdgeTable::read_comment(std::string_view line) {
 /// A spreadsheet's errors begin with #, in each language otherwise, and so do colours and some labels.
 void EdgeTable::refuse_if_a_row(std::string_view comment) {
   const std::size_t text = comment.find_first_not_of("#%");
-  if (text == none || comment[text] == '"' ||
-      !comment.substr(text).starts_with(trimmed(comment.substr(text))))
-    return;
-  if (!split_to_width(comment)) return;
+  if (!may_be_a_cell(comment) || !split_to_width(comment)) return;
   const bool is_commented_out = header_.columns.front() != other && number_in(fields_.front().substr(text));
   bool has_values = false;
   for (std::size_t index = 1; index < fields_.size(); ++index) {
@@ -326,7 +345,7 @@ bool EdgeTable::read_plain_row(std::string_view line, Row& row) {
 
 /// False for a line that holds no row.
 bool EdgeTable::read_any_row(std::string_view line, Row& row) {
-  if (is_comment(line) && !is_row_with_empty_start(line)) {
+  if (is_comment(line) && !has_empty_first_cell(line)) {
     read_comment(line);
     return false;
   }

@@ -53,7 +53,7 @@ class EdgeTable {
   std::optional<Header> header_in(std::string_view line) const;
   bool adopt_header(std::string_view line);
   bool split_to_width(std::string_view line);
-  bool is_row_with_empty_start(std::string_view line);
+  bool has_empty_first_cell(std::string_view line);
   void read_comment(std::string_view line);
   void refuse_if_a_header(std::string_view comment, char separator) const;
   void refuse_if_a_row(std::string_view comment);
