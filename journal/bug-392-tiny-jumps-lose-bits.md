@@ -1,4 +1,4 @@
-# Bug 392: a tiny jump that equals the distance to the threshold did not fire
+# Bug 392: a tiny jump that equals the distance to the threshold did not fire (partly open)
 
 **Found by.** It was a lead of a model that tested scripts beside NEST 3.10.
 
@@ -9,10 +9,9 @@
 **Fix.** For given weights onto a potential, the planes go up to 53 bits further. That alone mended the reference and the rings, but not the queues: their float32 parts cannot hold such digits, and the engine
 parted from the reference at 1.3e-38. Those digits now go straight into their block. Forcing rings instead would have ruled out sharing by source.
 
-**Cost.** About two more planes, and a block for each pending window, in models with such weights.
+**What failed.** At first every such weight asked for those planes. A tester measured a Gaussian kernel of 20,000 neurons, whose tail is that small: 677 MB in place of 178, 916 MB of `plan` in place of 83, and about twice the time,
+for digits that no ordinary neuron can show. So the planes now come only if all of a projection's doubles onto a population are tiny, and every other model keeps its grid. By the same rule, a stored run is refused by name.
 
-A stored run keeps the grid of its edition. It is refused by name if even a projection's largest weight onto a population lost digits. Refusing more would lock out the tails of ordinary Gaussian kernels.
+**What remains.** Tiny weights beside larger ones of their projection, tiny float32 ones, and [plastic deliveries](bug-450-tiny-plastic-deliveries-lose-bits.md). A weight that is itself below 1.2e-38 is delivered as that size or more, as the manual says.
 
-**What stays.** The manual's limit: a weight that is itself below 1.2e-38 is delivered as that size or more, unless it learns. Planes down to the smallest double would be about thirty.
-
-**Tests.** `GivenWeights.KeepAllDigitsDownToTheSmallestFloat32` (ten failures before), `tests/python/test_nest_limits.py`, and `tiny-jumps` in `tests/cli/test_earlier_releases.py`.
+**Tests.** `GivenWeights.KeepAllDigitsDownToTheSmallestFloat32` (ten failures before), `tests/python/test_nest_limits.py` with an expected failure for the rest, and `tiny-jumps` in `tests/cli/test_earlier_releases.py`.

@@ -55,8 +55,7 @@ TEST(GivenWeights, KeepAllDigitsDownToTheSmallestFloat32) {
   for (const std::string& type :
        {synapse_type("type", "static_synapse"), synapse_type("type", "tsodyks2_synapse", "U = 1, u = 1"),
         synapse_type("type", "stdp_pl_synapse_hom")}) {
-    const std::vector<double> lists[] = {
-        {1.1e-27}, {1.3e-38}, {1.3e-38F}, {15.7, 1.1e-27, 1.7e-33F, 1.3e-38}};
+    const std::vector<double> lists[] = {{1.1e-27}, {1.3e-38}, {15.7, 1.1e-27, 1.7e-33, 1.3e-38}};
     for (const std::vector<double>& gaps : lists) {
       std::string text = type;
       for (const double gap : gaps) {

@@ -32,8 +32,12 @@ def test_a_tiny_release_that_equals_the_threshold_fires():
     assert recorder.n_events == 1
 
 
-def test_a_tiny_jump_that_equals_the_threshold_fires():
-    weights = 1.1e-27 * np.linspace(1, 2, 8)
+BESIDE_LARGER = pytest.mark.xfail(reason="bug 392: beside larger ones, a tiny weight loses bits", strict=True)
+
+
+@pytest.mark.parametrize("largest", [2.2e-27, pytest.param(1.1, marks=BESIDE_LARGER)])
+def test_a_tiny_jump_that_equals_the_threshold_fires(largest):
+    weights = np.append(1.1e-27 * np.linspace(1, 2, 8)[:-1], largest)
     parrot, recorder = nest.Create("parrot_neuron"), nest.Create("spike_recorder")
     still = {"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "tau_m": 1e100}
     neurons = nest.Create("iaf_psc_delta", 8, still | {"V_th": weights.tolist()})

@@ -131,13 +131,10 @@ bool rounds_before_cancelling(const Model& model, const InputGrid& grid) {
          });
 }
 
-/// Whether even the largest of a projection's given weights onto a potential lost digits. Beside larger ones,
-/// the loss is below the last digit of a potential.
 bool rounds_tiny_jumps(const Model& model) {
   return std::ranges::any_of(model.projections, [&](const Projection& projection) {
     return std::ranges::any_of(projection.given, [&](const auto& entry) {
-      return jumps(model.populations[entry.first]) &&
-             has_tiny_digits(std::max(entry.second[0].largest, entry.second[1].largest));
+      return has_only_tiny_jumps(model.populations[entry.first], entry.second);
     });
   });
 }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cfloat>
 #include <set>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -134,10 +133,8 @@ int quantum_of_doubles(const Model& model) {
       const double smallest = std::min(signs[0].smallest_double, signs[1].smallest_double);
       if (smallest == infinity) continue;
       const int needed = exponent_above(smallest) - double_digits - (is_static ? 0 : plastic_room);
-      // A jump as small as the smallest normal float32 keeps all its digits too. That takes much memory, so
-      // a weight that only learns from 0 does not ask for it.
-      const bool is_whole = model.edition >= Release::v0_5_1 && jumps(model.populations[population]) &&
-                            (is_static || smallest > FLT_MIN);
+      const bool is_whole =
+          model.edition >= Release::v0_5_1 && has_only_tiny_jumps(model.populations[population], signs);
       quantum = std::min(quantum, std::max(needed, SumGrid::finest_quantum - (is_whole ? double_digits : 0)));
     }
   }

@@ -5,12 +5,15 @@
 
 namespace spikemux::sim {
 
-bool has_tiny_digits(double weight) { return std::abs(weight) >= FLT_MIN && std::fmod(weight, FLT_MIN) != 0; }
+bool has_only_tiny_jumps(const Population& target, const std::array<GivenWeights, 2>& signs) {
+  const double largest = std::max(signs[0].largest, signs[1].largest);
+  return jumps(target) && largest > FLT_MIN && largest < FLT_MIN * 0x1p52 &&
+         (signs[0].has_doubles() || signs[1].has_doubles());
+}
 
 bool stays_double(const Model& model, SynapseType type, const Population& target, double weight) {
   const SynapseTypeSpec& spec = model.synapse_types[type];
   if (target.model->counts_spikes) return false;
-  if (model.edition >= Release::v0_5_1 && jumps(target) && has_tiny_digits(weight)) return true;
   // What a plastic synapse makes of a float32 is none.
   if (weight == static_cast<float>(weight))
     return model.edition >= Release::v0_5 && jumps(target) && (weight == 0 ? learns(spec) : has_trace(spec));

@@ -22,8 +22,9 @@ inline bool jumps(const Population& population) {
   return population.model->weight_effect == WeightEffect::potential;
 }
 
-/// Whether a weight that is no smaller than the smallest normal float32 has digits below that.
-bool has_tiny_digits(double weight);
+/// Whether even the largest of a projection's doubles onto a potential has digits below the smallest normal
+/// float32. Not so the tail of a kernel, for which further planes would take several times the memory.
+bool has_only_tiny_jumps(const Population& target, const std::array<GivenWeights, 2>& signs);
 
 /// Whether a weight that was given as a number, for a synapse of `type` onto `target`, stays a double.
 bool stays_double(const Model& model, SynapseType type, const Population& target, double weight);
