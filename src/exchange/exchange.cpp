@@ -123,6 +123,8 @@ class Exchange::Impl {
       tables.sorted.emplace(options, workers.size());
       phase = Phase::indexing;
     }
+    std::erase_if(communicator.impl().given_up, [](const auto& each) { return each.expired(); });
+    communicator.impl().given_up.push_back(given_up);
   }
 
   void require(bool in_order, const char* rule) const {
@@ -176,6 +178,15 @@ class Exchange::Impl {
                                 [&](const Reader& reader) { return reader.delivered >= driver->begun(); });
   }
 
+  /// A connect() ends the interval of any Exchange on the communicator, so it must pass on that one's frames.
+  SpikeRouter& router_to_relay() {
+    for (const auto& each : communicator.impl().given_up) {
+      const auto alive = each.lock();
+      if (SpikeRouter* const its_router = alive ? (*alive)() : nullptr) return *its_router;
+    }
+    return router;
+  }
+
   /// The one that the worker is in, which the others may not have begun yet.
   std::uint64_t exchange_of(Worker worker) const {
     require(phase >= Phase::finished, "deliver() must come after exchange()");
@@ -225,6 +236,9 @@ class Exchange::Impl {
   const std::shared_ptr<SaveGuard::Check> save_check = communicator.impl().save_guard.add(this, [this] {
     require(!is_connected() || all_delivered(), "every worker must deliver() before the state is saved");
   });
+  const std::shared_ptr<std::function<SpikeRouter*()>> given_up =
+      std::make_shared<std::function<SpikeRouter*()>>(
+          [this] { return router.is_under_way() && !is_forgotten() ? &router : nullptr; });
 
   alignas(64) Interval interval;
   bool is_known_empty = false;       // to all workers alike, before they deliver
@@ -324,7 +338,7 @@ void Exchange::connect() {
                "every worker must deliver() before connect(), unless cancel_exchange() or join() gave the "
                "interval up");
   self.phase = Phase::finished;
-  self.router.relay_during([&] { compare_options(self.options, self.communicator); });
+  self.router_to_relay().relay_during([&] { compare_options(self.options, self.communicator); });
   self.router.connect();
   self.inbox->connect();
   self.driver->reset();

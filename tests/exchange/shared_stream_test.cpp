@@ -88,13 +88,14 @@ TEST(SharedStream, AnIntervalThatIsDoneAgainHasOnlyItsNewSpikes) {
 }
 
 // Another process may need those frames to meet the spike that makes it cancel too.
-TEST(SharedStream, AProcessThatHasCancelledStillRelaysWhileItConnects) {
+void expect_relays_after_cancel(bool another_connects_first) {
   const CommunicatorOptions options{.routing = Routing::routed, .progress_timeout = std::chrono::seconds(30)};
   for (const Compression compression : {Compression::automatic, Compression::off}) {
     for (const Size size : {Size{5, 1}, Size{9, 3}}) {
       std::atomic<Rank> cancels = 0;
       run_group(make_machines(size.processes, size.machines), options, [&](Communicator& communicator) {
         AllToAll host(communicator, compression);
+        AllToAll another(communicator);
         for (Rank last = 0; last < size.processes; ++last) {
           while (host.rank == last && cancels < (last + 1) * size.processes - 1 &&
                  !communicator.liveness().failed)
@@ -105,6 +106,7 @@ TEST(SharedStream, AProcessThatHasCancelledStillRelaysWhileItConnects) {
           }
           host.cancel();
           ++cancels;
+          if (another_connects_first) another.exchange.connect();
           host.exchange.connect();
           host.begin(9);
           EXPECT_THAT(host.deliver(), testing::AllOf(SizeIs(size.processes), Each(9)));
@@ -113,6 +115,12 @@ TEST(SharedStream, AProcessThatHasCancelledStillRelaysWhileItConnects) {
       });
     }
   }
+}
+
+TEST(SharedStream, AProcessThatHasCancelledStillRelaysWhileItConnects) { expect_relays_after_cancel(false); }
+
+TEST(SharedStream, AProcessThatHasCancelledStillRelaysWhileItConnectsAnotherExchange) {
+  expect_relays_after_cancel(true);
 }
 
 TEST(SharedStream, CancellingWakesTheWorkerThatWaitsForAPeer) {

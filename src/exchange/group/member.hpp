@@ -147,6 +147,8 @@ Epoch join(Communicator& communicator, Epoch floor, const RollCall& stored, Join
 
 namespace spikemux {
 
+class SpikeRouter;
+
 class Communicator::Impl {
  public:
   Impl(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
@@ -158,6 +160,8 @@ class Communicator::Impl {
   bool has_run = false;
   bool is_awaited_in_run = false;  // since the host's own join has met that of the others' run()
   SaveGuard save_guard;
+  /// One for each Exchange: its router, if the host has given up an interval that is still under way.
+  std::vector<std::weak_ptr<std::function<SpikeRouter*()>>> given_up;
   std::uint32_t connects = 0;                    // of all exchanges since the last join, which numbers them
   std::atomic<std::uint32_t> open_exchange = 0;  // the number of the one that is under way, or 0
 };

@@ -45,8 +45,10 @@ class SpikeRouter::Impl final : group::Round::Content {
         post_(member_, group::spike_stream,
               make_plan(member_, member_.options().routing != Routing::routed, shape)) {}
 
+  bool is_under_way() const { return number_ != 0 && open_exchange_ == number_ && epoch_ == member_.check(); }
+
   void relay_during(const std::function<void()>& collective) {
-    if (number_ == 0 || open_exchange_ != number_ || epoch_ != member_.check()) return collective();
+    if (!is_under_way()) return collective();
     bool is_spoilt = false;
     const group::Member::FrameRelay frame_relay = {
         [&] { return is_spoilt ? std::span<const group::Transfer>() : under_way_->missing(); },
@@ -252,6 +254,7 @@ SpikeRouter::SpikeRouter(Communicator& communicator, Placement placement, const 
 
 SpikeRouter::~SpikeRouter() = default;
 
+bool SpikeRouter::is_under_way() const { return impl_->is_under_way(); }
 void SpikeRouter::relay_during(const std::function<void()>& collective) { impl_->relay_during(collective); }
 void SpikeRouter::connect() { impl_->connect(); }
 void SpikeRouter::subscribe(std::span<const std::uint64_t> wanted) { impl_->subscribe(wanted); }

@@ -28,6 +28,8 @@ class SpikeRouter {
   SpikeRouter(Communicator& communicator, Placement placement, const group::RouteShape& shape = {});
   ~SpikeRouter();
 
+  /// Whether the communicator's open exchange is this router's.
+  bool is_under_way() const;
   /// Runs a collective of the main channel, and meanwhile goes on relaying the exchange that is under way. A
   /// peer may need those frames before it can come to that collective.
   void relay_during(const std::function<void()>& collective);
