@@ -17,6 +17,8 @@ namespace {
 /// For an origin that no longer says how far it is saved. A branch that has begun knows its first step.
 constexpr Step unknown_step = max_step;
 
+bool names_only_folder(const Origin& given) { return given.step == 0 && given.model == 0; }
+
 /// As far as this machine's folder tells.
 Origin own_view_of(Disk& disk, const Path& folder) {
   const Digest model = digest_of_files(disk, folder).value_or(0);
@@ -77,10 +79,11 @@ Step stored_first_step(Disk& disk, const Path& folder, Origin origin, Digest mod
 }
 
 /// The run's own folder counts before those of leavers.
-Step first_step_in_any_folder(Disk& disk, const RunOptions& options, Digest model) {
+Step first_step_in_any_folder(Disk& disk, const RunOptions& options, Origin origin, Digest model) {
+  // An origin that was found by its folder may be on a disk that is older than the branch.
+  if (names_only_folder(options.origin.value())) origin.step = unknown_step;
   for (const Path& folder : run_folders_in(disk, options.folder, options.subfolders)) {
-    if (const Step step = stored_first_step(disk, folder, options.origin.value(), model); step > 0)
-      return step;
+    if (const Step step = stored_first_step(disk, folder, origin, model); step > 0) return step;
   }
   return 0;
 }
@@ -88,7 +91,7 @@ Step first_step_in_any_folder(Disk& disk, const RunOptions& options, Digest mode
 }  // namespace
 
 Origin find_origin(Communicator& communicator, Disk& disk, Origin given) {
-  if (given.step > 0 || given.model != 0) return given;
+  if (!names_only_folder(given)) return given;
   const Origin own = is_first_on_machine(communicator) ? own_view_of(disk, given.folder) : Origin();
   const std::vector<std::uint64_t> highest =
       all_reduce(communicator, Channel::main,
@@ -102,13 +105,13 @@ Origin find_origin(Communicator& communicator, Disk& disk, Origin given) {
 }
 
 std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options,
-                                      Digest model) {
-  if (!options.origin) return std::nullopt;
-  Origin origin = *options.origin;
+                                      const std::optional<Origin>& found, Digest model) {
+  if (!found) return std::nullopt;
+  Origin origin = *found;
   const bool lists = is_first_on_machine(communicator);
   const std::vector<std::uint64_t> highest =
       all_reduce(communicator, Channel::main,
-                 {lists ? first_step_in_any_folder(disk, options, model) : 0,
+                 {lists ? first_step_in_any_folder(disk, options, origin, model) : 0,
                   lists ? last_saved_step(disk, options.folder) : 0, origin.unsaved_end},
                  Reduction::max);
   const std::uint64_t first_step = highest[0];

@@ -9,10 +9,10 @@ namespace spikemux::checkpoint {
 /// Collective. The latest that any machine knows of the origin, if the host has given only its folder.
 Origin find_origin(Communicator& communicator, Disk& disk, Origin given);
 
-/// Collective. The options' origin, with an earlier step if the folder holds a branch of `model` from that
-/// one. Throws InputError if a branch would begin before the origin's unsaved end.
+/// Collective. The origin that was `found` for the options' one, with another step if the folder holds a
+/// branch of `model` from that. Throws InputError if a branch would begin before the origin's unsaved end.
 std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options,
-                                      Digest model);
+                                      const std::optional<Origin>& found, Digest model);
 
 /// A start that died before its first save has left copies of the origin's files. If they are of this branch
 /// but for its first step, the leader removes them.

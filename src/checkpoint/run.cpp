@@ -113,7 +113,8 @@ class Runner {
     model_ = simulation_.connect();
     const Placement placement = simulation_.placement().value_or(options_.placement);
     if (options_.origin) with_origin_.origin = find_origin(communicator_, disk_, *options_.origin);
-    const std::optional<Origin> origin = origin_as_begun(communicator_, disk_, with_origin_, model_);
+    const std::optional<Origin> origin =
+        origin_as_begun(communicator_, disk_, options_, with_origin_.origin, model_);
     call_.compare(model_, placement, origin ? origin->step : 0);
     if (origin && origin->step > options_.last_step) {
       throw InputError(

@@ -1,4 +1,6 @@
 // Runs that begin with another run's state and record.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "checkpoint/toy_run.hpp"
@@ -79,6 +81,34 @@ TEST_F(Branch, GoesOnButNeverBeginsIfItsOriginHasLostItsMark) {
   const Outcome refused = run_all(1, 1, 160)[0];
   EXPECT_THAT(refused.error, HasSubstr("no intact saved"));
   EXPECT_EQ(refused.status, 2);
+}
+
+TEST_F(Branch, GoesOnIfItsOriginsOnlyDiskIsOlderThanItsFirstStep) {
+  const Path backup = scratch.path() / "backup";
+  finish(2, 1, 30);
+  std::filesystem::copy(folder(), backup, std::filesystem::copy_options::recursive);
+  finish(2, 1, 53);
+  branch_off();
+  origin_on = [this](Machine machine) { return Origin{origins_folder(machine)}; };
+  finish(2, 2, 130);
+  for (const Path& lost : {origins_folder(0), folder(0)}) std::filesystem::remove_all(lost);
+  std::filesystem::rename(backup, origins_folder(0));
+  EXPECT_EQ(finish(2, 2, 160).result.first_step, 130U);
+}
+
+// Expected to fail: bug 454.
+TEST_F(Branch, GoesOnIfItsOriginsOnlyDiskIsLost) {
+  finish(2, 1, 53);
+  branch_off();
+  const auto kept = origin_on;
+  origin_on = [this](Machine machine) { return Origin{origins_folder(machine)}; };
+  finish(2, 2, 130);
+  for (const Path& lost : {origins_folder(0), folder(0)}) std::filesystem::remove_all(lost);
+  folder_of = [](Machine) { return 11; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_all(1, 1, 160)[0].error, ""), "no intact saved");
+
+  origin_on = kept;
+  EXPECT_EQ(finish(1, 1, 160).result.first_step, 130U);
 }
 
 TEST_F(Branch, MayShareAFolderThoughItsOriginDoesNot) {
