@@ -209,6 +209,30 @@ def test_a_copy_of_an_earlier_releases_folder_never_writes_into_its_files(lab, n
         lab.call("resume", "run", "--duration", duration)
 
 
+@pytest.mark.parametrize("note", ["never written", "another folder's", "damaged", "lost"])
+def test_a_copy_of_a_folder_without_its_own_note_never_writes_into_its_files(lab, note):
+    run = lab.path / "run"
+    if note == "never written":
+        shutil.copytree(ROOT / "tests/data/release-0.5.0/static", run)
+    elif note == "another folder's":
+        lab.call("run", MODEL, "--out", "first")
+        shutil.copytree(lab.path / "first", run)
+    else:
+        lab.call("run", MODEL, "--out", "run")
+        (file,) = run.glob("*.claim")
+        if note == "damaged":
+            file.write_text(file.read_text().replace("inode", "Xnode"))
+        else:
+            file.unlink()
+    move_behind_a_link(lab, "run", "checkpoints", "large")
+    follow(lab, lab.call("resume", "run", "--duration", 210, expect=2).stderr)
+    shutil.copytree(run, lab.path / "shallow", symlinks=True)
+    lab.call("resume", "run", "--duration", 210)
+    before = snapshot(lab.path / "large")
+    assert "cp -aL" in lab.call("resume", "shallow", "--duration", 220, expect=2).stderr
+    assert snapshot(lab.path / "large") == before
+
+
 @needs_gates
 def test_a_run_and_a_reference_never_share_a_linked_record(lab, monkeypatch):
     gates = Gates(lab, monkeypatch)

@@ -64,7 +64,8 @@ def test_a_spare_never_takes_the_room_of_the_next_checkpoint(lab, edges):
 
 def test_an_earlier_release_keeps_a_folder_without_room_for_the_records_copy(lab):
     run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
-    (run / f"run-{json.loads((run / 'run.json').read_text())['run']}.claim").touch()  # as a link asks for
+    note = run / f"run-{json.loads((run / 'run.json').read_text())['run']}.claim"
+    note.write_text(f"{run.stat().st_ino}\n")  # as a link asks for
     before = [(run / name).read_bytes() for name in ("run.json", "report.json")]
     done = resume_with_room(lab, "run/record", 0, "--duration", 150)
     assert done.returncode == 2, done.stderr

@@ -6,6 +6,7 @@
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/inode.hpp"
 #include "launch/folder/manifest.hpp"
+#include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 
@@ -85,6 +86,13 @@ bool are_one_folder(const Path& folder, const Path& other) {
   return shows;
 }
 
+/// The user's word names the folder's inode, so that it does not hold for a copy.
+std::string advice(const Path& note) {
+  return fmt::format(
+      "copy with cp -aL, or if no other folder has a link to the same place, go on after: stat -Lc %i {} > {}",
+      shell_word(note.parent_path()), shell_word(note));
+}
+
 void refuse_if_copy(const Path& link, const Path& folder, const Path& note) {
   const std::optional<Home> home = read_home(note);
   if (!home) return;
@@ -98,22 +106,22 @@ void refuse_if_copy(const Path& link, const Path& folder, const Path& note) {
   }
   if (home->has_moved_to(Home::of(folder))) return;
   throw InputError(fmt::format(
-      "{} is a link, and its folder is a copy of what was {}, or was moved from another file "
-      "system; copy with cp -aL, or if no other folder has a link to the same place, go on after: rm {}",
-      link.string(), home->path.string(), shell_word(note)));
+      "{} is a link, and its folder is a copy of what was {}, or was moved from another file system; {}",
+      link.string(), home->path.string(), advice(note)));
 }
 
-/// An earlier release left no note, so its folder and a copy of that are alike. An empty note is the user's
-/// word.
+/// Without a note, a folder and its copy are alike. Earlier releases left none.
 void refuse_if_unnoted(const Path& link, const Path& folder) {
   const std::optional<Manifest> manifest = readable_manifest(folder);
-  if (!manifest || manifest->run == 0 || manifest->simulated_by.contains(sim::Release::current)) return;
+  if (!manifest || manifest->run == 0 || manifest->reference) return;
+  // A new machine gets its run.json before its note.
+  if (manifest->simulated_by.contains(sim::Release::current) && !has_stored_files(folder)) return;
   const Path note = home_file(folder, manifest->run);
-  if (read_file(note)) return;
+  if (read_file(note) == fmt::format("{}\n", Inode(folder).number) || read_home(note)) return;
   throw InputError(
-      fmt::format("{} is a link, and an earlier release's folder cannot be told from a copy of it; copy with "
-                  "cp -aL, or if no other folder has a link to the same place, go on after: touch {}",
-                  link.string(), shell_word(note)));
+      fmt::format("{} is a link, and its folder cannot be told from a copy, since it is an earlier release's "
+                  "or lacks a note of its own; {}",
+                  link.string(), advice(note)));
 }
 
 }  // namespace

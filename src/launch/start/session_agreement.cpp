@@ -303,9 +303,9 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
       earlier_.keep(home_file(job_.folder, agreed.run));
     }
     remove_report(job_.folder);  // first, lest it be taken for that of a longer run
+    if (!reference_) note_home(job_.folder, agreed.run);  // before run.json asks for it
     write_manifest(job_.folder, agreed);
     if (!reference_) write_spare_manifest(job_.folder, agreed);
-    if (!reference_) note_home(job_.folder, agreed.run);
     claim_linked_folders(job_.folder, agreed.run, earlier_);
     remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
