@@ -197,7 +197,12 @@ RunStatus read_run_status(const Path& folder) {
     std::pair latest(manifest.revision, run.last_saved_step);
     Step saved = run.last_saved_step;
     for (const MachinesFolder& leaver : leavers_in(folder, manifest)) {
-      const RunStatus theirs = read_own_status(leaver.folder);
+      RunStatus theirs;
+      try {
+        theirs = read_own_status(leaver.folder);
+      } catch (const Error&) {
+        continue;  // It tells nothing, but the next one may.
+      }
       const std::pair progress(leaver.manifest.revision, theirs.last_saved_step);
       if (progress > latest && has_ended(run.state) && has_ended(theirs.state)) {
         latest = progress;
@@ -206,7 +211,7 @@ RunStatus read_run_status(const Path& folder) {
       run.last_saved_step = saved = std::max(saved, theirs.last_saved_step);
       run.done_step = std::max(run.done_step, saved);
     }
-  } catch (const Error&) {  // A subfolder that cannot be read tells nothing.
+  } catch (const Error&) {  // Subfolders that cannot be found tell nothing.
   }
   return run;
 }
