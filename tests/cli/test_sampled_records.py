@@ -154,6 +154,19 @@ def test_the_plot_refuses_steps_of_which_only_lost_origins_tell_what_was_recorde
     assert "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
 
 
+@pytest.mark.xfail(reason="bug 67: release 0.5.0 did not mark the steps that it knew nothing of", strict=True)
+def test_a_branch_of_release_0_5_0_counts_no_time_that_its_lost_origins_did_not_record(lab):
+    shutil.copytree(ROOT / "tests/data/release-0.5.0/fourth", lab.path / "fourth")
+    done = lab.call("plot", "fourth", "--output", "p.svg", expect=None)
+    assert done.returncode == 2 or "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
+
+
+@pytest.mark.xfail(reason="bug 67: no file says that the first origin had the same recorders", strict=True)
+def test_the_plot_of_a_line_that_changed_no_recorder_needs_no_origin(lab):
+    shutil.copytree(ROOT / "tests/data/release-0.4.0/right-branches/third", lab.path / "third")
+    lab.call("plot", "third", "--output", "p.svg")
+
+
 @pytest.mark.parametrize("now", ["another run", "the branch itself", "damaged"])
 def test_an_old_branch_asks_only_its_own_intact_origin(lab, now):
     store_nested_branch(lab, "lost")
