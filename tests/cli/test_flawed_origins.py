@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from cluster import Cluster
 from lab import ROOT
 
 BRANCHES = ROOT / "tests/data/release-0.4.0/small-releases-branches"
@@ -37,6 +38,38 @@ def test_a_right_branch_needs_its_origins_only_until_it_has_gone_on(lab):
     for folder in "third", "next":
         lab.call("resume", folder, "--duration", 80)
     lab.call("compare", "third", "next")
+
+
+def resume_beside_a_new_machine(lab, new, *options):
+    """That one works in another folder, so it finds no origin."""
+    cluster = Cluster(lab, 2)
+    (lab.path / "new").mkdir(exist_ok=True)
+    shutil.copy(lab.path / "secret", lab.path / "new")
+    return [
+        lab.start(
+            *("resume", "third", "--duration", 70, *cluster.host_options(each), *options),
+            through=("env", "-C", "new") if each == new else (),
+        )
+        for each in cluster.all
+    ]
+
+
+@pytest.mark.parametrize("new", [0, 1])
+def test_a_new_machine_needs_no_origin_that_another_has(lab, new):
+    shutil.copytree(BRANCHES.with_name("right-branches"), lab.path, dirs_exist_ok=True)
+    lab.call("branch", "third", "--out", "alone", "--duration", 70)
+    commands = resume_beside_a_new_machine(lab, new)
+    assert commands[new].end() == 0 and commands[1 - new].end() == 0
+    lab.call("compare", "alone", "third")
+
+
+def test_a_machine_without_the_origin_takes_no_flawed_one_for_right(lab):
+    shutil.copytree(BRANCHES, lab.path, dirs_exist_ok=True)
+    shutil.copytree(lab.path / "third", lab.path / "new/third")
+    for command in resume_beside_a_new_machine(lab, 1, "--timeout", 10):
+        assert command.end() in (2, 3)  # One may leave before the other has heard the terms.
+    shutil.rmtree(lab.path / "last")
+    assert "must be back" in lab.call("resume", "new/third", "--hosts", "localhost", expect=2).stderr
 
 
 @pytest.mark.xfail(reason="bug 288: no file need have the parameters of three branches back", strict=True)

@@ -48,13 +48,17 @@ bool lacks_an_origin(const sim::Model& model) {
   return earlier && earlier->is_branch;
 }
 
+bool is_judged_with_origins(const Manifest& branch) {
+  return branch.simulated_by.lower_bound(Release::v0_5_1) != branch.simulated_by.end();
+}
+
 /// A branch knows the parameters of two origins at most, and earlier releases judged none. So the origins'
 /// folders are asked. Only flaws of the arithmetic depend on what a branch can change.
 std::string flaw_of_origins(const Manifest& branch, const sim::Model& model, bool is_judged) {
   const Origin origin = branch.origin.value_or(Origin());
   if (origin.step == 0 || branch.edition >= Release::v0_5 || (model.origin && !model.origin->is_branch))
     return {};
-  is_judged = is_judged || branch.simulated_by.lower_bound(Release::v0_5_1) != branch.simulated_by.end();
+  is_judged = is_judged || is_judged_with_origins(branch);
   if (const auto found = judge_origin(origin))
     return found->flaw.empty() ? flaw_of_origins(found->manifest, found->stored.model(), is_judged)
                                : found->flaw;
@@ -100,13 +104,21 @@ Manifest with_earlier_work(const Path& folder, Manifest manifest) {
   return manifest;
 }
 
-void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model) {
+bool clears_origins(const Path& folder, const Manifest& manifest) try {
+  if (!manifest.origin || manifest.edition >= Release::v0_5 || is_judged_with_origins(manifest)) return false;
+  return flaw_of_origins(manifest, StoredModel(folder, manifest).model(), false).empty();
+} catch (const Error&) {
+  return false;
+}
+
+void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model,
+                       bool are_origins_cleared) {
   Step saved = manifest.earlier_step;
   // That release went on with the arithmetic of earlier ones, and did not watch it.
   if (manifest.simulated_by.contains(Release::v0_5))
     saved = std::max(saved, last_saved_step(*make_system_disk(), folder));
   std::string flaw = sim::past_flaw(model, manifest.simulated_by, saved);
-  if (flaw.empty()) flaw = flaw_of_origins(manifest, model, false);
+  if (flaw.empty()) flaw = flaw_of_origins(manifest, model, are_origins_cleared);
   if (flaw.empty()) return;
   throw InputError(
       fmt::format("{} holds a run whose results may be wrong: {}. It can be read, but neither resumed nor "

@@ -17,7 +17,12 @@ void add_earlier_work(Manifest& manifest, const Manifest& other);
 /// Likewise with what the folder's files show, and those of the leavers in it.
 Manifest with_earlier_work(const Path& folder, Manifest manifest);
 
+/// Whether this is an earlier release's branch that is yet to be judged, and this machine can rule out a flaw
+/// of its origins.
+bool clears_origins(const Path& folder, const Manifest& manifest);
+
 /// Throws InputError if an earlier release has simulated this run wrongly, by what `manifest` knows.
-void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model);
+void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model,
+                       bool are_origins_cleared = false);
 
 }  // namespace spikemux::launch

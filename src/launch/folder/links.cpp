@@ -6,7 +6,6 @@
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/inode.hpp"
 #include "launch/folder/manifest.hpp"
-#include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 
@@ -89,7 +88,8 @@ bool are_one_folder(const Path& folder, const Path& other) {
 /// The user's word names the folder's inode, so that it does not hold for a copy.
 std::string advice(const Path& note) {
   return fmt::format(
-      "copy with cp -aL, or if no other folder has a link to the same place, go on after: stat -Lc %i {} > {}",
+      "copy with cp -aL, or if no other folder has a link to the same place, go on after: stat -Lc %i {} > "
+      "{}",
       shell_word(note.parent_path()), shell_word(note));
 }
 
@@ -114,8 +114,6 @@ void refuse_if_copy(const Path& link, const Path& folder, const Path& note) {
 void refuse_if_unnoted(const Path& link, const Path& folder) {
   const std::optional<Manifest> manifest = readable_manifest(folder);
   if (!manifest || manifest->run == 0 || manifest->reference) return;
-  // A new machine gets its run.json before its note.
-  if (manifest->simulated_by.contains(sim::Release::current) && !has_stored_files(folder)) return;
   const Path note = home_file(folder, manifest->run);
   if (read_file(note) == fmt::format("{}\n", Inode(folder).number) || read_home(note)) return;
   throw InputError(

@@ -192,6 +192,7 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
       if (found_probes_ && lock_->alone()) remove_probes(folder, *found_probes_);
     } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_unsaved)) {
       release_linked_folders(folder, job_.manifest.run);
+      if (stored_) disk->remove(home_file(folder, stored_->run));  // which may have come with the model
       status_->supersede_others();
       status_->remove();
       clear_rendezvous(folder);

@@ -64,7 +64,7 @@ class Session {
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
   bool has_gone_on(const Manifest& agreed) const;
-  void adopt(Manifest agreed, Step saved_elsewhere);
+  void adopt(Manifest agreed, Step saved_elsewhere, bool are_origins_cleared);
   Startup::RanksOf ranks_of_members() const;
   Settings own_settings() const;
   std::string describe_saved() const;
@@ -83,6 +83,7 @@ class Session {
   std::optional<Request> unchecked_;  ///< A `run` or `branch` that is yet to be compared with a stored run.
   Reservation cannot_begin_;          ///< See FolderState.
   std::string doubt_;                 ///< Likewise.
+  bool clears_origins_ = false;       ///< See clears_origins().
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
   Step saved_here_ = 0;               ///< Likewise.

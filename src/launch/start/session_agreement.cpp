@@ -37,12 +37,15 @@ Epoch own_epoch(const Path& folder) {
 }  // namespace
 
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
-  if (group_.members > 1) return start_with_others(*connect());
+  if (group_.members > 1) {
+    clears_origins_ = stored_ && damage_.empty() && clears_origins(job_.folder, *stored_);
+    return start_with_others(*connect());
+  }
   if (!damage_.empty())
     throw InputError(damage_ + "; a run goes on only with the model that it started with" +
                      how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
-  adopt(decide(*stored_), 0);
+  adopt(decide(*stored_), 0, false);
   deputy_.reset();
   return {};
 } catch (const InputError& error) {
@@ -107,7 +110,8 @@ MemberState Session::first_state() const {
                                  saved_here_,
                                  doubt_,
                                  cannot_begin_,
-                                 record_identity(job_.folder)};
+                                 record_identity(job_.folder),
+                                 clears_origins_};
   const std::optional<Duration> age = age_of_epoch(job_.folder, request_.host_options, run);
   return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
           .run = run,
@@ -182,7 +186,7 @@ void Session::take_terms(Startup& startup) {
     wanted_.reset();
   }
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
-  startup.while_busy([&] { adopt(*terms.manifest, terms.saved); });
+  startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.are_origins_cleared); });
   startup.start_together();
 }
 
@@ -237,7 +241,9 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
       return;
     }
     earlier_.keep(manifest_file(job_.folder));
+    earlier_.keep(home_file(job_.folder, agreed.run));
     draft.install();
+    note_home(job_.folder, agreed.run);
     write_manifest(job_.folder, manifest);
   };
   startup.while_busy([&] { lock_->exclusively(install); });
@@ -255,7 +261,7 @@ bool Session::has_gone_on(const Manifest& agreed) const {
          (held->simulated_by.contains(sim::Release::current) && own_epoch(job_.folder) > *epoch_at_terms_);
 }
 
-void Session::adopt(Manifest agreed, Step saved_elsewhere) {
+void Session::adopt(Manifest agreed, Step saved_elsewhere, bool are_origins_cleared) {
   const Options own = changed(stored_->options, request_.options);
   agreed.options = changed(own, common_part(agreed.options));
   agreed.files = stored_->files;
@@ -278,7 +284,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   // late.
   add_earlier_work(agreed, *stored_);
   agreed = with_earlier_work(job_.folder, agreed);
-  refuse_flawed_run(job_.folder, agreed, job_.model);
+  refuse_flawed_run(job_.folder, agreed, job_.model, are_origins_cleared);
   agreed.simulated_by.insert(sim::Release::current);
   job_.manifest = agreed;
   job_.note_start = std::bind_front(note_start, job_.folder, request_.host_options, agreed.run);
@@ -302,7 +308,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
       earlier_.keep(spare_manifest_file(job_.folder));
       earlier_.keep(home_file(job_.folder, agreed.run));
     }
-    remove_report(job_.folder);  // first, lest it be taken for that of a longer run
+    remove_report(job_.folder);                           // first, lest it be taken for that of a longer run
     if (!reference_) note_home(job_.folder, agreed.run);  // before run.json asks for it
     write_manifest(job_.folder, agreed);
     if (!reference_) write_spare_manifest(job_.folder, agreed);
