@@ -1,6 +1,7 @@
 #include "simulation/large/large_run.hpp"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 namespace spikemux::simulation {
@@ -136,12 +137,33 @@ Phase LargeRun::pause_beside_starved(Rank paused, Rank observer) {
   return phase;
 }
 
-Phase LargeRun::cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts) {
+std::vector<Route> LargeRun::routes_around(const std::vector<Machine>& side) const {
   std::vector<Route> routes;
   for (Machine other = 0; other < machines_.count(); ++other) {
     if (std::count(side.begin(), side.end(), other) > 0) continue;
     for (const Machine one : side) routes.insert(routes.end(), {{one, other}, {other, one}});
   }
+  return routes;
+}
+
+Phase LargeRun::cut_off_twice(const std::vector<Machine>& side, Duration each) {
+  const std::vector<Route> routes = routes_around(side);
+  for (int cut = 0; cut < 2; ++cut) {
+    network_.network().cut(routes);
+    timeline_.sleep(each);
+    std::map<const Process*, Step> before;
+    for (const Process* process : current_) before[process] = process->communicator->liveness().done_step;
+    network_.network().heal(routes);
+    while (!all([&](const Process& process) {
+      return process.communicator->liveness().done_step > before[&process];
+    }))
+      timeline_.sleep(5us);
+  }
+  return save();
+}
+
+Phase LargeRun::cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts) {
+  const std::vector<Route> routes = routes_around(side);
   network_.network().cut(routes);
   const Ranks inside = ranks_on(side);
   const Ranks outside = all_but(inside);

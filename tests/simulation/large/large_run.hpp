@@ -48,6 +48,8 @@ class LargeRun {
   Phase pause_beside_starved(Rank paused, Rank observer);
   /// Until each side names the other, or else for as long as it `lasts`. The cut then heals.
   Phase cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts = {});
+  /// The second cut begins as soon as all have done a step after the first. Then until a save.
+  Phase cut_off_twice(const std::vector<Machine>& side, Duration each);
   /// How many ranks outside `side` one of them has named while a cut healed.
   std::size_t named_after_healing() const { return named_after_healing_.size(); }
   bool all_know_that_datagrams_are_blocked() const;
@@ -60,6 +62,7 @@ class LargeRun {
   class Process;
 
   void start_process(Rank rank, Duration delay);
+  std::vector<Route> routes_around(const std::vector<Machine>& side) const;
   Ranks all_but(const Ranks& ascending) const;
   bool all(const std::function<bool(const Process&)>& holds) const;
   bool agree_on(const Ranks& observers, const Ranks& missing) const;

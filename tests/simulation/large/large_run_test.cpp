@@ -171,6 +171,16 @@ TEST(LargeRuns, NoticeBlockedDatagramsAndStillNameExactlyTheMissing) {
   });
 }
 
+TEST(LargeRuns, OutlastTwoCutsWithOneStepBetweenThem) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const LargeRun whole(make_machines(2, 2), {.seed = seed}, [](LargeRun& run) {
+      run.start();
+      run.save();
+      EXPECT_TRUE(run.cut_off_twice({1}, CommunicatorOptions{}.timeout * 2 / 3).has_settled);
+    });
+  }
+}
+
 TEST(LargeRuns, NameExactlyTheRanksThatNeverStart) {
   const LargeRun machine(make_machines(160, 4), {},
                          [](LargeRun& run) { expect_in_time(run.start(run.ranks_on({2}))); });
