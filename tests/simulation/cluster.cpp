@@ -366,7 +366,7 @@ void Cluster::on_exit(Process& process) {
 }
 
 // It missed the others' end, which only a fault of that time explains. It may blame only those that have
-// left.
+// left, and beside them those that are down.
 bool Cluster::is_stranded(const Process& process) const {
   std::set<Rank> gone;
   Duration first_left = timeline_.now();
@@ -378,7 +378,13 @@ bool Cluster::is_stranded(const Process& process) const {
   const bool came_late = process.epoch == 0 && has_seen_disk_error();
   if (gone.empty() || !(came_late || first_left <= news_lost_until_)) return false;
   if (process.timed_out_on.empty()) return process.failure.ends_with("have already left the run");
-  return std::ranges::all_of(process.timed_out_on, [&](Rank rank) { return gone.contains(rank); });
+  const std::vector<Process*> alive = processes();
+  const auto has_left = [&](Rank rank) { return gone.contains(rank); };
+  const auto is_away = [&](Rank rank) {
+    return has_left(rank) || std::ranges::count(alive, rank, &Process::rank) == 0;
+  };
+  return std::ranges::any_of(process.timed_out_on, has_left) &&
+         std::ranges::all_of(process.timed_out_on, is_away);
 }
 
 // The first to time out takes the others with it. One that was away meanwhile waits in vain once more.
