@@ -4,10 +4,19 @@
 
 #include "checkpoint/context.hpp"
 #include "checkpoint/mark.hpp"
+#include "checkpoint/sealed_file.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
+
+/// A recovery that was killed in a replay has left its epoch only there, and only a later one clears that up.
+Epoch newest_epoch_of_bases(Disk& disk, const Path& folder) {
+  Epoch newest = 0;
+  for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, states_in(folder, StateKind::base))))
+    newest = std::max(newest, id.epoch);
+  return newest;
+}
 
 /// What all processes must have alike.
 struct Term {
@@ -91,7 +100,8 @@ Epoch Call::join_with_folder() {
   // A later epoch on the disk shows a successor only if the last join has seen that disk.
   Communicator::Impl& own = communicator_.impl();
   if (own.joins > 0 && own.joined_folder != folder.native()) stored.newest = 0;
-  const Epoch epoch = group::join(communicator_, epochs.named, stored, group::Joiner::run);
+  const Epoch floor = std::max(epochs.named, lists ? newest_epoch_of_bases(disk_, folder) : 0);
+  const Epoch epoch = group::join(communicator_, floor, stored, group::Joiner::run);
   own.joined_folder = folder.native();
   return epoch;
 }

@@ -95,6 +95,18 @@ class Retention : public ToyRun {
   }
 };
 
+TEST_F(Retention, RemovesWhatAKilledRecoveryLeftAmongTheBases) {
+  run_on_an_anchor(1, 1, 60);
+  // Its epoch is in no other name.
+  const checkpoint::CheckpointId id{
+      .step = 60, .parts = 1, .epoch = newest_epoch(disk, folder()) + (1U << 30)};
+  const Path scratch = folder() / "checkpoints/bases" / id.name();
+  disk.make_folder(scratch);
+  disk.create(scratch / "brief0.tmp");
+  finish(1, 1, 100);
+  EXPECT_FALSE(fs::exists(scratch));
+}
+
 TEST_F(Retention, ARecoveryInAnotherLayoutMakesNoThirdBase) {
   run_on_an_anchor(2, 1, 60);
   policy.base_period = 20;
