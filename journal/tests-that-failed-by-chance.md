@@ -10,3 +10,4 @@ Most runs had a tracer beside them that held random threads of the test for up t
 | The exchange's `Property.*` | They drew a new seed in each run. None was seen to fail. | A fixed seed; `RC_PARAMS` gives others. |
 | `cli.marks.a_mark_that_is_lost_at_the_end_is_written_anew` | It took the first reading of a segment for the last check. If the first save ends before the run does, that save reads one. | It holds readings only from the last mark on. |
 | `cli.balance.a_replacement_with_less_memory_makes_no_other_rank_grow` | It waited for a first move. If the calibration finds the slow machine slow by chance, none is needed. Pausing that machine meanwhile shows it. | Both begin with room for an equal share only. It still fails without its fix. |
+| `UnsavedSegment.OfALongerCallDoesNotStandInForStepsThatOnlyTheCheckpointHolds` | It hung, waiting for the checkpoint of step 50 to be the newest, while the run had gone on to later ones. | Later checkpoints are held too. |

@@ -34,15 +34,23 @@ class UnsavedSegment : public ToyRun, public testing::WithParamInterface<Machine
 
   /// That of step 50.
   void crash_with_steps_only_in_the_checkpoint(Step last_step) {
+    const auto step_of = [](const Path& parts) {
+      return checkpoint::CheckpointId::parse(parts.filename().string())
+          .value_or(checkpoint::CheckpointId{})
+          .step;
+    };
     const auto has_checkpoint = [&] {
-      const Path parts = checkpoints().back();
-      return parts.filename().string().starts_with("step0000000050") &&
-             disk.list(parts).size() == machines() &&
-             std::ranges::all_of(disk.list(parts),
-                                 [](const std::string& name) { return name.ends_with(".state"); });
+      return std::ranges::any_of(checkpoints(), [&](const Path& parts) {
+        return step_of(parts) == 50 && std::ranges::count_if(disk.list(parts), [](const std::string& name) {
+                                         return name.ends_with(".state");
+                                       }) == machines();
+      });
     };
     before_disk = [&](std::string_view operation, const Path& path) {
-      if (operation != "create" || !path.filename().string().starts_with("steps0000000041")) return;
+      // The run does not wait for its record, so later checkpoints are held too.
+      const bool is_held =
+          path.filename().string().starts_with("steps0000000041") || step_of(path.parent_path()) > 50;
+      if (operation != "create" || !is_held) return;
       while (!has_checkpoint()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
       throw Error("killed");
     };
