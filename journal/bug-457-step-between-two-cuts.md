@@ -8,6 +8,6 @@
 
 **Fix.** The timeout counts from the last new done step at the earliest, since that step took every rank.
 
-**Cost.** A rank that learns of that step late gives up that much later.
+**Cost.** A rank that learns of that step late gives up that much later. A link that returns for neither a step nor a round trip still counts as not having returned.
 
 **Test.** `LargeRuns.OutlastTwoCutsWithOneStepBetweenThem`.

@@ -86,10 +86,11 @@ Since [bug 425](bug-425-stop-in-a-repeated-call-saves-nothing.md) was fixed, a s
 Seed 43041 failed on `2015272`: a cut of 9.47 s ended in a timeout of 10 s. That was right, since the simulated network kept the link stuck for over 0.5 s after the cut, which the rule left out.
 The rule now takes the time that the network drew for that cut, and is otherwise as it was. The seed then passes on that commit, and `planted/early-timeout.patch` is still caught.
 
-That also mends seed 126961 on `b6c3aa6`. Four of about 130,000 others fail there. None loses a step or gives a wrong record. They were read, and not mended or tried on the real programs:
+That also mends seed 126961 on `b6c3aa6`. Four of about 130,000 others fail there. None loses a step or gives a wrong record. They were not tried on the real programs:
 
 | Seed | What happens |
 | --- | --- |
-| 25407 | One process, killed four times and once stopped to move neurons, ends with three bases where two would do. |
-| 79449 | A restarted rank misses the others' end and times out. It also names a rank that is still without power, which the rule does not expect. |
-| 86393, 133447 | Two cuts have a gap of about 0.5 s, and the timeout counts from before it. In the first seed it comes 6.7 s into the second cut, though the run had advanced in the gap. |
+| 25407 | One process, killed four times and once stopped to move neurons, ends with three bases: [bug 458](bug-458-scratch-of-a-killed-recovery.md). |
+| 79449 | A restarted rank misses the others' end and times out. It also names a rank that is still without power, which is right. The rule now allows that, beside a rank that has left. |
+| 86393 | Two cuts with a step between them count as one silence: [bug 457](bug-457-step-between-two-cuts.md). |
+| 133447 | A link returns twice for some milliseconds before a cut that outlasts the timeout. No probe is answered and no step done meanwhile, so the timeout counts from 0.75 s before that cut. This is unchanged. The seed passes now, perhaps only since its draws have changed. |
