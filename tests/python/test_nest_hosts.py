@@ -36,11 +36,19 @@ nest.Simulate(50)
 neurons.I_e = 450.0
 nest.Simulate(20000)
 """
+START_TOGETHER = """
+import os, time
+open("ready", "w").close()
+while not all(os.path.exists(f"../host-{index}/ready") for index in range(COUNT)):
+    time.sleep(0.05)
+"""
 
 
 class Hosts(contextlib.ExitStack):
     def __init__(self, folder, text, count, *options):
         super().__init__()
+        if "--timeout" in options and float(options[options.index("--timeout") + 1]) < PATIENCE_S:
+            text = START_TOGETHER.replace("COUNT", str(count)) + text  # It is too short for Python's start.
         (folder / "script.py").write_text(text)
         (folder / "secret").touch(0o600)
         (folder / "secret").write_text("the secret of this test\n")
@@ -62,6 +70,7 @@ class Hosts(contextlib.ExitStack):
                 stdout=subprocess.PIPE,
                 stderr=errors,
                 text=True,
+                start_new_session=True,  # In the caller's, a paused host would get SIGHUP when a shell ends.
             )
             self.processes.append(self.enter_context(process))
             self.callback(process.kill)
@@ -76,7 +85,10 @@ class Hosts(contextlib.ExitStack):
 
     def ends(self, count=None):
         """The status and output of all scripts, or of the first ones."""
-        outputs = [each.communicate(timeout=PATIENCE_S)[0] for each in self.processes[:count]]
+        deadline = time.monotonic() + PATIENCE_S
+        outputs = [
+            each.communicate(timeout=deadline - time.monotonic())[0] for each in self.processes[:count]
+        ]
         return [(each.returncode, text) for each, text in zip(self.processes, outputs, strict=False)]
 
     def runs_left(self, index):

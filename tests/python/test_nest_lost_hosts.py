@@ -11,7 +11,8 @@ from test_nest_host_faults import FIRST, OTHER, REST, START
 from test_nest_hosts import EVICTING, PATIENCE_S, Hosts, alone
 
 QUICK = ("--evict-after", "3")
-BEYOND_PATIENCE = ("--timeout", str(PATIENCE_S + 20))
+AGES_S = 100 * PATIENCE_S  # A wait for even a small part of it fails the test.
+BEYOND_PATIENCE = ("--timeout", str(AGES_S + 20))
 
 
 def test_the_state_can_be_read_after_two_neighbours_were_evicted_in_turn(tmp_path):
@@ -84,7 +85,7 @@ print(files.n_events, files[1].events["times"][:3])
 @pytest.mark.parametrize("is_evicting", [False, True])
 def test_a_script_that_fails_before_a_reset_is_not_waited_for(is_evicting, tmp_path):
     text = f"{START}if HOST == 2:\n    1 / 0\nnest.ResetKernel()\n{START}{REST}"
-    evicting = ("--evict-after", str(PATIENCE_S + 10)) * is_evicting
+    evicting = ("--evict-after", str(AGES_S)) * is_evicting
     with Hosts(tmp_path, text, 3, *BEYOND_PATIENCE, *evicting) as hosts:
         assert hosts.ends() == [*([FIRST, OTHER] if is_evicting else [(3, "")] * 2), (1, "")]
         assert is_evicting or "the script on host 2 has failed" in hosts.errors[0]
@@ -92,12 +93,24 @@ def test_a_script_that_fails_before_a_reset_is_not_waited_for(is_evicting, tmp_p
 
 def test_a_script_that_fails_before_the_first_host_listens_is_not_waited_for(tmp_path):
     (tmp_path / "late").mkdir()
-    (tmp_path / "late" / "sitecustomize.py").write_text(
-        "import os, time, spikemux.nest\n"  # The slow part of a start is not what the other waits for.
-        "while os.getcwd().endswith('host-0') and not os.path.exists('../failing'):\n"
-        "    time.sleep(0.5)\n"
-    )
-    text = f"import sys\nif sys.argv[1] == '1':\n    open('../failing', 'w').close()\n    1 / 0\n{START}"
+    (tmp_path / "late" / "sitecustomize.py").write_text("""
+import os, sys, time
+def bind_late(event, _):
+    if event == "socket.bind" and os.getcwd().endswith("host-0") and not os.path.exists("../binding"):
+        open("../binding", "w").close()
+        while not os.path.exists("../failing"):
+            time.sleep(0.05)
+        time.sleep(3)
+sys.addaudithook(bind_late)
+""")
+    text = f"""
+import os, sys, time
+if sys.argv[1] == "1":
+    while not os.path.exists("../binding"):
+        time.sleep(0.05)
+    open("../failing", "w").close()
+    1 / 0
+{START}"""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(tmp_path / "late"), prepend=":")
         with Hosts(tmp_path, text, 2, *BEYOND_PATIENCE) as hosts:
