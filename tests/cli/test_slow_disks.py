@@ -86,3 +86,18 @@ def test_a_disk_that_hangs_in_an_eviction_is_evicted_too(lab, monkeypatch):
         runs[4].crash()
         runs[0].when_logged("spikemux: going on without")
         runs[0].when_saved_again()
+
+
+@needs_gates
+def test_a_stop_in_an_eviction_reaches_a_machine_that_is_still_storing_it(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3, "--timeout", 3000)
+    with gates.closed("sync", "/disk3/generation-") as reached:
+        runs.pop().crash()
+        reached()
+        for run in runs[:3]:
+            run.when_logged("trying to go on without")
+        runs[0].when(lambda status: 3 in status["waiting_for"], "a wait for the slow machine")
+        runs[0].stop(signal.SIGTERM)
+        assert [run.end() for run in runs[:3]] == [3] * 3
+    assert runs[3].end() == 3

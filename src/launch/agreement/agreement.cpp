@@ -151,6 +151,14 @@ void Agreement::stand_in_during(const std::function<void()>& work) {
   done.get();
 }
 
+void Agreement::heed_held_back_stops() {
+  for (const auto& [from, message] : held_back_) {
+    const std::optional<MemberState> state = MemberState::decode(message, machine_count_, scheduler_.now());
+    if (state && state->objection.empty() && heeds_stop_of(from, *state))
+      own_.stop = std::max(own_.stop, state->stop);
+  }
+}
+
 void Agreement::report(const RankHealth& ranks) {
   is_held_up_ = ranks.are_held_up || !ranks.are_working || ranks.are_starved;
   is_starved_ = ranks.are_starved;

@@ -93,6 +93,8 @@ class Agreement final : private Receiver {
 
   /// For Callbacks::store. Has another thread run `work`, and meanwhile answers as a member that reads.
   void stand_in_during(const std::function<void()>& work);
+  /// In place of a next turn. Those that have asked for a stop meanwhile may be gone before they are called.
+  void heed_held_back_stops();
 
   /// Call it before a turn, and only with the ranks of the generation that own() shows.
   void report(const RankHealth& ranks);

@@ -135,6 +135,12 @@ Dismissal AgreementProcess::take_part(Transport& transport) const {
                        .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
                        .is_displaced = is_displaced});
 
+  const auto pass_on_stop = [&] {
+    if (const Stop theirs = agreement.own().stop; theirs > stop_in(notes)) {
+      notes.front().ask_to_stop(theirs);
+      kill(launcher_pid, theirs == Stop::urgent ? SIGTERM : SIGUSR1);
+    }
+  };
   SignalQueue signals;
   RankWatch rank_watch(notes);
   bool has_joined = state.history.has_joined() || notes.front().noted != 0;
@@ -160,15 +166,14 @@ Dismissal AgreementProcess::take_part(Transport& transport) const {
     const MachineSet starved = agreement.starved();
     for (std::size_t position = 0; position < starved_machines.size(); ++position)
       starved_machines[position] = contains(starved, state.history.latest().machines[position]);
-    if (const Stop theirs = agreement.own().stop; theirs > stop_in(notes)) {
-      notes.front().ask_to_stop(theirs);
-      kill(launcher_pid, theirs == Stop::urgent ? SIGTERM : SIGUSR1);
-    }
+    pass_on_stop();
     // SIGINT is passed on as SIGTERM, since the launcher may have had it too, and would take it for a second
     // Ctrl-C.
     if (const auto signal = signals.wait(is_leaving ? Agreement::tick : Duration()))
       kill(launcher_pid, signal == SIGINT ? SIGTERM : *signal);
   }
+  agreement.heed_held_back_stops();
+  pass_on_stop();
   return Dismissal::none;
 }
 
