@@ -211,3 +211,16 @@ def test_automatic_shares_refuse_no_layout_over_a_share_that_it_need_not_have(la
     cluster = Cluster(lab, 2)
     runs = [cluster.run(each, *layout, model="model.toml") for each in cluster.all]
     assert [run.end() for run in runs] == [0, 0]
+
+
+def test_a_limit_of_the_engine_after_an_eviction_is_a_fault_and_no_bad_input(lab):
+    projection = 'indegree = 2\ndelay = { distribution = "uniform", min = 0.1, max = 3000.0 }'
+    write_model(lab, 100_000, 380_000, 'model = "iaf_psc_alpha"', projection)
+    options = ("--processes", 3, "--threads", 1, "--evict-after", 5, "--checkpoint-every", 1)
+    cluster = Cluster(lab, 3)
+    runs = [cluster.run(each, *options, model="model.toml") for each in cluster.all]
+    for run in runs:
+        run.when_saved_again()
+    runs.pop().crash()
+    assert [run.end() for run in runs] == [3, 3]
+    assert "without the evicted machines, 190000 neurons for each worker" in runs[0].log

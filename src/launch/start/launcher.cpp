@@ -227,8 +227,12 @@ class Launcher {
       if (!contains(generation.machines, (generation.machines[member] + 1) % list_.count()))
         job.before_gaps.push_back(member);
     }
-    job.misfit = find_misfit(job.model, job.settings, group);
-    job.largest_share = largest_share(job.model, job.settings, group);
+    try {
+      job.misfit = find_misfit(job.model, job.settings, group);
+      job.largest_share = largest_share(job.model, job.settings, group);
+    } catch (const InputError& limit) {  // of the engine, which the user's own layout has kept
+      job.misfit = limit.what();
+    }
     return job;
   }
 
