@@ -1,7 +1,10 @@
 """Hosts of a script that are lost as a run starts, with what they have saved."""
 
+import time
+
+import pytest
 from test_nest_host_faults import FIRST, OTHER, REST, START
-from test_nest_hosts import NETWORK, Hosts, alone
+from test_nest_hosts import NETWORK, PATIENCE_S, Hosts, alone
 
 QUICK = ("--evict-after", "2", "--timeout", "7")
 DEAD = (9, "")
@@ -66,3 +69,33 @@ print(neuron.V_m)
     reading = (0, alone(text, tmp_path))
     with Hosts(tmp_path, text, 5, "--evict-after", "3") as hosts:
         assert hosts.ends() == [reading, DEAD, DEAD, reading, reading]
+
+
+def test_the_others_go_on_if_a_host_dies_that_alone_has_set_up_a_shared_folder(tmp_path):
+    fault = f"""{HOOK}
+def die_in_the_folder():
+    wait("../shared/run-2/run.json")
+    time.sleep(1)  # Its program has then done all that it can do alone.
+    die(None)
+if HOST == 2:
+    threading.Thread(target=die_in_the_folder, daemon=True).start()
+for host in (0, 1):
+    before(host, "branch", lambda _: wait("../dead"))
+"""
+    options = ("--evict-after", "4", "--timeout", "12", "--out", "../shared")
+    with Hosts(tmp_path, START + fault + REST, 3, *options) as hosts:
+        hosts.processes[2].wait(PATIENCE_S)
+        time.sleep(1)  # Its program dies too. If it is still there, the others only take longer.
+        (tmp_path / "dead").touch()
+        assert hosts.ends() == [FIRST, OTHER, DEAD]
+
+
+@pytest.mark.parametrize("earlier_hosts", [1, 4])
+def test_an_earlier_scripts_runs_are_refused_though_hosts_may_be_lost(earlier_hosts, tmp_path):
+    (earlier := tmp_path / "earlier").mkdir()
+    options = ("--evict-after", "60", "--out", str(tmp_path / "shared"))
+    with Hosts(earlier, START, earlier_hosts, *options) as hosts:
+        assert hosts.ends() == [(0, "")] * earlier_hosts
+    with Hosts(tmp_path, START, 3, *options) as hosts:
+        assert hosts.ends() == [(2, "")] * 3
+        assert all("already holds a run" in errors for errors in hosts.errors)

@@ -181,11 +181,13 @@ class Hosts:
         with self._carrying_out(order):
             yield
 
-    def may_mend(self, error: SpikemuxError) -> bool:
+    def may_mend(self, error: SpikemuxError, folder: Path) -> bool:
         """Whether a run may have failed for a lost host. With any other error, this one leaves at once."""
-        return isinstance(error, RunStopped) or (
-            self.are_several and self._terms["lost_origin"] in str(error)
-        )
+        if isinstance(error, RunStopped) or not self.are_several:
+            return isinstance(error, RunStopped)
+        if self._terms["taken_folder"] in str(error):  # One may have set it up, and died before any agreed.
+            return not any(folder.glob("generation-*.json"))
+        return self._terms["lost_origin"] in str(error)
 
     def regroup(self, folder: Path, is_final: Callable[[], bool]) -> bool:
         """Within a meeting, after a run has stopped. Whether those that have come may retry.

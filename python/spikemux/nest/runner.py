@@ -319,7 +319,9 @@ class Runner:
             with bound_by(bond):
                 done = simulate()
         except SpikemuxError as error:
-            if hosts.may_mend(error) and hosts.regroup(folder, lambda: _is_final(folder, first_step())):
+            if hosts.may_mend(error, folder) and hosts.regroup(
+                folder, lambda: _is_final(folder, first_step())
+            ):
                 raise _HostsLost from error
             raise
         hosts.note_run(done)

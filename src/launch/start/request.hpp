@@ -7,6 +7,9 @@
 
 namespace spikemux::launch {
 
+/// In the refusal of a new run. A script's hosts know it by them.
+inline constexpr const char* taken_folder_words = "already holds a run; choose another --out";
+
 enum class TransportChoice { automatic, tcp, mpi };
 
 struct Request {

@@ -92,8 +92,8 @@ void Session::refuse_if_taken(bool alone) const {
     if (const std::string mend = has_manifest(folder) ? "" : how_to_mend(folder); !mend.empty())
       throw InputError(
           fmt::format("{} already holds a run, which has lost its run.json{}", folder.string(), mend));
-    throw InputError(fmt::format("{} already holds a run; choose another --out, or go on with: {}",
-                                 folder.string(), group_.resume_command));
+    throw InputError(
+        fmt::format("{} {}, or go on with: {}", folder.string(), taken_folder_words, group_.resume_command));
   }
 }
 
