@@ -48,3 +48,16 @@ def test_a_history_that_cannot_be_stored_in_an_eviction_stops_all(lab, monkeypat
     assert f"generation-{failing}.json" in runs[failing].log
     assert not any("going on without" in run.log for run in runs)
     cluster.finish("--evict-after", "never")
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 460: at a start, such a machine leaves without a word", strict=True)
+def test_a_history_that_cannot_be_stored_at_a_resume_stops_all(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3))
+    with gates.closed("sync", "/disk1/generation-", error=errno.EIO):
+        runs = [cluster.resume(each, "--evict-after", 3, "--timeout", 12) for each in (0, 1)]
+        assert [run.end() for run in runs] == [3, 3]
+    assert "generation-1.json" in runs[1].log
+    assert "stopped on request" in runs[0].log

@@ -1,5 +1,7 @@
 """What the script of a host that is gone, or that the others have evicted, still does to them."""
 
+import signal
+
 import pytest
 import spikemux
 from test_nest_frozen_hosts import wait_until
@@ -27,9 +29,6 @@ def build():
     nest.Connect(nest.Create("iaf_psc_exp", params={"I_e": 500.0}), recorder)
 
 build()
-open("ready", "w").close()
-while not all(os.path.exists(f"../host-{index}/ready") for index in range(3)):
-    time.sleep(0.05)  # The short timeout is not for Python's start.
 nest.Simulate(1)
 try:
     nest.Simulate(49)
@@ -60,3 +59,12 @@ def test_the_others_go_on_if_only_a_hosts_python_is_killed_in_a_simulate(victim,
         left = [end for index, end in enumerate(hosts.ends()) if index != victim]
         assert left == [(0, alone(text, tmp_path)), (0, "0\n")]
         assert not hosts.runs_left(victim)
+
+
+def test_a_sigterm_of_one_hosts_python_in_a_simulate_makes_all_save_and_stop(tmp_path):
+    with Hosts(tmp_path, START + "nest.Simulate(1e8)\n", 3, "--evict-after", "60", "--out", "kept") as hosts:
+        runs = [spikemux.Run(folder / "kept" / "run-1") for folder in hosts.folders]
+        wait_until(lambda: all(run.status().done_step > 1000 for run in runs))
+        hosts.processes[2].terminate()
+        assert hosts.ends() == [(3, ""), (3, ""), (-signal.SIGTERM, "")]
+        assert runs[0].status().last_saved_step > 1000
