@@ -101,3 +101,17 @@ def test_a_stop_in_an_eviction_reaches_a_machine_that_is_still_storing_it(lab, m
         runs[0].stop(signal.SIGTERM)
         assert [run.end() for run in runs[:3]] == [3] * 3
     assert runs[3].end() == 3
+
+
+@needs_gates
+def test_a_machine_that_is_slow_to_read_its_epoch_at_a_resume_is_waited_for(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3))
+    with gates.closed("sync", "/disk2/checkpoints") as reached:
+        runs = [cluster.resume(2, "--evict-after", 5)]
+        reached()
+        runs += [cluster.resume(each, "--evict-after", 5) for each in (0, 1)]
+        time.sleep(15)
+    runs[1].when_saved_again()
+    assert not any("without" in run.log for run in runs)

@@ -54,7 +54,7 @@ class Session {
   bool speaks() const;
 
   std::optional<Ending> own_finish() const;
-  std::optional<Ending> start_with_others(Transport& transport);
+  std::optional<Ending> start_with_others(Transport& transport, MemberState first);
   MemberState first_state() const;
   void store_history(const MemberState& own) const;
   Agreement::Callbacks callbacks(const Machines& machines) const;

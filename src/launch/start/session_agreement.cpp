@@ -39,7 +39,8 @@ Epoch own_epoch(const Path& folder) {
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
   if (group_.members > 1) {
     clears_origins_ = stored_ && damage_.empty() && clears_origins(job_.folder, *stored_);
-    return start_with_others(*connect());
+    MemberState first = first_state();  // it syncs, so the deputy must still answer for this member
+    return start_with_others(*connect(), std::move(first));
   }
   if (!damage_.empty())
     throw InputError(damage_ + "; a run goes on only with the model that it started with" +
@@ -74,9 +75,9 @@ std::optional<Ending> Session::own_finish() const {
   return {};
 }
 
-std::optional<Ending> Session::start_with_others(Transport& transport) {
+std::optional<Ending> Session::start_with_others(Transport& transport, MemberState first) {
   deputy_.reset();
-  Startup startup(transport, group_, job_.folder, first_state(), own_settings(),
+  Startup startup(transport, group_, job_.folder, std::move(first), own_settings(),
                   callbacks(transport.machines()), *status_, ranks_of_members());
   try {
     // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
