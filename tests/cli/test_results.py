@@ -229,7 +229,7 @@ def test_plan_of_many_neurons_with_few_synapses(lab):
 
 
 def test_progress_is_a_plain_line_in_a_log(lab):
-    run = lab.start_endless(2)
+    run = lab.start_endless(1)  # A second rank that stalls would rightly add a line.
     run.when_logged(" left\n")
     assert re.fullmatch(
         r"(spikemux: [\d.]+ of 100000000 ms, real-time factor .* saved until .* left\n)+", run.log
