@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 from cluster import Cluster
-from lab import ROOT
+from gates import Gates, needs_gates
+from lab import ROOT, until
 
 BRANCHES = ROOT / "tests/data/release-0.4.0/small-releases-branches"
 FLAW = "dropped digits of the small releases"
@@ -88,3 +89,29 @@ def test_an_origin_that_has_given_up_its_room_is_still_asked(lab, name):
     shutil.copytree(BRANCHES, lab.path, dirs_exist_ok=True)
     shutil.rmtree(lab.path / "mid" / name)
     assert FLAW in lab.call("resume", "last", "--duration", 60, expect=2).stderr
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 473: a machine that has judged the origins no longer clears them")
+def test_origins_stay_cleared_after_a_crash_in_the_first_resume(lab, monkeypatch):
+    gates, cluster = Gates(lab, monkeypatch), Cluster(lab, 2)
+    shutil.copytree(BRANCHES.with_name("right-branches"), lab.path, dirs_exist_ok=True)
+    shutil.copytree(lab.path / "third", lab.path / "new/third")
+    shutil.copy(lab.path / "secret", lab.path / "new")
+
+    def resume(*options):
+        return [
+            lab.start("resume", "third", *cluster.host_options(each), *options, through=through)
+            for each, through in enumerate([("env", "-C", "new"), ()])
+        ]
+
+    manifest = lab.path / "third/run.json"
+    before = manifest.read_text()
+    with gates.closed("sync", "/new/third/run.json") as reached:
+        runs = resume()
+        reached()
+        until(lambda: manifest.read_text() != before)
+        for run in runs:
+            run.process.kill()
+            run.end()
+    assert [run.end() for run in resume("--duration", 70, "--timeout", 10)] == [0, 0]

@@ -283,3 +283,21 @@ def test_a_linked_folder_goes_on_under_a_second_mount(lab):
     if not (lab.path / "mounted").exists():
         pytest.skip("bindfs cannot mount here")
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.xfail(reason="bug 471: a folder without a readable manifest passes for a new disk", strict=True)
+def test_a_copy_without_a_note_and_a_whole_manifest_never_writes_into_its_originals_files(lab):
+    cluster = Cluster(lab, 2)
+    runs = [cluster.run(each, "--processes", 2, "--threads", 1, "--duration", 20) for each in cluster.all]
+    assert [run.end() for run in runs] == [0, 0]
+    disk, large = lab.path / "disk1", lab.path / "large"
+    (disk / "checkpoints").rename(large)
+    (disk / "checkpoints").symlink_to(large)
+    next(disk.glob("*.claim")).unlink()  # as in a folder of 0.5.0
+    for each in cluster.all:
+        shutil.copytree(lab.path / cluster.folders[each], lab.path / f"copy{each}", symlinks=True)
+        cluster.folders[each] = f"copy{each}"
+    (lab.path / "copy1/run.json").write_text("x\n")
+    before = set(large.iterdir())
+    runs = [cluster.resume(each, "--duration", 40) for each in cluster.all]
+    assert runs[1].end() == 2 and set(large.iterdir()) == before

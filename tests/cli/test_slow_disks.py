@@ -7,7 +7,7 @@ import time
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import send
+from lab import ENDLESS, send, until
 
 
 @needs_gates
@@ -115,3 +115,33 @@ def test_a_machine_that_is_slow_to_read_its_epoch_at_a_resume_is_waited_for(lab,
         time.sleep(15)
     runs[1].when_saved_again()
     assert not any("without" in run.log for run in runs)
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 466: the thread that answers the others also writes")
+def test_a_machine_that_is_slow_to_write_the_fetched_model_is_waited_for(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3))
+    shutil.rmtree(lab.path / "disk2")
+    with gates.closed("write", "/disk2/model.2.tmp") as reached:
+        runs = [cluster.resume(each, "--evict-after", 5) for each in cluster.all]
+        reached()
+        time.sleep(15)
+    runs[1].when_saved_again()
+    assert not any("without" in run.log for run in runs)
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 472: nothing waits for a pending automatic save")
+def test_a_hung_disk_is_evicted_with_automatic_saves(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    cluster = Cluster(lab, 3)
+    options = ("--processes", 3, "--threads", 1, "--evict-after", 5, "--progress-timeout", 15)
+    runs = [cluster.run(each, *ENDLESS, *options, "--checkpoint-every", "auto") for each in cluster.all]
+    runs[0].when(lambda status: status["done_step"] > 0, "a step")
+    with gates.closed("sync", "/disk2/") as reached:
+        reached()
+        deadline = time.monotonic() + 25
+        until(lambda: "going on without" in runs[0].log or time.monotonic() > deadline)
+        assert "going on without" in runs[0].log

@@ -127,3 +127,24 @@ print(nest.biological_time, recorder.n_events)
 """
     with Hosts(tmp_path, text, 3, *EVICTING, "--checkpoint-every", "never") as hosts:
         assert hosts.ends()[:2] == [(0, "100.0 6\n"), (0, "100.0 0\n")], hosts.errors[0]
+
+
+@pytest.mark.xfail(reason="bug 465: a refused first Simulate leaves no round open")
+def test_a_busy_host_is_waited_for_after_a_refused_trial(tmp_path):
+    text = """
+import sys, time
+import nest
+for trial, v_reset in enumerate([-70.0, 0.0, -70.0]):
+    nest.ResetKernel()
+    nest.Create("iaf_psc_exp", params={"I_e": 500.0, "V_reset": v_reset})
+    if trial == 2 and sys.argv[1] == "2":
+        time.sleep(12)
+    try:
+        nest.Simulate(50)
+    except Exception as error:
+        if "V_reset" not in str(error):
+            raise
+print(nest.biological_time)
+"""
+    with Hosts(tmp_path, text, 3, "--evict-after", "5", "--timeout", "18") as hosts:
+        assert hosts.ends() == [(0, "50.0\n")] * 3

@@ -99,3 +99,23 @@ def test_an_earlier_scripts_runs_are_refused_though_hosts_may_be_lost(earlier_ho
     with Hosts(tmp_path, START, 3, *options) as hosts:
         assert hosts.ends() == [(2, "")] * 3
         assert all("already holds a run" in errors for errors in hosts.errors)
+
+
+@pytest.mark.xfail(reason="bug 468: the refusal of the folder is passed on as it is")
+def test_a_host_that_dies_in_a_shared_folder_is_no_bad_input_without_evictions(tmp_path):
+    fault = f"""{HOOK}
+def die_in_the_folder():
+    wait("../shared/run-2/run.json")
+    time.sleep(1)
+    die(None)
+if HOST == 2:
+    threading.Thread(target=die_in_the_folder, daemon=True).start()
+for host in (0, 1):
+    before(host, "branch", lambda _: wait("../dead"))
+"""
+    options = ("--evict-after", "never", "--timeout", "12", "--out", "../shared")
+    with Hosts(tmp_path, START + fault + REST, 3, *options) as hosts:
+        hosts.processes[2].wait(PATIENCE_S)
+        time.sleep(3)
+        (tmp_path / "dead").touch()
+        assert [status for status, _ in hosts.ends(2)] == [3, 3]
