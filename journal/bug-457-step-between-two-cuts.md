@@ -1,4 +1,4 @@
-# Bug 457: two cuts with a step between them counted as one silence
+# Bug 457: two cuts with a step between them counted as one silence (open)
 
 **Found by** a model that ran further seeds of the fault simulation (86393). It was not tried on the real programs.
 
@@ -6,8 +6,7 @@
 
 **Cause.** Only a probe's round trip ended a peer's silence, and the link did not last for one.
 
-**Fix.** The timeout counts from the last new done step at the earliest, since that step took every rank.
+**What failed.** Counting the timeout from the last done step mended it, but a step takes every rank and not every link. That caused [bug 467](bug-467-cut-link-of-the-copies.md), which is far worse, so it was undone.
+A step may excuse only the peers that the main channel has waited for; that was not tried.
 
-**Cost.** A rank that learns of that step late gives up that much later. A link that returns for neither a step nor a round trip still counts as not having returned.
-
-**Test.** `LargeRuns.OutlastTwoCutsWithOneStepBetweenThem`.
+**Test.** `LargeRuns.OutlastTwoCutsWithOneStepBetweenThem`, as expected to fail.

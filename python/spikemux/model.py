@@ -143,7 +143,11 @@ class Model:
             if isinstance(edges := projection["file"], EdgeArrays):
                 edges = save_edges([edges], path, number)[0]
             elif is_linked:
-                _refuse_namesake(edges, real.parent / os.path.relpath(edges, path.parent.resolve()))
+                beside_link = os.path.relpath(edges, path.parent.resolve())
+                _refuse_namesake(edges, real.parent / beside_link)
+                if beside_link in _edge_names_in(real):  # Other links may have edges of their own there.
+                    projection["file"] = beside_link
+                    continue
             projection["file"] = os.path.abspath(edges) if is_linked else os.path.relpath(edges, real.parent)
         replace_text(path, format_document(document))
         return path
@@ -153,6 +157,14 @@ class Model:
         added: Table = own_copy(table)
         self.document.setdefault(section, []).append(added)
         return added
+
+
+def _edge_names_in(file: Path) -> set[str]:
+    try:
+        document = tomllib.loads(file.read_text(encoding="utf-8-sig"))
+    except (OSError, ValueError):
+        return set()
+    return {os.path.normpath(str(projection["file"])) for projection in _projections_with_files(document)}
 
 
 def _refuse_namesake(edges: PathLike, namesake: Path) -> None:

@@ -28,8 +28,8 @@ endmacro()
 # These mostly wait, or start the program hundreds of times. The threads and messages that they use are also those of
 # test_hosts.py, test_members.py and test_evictions.py.
 if(SPIKEMUX_SANITIZE)
-  leave_out(changed_lists cut_off_witness evicted_machines identity job_script leftover_folders majorities old_disks
-            last_save one_disk reboots rejoining restarted_leader shared_votes starved_ranks upgraded_clusters)
+  leave_out(changed_lists cut_copies cut_off_witness evicted_machines identity job_script leftover_folders majorities
+            old_disks last_save one_disk reboots rejoining restarted_leader shared_votes starved_ranks upgraded_clusters)
 endif()
 # These are about input and folders, which one thread reads.
 if(SPIKEMUX_SANITIZE MATCHES thread)

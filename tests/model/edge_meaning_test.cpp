@@ -96,6 +96,23 @@ TEST_F(EdgeMeaningTest, AnEmptyTitleBeforeOneWithAMarkIsAColumn) {
   EXPECT_EQ(read("\t# source\ttarget\tweight\tdelay\n1\t2\t5\t1\n"), "1>2 5 10;");
 }
 
+TEST_F(EdgeMeaningTest, ACellOfMarksAloneBeforeATabMakesNoComment) {
+  const std::string titles = "source\ttarget\tweight\tdelay\n";
+  expect_newly_refused(titles + "1\t2\t5\t1\n###\t4\t5\t1\n", "begins with '###'", "1>2 5 10;");
+  EXPECT_EQ(read("note\tunit\t" + titles + "\t%\t3\t4\t5\t1\n"), "3>4 5 10;");
+  EXPECT_EQ(read(titles + "#\t3\t4\t5\t1\n#\ta\tb\tc\n1\t2\t5\t1\n"), "1>2 5 10;");
+}
+
+TEST_F(EdgeMeaningTest, ANoteOfTwoLinesHidesNoRowThatBeginsLikeAComment) {
+  expect_newly_refused("label,source,target,weight,delay,note\na,1,2,5,1,b\n#1f77b4,3,4,5,1,\"see\n#12\"\n",
+                       "needs quotes", "1>2 5 10;");
+}
+
+TEST_F(EdgeMeaningTest, DittoMarksJoinNoRowsBetweenSpaces) {
+  expect_newly_refused("source target weight delay note\n1 2 0.5 1 \"\n5 6 0.5 1 \"\n", "e.csv:2: a quote",
+                       "1>2 0.5 10;");
+}
+
 TEST_F(EdgeMeaningTest, StrayQuotesJoinNoRows) {
   expect_newly_refused("source,target,weight,delay,note\n1,2,5,1,\"\n3,4,5,1,\"\n", "e.csv:2: a quote",
                        "1>2 5 10;");

@@ -82,6 +82,15 @@ def test_loading_and_saving_through_a_link_keeps_the_real_models_edges(tmp_path)
     assert edges_in(file)[0, 2] == edges_in(link)[0, 2] == 2
 
 
+def test_a_save_through_one_link_leaves_another_its_own_edges(tmp_path):
+    links = {weight: pair(weight).save(tmp_path / f"subject{weight}/model.toml") for weight in (1, 2)}
+    for link in links.values():
+        link.replace(tmp_path / "model.toml")
+        link.symlink_to("../model.toml")
+    spikemux.Model.load(links[1]).save(links[1])
+    assert [edges_in(link)[0, 2] for link in links.values()] == [1, 2]
+
+
 def test_a_refused_save_leaves_the_earlier_model(tmp_path):
     file = pair(1).save(tmp_path / "model.toml")
     faulty = pair(9)

@@ -332,7 +332,6 @@ void Watch::on_contact(Rank peer) {
 
 void Watch::set_done_step(Step step) {
   if (done_step_ == 0 && step > 0) saved_step_ = 0;
-  if (step > done_step_) advanced_at_ = clock_;
   done_step_ = step;
 }
 
@@ -345,9 +344,8 @@ std::optional<Watch::Expiry> Watch::check_limits() {
   for (const Rank rank : needed_) {
     const bool may_have_left = allows_departures_ && roster_.is_vacant(rank);
     const Duration limit = may_have_left ? std::min(departed_after, timeout_) : timeout_;
-    // A done step took every rank, even if its link did not last for a probe's round trip.
-    const Duration silence = std::min(unanswered_for(rank), clock_ - advanced_at_);
-    if (silence >= limit) return Expiry{true, silent_.empty() ? std::vector{rank} : silent_, limit};
+    if (unanswered_for(rank) >= limit)
+      return Expiry{true, silent_.empty() ? std::vector{rank} : silent_, limit};
   }
   // The wait for a silent rank has its own limit, which may be the longer one.
   if (!stall_ || waited() - std::min(alarmed_in_stall_, timeout_) < progress_timeout_) return std::nullopt;

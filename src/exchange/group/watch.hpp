@@ -122,7 +122,6 @@ class Watch {
   bool allows_departures_ = false;
 
   Step done_step_ = 0;
-  Duration advanced_at_{};
   Step saved_step_ = 0;
   bool has_news_ = false;  // that is not to wait for the next probe
 

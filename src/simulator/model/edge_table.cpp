@@ -99,6 +99,12 @@ bool may_be_a_cell(std::string_view comment) {
          comment.substr(text).starts_with(trimmed(comment.substr(text)));
 }
 
+/// Whether a tab follows the marks, which may end a cell such as ###.
+bool is_bare_mark(std::string_view comment) {
+  const std::size_t text = comment.find_first_not_of("#%", comment.find_first_of("#%"));
+  return text != none && comment[text] == '\t';
+}
+
 /// Whether a tab before a # ends an empty title, such as that of a table's index. Before a known title it
 /// indents a commented header.
 bool has_empty_first_title(std::string_view line) {
@@ -221,7 +227,8 @@ bool EdgeTable::split_to_width(std::string_view line) {
 bool EdgeTable::has_empty_first_cell(std::string_view line) {
   if (!is_since_0_5_1_) return false;
   if (has_empty_first_title(line)) return true;
-  if (!may_be_a_cell(line) || !split_to_width(line) || !fields_.front().empty()) return false;
+  if (!(may_be_a_cell(line) || is_bare_mark(line)) || !split_to_width(line) || !fields_.front().empty())
+    return false;
   return std::ranges::any_of(fields_, [](std::string_view field) { return number_in(field).has_value(); });
 }
 
@@ -249,8 +256,13 @@ void EdgeTable::read_comment(std::string_view line) {
 /// A spreadsheet's errors begin with #, in each language otherwise, and so do colours and some labels.
 void EdgeTable::refuse_if_a_row(std::string_view comment) {
   const std::size_t text = comment.find_first_not_of("#%");
-  if (!may_be_a_cell(comment) || !split_to_width(comment)) return;
-  const bool is_commented_out = header_.columns.front() != other && number_in(fields_.front().substr(text));
+  std::string closed(comment);  // A note may go on in the next line.
+  if (is_since_0_5_1_ && !split_fields(closed, header_.separator, fields_)) closed += '"';
+  const bool is_cell =
+      may_be_a_cell(comment) || (is_since_0_5_1_ && header_.separator == '\t' && is_bare_mark(comment));
+  if (!is_cell || !split_to_width(closed)) return;
+  const bool is_commented_out = header_.columns.front() != other &&
+                                number_in(fields_.front().substr(std::min(text, fields_.front().size())));
   bool has_values = false;
   for (std::size_t index = 1; index < fields_.size(); ++index) {
     if (header_.columns[index] == other || fields_[index].empty()) continue;
@@ -417,7 +429,10 @@ void EdgeTable::fit_row_to_header() {
 bool EdgeTable::is_a_row_but_for_quotes(std::string_view line) {
   std::string plain(line);
   std::erase(plain, '"');
-  if (!split_to_width(plain)) return false;
+  if (!split_to_width(plain)) {  // Between spaces, a ditto mark is a whole cell.
+    std::ranges::replace(plain = line, '"', 'x');
+    if (!split_to_width(plain)) return false;
+  }
   return std::ranges::equal(header_.columns, fields_, [](Column column, std::string_view field) {
     return column == other || number_in(field).has_value();
   });

@@ -1,0 +1,11 @@
+# Bug 467: with a cut link that no spikes take, a run neither saved nor failed
+
+**Found by.** A model that tested the fix of bug 457, which caused it. No release had it.
+
+**How it showed.** On six machines, the link between two neighbours of the list was cut. The run went on for minutes without a save or a word, and a SIGTERM then gave up without saving.
+
+**Cause.** Each done step began every peer's timeout anew, also of one that only the checkpoint's copy waited for.
+
+**Fix.** That change was undone, and bug 457 is open again.
+
+**Test.** `tests/cli/test_cut_copies.py`. Its tester saw it fail with the change.
