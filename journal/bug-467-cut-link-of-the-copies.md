@@ -8,4 +8,4 @@
 
 **Fix.** That change was undone, and bug 457 is open again.
 
-**Test.** `tests/cli/test_cut_copies.py`. Its tester saw it fail with the change.
+**Test.** `tests/cli/test_cut_copies.py`. It fails with that change.

@@ -182,8 +182,12 @@ Ballot IntervalLoop::cast_ballot() {
   if (so_far_.stop_requested) ballot.any |= vote_stop;
   if (is_spill_due()) ballot.any |= vote_spill;
   if (options_.checkpoints.when == When::automatic) {
+    // A save that hangs must not put the next off for good: only a wait for it meets the timeouts.
+    const TimePoint now = scheduler_.now();
+    const Duration patience =
+        std::min(Cadence::longest, context_.communicator.impl().member.options().progress_timeout);
     const bool still_saving = so_far_.result.last_saved_step < checkpoint_step_;
-    if (still_saving || !cadence_.due(scheduler_.now())) ballot.any |= vote_not_yet;
+    if ((still_saving && now - checkpoint_time_ < patience) || !cadence_.due(now)) ballot.any |= vote_not_yet;
   }
   return ballot;
 }

@@ -7,7 +7,7 @@ import time
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import ENDLESS, send, until
+from lab import ENDLESS, send
 
 
 @needs_gates
@@ -133,7 +133,6 @@ def test_a_machine_that_is_slow_to_write_the_fetched_model_is_waited_for(lab, mo
 
 
 @needs_gates
-@pytest.mark.xfail(reason="bug 472: nothing waits for a pending automatic save")
 def test_a_hung_disk_is_evicted_with_automatic_saves(lab, monkeypatch):
     gates = Gates(lab, monkeypatch)
     cluster = Cluster(lab, 3)
@@ -142,6 +141,4 @@ def test_a_hung_disk_is_evicted_with_automatic_saves(lab, monkeypatch):
     runs[0].when(lambda status: status["done_step"] > 0, "a step")
     with gates.closed("sync", "/disk2/") as reached:
         reached()
-        deadline = time.monotonic() + 25
-        until(lambda: "going on without" in runs[0].log or time.monotonic() > deadline)
-        assert "going on without" in runs[0].log
+        runs[0].when_logged("going on without")
