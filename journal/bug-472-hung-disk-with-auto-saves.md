@@ -10,6 +10,6 @@ only while it does.
 
 **Fix.** A pending save puts the next off for 270 s at most, or for `--progress-timeout` if that is less. Then the loop waits for it, as with a fixed period, and the usual limits apply.
 
-**Cost.** The simulation stands still for the rest of a save that takes longer.
+**Cost.** The simulation stands still for the rest of a save that takes longer, and a stall that then outlasts `--progress-timeout` ends the run. One machine alone still says `running`: [bug 475](bug-475-hung-disk-of-one-machine.md).
 
 **Test.** `a_hung_disk_is_evicted_with_automatic_saves` in `tests/cli/test_slow_disks.py`, which failed before.

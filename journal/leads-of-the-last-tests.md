@@ -20,6 +20,11 @@ Models that tested the version before its release saw or read these. None was sh
 - `run --resume` accepts a model whose populations have swapped their names, and keeps the old names.
 - Two runs that went through earlier releases had the right record, but another `delivery_digest` than the reference.
 
+## Edge files
+
+- Between spaces, a row with both a quoted cell of several words and a ditto mark once joined the next row in silence, as in 0.5.0.
+- With tabs, some indented comments that have the header's width are refused, which 0.5.0 skipped.
+
 ## Library and scripts
 
 - A host that waits in `exchange()` while its peers have cancelled the interval before waits out the progress timeout. So may one that destroys a cancelled `Exchange` before the next `connect()`.

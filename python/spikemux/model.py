@@ -94,10 +94,7 @@ class Model:
         except (OSError, ValueError) as error:
             raise InputError(f"{file}: {error}") from None
         for projection in _projections_with_files(model.document):
-            # Beside the given name, as for the program, or else beside the file that it is a link to.
-            folders = (Path(file).parent.resolve(), Path(file).resolve().parent)
-            places = [folder / str(projection["file"]) for folder in folders]
-            projection["file"] = next(filter(os.path.exists, places), places[0])
+            projection["file"] = _find_edges(Path(file), str(projection["file"]))
         return model
 
     def add_synapse_type(self, name: str, model: str | None = None, **keys: Any) -> Table:
@@ -143,10 +140,12 @@ class Model:
             if isinstance(edges := projection["file"], EdgeArrays):
                 edges = save_edges([edges], path, number)[0]
             elif is_linked:
-                beside_link = os.path.relpath(edges, path.parent.resolve())
-                _refuse_namesake(edges, real.parent / beside_link)
-                if beside_link in _edge_names_in(real):  # Other links may have edges of their own there.
-                    projection["file"] = beside_link
+                _refuse_namesake(edges, real.parent / os.path.relpath(edges, path.parent.resolve()))
+                # Other links may have edges of their own under a name that the file already has.
+                if kept := [
+                    name for name in _edge_names_in(real) if _is_same(_find_edges(path, name), edges)
+                ]:
+                    projection["file"] = min(kept)
                     continue
             projection["file"] = os.path.abspath(edges) if is_linked else os.path.relpath(edges, real.parent)
         replace_text(path, format_document(document))
@@ -157,6 +156,16 @@ class Model:
         added: Table = own_copy(table)
         self.document.setdefault(section, []).append(added)
         return added
+
+
+def _find_edges(file: Path, name: str) -> Path:
+    """Beside the given name, as for the program, or else beside the file that it is a link to."""
+    places = [folder / name for folder in (file.parent.resolve(), file.resolve().parent)]
+    return next(filter(os.path.exists, places), places[0])
+
+
+def _is_same(one: PathLike, other: PathLike) -> bool:
+    return os.path.abspath(one) == os.path.abspath(other)
 
 
 def _edge_names_in(file: Path) -> set[str]:

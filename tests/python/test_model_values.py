@@ -91,6 +91,17 @@ def test_a_save_through_one_link_leaves_another_its_own_edges(tmp_path):
     assert [edges_in(link)[0, 2] for link in links.values()] == [1, 2]
 
 
+def test_a_save_through_a_link_without_edges_leaves_another_its_own(tmp_path):
+    pair(1).save(tmp_path / "model.toml")
+    own, plain = pair(2).save(tmp_path / "own/model.toml"), tmp_path / "plain/model.toml"
+    own.unlink()
+    plain.parent.mkdir()
+    for link in (own, plain):
+        link.symlink_to("../model.toml")
+    spikemux.Model.load(plain).save(plain)
+    assert [edges_in(link)[0, 2] for link in (plain, own)] == [1, 2]
+
+
 def test_a_refused_save_leaves_the_earlier_model(tmp_path):
     file = pair(1).save(tmp_path / "model.toml")
     faulty = pair(9)
