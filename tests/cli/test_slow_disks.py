@@ -150,6 +150,7 @@ def test_a_run_that_stands_still_on_its_only_disk_is_not_running(lab, monkeypatc
     gates = Gates(lab, monkeypatch)
     options = ("--threads", 1, "--progress-timeout", 5, "--checkpoint-every", 300)
     run = lab.start("run", MODEL, "--out", "run", *ENDLESS, *options)
+    monkeypatch.delenv("LD_PRELOAD")  # `status` may sync too, and must not be held.
     run.when_saved_again()
     with gates.closed("sync", "/run/") as reached:
         reached()
