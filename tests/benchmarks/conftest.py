@@ -2,4 +2,4 @@ import sys
 from pathlib import Path
 
 BENCH = Path(__file__).resolve().parents[2] / "bench"
-sys.path += [str(BENCH / "features"), str(BENCH / "scaling"), str(BENCH / "whole_runs")]
+sys.path += [str(BENCH / name) for name in ("features", "scaling", "suite", "whole_runs")]
