@@ -177,12 +177,10 @@ void expect_arrays_rounded_as_single_weights(const InputGrid& grid) {
 }
 
 TEST(InputGrid, RoundsArraysAsSingleWeights) {
-  Model model = model_of(synapse_type("type", "tsodyks2_synapse") + population("a", 1000, "iaf_psc_exp") +
-                         all_to_all("a", "a", "0.1", "synapse_type = 'type'"));
-  for (const Release edition : {Release::v0_4, Release::current}) {
-    model.edition = edition;
-    expect_arrays_rounded_as_single_weights(InputGrid(model));
-  }
+  const Model model =
+      model_of(synapse_type("type", "tsodyks2_synapse") + population("a", 1000, "iaf_psc_exp") +
+               all_to_all("a", "a", "0.1", "synapse_type = 'type'"));
+  expect_arrays_rounded_as_single_weights(InputGrid(model));
   for (const double weight : {0.1, 1.1e-9, -1.1e-20})
     EXPECT_EQ(InputGrid(model).effective_plastic(weight), static_cast<float>(weight));
 }

@@ -131,12 +131,11 @@ TEST(Conductances, FollowTheEquationWhenTheErrorsOfManyStepsAddUp) {
   constexpr int steps = 200;
   std::string times = "0.1";
   for (int step = 2; step < steps; ++step) times += fmt::format(", {}", step / 10.0);
-  const auto distance = [&](double weight, Release edition) {
+  const auto distance = [&](double weight) {
     const double current = -140 * weight;  // which holds the potential near rest
-    Model model = model_of(population("a", 1, "iaf_cond_exp", fmt::format("I_e = {}", current)) +
-                               generator("a", times, fmt::format("weight = {}", weight)),
-                           steps / 10.0);
-    model.edition = edition;
+    const Model model = model_of(population("a", 1, "iaf_cond_exp", fmt::format("I_e = {}", current)) +
+                                     generator("a", times, fmt::format("weight = {}", weight)),
+                                 steps / 10.0);
     double v = -70, g = 0, largest = 0;
     int step = 0;
     for (const std::vector<Trace> traces = traces_of(model); const double given : traces[0].potentials) {
@@ -146,9 +145,7 @@ TEST(Conductances, FollowTheEquationWhenTheErrorsOfManyStepsAddUp) {
     }
     return largest;
   };
-  for (double weight = 20; weight < 120; weight += 2.5)
-    EXPECT_LT(distance(weight, Release::current), 5e-5) << weight;
-  EXPECT_NEAR(distance(59.9, Release::v0_5), 8e-5, 1e-5);  // A stored run keeps its arithmetic.
+  for (double weight = 20; weight < 120; weight += 2.5) EXPECT_LT(distance(weight), 5e-5) << weight;
 }
 
 TEST(Conductances, ThatTurnANeuronBackJustAboveItsThresholdGiveNestsSpike) {

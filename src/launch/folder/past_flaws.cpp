@@ -9,7 +9,6 @@
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/time_grid.hpp"
-#include "simulator/reference/reference.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -19,20 +18,6 @@ bool has_conductances(const Model& model) {
   return std::ranges::any_of(model.populations, [](const Population& each) {
     return each.model->weight_effect == WeightEffect::conductance;
   });
-}
-
-/// No parameter tells whether a run met some flaws, so its saved steps are simulated again, where that is
-/// quick.
-bool can_simulate_again(const Model& model, Step saved) {
-  constexpr double most_updates = 2e8, most_synapses = 1e7;
-  double synapses = 0;
-  for (const Projection& each : model.projections) synapses += bounds_of(model, each).expected_connections;
-  return !model.is_branch && synapses <= most_synapses &&
-         static_cast<double>(model.neurons()) * saved <= most_updates;
-}
-
-bool may_have_refined(const Model& model, Step saved) {
-  return saved > 0 && (!can_simulate_again(model, saved) || refines_conductances(model, saved));
 }
 
 /// What is known of the models that a run has gone through, earliest first: each set of gains, and the
@@ -193,7 +178,7 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
                          type->name);
     }
   }
-  if (!is_judged && has_conductances(model) && may_have_refined(model, saved))
+  if (!is_judged && has_conductances(model) && saved > 0)
     return "releases up to 0.4.0 computed iaf_cond_exp inexactly near its threshold and under strong input";
   // A run keeps the arithmetic of its edition, so a change in a branch may yet meet one of its flaws.
   if (model.edition < Release::v0_5_1 && std::ranges::any_of(model.populations, jumps) &&
@@ -207,9 +192,6 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
       return "releases up to 0.4.0 " + flaw;
     finest = std::min(finest, grid.quantum());
   }
-  const bool is_watched = releases.lower_bound(Release::v0_5_1) != releases.end();
-  if (!is_watched && has_coarse_grid(model) && can_simulate_again(model, saved) && overflows(model, saved))
-    return "releases up to 0.4.0 dropped digits of a plastic weight that had fallen far";
   return {};
 }
 

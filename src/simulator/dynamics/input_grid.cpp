@@ -133,8 +133,7 @@ int quantum_of_doubles(const Model& model) {
       const double smallest = std::min(signs[0].smallest_double, signs[1].smallest_double);
       if (smallest == infinity) continue;
       const int needed = exponent_above(smallest) - double_digits - (is_static ? 0 : plastic_room);
-      const bool is_whole =
-          model.edition >= Release::v0_5_1 && has_only_tiny_jumps(model.populations[population], signs);
+      const bool is_whole = has_only_tiny_jumps(model.populations[population], signs);
       quantum = std::min(quantum, std::max(needed, SumGrid::finest_quantum - (is_whole ? double_digits : 0)));
     }
   }
@@ -169,14 +168,9 @@ bool has_plastic_synapses(const Model& model) {
 
 }  // namespace
 
-bool has_coarse_grid(const Model& model) {
-  return model.edition < Release::v0_5 && has_plastic_synapses(model);
-}
-
-InputGrid::InputGrid(const Model& model)
-    : is_coarse_(has_coarse_grid(model)), has_doubles_(model.synapse_types.size()) {
+InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size()) {
   const Demand demand = demand_of(model);
-  const bool has_fine_planes = has_plastic_synapses(model) && !is_coarse_;
+  const bool has_fine_planes = has_plastic_synapses(model);
   // A branch may hold learned weights although its model asks for none.
   if (demand.large == nullptr && !has_fine_planes) return;
   if (!(demand.sum < std::ldexp(1.0, SumGrid::highest_limit))) {
@@ -199,8 +193,7 @@ void InputGrid::provide_for_doubles(const Model& model) {
   for (const Projection& projection : model.projections) {
     for (const auto& [population, signs] : projection.given) {
       // In one plane, the sums of both signs already add exactly.
-      const bool must_cancel =
-          model.edition >= Release::v0_5 && planes() > 1 && jumps(model.populations[population]);
+      const bool must_cancel = planes() > 1 && jumps(model.populations[population]);
       if (must_cancel || signs[0].has_doubles() || signs[1].has_doubles()) populations.insert(population);
     }
   }
@@ -236,12 +229,6 @@ std::string overflow_message(const Model& model, Spike where) {
   if (population.model->counts_spikes) {
     return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
                        place, max_multiplicity);
-  }
-  if (has_coarse_grid(model)) {
-    return fmt::format(
-        "{} got a plastic weight that has fallen or grown too far for the sums of releases up to 0.4.0, "
-        "with which this run began; run its model anew in another folder",
-        place);
   }
   return fmt::format(
       "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown without "

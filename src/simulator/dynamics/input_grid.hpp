@@ -20,9 +20,6 @@ namespace spikemux::sim {
 inline constexpr std::uint32_t numerics_version = 1;
 inline constexpr std::uint32_t max_multiplicity = 1 << 24;
 
-/// Whether the model keeps a grid of release 0.4.0 or earlier, on which a plastic delivery may lose digits.
-bool has_coarse_grid(const Model& model);
-
 class InputGrid {
  public:
   /// Throws InputError if the weights are too large.
@@ -45,7 +42,7 @@ class InputGrid {
   float effective(double weight) const;
   /// effective() for arrays, with vector instructions.
   void round(std::span<const float> weights, double factor, float* effective) const;  ///< Of factor * weight.
-  /// The same for what plastic synapses deliver, but infinity if the grid is too coarse for it ...
+  /// The same for what plastic synapses deliver ...
   float effective_plastic(double weight) const;
   /// ... and that in place, for the synapses of rows that each have a factor.
   void round_plastic(float* weights, std::span<const RowSpike> rows, std::span<const double> factors) const;
@@ -57,7 +54,7 @@ class InputGrid {
   bool has_doubles() const { return has_any_doubles_; }
   /// What effective() is for the others: rounds to the last plane's quantum, which is fine enough for the
   /// given ones.
-  double effective_double(double weight) const;
+  double effective_double(double weight) const { return sums_.round(weight); }
 
   /// For synapses whose `given` double has a bit set, effective_double() of factor * value; for the others,
   /// `effective`.
@@ -105,7 +102,6 @@ class InputGrid {
   double float_quantum_ = 1;
   double plastic_quantum_ = 1;
   double unit_ = 0;
-  bool is_coarse_ = false;
   bool has_any_doubles_ = false;
   std::vector<bool> has_doubles_;           // by type
   std::vector<ExactTarget> exact_targets_;  // ascending

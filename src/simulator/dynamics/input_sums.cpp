@@ -27,14 +27,13 @@ HWY_INLINE void for_all_lanes(std::size_t count, Work work) {
 }
 
 void round_to_last_plane(std::span<const double> given, const double* values, double factor,
-                         const float* effective, double quantum, double limit, bool is_coarse,
-                         double* weights) {
+                         const float* effective, double quantum, double limit, double* weights) {
   const double inverse = 1 / quantum;
   for_all_lanes(given.size(), [=](auto d, std::size_t i) HWY_ATTR {
     const auto value = hn::LoadU(d, values + i) * hn::Set(d, factor);
-    auto rounded = hn::IfThenElse(hn::Lt(hn::Abs(value), hn::Set(d, limit)),
-                                  hn::Round(value * hn::Set(d, inverse)) * hn::Set(d, quantum), hn::Inf(d));
-    if (is_coarse) rounded = unless_far_off(d, rounded, value);
+    const auto rounded =
+        hn::IfThenElse(hn::Lt(hn::Abs(value), hn::Set(d, limit)),
+                       hn::Round(value * hn::Set(d, inverse)) * hn::Set(d, quantum), hn::Inf(d));
     const auto plain = hn::PromoteTo(d, hn::LoadU(hn::Rebind<float, decltype(d)>(), effective + i));
     const hn::RebindToUnsigned<decltype(d)> bits;
     const auto is_plain = hn::Eq(hn::BitCast(bits, hn::LoadU(d, &given[i])), hn::Zero(bits));
@@ -98,13 +97,7 @@ HWY_EXPORT(add_counted);
 void InputGrid::round_doubles(std::span<const double> given, const double* values, double factor,
                               const float* effective, double* weights) const {
   HWY_DYNAMIC_DISPATCH(round_to_last_plane)
-  (given, values, factor, effective, sums_.quanta().back(), limit(), is_coarse_, weights);
-}
-
-double InputGrid::effective_double(double weight) const {
-  const hwy::HWY_NAMESPACE::CappedTag<double, 1> d;
-  const double rounded = sums_.round(weight);
-  return is_coarse_ ? GetLane(HWY_NAMESPACE::unless_far_off(d, Set(d, rounded), Set(d, weight))) : rounded;
+  (given, values, factor, effective, sums_.quanta().back(), limit(), weights);
 }
 
 void InputGrid::add(std::span<double> weights, const std::uint32_t* cells, double* sums,

@@ -61,13 +61,6 @@ HWY_INLINE void store_first(hn::Vec<D> lanes, D d, T* values, std::size_t used) 
 #endif
 }
 
-/// Infinity where the rounding has reached the sixth digit, so that the run stops.
-template <class D>
-HWY_INLINE hn::Vec<D> unless_far_off(D d, hn::Vec<D> rounded, hn::Vec<D> exact) {
-  const auto is_far_off = hn::Gt(hn::Abs(rounded - exact), hn::Abs(exact) * hn::Set(d, 0x1p-20F));
-  return hn::IfThenElse(is_far_off, hn::Inf(d), rounded);
-}
-
 }  // namespace spikemux::sim::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

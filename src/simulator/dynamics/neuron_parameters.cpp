@@ -107,8 +107,7 @@ bool surely_valid(const Population& population) {
 std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& population,
                                         std::span<const SourceId> neurons) {
   std::vector<NeuronSetup> setups(neurons.size());
-  population.model->set_up(model.step_ms, model.edition, checked_parameters(model, population, neurons),
-                           setups);
+  population.model->set_up(model.step_ms, checked_parameters(model, population, neurons), setups);
   return setups;
 }
 

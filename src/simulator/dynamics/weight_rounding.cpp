@@ -13,14 +13,13 @@ namespace spikemux::sim::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 template <class D>
-HWY_INLINE auto to_grid(D floats, hn::Vec<D> weight, float quantum, bool is_coarse) {
+HWY_INLINE auto to_grid(D floats, hn::Vec<D> weight, float quantum) {
   const auto size = hn::Abs(weight);
   // From `whole` on, every float is a multiple of the quantum. Below it, adding it rounds to one.
   const auto whole = hn::Set(floats, quantum * 0x1p23F);
   auto rounded = hn::IfThenElse(hn::Lt(size, whole), (size + whole) - whole, size);
   rounded = hn::IfThenElse(hn::Eq(rounded, hn::Zero(floats)), hn::Set(floats, quantum), rounded);
   rounded = hn::IfThenZeroElse(hn::Eq(size, hn::Zero(floats)), hn::CopySignToAbs(rounded, weight));
-  if (is_coarse) rounded = unless_far_off(floats, rounded, weight);
   // Past any limit. Besides NaN, this evens out that the scalar DemoteTo saturates and the others do not.
   return hn::IfThenElse(hn::Lt(size, hn::Set(floats, 0x1p127F)), rounded, hn::Inf(floats));
 }
@@ -45,26 +44,25 @@ HWY_INLINE void scale(const float* weights, std::size_t size, double factor, flo
 }
 
 /// A pass of its own, since a vector holds twice as many floats as doubles.
-void round_in_place(float* weights, std::size_t size, float quantum, bool is_coarse) {
+void round_in_place(float* weights, std::size_t size, float quantum) {
   const hn::ScalableTag<float> floats;
   fill(floats, weights, size, [=](std::size_t first, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
-    return to_grid(floats, load_first(floats, weights + first, used), quantum, is_coarse);
+    return to_grid(floats, load_first(floats, weights + first, used), quantum);
   });
 }
 
 void round_floats(std::span<const float> weights, double factor, float quantum, float* effective) {
   scale(weights.data(), weights.size(), factor, effective);
-  round_in_place(effective, weights.size(), quantum, false);
+  round_in_place(effective, weights.size(), quantum);
 }
 
-void round_rows(float* weights, std::span<const RowSpike> rows, const double* factors, float quantum,
-                bool is_coarse) {
+void round_rows(float* weights, std::span<const RowSpike> rows, const double* factors, float quantum) {
   std::size_t size = 0;
   for (const RowSpike& row : rows) {
     scale(weights + size, row.count, *factors++, weights + size);
     size += row.count;
   }
-  round_in_place(weights, size, quantum, is_coarse);
+  round_in_place(weights, size, quantum);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -79,19 +77,17 @@ HWY_EXPORT(round_in_place);
 
 namespace {
 
-float on_grid(double weight, double quantum, bool is_coarse) {
+float on_grid(double weight, double quantum) {
   const hwy::HWY_NAMESPACE::CappedTag<double, 1> d;
   const hwy::HWY_NAMESPACE::Rebind<float, decltype(d)> floats;
-  return GetLane(HWY_NAMESPACE::to_grid(floats, DemoteTo(floats, Set(d, weight)), static_cast<float>(quantum),
-                                        is_coarse));
+  return GetLane(
+      HWY_NAMESPACE::to_grid(floats, DemoteTo(floats, Set(d, weight)), static_cast<float>(quantum)));
 }
 
 }  // namespace
 
-float InputGrid::effective(double weight) const { return on_grid(weight, float_quantum_, false); }
-float InputGrid::effective_plastic(double weight) const {
-  return on_grid(weight, plastic_quantum_, is_coarse_);
-}
+float InputGrid::effective(double weight) const { return on_grid(weight, float_quantum_); }
+float InputGrid::effective_plastic(double weight) const { return on_grid(weight, plastic_quantum_); }
 
 void InputGrid::round(std::span<const float> weights, double factor, float* effective) const {
   HWY_DYNAMIC_DISPATCH(round_floats)(weights, factor, static_cast<float>(float_quantum_), effective);
@@ -100,12 +96,12 @@ void InputGrid::round(std::span<const float> weights, double factor, float* effe
 void InputGrid::round_plastic(float* weights, std::span<const RowSpike> rows,
                               std::span<const double> factors) const {
   HWY_DYNAMIC_DISPATCH(round_rows)
-  (weights, rows, factors.data(), static_cast<float>(plastic_quantum_), is_coarse_);
+  (weights, rows, factors.data(), static_cast<float>(plastic_quantum_));
 }
 
 void InputGrid::round_plastic(std::span<float> weights) const {
   HWY_DYNAMIC_DISPATCH(round_in_place)
-  (weights.data(), weights.size(), static_cast<float>(plastic_quantum_), is_coarse_);
+  (weights.data(), weights.size(), static_cast<float>(plastic_quantum_));
 }
 
 }  // namespace spikemux::sim

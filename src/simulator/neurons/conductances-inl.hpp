@@ -64,18 +64,19 @@ struct ConductanceSpan {
     }
   };
 
+  static constexpr double roughness = 5e-4;        ///< From here on, two stages are checked.
+  static constexpr double lasting_error = 3.5e-5;  ///< In mV, to which the errors of many steps may add up.
+
   Channel ex, in;
   V leak;  ///< Of a stage, like the bias.
   V bias;
   V threshold;
-  V roughness;      ///< From here on, two stages are checked.
-  V lasting_error;  ///< In mV, to which the errors of many steps may add up.
 
   HWY_INLINE V total_rate() const { return leak + leak + ex.whole + in.whole; }
 
   /// In mV, for one step. An error fades at the total rate.
   HWY_INLINE V tolerance(D d) const {
-    const V most = hn::Set(d, 4e-6), fading = lasting_error * total_rate();
+    const V most = hn::Set(d, 4e-6), fading = hn::Set(d, lasting_error) * total_rate();
     return hn::IfThenElse(hn::Lt(fading, most), fading, most);
   }
 
@@ -92,15 +93,14 @@ struct ConductanceSpan {
   /// that.
   HWY_INLINE M is_rough(D d, double times = 1) const {
     const V fall = ex.whole * ex.steepness + in.whole * in.steepness;
-    return hn::Gt(total_rate() * fall, roughness * hn::Set(d, times));
+    return hn::Gt(total_rate() * fall, hn::Set(d, roughness * times));
   }
 
   /// The potential at the end, in the `wanted` lanes.
-  template <bool refines>
   HWY_INLINE V advance(D d, V v, M wanted) const {
     const V estimate = follow(d, v, wanted);
     const M rough = hn::And(wanted, is_rough(d));
-    return !refines || hn::AllFalse(d, rough) ? estimate : refine(d, v, estimate, rough, tolerance(d), 0);
+    return hn::AllFalse(d, rough) ? estimate : refine(d, v, estimate, rough, tolerance(d), 0);
   }
 
  private:
@@ -143,7 +143,7 @@ struct ConductanceSpan {
       in_rate = in_rate / (hn::Set(d, 1) + in_fall);
     }
     const V share = hn::Set(d, 2.0 / stages);
-    const ConductanceSpan brief{ex, in, share * leak, share * bias, threshold, roughness, lasting_error};
+    const ConductanceSpan brief{ex, in, share * leak, share * bias, threshold};
     for (int i = 0; i < stages; ++i) {
       v = brief.crossing_stage(d, v, ex_rate, in_rate);
       ex_rate = ex_rate * ex_fall;
@@ -168,10 +168,8 @@ struct ConductanceSpan {
     constexpr int deepest = 8;
     const V half = hn::Set(d, 0.5);
     const std::array ex_halves = ex.halves(d), in_halves = in.halves(d);
-    const ConductanceSpan first{ex_halves[0], in_halves[0], half * leak,  half * bias,
-                                threshold,    roughness,    lasting_error};
-    const ConductanceSpan second{ex_halves[1], in_halves[1], half * leak,  half * bias,
-                                 threshold,    roughness,    lasting_error};
+    const ConductanceSpan first{ex_halves[0], in_halves[0], half * leak, half * bias, threshold};
+    const ConductanceSpan second{ex_halves[1], in_halves[1], half * leak, half * bias, threshold};
     V middle = first.follow(d, v, wanted);
     V end = second.follow(d, middle, wanted);
     const auto differs = [&](V value)

@@ -61,8 +61,6 @@ struct IafCondExp : CommonParameters {
     in_early,
     in_late,
     substeps,
-    roughness,
-    lasting_error,
     coefficients
   };
 
@@ -97,12 +95,6 @@ struct IafCondExp : CommonParameters {
     return c;
   }
 
-  /// Up to 0.5.0, only the error of each single step was bounded.
-  static void set_accuracy(Release edition, GivenCoefficients& c) {
-    c[roughness] = edition >= Release::v0_5_1 ? 5e-4 : 1e-3;
-    c[lasting_error] = edition >= Release::v0_5_1 ? 3.5e-5 : std::numeric_limits<double>::infinity();
-  }
-
   /// A substep that begins with these conductances.
   template <class D, class C, class V = hn::Vec<D>>
   static HWY_INLINE ConductanceSpan<D> substep(D /*d*/, const C& c, V ex, V in, V bias) {
@@ -112,36 +104,34 @@ struct IafCondExp : CommonParameters {
              c[in_steepness]},
             c[leak_rate],
             bias,
-            c[coefficient::threshold],
-            c[roughness],
-            c[lasting_error]};
+            c[coefficient::threshold]};
   }
 
   /// From the potential and the two conductances to those after a step. It is a call with copies, so
   /// that all kernels share its code.
-  template <bool refines = true, class D, class V = hn::Vec<D>>
+  template <class D, class V = hn::Vec<D>>
   static HWY_NOINLINE std::array<V, 3> make_substeps(D d, const std::array<V, coefficients>& c,
                                                      const std::array<V, 3>& start, hn::Mask<D> wanted) {
     auto [v, ex, in] = start;
     for (auto left = static_cast<int>(hn::GetLane(c[substeps])); left > 0; --left) {
-      v = substep(d, c, ex, in, c[coefficient::bias]).template advance<refines>(d, v, wanted);
+      v = substep(d, c, ex, in, c[coefficient::bias]).advance(d, v, wanted);
       ex = stop_decay(d, g_ex, c[ex_decay] * ex);
       in = stop_decay(d, g_in, c[in_decay] * in);
     }
     return {v, ex, in};
   }
 
-  template <bool refines = true, class D, class C, class X, class V = hn::Vec<D>>
+  template <class D, class C, class X, class V = hn::Vec<D>>
   static HWY_INLINE std::array<V, 3> call_substeps(D d, const C& c, const X& x, V bias, hn::Mask<D> wanted) {
     std::array<V, coefficients> copy;
     for (std::size_t index = 0; index < coefficients; ++index) copy[index] = c[index];
     copy[coefficient::bias] = bias;
-    return make_substeps<refines>(d, copy, {x[variable::potential], x[g_ex], x[g_in]}, wanted);
+    return make_substeps(d, copy, {x[variable::potential], x[g_ex], x[g_in]}, wanted);
   }
 
   /// Two stages that ignore the threshold nearly always do. A neuron that they take above it fires in any
   /// case, since the equation pulls less on one that is there.
-  template <bool refines = true, class D, class C, class X, class V = hn::Vec<D>>
+  template <class D, class C, class X, class V = hn::Vec<D>>
   static HWY_INLINE V advance_undivided(D d, const C& c, X& x, const Arrivals<D>& input) {
     using Span = ConductanceSpan<D>;
     const Span step = substep(d, c, x[g_ex], x[g_in], input.bias);
@@ -154,7 +144,7 @@ struct IafCondExp : CommonParameters {
                                       hn::And(hn::Gt(highest, step.threshold), hn::Lt(end, step.threshold)));
     const auto in_doubt = hn::AndNot(input.refractory, hn::Or(may_fall_back, step.is_rough(d)));
     V v = end + excess;
-    if (HWY_UNLIKELY(refines && !hn::AllFalse(d, in_doubt))) {
+    if (HWY_UNLIKELY(!hn::AllFalse(d, in_doubt))) {
       const V exact = call_substeps(d, c, x, input.bias, in_doubt)[0];
       v = hn::IfThenElse(hn::And(in_doubt, hn::Gt(hn::Abs(exact - v), step.tolerance(d))), exact, v);
     }
@@ -163,21 +153,13 @@ struct IafCondExp : CommonParameters {
     return v;
   }
 
-  template <bool refines = true, class D, class C, class X, class V = hn::Vec<D>>
+  template <class D, class C, class X, class V = hn::Vec<D>>
   static HWY_INLINE V advance(D d, const C& c, X& x, const Arrivals<D>& input) {
-    if (hn::GetLane(c[substeps]) == 1) return advance_undivided<refines>(d, c, x, input);
-    const auto [v, ex, in] = call_substeps<refines>(d, c, x, input.bias, hn::Not(input.refractory));
+    if (hn::GetLane(c[substeps]) == 1) return advance_undivided(d, c, x, input);
+    const auto [v, ex, in] = call_substeps(d, c, x, input.bias, hn::Not(input.refractory));
     x[g_ex] = ex + input.excitatory;
     x[g_in] = in - input.inhibitory;
     return v;
-  }
-};
-
-/// As release 0.4.0 computed it. It only tells whether a stored run of that release is right.
-struct UnrefinedCondExp : IafCondExp {
-  template <class D, class C, class X>
-  static HWY_INLINE hn::Vec<D> advance(D d, const C& c, X& x, const Arrivals<D>& input) {
-    return IafCondExp::advance<false>(d, c, x, input);
   }
 };
 

@@ -22,15 +22,14 @@ constexpr auto initialized = [] {
 }();
 
 template <class Model>
-Coefficients coefficients_of(double step_ms, Release edition, const double* values) {
+Coefficients coefficients_of(double step_ms, const double* values) {
   GivenCoefficients given = Model::coefficients_for(step_ms, ParameterValues<Model::parameters>(values));
-  if constexpr (requires { Model::set_accuracy; }) Model::set_accuracy(edition, given);
   given[coefficient::bias] = 0;  // set_up() gives each neuron its own.
   return all_set(given, Model::coefficients, Model::name);
 }
 
 template <class Model>
-void set_up(double step_ms, Release edition, std::span<const double> values, std::span<NeuronSetup> neurons) {
+void set_up(double step_ms, std::span<const double> values, std::span<NeuronSetup> neurons) {
   if constexpr (Model::variables > 0) {
     constexpr std::size_t size = Model::parameters.size();
     constexpr std::size_t current = ParameterValues<Model::parameters>::position_of(Model::I_e);
@@ -45,7 +44,7 @@ void set_up(double step_ms, Release edition, std::span<const double> values, std
       const double* own = &values[i * size];
       Coefficients& c = neurons[i].coefficients;
       c = i > 0 && share_coefficients(own, own - size) ? neurons[i - 1].coefficients
-                                                       : coefficients_of<Model>(step_ms, edition, own);
+                                                       : coefficients_of<Model>(step_ms, own);
       c[coefficient::bias] = c[coefficient::current_gain] * own[current];
       for (std::size_t position = 0; position < size; ++position) {
         if (const Recordable* what = initialized<Model>[position])

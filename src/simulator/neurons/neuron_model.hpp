@@ -5,7 +5,6 @@
 #include <optional>
 #include <span>
 
-#include "simulator/model/release.hpp"
 #include "simulator/neurons/parameters.hpp"
 
 namespace spikemux::sim {
@@ -76,8 +75,7 @@ struct NeuronModel {
   std::size_t variables;
   std::size_t coefficients;
   /// `values` has the first neuron's parameters, in their order, then the second's, and so on.
-  void (*set_up)(double step_ms, Release edition, std::span<const double> values,
-                 std::span<NeuronSetup> neurons);
+  void (*set_up)(double step_ms, std::span<const double> values, std::span<NeuronSetup> neurons);
 };
 
 std::span<const NeuronModel> neuron_models();

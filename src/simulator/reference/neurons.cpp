@@ -66,12 +66,7 @@ Spike Neurons::advance(Step step, std::span<const Input> network, std::vector<Sp
                                   : network[id].excitatory < limit_ && network[id].inhibitory > -limit_;
     if (!within_limit) return {step, id};
     const auto advance = advance_by_model[neuron.model->number];
-    auto before = neuron.state;
     fired.insert(fired.end(), advance(neuron.coefficients, neuron.state, step, input), {step, id});
-    if (has_refined_ == false && neuron.model->weight_effect == WeightEffect::conductance) {
-      advance_one<equations::UnrefinedCondExp>(neuron.coefficients, before, step, input);
-      has_refined_ = before != neuron.state;
-    }
   }
   return {};
 }

@@ -1,7 +1,6 @@
 // The reference's neurons, one at a time.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "simulator/reference/stimuli.hpp"
@@ -16,10 +15,6 @@ class Neurons {
   /// Makes one step and appends its spikes, ascending. Returns the first neuron whose input reached the
   /// limit, with the step; otherwise step 0.
   Spike advance(Step step, std::span<const Input> network, std::vector<Spike>& fired);
-
-  /// From now on, notes whether a step of an iaf_cond_exp needs more stages than release 0.4.0 gave it.
-  void watch_refinements() { has_refined_ = false; }
-  bool has_refined() const { return has_refined_ == true; }
 
   /// The variables of the neuron's model, in their order.
   std::span<const double> state(SourceId neuron) const { return neurons_[neuron].state; }
@@ -36,7 +31,6 @@ class Neurons {
   double limit_;
   std::vector<Neuron> neurons_;
   Stimuli stimuli_;
-  std::optional<bool> has_refined_;
 };
 
 }  // namespace spikemux::sim::reference

@@ -48,10 +48,6 @@ class PendingInput {
     return present_;
   }
 
-  bool is_finite() const {
-    return std::all_of(sums_.begin(), sums_.end(), [](double sum) { return std::isfinite(sum); });
-  }
-
  private:
   /// Below rows_, the difference wraps around to a large number.
   std::size_t row(Step delay) const { return std::min(now_ + delay, now_ + delay - rows_) * 2 * neurons_; }
@@ -83,10 +79,6 @@ class Network {
   }
 
   std::uint64_t synapses() const { return adjacency_.size(); }
-
-  const PendingInput& pending() const { return pending_; }
-
-  Neurons& neurons() { return neurons_; }
 
   std::span<const Sample> sample(Step step) { return recorders_.sample(step); }
 
@@ -188,33 +180,6 @@ ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& 
   result.simulate = std::chrono::steady_clock::now() - built;
   result.weights_digest = network.weights_digest();
   return result;
-}
-
-bool refines_conductances(const Model& model, Step last) {
-  reference::Network network(model, false);
-  network.neurons().watch_refinements();
-  ReferenceResult ignored;
-  std::vector<Spike> fired;
-  for (Step step = 1; step <= last && !network.neurons().has_refined(); ++step) {
-    fired.clear();
-    network.advance(step, fired, ignored);
-  }
-  return network.neurons().has_refined();
-}
-
-bool overflows(const Model& model, Step last) {
-  reference::Network network(model, false);
-  ReferenceResult ignored;
-  std::vector<Spike> fired;
-  try {
-    for (Step step = 1; step <= last; ++step) {
-      fired.clear();
-      network.advance(step, fired, ignored);
-    }
-  } catch (const InputError&) {
-    return true;
-  }
-  return !network.pending().is_finite();
 }
 
 }  // namespace spikemux::sim

@@ -25,10 +25,4 @@ using RecordStep = std::function<void(Step, std::span<const Spike>, std::span<co
 /// `record` gets every step's recorded spikes and samples, sorted, also when there are none.
 ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& record);
 
-/// Whether any iaf_cond_exp needs more stages up to `last` than release 0.4.0 gave it.
-bool refines_conductances(const Model& model, Step last);
-
-/// Whether a neuron gets input that cannot be summed, from a spike up to `last`.
-bool overflows(const Model& model, Step last);
-
 }  // namespace spikemux::sim
