@@ -1,0 +1,13 @@
+// The names of a model's sections. No spike depends on them, so the model's digest leaves them out. But
+// readers and branches go by them, so they belong to a run's identity.
+#pragma once
+
+#include "simulator/model/model_file.hpp"
+
+namespace spikemux::sim {
+
+/// Of the names of all populations, projections, synapse types, stimuli and recorders, each with its
+/// position. A model and its copy in a run's folder give the same. Never 0. It reads no edge file.
+Digest names_digest(const std::filesystem::path& file, const ModelOverrides& overrides = {});
+
+}  // namespace spikemux::sim
