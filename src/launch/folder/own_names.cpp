@@ -110,7 +110,8 @@ bool belongs_to_model_copy(std::string_view name) {
   return name == "model.toml" || name == sim::given_name || name == sim::origin_name ||
          name == sim::origin_given_name || name == sim::saved_with_name ||
          name == sim::recorded_before_name || is_numbered(name, "edges_", ".csv") ||
-         is_numbered(name, "edges_", sim::set_edges_ending);
+         is_numbered(name, "edges_", sim::set_edges_ending) || is_numbered(name, "edges_", ".rows") ||
+         is_numbered(name, "edges_", "_set.rows");
 }
 
 bool is_probe(std::string_view name) { return name.starts_with("machine") && name.ends_with(".probe"); }

@@ -16,14 +16,13 @@ namespace {
 /// The batch size is part of the digest's definition.
 constexpr std::size_t rows_per_batch = 4096;
 
-SourceId neuron_of(double id, std::string_view column, double neurons, const EdgeTable& table) {
+SourceId neuron_of(double id, std::string_view column, double neurons, const auto& table) {
   if (id >= 1 && id <= neurons && id == static_cast<SourceId>(id)) return static_cast<SourceId>(id) - 1;
   table.refuse(fmt::format("the {} {} is out of range: neuron ids are the whole numbers from 1 to {}", column,
                            id, neurons));
 }
 
-Edge edge_of(const EdgeTable::Row& row, const Model& model, const Projection& projection,
-             const EdgeTable& table) {
+Edge edge_of(const EdgeTable::Row& row, const Model& model, const Projection& projection, const auto& table) {
   const auto neurons = static_cast<double>(model.neurons());
   const double step_ms = model.step_ms;
   const double weight = projection.gain.times(row[EdgeTable::weight]);
@@ -59,9 +58,38 @@ Digest digest_of(std::span<const Edge> edges, Digest seed) {
   return checksum(std::as_bytes(std::span(rows)), seed);
 }
 
+/// For rows that were checked when they were stored.
+Digest stream_stored_edges(const Model& model, const Projection& projection,
+                           const std::function<void(std::span<const Edge>)>& take) {
+  struct {
+    std::string file;
+    std::uint64_t row = 0;
+    [[noreturn]] void refuse(std::string_view cause) const {
+      throw InputError(fmt::format("{}, row {}: {}", file, row, cause));
+    }
+  } place{projection.file.path.string()};
+  std::vector<Edge> batch;
+  Digest digest = 0;
+  const auto pass_on = [&] {
+    digest = digest_of(batch, digest);
+    take(batch);
+    batch.clear();
+  };
+  read_edge_rows(projection.file.path, projection.file.part, model.read_edge_text, [&](const EdgeRow& row) {
+    ++place.row;
+    batch.push_back(
+        edge_of({1.0 * row.source, 1.0 * row.target, row.weight, row.delay_ms}, model, projection, place));
+    if (batch.size() == rows_per_batch) pass_on();
+  });
+  if (!batch.empty()) pass_on();
+  return digest;
+}
+
 /// Returns the rows' digest.
 Digest stream_edges(const Model& model, const Projection& projection,
                     const std::function<void(std::span<const Edge>)>& take) {
+  if (model.read_edge_text || has_binary_rows(projection.file.path))
+    return stream_stored_edges(model, projection, take);
   EdgeTable table(projection.file.path, model.edition, projection.file.part);
   RowNameCheck row_names(table, static_cast<double>(model.neurons()));
   ColumnCheck columns(model, model.synapse_types[projection.type], table);
@@ -107,6 +135,11 @@ NeuronRange neurons_within(Extremes<SourceId> ids) {
 }
 
 }  // namespace
+
+void read_edge_rows(const std::filesystem::path& file, std::optional<ByteRange> part,
+                    const EdgeRowReader& read_text, const TakeRow& take) {
+  has_binary_rows(file) ? read_binary_rows(file, part, take) : read_text(file, part, take);
+}
 
 void survey_edges(const Model& model, Projection& projection) {
   EdgeFile& file = projection.file;

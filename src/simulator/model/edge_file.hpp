@@ -20,6 +20,10 @@ struct Edge {
 void read_edges(const Model& model, const Projection& projection,
                 const std::function<void(std::span<const Edge>)>& take);
 
+/// The rows as they stand in a file, which is either binary or text.
+void read_edge_rows(const std::filesystem::path& file, std::optional<ByteRange> part,
+                    const EdgeRowReader& read_text, const TakeRow& take);
+
 /// Checks every row of `projection.file.path`, and fills in the rest of `file`, `sources` and `targets`.
 void survey_edges(const Model& model, Projection& projection);
 

@@ -27,8 +27,8 @@ void keep_overrides(toml::table& ran, const toml::table& given, toml::table& now
     const std::string_view key = entry.first.str();
     toml::node& value = entry.second;
     const toml::node* before = given.get(key);
-    // A copy has names of its own for the edge files, and the duration is no part of a branch's past.
-    if (key == "file" || key == "duration_ms" || are_equal(&value, before)) continue;
+    // A copy has edge files of its own, and the duration is no part of a branch's past.
+    if (key == "file" || key == "part" || key == "duration_ms" || are_equal(&value, before)) continue;
     if (are_equal(before, now.get(key))) {
       value.visit([&](auto& kept) { now.insert_or_assign(key, std::move(kept)); });
       continue;
@@ -46,8 +46,10 @@ void keep_overrides(toml::table& ran, const toml::table& given, toml::table& now
 /// Likewise for a projection's edge file, whose copy is in `folder`.
 void keep_edge_file(const toml::table& ran, const toml::table& given, const Path& folder, toml::table& now) {
   const std::string copy = ran["file"].value_or("");
-  if (is_set_edge_file(copy) && are_equal(given.get("file"), now.get("file")))
-    now.insert_or_assign("file", absolute(folder / copy).string());
+  if (!is_set_edge_file(copy) || !are_equal(given.get("file"), now.get("file"))) return;
+  now.insert_or_assign("file", absolute(folder / copy).string());
+  now.erase("part");
+  if (const toml::table* part = ran["part"].as_table()) now.insert("part", *part);
 }
 
 /// A stimulus's draws go by its `stream`, which is its position unless it is given. So one that has moved

@@ -116,8 +116,8 @@ std::vector<std::vector<Gain>> read_scalings(const Table& saved, const Model& br
 }  // namespace
 
 bool is_set_edge_file(const Path& file) {
-  const std::string name = file.filename().string();
-  return name.starts_with("edges_") && name.ends_with(set_edges_ending);
+  const std::string name = file.stem().string();
+  return name.starts_with("edges_") && name.ends_with("_set");
 }
 
 Inheritance inheritance_from(const Path& copy, const Path& model, Step first_step) {

@@ -1,4 +1,4 @@
-// A validated model, as plain data. Neurons are numbered from 0 here; users see that number plus 1.
+// A validated model, as plain data. Neurons are numbered from 0 here; users see their ids.
 #pragma once
 
 #include <algorithm>
@@ -15,7 +15,7 @@
 #include <variant>
 #include <vector>
 
-#include "simulator/model/byte_range.hpp"
+#include "simulator/model/edge_rows.hpp"
 #include "simulator/model/neuron_range.hpp"
 #include "simulator/model/recorder.hpp"
 #include "simulator/model/release.hpp"
@@ -39,6 +39,7 @@ using Stream = std::uint32_t;
 struct Population {
   std::string name;
   NeuronRange neurons;
+  std::uint32_t skipped_ids = 0;  ///< The ids below its first that no neuron has, such as NEST's devices'.
   const NeuronModel* model = nullptr;
   std::uint32_t recorded = 0;  ///< The first so many neurons.
   /// Every parameter that the neuron model has, by NeuronParameter::key, with the defaults filled in.
@@ -47,6 +48,11 @@ struct Population {
   std::optional<NeuronValue> tau_minus_at_spikes;
   Stream stream = 0;
   std::string origin;  ///< FILE:LINE, for messages.
+
+  /// What users call one of its neurons. Ids ascend with the neurons' numbers, and no result depends on them.
+  std::uint32_t id_of(SourceId neuron) const { return neuron + 1 + skipped_ids; }
+  std::uint32_t first_id() const { return id_of(neurons.first); }
+  std::uint32_t last_id() const { return id_of(neurons.first + neurons.size - 1); }
 };
 
 enum class Rule { fixed_indegree, fixed_total_number, pairwise_bernoulli, one_to_one, all_to_all, from_file };
@@ -175,6 +181,7 @@ struct Model {
   Digest digest = 0;  ///< Of all that a result depends on but the duration: not of spelling or paths.
   /// If set, read_edges() calls it before it fails. Whoever keeps the files can tell damage from bad input.
   std::function<void()> on_unreadable_edges;
+  EdgeRowReader read_edge_text;  ///< As in the ModelOverrides that it was loaded with.
 
   std::uint64_t neurons() const {
     return populations.empty()
@@ -200,6 +207,17 @@ inline std::size_t find_population(std::span<const Population> populations, Sour
 /// `neuron` must be one of the model's.
 inline const Population& population_of(const Model& model, SourceId neuron) {
   return model.populations[find_population(model.populations, neuron)];
+}
+
+inline std::uint32_t id_of(const Model& model, SourceId neuron) {
+  return population_of(model, neuron).id_of(neuron);
+}
+
+/// Empty if no neuron has that id.
+inline std::optional<SourceId> neuron_with_id(const Model& model, std::uint64_t id) {
+  const auto found = std::ranges::lower_bound(model.populations, id, {}, &Population::last_id);
+  if (found == model.populations.end() || id < found->first_id()) return {};
+  return static_cast<SourceId>(id - 1 - found->skipped_ids);
 }
 
 inline bool is_recorded(const Model& model, SourceId neuron) {

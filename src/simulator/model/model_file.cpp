@@ -4,6 +4,7 @@
 
 #include "simulator/model/document.hpp"
 #include "simulator/model/document_difference.hpp"
+#include "simulator/model/edge_store.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/time_grid.hpp"
@@ -36,13 +37,14 @@ void read_simulation(const Table& document, Model& model) {
   }
 }
 
-Model read_model(const toml::table& root, const Path& file, Release edition,
+Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
                  std::span<const Projection> surveyed = {}) {
   const Table document(root, "the model");
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder"});
   ModelDraft draft;
   draft.folder = file.parent_path();
-  draft.model.edition = edition;
+  draft.model.edition = overrides.edition;
+  draft.model.read_edge_text = overrides.read_edge_text;
   read_simulation(document, draft.model);
   read_synapse_types(document, draft);
   read_populations(document, draft);
@@ -83,7 +85,7 @@ std::vector<std::string> copy_edge_files(toml::table& document, const Path& from
 }  // namespace
 
 Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
-  return read_model(load_document(file, overrides), file, overrides.edition, surveyed);
+  return read_model(load_document(file, overrides), file, overrides, surveyed);
 }
 
 Model load_populations(const Path& file) {
@@ -98,7 +100,7 @@ Model load_populations(const Path& file) {
 }
 
 Model parse_model(std::string_view text, const Path& file, const ModelOverrides& overrides) {
-  return read_model(parse_document(text, file, overrides), file, overrides.edition);
+  return read_model(parse_document(text, file, overrides), file, overrides);
 }
 
 std::vector<std::string> copy_model(const Path& file, const ModelOverrides& overrides, const Path& folder) {
@@ -106,7 +108,9 @@ std::vector<std::string> copy_model(const Path& file, const ModelOverrides& over
   std::vector<std::string> names;
   try {
     create_directories(folder);
-    names = copy_edge_files(document, file.parent_path(), folder);
+    names = overrides.read_edge_text
+                ? store_edge_files(document, file.parent_path(), folder, overrides.read_edge_text)
+                : copy_edge_files(document, file.parent_path(), folder);
   } catch (const std::filesystem::filesystem_error& error) {
     throw DiskError(error.what());
   }

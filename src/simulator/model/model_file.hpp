@@ -36,6 +36,8 @@ struct ModelOverrides {
   std::vector<std::string> restart_keys = {};   ///< For a branch: initial values that set the state again.
   /// A stored run, and a branch from it, is read as by the release that began it.
   Release edition = Release::current;
+  /// If set, it takes the place of today's grammar for edge files that are text, as an earlier release's are.
+  EdgeRowReader read_edge_text = {};
 };
 
 /// `surveyed` may be the projections of an equal model, such as the original of a copy. The edge files are
@@ -51,8 +53,8 @@ Model load_populations(const std::filesystem::path& file);
 Model parse_model(std::string_view text, const std::filesystem::path& file,
                   const ModelOverrides& overrides = {});
 
-/// Writes `folder`/model.toml with the overrides applied, and its edge files beside it, so that it loads to
-/// an equal model without the originals. Returns the files' names. Nothing is synced.
+/// Writes `folder`/model.toml with the overrides applied, and its edge files' rows in binary beside it, so
+/// that it loads to an equal model without the originals. Returns the files' names. Nothing is synced.
 std::vector<std::string> copy_model(const std::filesystem::path& file, const ModelOverrides& overrides,
                                     const std::filesystem::path& folder);
 
