@@ -1,4 +1,4 @@
-# Bug 450: a tiny plastic delivery onto a potential loses its last bits (open)
+# Bug 450: a tiny plastic delivery onto a potential loses its last bits
 
 **Found by.** A model that tested the fix of bug 392.
 
@@ -9,4 +9,4 @@
 **Weighed, and not built.** Every plastic model onto `iaf_psc_delta` would need the planes of bug 392. `plan` shows their price: 1.7 GB in place of 0.2 GB for 100,000 neurons with delays up to 20 ms.
 The size check would then refuse ordinary models, for digits below 1e-38 mV. Queues that carry tiny digits themselves would avoid that, and were not tried.
 
-**Test.** `tests/python/test_nest_limits.py`, as expected to fail.
+**Mended** by refusing such thresholds, as for [bug 392](bug-392-tiny-jumps-lose-bits.md).

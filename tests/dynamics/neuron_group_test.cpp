@@ -329,6 +329,28 @@ TEST(NeuronGroup, NamesABadDraw) {
                                     "tau_m = { distribution = 'normal', mean = 10, std = 1.7 }")));
 }
 
+TEST(NeuronGroup, RefusesAThresholdThatOnlyLostDigitsCouldDecide) {
+  const auto check = [](const std::string& threshold, std::string_view weight, std::string_view type = "") {
+    check_neurons(model_of(synapse_type("release", "tsodyks2_synapse") +
+                           population("in", 1, "parrot_neuron") +
+                           population("a", 3, "iaf_psc_delta", "E_L = 0, V_th = " + threshold) +
+                           all_to_all("in", "a", weight, type)));
+  };
+  const auto refused = [](const char* cause) { return ThrowsMessage<InputError>(HasSubstr(cause)); };
+  const std::string_view plastic = "synapse_type = 'release'";
+  EXPECT_THAT([&] { check("[1, -9e-16, 1]", "1"); },
+              refused("neuron 3 of population 'a' has a V_th only 9e-16"));
+  EXPECT_THAT([&] { check(uniform(1e-27, 2e-27), "1"); }, refused("at least 1e-15 mV apart"));
+  EXPECT_THAT([&] { check("0", "-1e-60"); }, refused("equal to its E_L"));
+  EXPECT_THAT([&] { check("0", uniform(1e-30, 2e-30)); }, refused("equal to its E_L"));
+  EXPECT_THAT([&] { check("0", "1", plastic); }, refused("equal to its E_L"));
+  check("0", "1e-15");
+  check("0", "0");
+  check("0", uniform(0, 1));
+  check("1e-15", "1e-27", plastic);
+  check_neurons(model_of(population("a", 1, "iaf_psc_exp", "E_L = 0, V_th = 1e-27")));
+}
+
 TEST(NeuronGroup, PredictsItsMemoryAndSpendsNoneOnConstants) {
   const auto bytes_per_neuron = [](const std::string& params) {
     const Model model = model_of(population("a", 10000, "iaf_psc_alpha", params) + poisson("a", 1000));

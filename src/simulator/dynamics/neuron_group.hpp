@@ -12,8 +12,8 @@
 
 namespace spikemux::sim {
 
-/// Throws the InputError that some NeuronGroup of this model would. Draws only the parameters whose bounds
-/// leave a doubt.
+/// Before a run begins. Throws the InputError that some NeuronGroup of this model would, and that of
+/// check_fine_thresholds(), which does not bind a stored run.
 void check_neurons(const Model& model);
 
 class NeuronGroup {

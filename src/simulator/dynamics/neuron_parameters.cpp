@@ -7,6 +7,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "simulator/dynamics/fine_thresholds.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/numerics/distribution.hpp"
@@ -65,8 +66,7 @@ std::vector<double> checked_parameters(const Model& model, const Population& pop
   std::vector<double> all(neurons.size() * parameters.size()), resets, thresholds;
   for (std::size_t position = 0; position < parameters.size(); ++position) {
     const NeuronParameter& parameter = parameters[position];
-    std::vector<double> values =
-        values_of(model, population, parameter, population.parameters.at(parameter.key), neurons);
+    std::vector<double> values = parameter_values(model, population, parameter, neurons);
     for (std::size_t i = 0; i < neurons.size(); ++i) {
       const std::string_view condition = broken_condition(parameter, values[i]);
       if (!condition.empty()) refuse(population, neurons[i], parameter, values[i], condition);
@@ -104,6 +104,21 @@ bool surely_valid(const Population& population) {
 
 }  // namespace
 
+void for_batches_of(NeuronRange neurons, const std::function<void(std::span<const SourceId>)>& visit) {
+  constexpr std::uint32_t batch_size = 1024;
+  std::vector<SourceId> batch;
+  for (std::uint32_t first = 0; first < neurons.size; first += batch_size) {
+    batch.resize(std::min(batch_size, neurons.size - first));
+    std::iota(batch.begin(), batch.end(), neurons.first + first);
+    visit(batch);
+  }
+}
+
+std::vector<double> parameter_values(const Model& model, const Population& population,
+                                     const NeuronParameter& parameter, std::span<const SourceId> neurons) {
+  return values_of(model, population, parameter, population.parameters.at(parameter.key), neurons);
+}
+
 std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& population,
                                         std::span<const SourceId> neurons) {
   std::vector<NeuronSetup> setups(neurons.size());
@@ -135,16 +150,13 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
 }
 
 void check_neurons(const Model& model) {
-  constexpr std::uint32_t batch_size = 1024;
-  std::vector<SourceId> neurons;
   for (const Population& population : model.populations) {
     if (surely_valid(population)) continue;
-    for (std::uint32_t first = 0; first < population.neurons.size; first += batch_size) {
-      neurons.resize(std::min(batch_size, population.neurons.size - first));
-      std::iota(neurons.begin(), neurons.end(), population.neurons.first + first);
+    for_batches_of(population.neurons, [&](std::span<const SourceId> neurons) {
       checked_parameters(model, population, neurons);
-    }
+    });
   }
+  check_fine_thresholds(model);
 }
 
 }  // namespace spikemux::sim

@@ -1,12 +1,20 @@
 // From a neuron's parameters, given or drawn, to the coefficients of its equations.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
 #include "simulator/model/model.hpp"
 
 namespace spikemux::sim {
+
+/// Visits all of the neurons, a few at a time.
+void for_batches_of(NeuronRange neurons, const std::function<void(std::span<const SourceId>)>& visit);
+
+/// What some neurons of the population were given, or have drawn.
+std::vector<double> parameter_values(const Model& model, const Population& population,
+                                     const NeuronParameter& parameter, std::span<const SourceId> neurons);
 
 /// For some neurons of the population. Throws InputError if one breaks a condition of its model.
 std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& population,
