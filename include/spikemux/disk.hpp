@@ -59,6 +59,10 @@ class Disk {
     std::erase_if(names, [&](const std::string& name) { return !is_folder(folder / name); });
     return names;
   }
+  /// Whether that name leads out of the folder that holds it, as a symbolic link or a mount does.
+  virtual bool leads_elsewhere(const Path& /*path*/) { return false; }
+  /// Gives a file a second name, which must be free. False if the disk cannot do that.
+  virtual bool link(const Path& /*file*/, const Path& /*name*/) { return false; }
   /// Atomic, and replaces `to`.
   virtual void rename(const Path& from, const Path& to) = 0;
   /// A file or an empty folder. Does nothing if it is gone already, or if the folder is not empty.

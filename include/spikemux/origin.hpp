@@ -1,7 +1,6 @@
 // Where a branch comes from: a run that begins with another run's saved state and record.
 #pragma once
 
-#include <functional>
 #include <optional>
 
 #include "spikemux/digest.hpp"
@@ -31,10 +30,6 @@ inline Digest stored_digest(Digest model, const std::optional<Origin>& origin) {
   const Digest digest = mix(model + mix(origin->model + origin->step));
   return origin->changes == 0 ? digest : mix(digest + mix(origin->changes));
 }
-
-/// Folders up to two levels below a run's `root` may be copies of other machines' folders. For a host that
-/// can tell its runs apart, this says whether `subfolder` and those below it may be. Without one, all may.
-using SubfolderFilter = std::function<bool(const Path& root, const Path& subfolder)>;
 
 /// The last saved step of the run in `folder`. Throws InputError if the folder has no intact file of it.
 Origin origin_in(Disk& disk, const Path& folder);

@@ -75,11 +75,10 @@ std::uint32_t format_of_mark(Disk& disk, const Path& folder);
 /// What the run's files are written under, as in Origin::model. Empty if no segment and no part is left to
 /// tell it. Throws InputError for a mixture.
 std::optional<Digest> model_of_files(Disk& disk, const Path& folder);
-/// For each version of the stored formats, the last step of any file that a recovery might use, in the folder
-/// and the subfolders that count. It may lie beyond the mark.
-std::map<std::uint32_t, Step> last_steps_by_format(Disk& disk, const Path& run_folder,
-                                                   const SubfolderFilter& counts);
+/// For each version of the stored formats, the last step of any file that a recovery might use. It may
+/// lie beyond the mark.
+std::map<std::uint32_t, Step> last_steps_by_format(Disk& disk, const Path& run_folder);
 /// No less than the number of any launcher that has worked on the folder; see Launchers.
-std::uint64_t newest_epoch(Disk& disk, const Path& folder, const SubfolderFilter& counts = {});
+std::uint64_t newest_epoch(Disk& disk, const Path& folder);
 
 }  // namespace spikemux

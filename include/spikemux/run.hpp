@@ -163,7 +163,6 @@ struct RunOptions {
   /// If the last saved checkpoint is lost. Otherwise that is a Fault, which removes nothing: for a run
   /// without some of its machines, whose disks may yet come back.
   bool may_recompute = true;
-  SubfolderFilter subfolders = {};  ///< For the run's folder, and for its origin's.
   /// Stored as StoredSteps::label, for a reader that cannot compute the digest from connect(). 0 for none.
   Digest label = 0;
   /// For a run without some of its machines: those that now send their copies past a missing one. If a later

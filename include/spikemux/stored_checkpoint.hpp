@@ -15,9 +15,9 @@ struct StoredCheckpoint {
   std::shared_ptr<const Past> past = {};
 };
 
-/// The checkpoint of the last saved step, never an older one. Throws InputError unless `folder` and its
-/// subfolders hold all its parts, and those that a replay needs, and the folder no other model's files. It
+/// The checkpoint of the last saved step, never an older one. Throws InputError unless `folder` holds
+/// all its parts, and those that a replay needs, and no other model's files. It
 /// keeps the parts open, as far as the process's limit allows, so that the run may go on.
-StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, const SubfolderFilter& subfolders = {});
+StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder);
 
 }  // namespace spikemux

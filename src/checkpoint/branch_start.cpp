@@ -78,14 +78,10 @@ Step stored_first_step(Disk& disk, const Path& folder, Origin origin, Digest mod
   return step_in(digest_of_record(disk, record_in(folder), names), latest);
 }
 
-/// The run's own folder counts before those of leavers.
-Step first_step_in_any_folder(Disk& disk, const RunOptions& options, Origin origin, Digest model) {
+Step first_step_in_folder(Disk& disk, const RunOptions& options, Origin origin, Digest model) {
   // An origin that was found by its folder may be on a disk that is older than the branch.
   if (names_only_folder(options.origin.value())) origin.step = unknown_step;
-  for (const Path& folder : run_folders_in(disk, options.folder, options.subfolders)) {
-    if (const Step step = stored_first_step(disk, folder, origin, model); step > 0) return step;
-  }
-  return 0;
+  return stored_first_step(disk, options.folder, origin, model);
 }
 
 }  // namespace
@@ -111,7 +107,7 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
   const bool lists = is_first_on_machine(communicator);
   const std::vector<std::uint64_t> highest =
       all_reduce(communicator, Channel::main,
-                 {lists ? first_step_in_any_folder(disk, options, origin, model) : 0,
+                 {lists ? first_step_in_folder(disk, options, origin, model) : 0,
                   lists ? last_saved_step(disk, options.folder) : 0, origin.unsaved_end},
                  Reduction::max);
   const std::uint64_t first_step = highest[0];
@@ -119,8 +115,7 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
   if (const std::uint64_t unsaved_end = highest[2]; unsaved_end > 0 && !has_begun) {
     throw InputError(
         fmt::format("the run in {} has finished at step {} without a checkpoint, so a branch would begin at "
-                    "step {}; run it again with checkpoints, or if that was another run of its model in a "
-                    "subfolder, move that out",
+                    "step {}; run it again with checkpoints",
                     origin.folder.string(), unsaved_end, origin.step));
   }
   if (first_step > 0) origin.step = static_cast<Step>(first_step);

@@ -94,7 +94,7 @@ Epoch Call::join() {
 Epoch Call::join_with_folder() {
   const Path& folder = options_.folder;
   const bool lists = is_first_on_machine(communicator_);
-  const StoredEpochs epochs = lists ? newest_epochs_in(disk_, folder, options_.subfolders) : StoredEpochs();
+  const StoredEpochs epochs = lists ? newest_epochs_in(disk_, folder) : StoredEpochs();
   const Bytes attendance = lists ? last_attendance_in(disk_, folder) : Bytes();
   group::RollCall stored = group::read_attendance(epochs.begun, communicator_.machines(), attendance);
   // A later epoch on the disk shows a successor only if the last join has seen that disk.

@@ -1,7 +1,6 @@
 #include "checkpoint/clean_up.hpp"
 
 #include <algorithm>
-#include <functional>
 
 #include "checkpoint/commit.hpp"
 #include "checkpoint/failure.hpp"
@@ -33,7 +32,7 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
 
 void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const {
   if (!may_be_brief_ || choice.step() >= mark.saved) return;
-  const std::vector<CheckpointId> all = list_own();
+  const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
   if (!context_.leads() || std::ranges::count(all, mark.saved, &CheckpointId::step) > 0) return;
   const Path folder = checkpoints_in(context_.folder);
   const Path note = folder / LossNote{mark.saved, mark.epoch}.name();
@@ -49,13 +48,6 @@ void CleanUp::remove_outdated(StartingPoint& start) const {
     remove_leftovers(context_, *start.checkpoint, best_before(start.saved), start.reserve);
   if (context_.leads() && context_.sites.count() > 1)
     SeriesArchive(context_, Series::copy).give_up(start.held);
-}
-
-/// Nothing is removed from a leaver's subfolder, where an interrupted save would pass for a lost checkpoint.
-std::vector<CheckpointId> CleanUp::list_own() const {
-  SearchPath own = folders_;
-  std::erase_if(own, std::not_fn(&SearchedFolder::is_own));
-  return list_checkpoints(context_, own);
 }
 
 /// A save, or an earlier recovery's rewriting. Only the mark shows that it was never saved, and a loss takes
@@ -75,7 +67,7 @@ void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mar
 
 std::vector<OtherCheckpoint> CleanUp::later_than(Step step) const {
   std::vector<OtherCheckpoint> later;
-  for (const CheckpointId& id : list_own()) {
+  for (const CheckpointId& id : list_checkpoints(context_, folders_)) {
     if (may_be_brief_ && id.step > step) later.push_back({id, anchor_steps_of(context_, folders_, id)});
   }
   if (!context_.leads()) return later;  // which alone removes what earlier epochs left

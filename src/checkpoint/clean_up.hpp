@@ -22,7 +22,6 @@ class CleanUp {
   void remove_outdated(StartingPoint& start) const;
 
  private:
-  std::vector<CheckpointId> list_own() const;
   void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
   std::vector<OtherCheckpoint> later_than(Step step) const;
   std::optional<SavedCheckpoint> best_before(Step step) const;

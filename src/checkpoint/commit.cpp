@@ -154,7 +154,8 @@ void remove_earlier_checkpoints(const Context& context,
 void remove_unfinished_files(const Context& context) {
   if (!context.leads()) return;
   Disk& disk = context.disk;
-  for (const Path& folder : probed_folders_in(context.folder)) {
+  // Releases up to 0.5.1 put a second probe into the record.
+  for (const Path& folder : {checkpoints_in(context.folder), record_in(context.folder)}) {
     for (const FolderProbe& probe : of_earlier_epochs<FolderProbe>(context, folder))
       discard(disk, folder / probe.name());
   }

@@ -42,19 +42,15 @@ Machines group_by_sightings(const Machines& machines, const std::vector<Sighting
   return {std::move(names), std::move(site_of_rank)};
 }
 
-/// Collective. Either folder may be a link. If machines shared only one, the other's files would have too few
-/// copies, or collide.
-void require_both_shared_or_neither(const Context& context, bool differs, Machine sharer) {
-  if (differs) throw_if_overtaken(context);
-  const Machines& machines = context.communicator.machines();
-  std::vector<Sighting> odd;
-  if (differs) odd.push_back({machines.of(context.rank()), sharer});
-  odd = concatenate_all(context.communicator, odd);
-  if (odd.empty()) return;
-  const Sighting first = std::ranges::min(odd, {}, &Sighting::by);
-  throw InputError(
-      fmt::format("{} and {} share only one of checkpoints/ and record/; let them share both or neither",
-                  machines.name(first.of), machines.name(first.by)));
+/// What lies behind a link may be another run's, or be shared by machines that do not share the rest.
+void require_one_unit(Disk& disk, const Path& run_folder) {
+  for (const Path& each :
+       {checkpoints_in(run_folder), states_in(run_folder, StateKind::base), record_in(run_folder)}) {
+    if (!disk.leads_elsewhere(each)) continue;
+    throw InputError(fmt::format(
+        "{} is a link or a mount, through which a run does not write; put a copy of its files in its place",
+        each.string()));
+  }
 }
 
 /// Collective. Only a machine's first process lists its files, so no recovery would find the others'.
@@ -87,13 +83,13 @@ Machines find_sites(const Context& context) {
   Communicator& communicator = context.communicator;
   Disk& disk = context.disk;
   const Path folder = checkpoints_in(context.folder);
-  const Path record = record_in(context.folder);
   const Machines& machines = communicator.machines();
   const FolderProbe probe{context.epoch, machines.of(context.rank())};
   const bool probes = is_first_on_machine(communicator);
   if (probes) {
+    require_one_unit(disk, context.folder);
     disk.make_folder(folder);
-    make_durable_folder(disk, record);
+    make_durable_folder(disk, record_in(context.folder));
   }
   if (communicator.size() == 1) return machines;
 
@@ -103,17 +99,12 @@ Machines find_sites(const Context& context) {
       file->write(0, communicator.attendance());
       file->sync();
     }
-    if (!disk.open(record / probe.name()))
-      disk.create(record / probe.name());  // Both may link to one folder.
   }
   communicator.barrier(Channel::main);
-  require_one_folder_a_machine(
-      context, probes || (disk.open(folder / probe.name()) && disk.open(record / probe.name())));
+  require_one_folder_a_machine(context, probes || disk.open(folder / probe.name()));
   if (machines.count() == 1) return machines;
 
   const Machine first = probes ? first_machine_seen(disk, folder, probe) : probe.machine;
-  const Machine first_in_record = probes ? first_machine_seen(disk, record, probe) : probe.machine;
-  require_both_shared_or_neither(context, first != first_in_record, std::min(first, first_in_record));
   std::vector<Sighting> sightings;
   if (first != probe.machine) sightings.push_back({probe.machine, first});
   sightings = concatenate_all(communicator, sightings);
@@ -122,8 +113,8 @@ Machines find_sites(const Context& context) {
 
 void remove_probe(const Context& context) {
   const FolderProbe probe{context.epoch, context.communicator.machines().of(context.rank())};
-  if (!is_first_on_machine(context.communicator)) return;
-  for (const Path& folder : probed_folders_in(context.folder)) context.disk.remove(folder / probe.name());
+  if (is_first_on_machine(context.communicator))
+    context.disk.remove(checkpoints_in(context.folder) / probe.name());
 }
 
 Machine Context::next_site(Machine from) const {

@@ -22,7 +22,6 @@ struct Context {
   Digest model = 0;  ///< From Simulation::connect, and from the origin if there is one.
   Machines sites;
   std::optional<Origin> origin = {};
-  SubfolderFilter subfolders = {};
   Digest label = 0;
   std::vector<Machine> before_gaps = {};
   SaveWitness* witness = nullptr;
@@ -61,8 +60,8 @@ struct Context {
 };
 
 /// Collective. A site is a group of machines that share the run's folder. Also makes that folder, and leaves
-/// a probe in it. Throws InputError if the processes of a machine do not share it, or machines only a part of
-/// it.
+/// a probe in it. Throws InputError if the processes of a machine do not share it, or if a
+/// part of it is a link or a mount.
 Machines find_sites(const Context& context);
 
 void remove_probe(const Context& context);

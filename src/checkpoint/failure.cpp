@@ -7,8 +7,7 @@ namespace {
 
 /// Null unless the folder shows a later epoch. Then it ends this one, and gives the EpochEnded to throw.
 std::exception_ptr give_way_to_later_epoch(const checkpoint::Context& context) try {
-  if (checkpoint::newest_epochs_in(context.disk, context.folder, context.subfolders).named <= context.epoch)
-    return nullptr;
+  if (checkpoint::newest_epochs_in(context.disk, context.folder).named <= context.epoch) return nullptr;
   context.communicator.end_epoch();
   return std::make_exception_ptr(EpochEnded("a later epoch has begun in the folder"));
 } catch (const std::exception&) {  // a disk that cannot even be listed

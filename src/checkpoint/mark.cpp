@@ -214,8 +214,8 @@ std::uint32_t format_of_mark(Disk& disk, const Path& folder) {
   return newest_file(disk, folder, list_record(disk, folder)).value_or(MarkFile()).format;
 }
 
-Epoch newest_epoch(Disk& disk, const Path& folder, const SubfolderFilter& counts) {
-  return checkpoint::newest_epochs_in(disk, folder, counts).named;
+Epoch newest_epoch(Disk& disk, const Path& folder) {
+  return checkpoint::newest_epochs_in(disk, folder).named;
 }
 
 }  // namespace spikemux

@@ -32,36 +32,6 @@ std::optional<T> if_named(const T& value, std::string_view name, auto... kind) {
 
 std::string_view suffix_of(Series series) { return series == Series::copy ? ".spikes.copy" : ".spikes"; }
 
-/// One that cannot be listed is someone else's.
-bool looks_like_a_run(Disk& disk, const Path& folder) try {
-  bool has_any = false;
-  for (const Path& each : {checkpoints_in(folder), record_in(folder)}) {
-    if (!disk.is_folder(each)) continue;
-    disk.list(each);
-    has_any = true;
-  }
-  return has_any;
-} catch (const DiskError&) {
-  return false;
-}
-
-/// `found` begins with the root.
-void add_run_folders(Disk& disk, const Path& parent, int levels, const SubfolderFilter& counts,
-                     std::vector<Path>& found) {
-  std::vector<std::string> names;
-  try {
-    names = disk.list_folders(parent);
-  } catch (const DiskError&) {  // someone else's, such as lost+found
-  }
-  for (const std::string& name : names) {
-    const Path folder = parent / name;
-    if (folder == checkpoints_in(parent) || folder == record_in(parent)) continue;
-    if (counts && !counts(found.front(), folder)) continue;
-    if (looks_like_a_run(disk, folder)) found.push_back(folder);
-    if (levels > 1) add_run_folders(disk, folder, levels - 1, counts, found);
-  }
-}
-
 template <class T>
 void raise_to_newest(Epoch& epoch, const std::vector<std::string>& names, auto... kind) {
   for (const T& value : parse_all<T>(names, kind...)) epoch = std::max(epoch, value.epoch);
@@ -143,12 +113,6 @@ std::optional<FolderProbe> FolderProbe::parse(std::string_view name) {
   return if_named(FolderProbe{numbers[1], narrow(numbers[0])}, name);
 }
 
-std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder, const SubfolderFilter& counts) {
-  std::vector<Path> found = {run_folder};
-  add_run_folders(disk, run_folder, 2, counts, found);
-  return found;
-}
-
 void sort_newest_first(std::vector<CheckpointId>& ids) {
   std::sort(ids.begin(), ids.end(), [](const CheckpointId& a, const CheckpointId& b) {
     return std::tie(a.step, a.epoch, a.parts) > std::tie(b.step, b.epoch, b.parts);
@@ -156,20 +120,17 @@ void sort_newest_first(std::vector<CheckpointId>& ids) {
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
 }
 
-StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder, const SubfolderFilter& counts) {
+StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder) {
   for (const Path& folder : {checkpoints_in(run_folder), record_in(run_folder)}) {
     if (disk.is_folder(folder)) disk.sync_folder(folder);
   }
   StoredEpochs epochs;
-  for (const Path& folder : run_folders_in(disk, run_folder, counts)) {
-    const std::vector<std::string> checkpoints = disk.list(checkpoints_in(folder));
-    raise_to_newest<FolderProbe>(epochs.named, checkpoints);
-    raise_to_newest<CheckpointId>(epochs.begun, checkpoints);
-    const std::vector<std::string> record = disk.list(record_in(folder));
-    for (const Series series : both_series) raise_to_newest<SegmentId>(epochs.begun, record, series);
-    raise_to_newest<FolderProbe>(epochs.named, record);
-    raise_to_newest<Mark>(epochs.begun, record);
-  }
+  const std::vector<std::string> checkpoints = disk.list(checkpoints_in(run_folder));
+  raise_to_newest<FolderProbe>(epochs.named, checkpoints);
+  raise_to_newest<CheckpointId>(epochs.begun, checkpoints);
+  const std::vector<std::string> record = disk.list(record_in(run_folder));
+  for (const Series series : both_series) raise_to_newest<SegmentId>(epochs.begun, record, series);
+  raise_to_newest<Mark>(epochs.begun, record);
   epochs.named = std::max(epochs.named, epochs.begun);
   return epochs;
 }

@@ -16,9 +16,6 @@ namespace spikemux::checkpoint {
 
 inline Path checkpoints_in(const Path& run_folder) { return run_folder / "checkpoints"; }
 inline Path record_in(const Path& run_folder) { return run_folder / "record"; }
-inline std::array<Path, 2> probed_folders_in(const Path& run_folder) {
-  return {checkpoints_in(run_folder), record_in(run_folder)};
-}
 
 /// Bases have the names and files of checkpoints, in a folder of their own.
 enum class StateKind { checkpoint, base };
@@ -122,9 +119,6 @@ std::vector<T> parse_all(const std::vector<std::string>& names, auto... kind) {
   return parsed;
 }
 
-/// The run's folder, and then the folders up to two levels below it that look like copies of one.
-std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder, const SubfolderFilter& counts);
-
 /// Also drops repeats.
 void sort_newest_first(std::vector<CheckpointId>& ids);
 
@@ -133,7 +127,7 @@ struct StoredEpochs {
   Epoch begun = 0;  ///< Without probes, and so after every machine had put its probe on its disk.
 };
 
-/// The latest that the names in those folders hold. A power loss brings back no later ones.
-StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder, const SubfolderFilter& counts = {});
+/// The latest that the names in that folder hold. A power loss brings back no later ones.
+StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder);
 
 }  // namespace spikemux::checkpoint

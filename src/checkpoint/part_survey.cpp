@@ -16,8 +16,6 @@ struct PartFile {
   Path path = {};
   PartHeader header = {};
   std::optional<Step> anchor = {};
-
-  bool is_adopted() const { return !folder.is_own(); }
 };
 
 /// What all disks together hold of one part.
@@ -56,7 +54,6 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
       if (name.part >= id.parts) continue;
       ByteWriter output(lists[examiner_of(folder, name.part)]);
       output.put(name.part);
-      output.array(folder.below_root.string());
       output.varint(folder.of_origin ? 1 : 0);
       output.array(name.name());
     }
@@ -74,7 +71,7 @@ std::vector<PartFile> files_to_examine(const Context& context, const SearchPath&
   std::vector<PartFile> files;
   for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {
-      PartFile file{input.get<Rank>(), {input.text(), input.varint() != 0}};
+      PartFile file{input.get<Rank>(), {input.varint() != 0}};
       file.path = states_in(file.folder.path(context), kind) / id.name() / input.text();
       files.push_back(std::move(file));
     }
@@ -82,7 +79,7 @@ std::vector<PartFile> files_to_examine(const Context& context, const SearchPath&
   return files;
 }
 
-/// False for a file of some other run that happens to lie in a subfolder.
+/// False for a file of some other run that has taken the origin's place.
 bool read_header(const Context& context, const CheckpointId& id, PartFile& file) {
   const PartReader part(context.disk, file.path);
   file.header = part.header();
@@ -92,14 +89,14 @@ bool read_header(const Context& context, const CheckpointId& id, PartFile& file)
   }
   const bool fits =
       file.header.model == file.folder.model(context) && file.header.sources == context.placement.sources();
-  if (!fits && !file.is_adopted()) refuse_other_model(file.path);
+  if (!fits && !file.folder.of_origin) refuse_other_model(file.path);
   return fits;
 }
 
 bool verify_and_sync(const Context& context, const PartFile& file) {
   const PartReader part(context.disk, file.path);
   part.verify();
-  if (!file.is_adopted()) {
+  if (!file.folder.of_origin) {
     part.file().sync();
     context.disk.sync_folder(file.path.parent_path());
   }
@@ -120,13 +117,13 @@ void keep_passing(std::vector<PartFile>& files, RunObserver& observer, const Che
 }
 
 Holding holding_of(const Context& context, const PartFile& file) {
-  const bool at_hand = !file.is_adopted() && file.part == context.rank() &&
+  const bool at_hand = !file.folder.of_origin && file.part == context.rank() &&
                        file.header.checkpoint.parts == context.communicator.size() &&
                        file.header.placement == context.placement.digest();
   return {.supplier = at_hand ? 0 : 1 + context.rank(),
-          .first_site = file.is_adopted() ? Holding::none : context.site(),
-          .last_site = file.is_adopted() ? 0 : context.site(),
-          .own_files = file.is_adopted() ? 0U : 1U,
+          .first_site = file.folder.of_origin ? Holding::none : context.site(),
+          .last_site = file.folder.of_origin ? 0 : context.site(),
+          .own_files = file.folder.of_origin ? 0U : 1U,
           .tail_after = file.header.tail_after,
           .first_logged = file.anchor ? *file.anchor + 1 : 0};
 }

@@ -37,7 +37,7 @@ RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, RunObserv
 void RecordSurvey::examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer) {
   const Path folder = record_folder(run_folder);
   const bool of_origin = folders_[run_folder].of_origin;
-  const std::uint32_t is_adopted = folders_[run_folder].is_own() ? 0 : 1;
+  const std::uint32_t is_adopted = of_origin ? 1 : 0;
   std::set<SegmentId> seen;
   // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
   for (bool vanished = true; std::exchange(vanished, false);) {

@@ -32,7 +32,7 @@ class RecordSurvey {
  private:
   struct Found {
     SegmentId id;
-    std::uint32_t is_adopted = 0;  ///< Not of a site's own folder. No bool, since all is sent as its bytes.
+    std::uint32_t is_adopted = 0;  ///< The origin's. No bool, since all is sent as its bytes.
     Rank lister = 0;
     std::uint32_t run_folder = 0;  ///< An index into the lister's folders_.
     Step last_step = 0;            ///< That counts: an origin may have gone on.

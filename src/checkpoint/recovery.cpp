@@ -57,21 +57,12 @@ Mark witnessed_mark(const Context& context, const RecoveryOptions& options) {
   return agree_on_mark(context, {.epoch = save.epoch, .saved = save.step});
 }
 
-/// Collective. The last step that the run has reached, here or in any leaver's folder. If no mark tells it
+/// Collective. The last step that the run has reached. If no mark tells it
 /// because the site's own is lost, its files do.
 Step last_reached(const Context& context, const Mark& stored, const Mark& agreed) {
   Step reached = agreed.reached();
   if (context.leads() && reached == 0 && (stored == no_mark || stored == mark_after_loss))
     reached = last_step_with_a_file(context.disk, context.folder, list_record(context.disk, context.folder));
-  for (const SearchedFolder& each : search_path(context, false)) {
-    if (each.is_own()) continue;
-    const Path folder = each.path(context);
-    try {
-      if (digest_of_files(context.disk, folder) == context.model)
-        reached = std::max(reached, newest_mark(context.disk, folder).value_or(Mark()).reached());
-    } catch (const InputError&) {  // a mixture, or a later format
-    }
-  }
   return static_cast<Step>(all_reduce(context.communicator, Channel::main, {reached}, Reduction::max)[0]);
 }
 
@@ -161,7 +152,7 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
   if (choice.replay.kind == StateKind::base) saved.base = choice.replay.id;
 }
 
-/// A branch falls back to its first checkpoint, so that must outlast lost disks and subfolders too. It may
+/// A branch falls back to its first checkpoint, so that must outlast lost disks too. It may
 /// stay in another layout. This comes last, since it needs the room that the clean-up has made.
 void restore_first(const Context& context, const CleanUp& clean_up, const ReplayStart& first,
                    StartingPoint& start) {

@@ -128,7 +128,6 @@ class Runner {
             stored_digest(model_, origin),
             communicator_.machines(),
             origin,
-            options_.subfolders,
             options_.label,
             options_.before_gaps,
             options_.witness};

@@ -37,13 +37,11 @@ std::vector<Rank> sharers_of_origin(const Context& context) {
 
 SearchPath search_path(const Context& context, bool with_origin) {
   SearchPath folders;
-  const auto add = [&](const Path& root, bool of_origin, std::span<const Rank> readers) {
-    if (readers.front() != context.rank()) return;
-    for (const Path& folder : run_folders_in(context.disk, root, context.subfolders))
-      folders.push_back({folder.lexically_relative(root), of_origin, {readers.begin(), readers.end()}});
+  const auto add = [&](bool of_origin, std::span<const Rank> readers) {
+    if (readers.front() == context.rank()) folders.push_back({of_origin, {readers.begin(), readers.end()}});
   };
-  add(context.folder, false, context.sites.ranks_on(context.site()));
-  if (with_origin) add(context.origin.value().folder, true, sharers_of_origin(context));
+  add(false, context.sites.ranks_on(context.site()));
+  if (with_origin) add(true, sharers_of_origin(context));
   return folders;
 }
 

@@ -5,18 +5,14 @@
 
 namespace spikemux::checkpoint {
 
-/// The run's folder, a copy of another machine's inside it, or one of those of its origin.
+/// The run's folder, or its origin's, which is only read.
 struct SearchedFolder {
-  Path below_root;  ///< Relative, since machines may have mounted a shared folder in different places.
   bool of_origin = false;
-  std::vector<Rank> readers =
-      {};  ///< Those that see the same folder, ascending. Only the one that lists it knows.
+  /// Those that see the same folder, ascending. Only the one that lists it knows.
+  std::vector<Rank> readers = {};
 
-  /// The others are only read, may be taken away again, and may hold some other run's files.
-  bool is_own() const { return !of_origin && below_root == "."; }
-  Path path(const Context& context) const {
-    const Path& root = of_origin ? context.origin.value().folder : context.folder;
-    return below_root == "." ? root : root / below_root;
+  const Path& path(const Context& context) const {
+    return of_origin ? context.origin.value().folder : context.folder;
   }
   /// What the files that count here were written under.
   Digest model(const Context& context) const {

@@ -21,7 +21,7 @@ namespace {
 
 /// Where the files of one run lie.
 struct RunFiles {
-  std::vector<Path> folders;  ///< The run's own first.
+  Path folder;
   Digest model = 0;
 };
 
@@ -38,12 +38,11 @@ class AllItems final : public ItemReader {
  public:
   AllItems(Disk& disk, const RunFiles& run, const CheckpointId& id, StateKind kind)
       : disk_(disk), model_(run.model), parts_(id.parts) {
-    add_files_by_number(id, states_in(run.folders.front(), kind) / id.name());
-    for (const Path& root : run.folders) {
-      const Path folder = states_in(root, kind) / id.name();
-      for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, folder))) {
-        if (name.part < id.parts) add_file(id, name.part, folder / name.name());
-      }
+    const Path folder = states_in(run.folder, kind) / id.name();
+    // By number, up to the first that is missing. A run that goes on may remove them while they are listed.
+    for (Rank number = 0; number < id.parts; ++number) {
+      for (const bool copy : {false, true}) add_file(id, number, folder / PartName{number, copy}.name());
+      if (parts_[number].files.empty()) break;
     }
     std::sort(items_.begin(), items_.end(),
               [](const LocatedItem& a, const LocatedItem& b) { return a.entry.id < b.entry.id; });
@@ -94,17 +93,8 @@ class AllItems final : public ItemReader {
     Rank part = 0;
   };
 
-  /// Up to the first part that is missing. A run that goes on may remove them while they are listed.
-  void add_files_by_number(const CheckpointId& id, const Path& folder) {
-    for (Rank number = 0; number < id.parts; ++number) {
-      for (const bool copy : {false, true}) add_file(id, number, folder / PartName{number, copy}.name());
-      if (parts_[number].files.empty()) return;
-    }
-  }
-
   void add_file(const CheckpointId& id, Rank number, const Path& path) {
     PartFiles& part = parts_[number];
-    if (std::ranges::count(part.files, path) > 0) return;
     try {
       const PartReader reader(disk_, path);
       const PartHeader& header = reader.header();
@@ -127,7 +117,6 @@ class AllItems final : public ItemReader {
   std::vector<LocatedItem> items_;
 };
 
-/// Lists only the checkpoints that the folder itself has a share of: a subfolder may hold some other run's.
 std::vector<CheckpointId> candidates(Disk& disk, const Path& folder, Interval steps,
                                      StateKind kind = StateKind::checkpoint) {
   std::vector<CheckpointId> ids = parse_all<CheckpointId>(list_unless_broken(disk, states_in(folder, kind)));
@@ -148,7 +137,7 @@ struct BriefCheckpoint {
     const Step anchor = stored->anchor().value();
     for (const auto& [kind, last] :
          {std::pair(StateKind::base, past.step), std::pair(StateKind::checkpoint, anchor)}) {
-      for (const CheckpointId& id : candidates(disk, run.folders.front(), {anchor, last}, kind)) {
+      for (const CheckpointId& id : candidates(disk, run.folder, {anchor, last}, kind)) {
         AllItems& items = base.emplace(disk, run, id, kind);
         if (!items.has_all_parts() || items.anchor()) continue;
         // A base has no second copy to turn to, so damage must show before it is relied on.
@@ -210,11 +199,11 @@ std::optional<StoredCheckpoint> try_to_open(Disk& disk, const RunFiles& run, con
 
 }  // namespace
 
-StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, const SubfolderFilter& subfolders) {
+StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
   // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
   for (Step saved = last_saved_step(disk, folder);;) {
     if (saved == 0) refuse_as_unsaved(disk, folder);
-    const RunFiles run{run_folders_in(disk, folder, subfolders), digest_of_files(disk, folder).value_or(0)};
+    const RunFiles run{folder, digest_of_files(disk, folder).value_or(0)};
     // It may outrun every look at the mark. So a later checkpoint is opened first, and then found saved.
     std::vector<CheckpointId> ids = candidates(disk, folder, {saved, max_step});
     std::ranges::stable_sort(ids, {}, &CheckpointId::step);

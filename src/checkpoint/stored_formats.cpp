@@ -54,15 +54,12 @@ std::optional<std::uint32_t> format_of(Disk& disk, const Stored& stored) {
 
 namespace spikemux {
 
-std::map<std::uint32_t, Step> last_steps_by_format(Disk& disk, const Path& run_folder,
-                                                   const SubfolderFilter& counts) {
+std::map<std::uint32_t, Step> last_steps_by_format(Disk& disk, const Path& run_folder) {
   using namespace checkpoint;
   std::map<std::uint32_t, Step> steps;
   const auto note = [&](std::uint32_t format, Step step) { steps[format] = std::max(steps[format], step); };
   std::map<Epoch, std::vector<Stored>> by_epoch;
-  for (const Path& folder : run_folders_in(disk, run_folder, counts)) {
-    add_files(disk, folder, by_epoch);
-  }
+  add_files(disk, run_folder, by_epoch);
   // One release has written all files of an epoch, so its last readable one speaks for them.
   for (auto& [epoch, files] : by_epoch) {
     std::ranges::sort(files, std::greater(), &Stored::step);

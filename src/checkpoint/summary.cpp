@@ -60,10 +60,8 @@ std::optional<Counts> find_summary(const Context& context, const SearchPath& fol
 }
 
 Step unsaved_end_in(Disk& disk, const Origin& origin) {
-  for (const Path& folder : run_folders_in(disk, origin.folder, {})) {
-    for (const SummaryId& id : parse_all<SummaryId>(disk.list(record_in(folder)))) {
-      if (id.step > origin.step && may_be_of(origin.model, disk, folder, id)) return id.step;
-    }
+  for (const SummaryId& id : parse_all<SummaryId>(disk.list(record_in(origin.folder)))) {
+    if (id.step > origin.step && may_be_of(origin.model, disk, origin.folder, id)) return id.step;
   }
   return 0;
 }

@@ -12,8 +12,7 @@ void put_summary(const Context& context, Step step, const Counts& counts);
 /// Collective. The counts up to `step`, if any of the sites' `folders` has them.
 std::optional<Counts> find_summary(const Context& context, const SearchPath& folders, Step step);
 
-/// A step after the origin's at which its run has finished. Else 0, and on a site that keeps no record and
-/// has no keeper's folder inside its own.
+/// A step after the origin's at which its run has finished. Else 0, and on a site that keeps no record.
 Step unsaved_end_in(Disk& disk, const Origin& origin);
 
 }  // namespace spikemux::checkpoint

@@ -146,6 +146,23 @@ class SystemDisk final : public Disk {
     return std::filesystem::is_directory(path, ignored);
   }
 
+  bool leads_elsewhere(const Path& path) override {
+    struct statx status {};
+    if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) != 0) return false;
+    if (!S_ISDIR(status.stx_mode)) return S_ISLNK(status.stx_mode);
+    // Linux names mounts only since 5.8. Before that, those of another device still show.
+    constexpr std::uint64_t mount_root = 0x2000;
+    if ((status.stx_attributes_mask & mount_root) != 0) return (status.stx_attributes & mount_root) != 0;
+    struct stat own {};
+    struct stat parent {};
+    return ::stat(path.c_str(), &own) == 0 && ::stat((path / "..").c_str(), &parent) == 0 &&
+           own.st_dev != parent.st_dev;
+  }
+
+  bool link(const Path& file, const Path& name) override {
+    return ::linkat(AT_FDCWD, file.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  }
+
   void rename(const Path& from, const Path& to) override {
     if (::rename(from.c_str(), to.c_str()) == 0) return;
     const int error = errno;

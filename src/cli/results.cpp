@@ -5,6 +5,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/run_reader.hpp"
+#include "launch/folder/intake.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
@@ -60,6 +61,7 @@ int plot(const Arguments& arguments) {
 int weights(const Arguments& arguments) {
   const Path& folder = arguments.request.folder;
   launch::allow_many_descriptors();  // for the checkpoint's parts
+  launch::take_in_for_reading(folder);
   const launch::Manifest manifest = manifest_for_wiring(folder);
   const launch::StoredModel stored(folder, manifest);
   const sim::Model& model = stored.model();

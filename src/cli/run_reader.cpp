@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/synapse_finder.hpp"
+#include "launch/folder/intake.hpp"
 #include "launch/folder/label.hpp"
 #include "launch/folder/links.hpp"
 #include "launch/folder/past_recordings.hpp"
@@ -43,6 +44,7 @@ void require_same_run(const Path& folder, const launch::Manifest& first) {
 Recorded::Recorded(const Path& folder) : folder_(folder) {
   launch::require_target(folder / "record");
   require_run(folder);
+  launch::mention_later_subfolder(folder);
   // Readers take the time grid and the populations from the model file.
   launch::require_intact(folder, launch::readable_manifest(folder).value_or(launch::Manifest()).files,
                          {"model.toml"});
@@ -72,18 +74,7 @@ Recorded::Recorded(const Path& folder) : folder_(folder) {
 }
 
 void Recorded::note_if_unfinished(Step last_read) const {
-  if (const Step end = ending_.value_or(launch::Ending()).last_step; has_finished() && last_read <= end) {
-    const launch::Manifest manifest = launch::readable_manifest(folder_.path).value_or(launch::Manifest());
-    try {
-      if (const std::optional<Path> later = launch::later_subfolder(folder_.path, manifest, end)) {
-        launch::say(fmt::format("the run has gone on in {}; this is the record up to step {}",
-                                later->string(), last_read));
-      }
-    } catch (const DiskError& error) {  // What was read needs no subfolder.
-      launch::say(fmt::format("{}; this is the record up to step {}", error.what(), last_read));
-    }
-    return;
-  }
+  if (has_finished() && last_read <= ending_.value_or(launch::Ending()).last_step) return;
   launch::say(fmt::format("{}; this is the record up to step {}",
                           lacks_report_ ? "report.json is missing or damaged" : "the run has not finished",
                           last_read));

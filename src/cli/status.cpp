@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
+#include "launch/folder/intake.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
@@ -13,6 +14,7 @@ namespace spikemux::cli {
 
 int status(const Arguments& arguments) {
   const launch::RunStatus run = launch::read_run_status(arguments.request.folder);
+  launch::mention_later_subfolder(arguments.request.folder);
   if (arguments.json) {
     const nlohmann::ordered_json json = {{"state", name_of(run.state)},
                                          {"done_step", run.done_step},

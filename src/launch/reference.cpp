@@ -40,7 +40,7 @@ class ReferenceWatch {
 };
 
 Report reference_report(const Job& job, StatusFile& status) {
-  const auto disk = make_guarded_disk(job.check_folder);
+  const auto disk = make_guarded_disk(job.folder, job.check_folder);
   RecordWriter record(*disk, job.folder, label_of(job.manifest));
   ReferenceWatch watch(job.model, status);
   RunResult result;

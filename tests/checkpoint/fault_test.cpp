@@ -315,7 +315,7 @@ TEST_F(Faults, WithMoreLostItSaysWhatAndKeepsNewerFilesUntilItIsPastThem) {
   EXPECT_EQ(last_saved_step(disk, folder()), 45U);
   EXPECT_EQ(read_record(folder()), simulate_plainly(model, 100).record);  // what is intact stays readable
 
-  std::filesystem::rename(scratch.path() / "away2", folder(3) / "found");
+  take_in(disk, folder(3), scratch.path() / "away2");
   EXPECT_EQ(finish(4, 4, 120).result.first_step, 100U);
 }
 
@@ -324,7 +324,7 @@ TEST_F(Faults, TwoMachinesThatAnEvictionMadeNeighboursCannotBothLeave) {
   finish(8, 4, 50);
   before_gaps = {};
   expect_refusal(100, "host2 and host3 became neighbours");
-  std::filesystem::rename(folder(3), folder(1) / "kept");
+  take_in(disk, folder(1), folder(3));
   EXPECT_EQ(finish(4, 2, 100).result.first_step, 50U);
 }
 

@@ -107,18 +107,20 @@ TEST_F(FirstStep, IsKnownAfterACrashInTheStartThatMendsALostRecord) {
 TEST_F(FirstStep, IsKnownFromALeaversFolder) {
   branch_and_extend_origin(When::periodic);
   move_into_a_subfolder();
+  take_in(disk, folder(), folder() / "left");
   EXPECT_EQ(finish(1, 1, 120).result.first_step, 100U);
 }
 
 TEST_F(FirstStep, OfARunIsNeverBeforeWhatALeaverHasSaved) {
   finish(1, 1, 100);
   move_into_a_subfolder();
+  take_in(disk, folder(), folder() / "left");
   EXPECT_THAT(run_all(2, 1, 40)[1].error, testing::HasSubstr("saved up to step 100"));
 }
 
 TEST_F(FirstStep, IsNotBeforeAnEndThatOnlyALeaverKnowsOf) {
   finish_without_a_checkpoint(3);
-  for (const Machine machine : {0, 1}) fs::rename(folder(machine), folder(2) / std::to_string(machine));
+  for (const Machine machine : {0, 1}) take_in(disk, folder(2), folder(machine));
   EXPECT_EQ(status_of_a_branch_from(folder(2)), 2);
 }
 
@@ -143,7 +145,7 @@ TEST_F(FirstStep, IsNotBeforeAnEndThatOnlyALeaverKnowsOfAfterAKilledCall) {
   after_interval = [](Communicator&, Step) { throw Fault("killed"); };
   run_all(3, 3, 200);
   after_interval = [](Communicator&, Step) {};
-  for (const Machine machine : {0, 1}) fs::rename(folder(machine), folder(2) / std::to_string(machine));
+  for (const Machine machine : {0, 1}) take_in(disk, folder(2), folder(machine));
   EXPECT_EQ(status_of_a_branch_from(folder(2)), 2);
 }
 

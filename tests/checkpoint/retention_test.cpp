@@ -40,7 +40,7 @@ class Retention : public ToyRun {
     auto interrupted = checkpoint::CheckpointId::parse(checkpoints().back().filename().string()).value();
     interrupted.step = 100;
     fs::create_directory(folder(1) / "checkpoints" / interrupted.name());
-    fs::rename(folder(1), folder() / "left");
+    take_in(disk, folder(), folder(1));
   }
 
   /// Ends the run when rank 0's part of `step` is stored, and rank 1's is not.
@@ -321,9 +321,8 @@ TEST_F(Retention, TheRecordIsCopiedOnlyWhileItIsOnOneDisk) {
   finish(2, 1, 40);
   finish(2, 2, 80);
   EXPECT_THAT(files_in(scratch.path(), ".copy"), IsEmpty());
-  fs::rename(folder(1), folder() / "left");
+  take_in(disk, folder(), folder(1));
   finish(2, 1, 80);
-  fs::remove_all(folder() / "left");
   for (const Path& each : files_in(folder(), ".spikes")) spoil(each);
   EXPECT_EQ(finish(2, 1, 100).result.first_step, 80U);
 }
@@ -370,7 +369,7 @@ TEST_F(Retention, ASummaryThatCannotBeOpenedComesFromTheOtherKeeper) {
   EXPECT_THAT(finish(2, 2, 50).intervals, IsEmpty());
 }
 
-TEST_F(Retention, ABranchsFirstCheckpointOutlastsSubfoldersAndLostDisks) {
+TEST_F(Retention, ABranchsFirstCheckpointOutlastsLeaversAndLostDisks) {
   finish(3, 3, 40);
   const Origin origin = origin_in(disk, folder());
   origin_on = [&](Machine machine) {
@@ -383,11 +382,8 @@ TEST_F(Retention, ABranchsFirstCheckpointOutlastsSubfoldersAndLostDisks) {
     fs::remove_all(folder(machine));
     finish(3, 3, 120);
   }
-  fs::create_directory(folder() / "left");
-  for (const Machine machine : {1, 2})
-    fs::rename(folder(machine), folder() / "left" / std::to_string(machine));
+  for (const Machine machine : {1, 2}) take_in(disk, folder(), folder(machine));
   finish(2, 1, 160);
-  fs::remove_all(folder() / "left");
   EXPECT_THAT(kept_steps(), ElementsAre(40, 140, 160));
 
   for (const Path& newer : {checkpoints()[1], checkpoints()[2]}) fs::remove_all(newer);

@@ -241,6 +241,7 @@ TEST_F(Running, FindsDepartedMachinesFilesWhereverTheyWereCopied) {
   std::filesystem::create_directory(folder(3) / "others");
   std::filesystem::rename(folder(0), folder(3) / "others" / "first");
   folder_of = [](Machine) { return 3; };
+  take_in(disk, folder(), folder() / "others" / "first");
   const Outcome outcome = finish(3, 1, 50);
   EXPECT_EQ(outcome.result.first_step, 50U);
   EXPECT_EQ(outcome.notices, "");
@@ -252,7 +253,7 @@ TEST_F(Running, FindsDepartedMachinesFilesWhereverTheyWereCopied) {
 TEST_F(Running, LeavesACheckpointThatCanBeReadOnceAllPartsAreTogether) {
   finish(6, 3, 50);
   EXPECT_THROW(open_checkpoint(disk, folder()), InputError);
-  std::filesystem::rename(folder(1), folder() / "second");
+  take_in(disk, folder(), folder(1));
   const StoredCheckpoint stored = open_checkpoint(disk, folder());
   EXPECT_EQ(stored.step, 50U);
   Toy toy(model, placement_for(1), nullptr);

@@ -8,6 +8,7 @@
 #include "checkpoint/scratch.hpp"
 #include "checkpoint/toy.hpp"
 #include "checkpoint/watched_disk.hpp"
+#include "spikemux/take_in.hpp"
 #include "support/local_network.hpp"
 
 namespace spikemux::test {
@@ -91,7 +92,6 @@ class ToyRun : public testing::Test {
     return Placement::round_robin(model.sources, processes);
   };
   std::function<std::optional<Origin>(Machine)> origin_on = [](Machine) { return std::nullopt; };
-  SubfolderFilter subfolders;
   std::vector<Machine> before_gaps;
   bool needs_final_state = false;  // as for the program
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
@@ -143,7 +143,6 @@ class ToyRun : public testing::Test {
                              policy,
                              origin_on(communicator.machines().of(rank)),
                              true,
-                             subfolders,
                              model.seed,
                              before_gaps,
                              needs_final_state};

@@ -18,6 +18,8 @@ class WatchedDisk final : public Disk {
 
   std::function<void(const Path&)> before_removal = [](const Path&) {};
 
+  bool can_link = true;
+
   std::function<void()> before_list = [] {};
 
   /// May change what a listing gives.
@@ -43,6 +45,8 @@ class WatchedDisk final : public Disk {
   }
   std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_->is_folder(path); }
+  bool leads_elsewhere(const Path& path) override { return disk_->leads_elsewhere(path); }
+  bool link(const Path& file, const Path& name) override { return can_link && disk_->link(file, name); }
   void remove(const Path& path) override {
     before_removal(path);
     disk_->remove(reach(path));

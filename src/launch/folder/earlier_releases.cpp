@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "launch/folder/identity.hpp"
 #include "launch/folder/label.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/folder/past_flaws.hpp"
@@ -96,10 +95,7 @@ void add_earlier_work(Manifest& manifest, const Manifest& other) {
 
 Manifest with_earlier_work(const Path& folder, Manifest manifest) {
   if (manifest.begun_by >= Release::v0_5) return manifest;
-  for (const MachinesFolder& leaver : leavers_in(folder, manifest))
-    add_earlier_work(manifest, leaver.manifest);
-  for (const auto& [format, step] :
-       last_steps_by_format(*make_system_disk(), folder, subfolder_filter(folder, manifest.run)))
+  for (const auto& [format, step] : last_steps_by_format(*make_system_disk(), folder))
     add_work(manifest, writer_of(format), step);
   return manifest;
 }

@@ -97,19 +97,13 @@ class SignsOfLife {
 
 FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
                        const std::function<void(bool)>& on_entry, const Patience& patience)
-    : folder_(folder), member_(member), patience_(patience) {
+    : FolderLock(folder, member, patience) {
   bool entered = false;
   const auto enter = [&] {
-    bool is_current = false;
-    for (int attempt = 0; attempt < 3 && !is_current; ++attempt) {  // the file may be replaced meanwhile
-      file_ = open_lock_file(folder);
-      opened_folder_ = Descriptor(open(folder.c_str(), O_PATH | O_CLOEXEC));
-      with_change_lock([&] {
-        is_current = holds_folder() && !leave_to_other_folder();
-        entered = is_current && try_enter(command, member);
-        if (entered) on_entry(alone());
-      });
-    }
+    open_and_lock([&] {
+      entered = try_enter(command, member);
+      if (entered) on_entry(alone());
+    });
     return entered;
   };
   keep_trying(wait_for_dying, enter);
@@ -121,6 +115,29 @@ FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
   if (!entered) {
     throw InputError(fmt::format("{0} is in use by a run that is still going on; see: spikemux status {0}",
                                  folder.string()));
+  }
+}
+
+FolderLock::FolderLock(Path folder, Rank member, const Patience& patience)
+    : folder_(std::move(folder)), member_(member), patience_(patience) {}
+
+void FolderLock::if_unused(const Path& folder, const Patience& patience,
+                           const std::function<void()>& change) {
+  FolderLock lock(folder, 0, patience);
+  lock.open_and_lock([&] {
+    if (lock.alone()) change();
+  });
+}
+
+void FolderLock::open_and_lock(const std::function<void()>& change) {
+  bool is_current = false;
+  for (int attempt = 0; attempt < 3 && !is_current; ++attempt) {  // the file may be replaced meanwhile
+    file_ = open_lock_file(folder_);
+    opened_folder_ = Descriptor(open(folder_.c_str(), O_PATH | O_CLOEXEC));
+    with_change_lock([&] {
+      is_current = holds_folder() && !leave_to_other_folder();
+      if (is_current) change();
+    });
   }
 }
 

@@ -28,6 +28,9 @@ class FolderLock {
   FolderLock(const Path& folder, Digest command, Rank member, const std::function<void(bool alone)>& on_entry,
              const Patience& patience);
 
+  /// Runs `change` unless a command is in the folder. One that comes meanwhile waits for it.
+  static void if_unused(const Path& folder, const Patience& patience, const std::function<void()>& change);
+
   /// Once all members have entered: keeps out a later command that has the same digest.
   void close();
 
@@ -46,6 +49,8 @@ class FolderLock {
   void check_folder() const;
 
  private:
+  FolderLock(Path folder, Rank member, const Patience& patience);
+  void open_and_lock(const std::function<void()>& change);
   void await_change_lock();
   void with_change_lock(const std::function<void()>& change);
   bool leave_to_other_folder();

@@ -1,18 +1,21 @@
 #include "launch/folder/guarded_disk.hpp"
 
+#include "launch/folder/links.hpp"
+
 namespace spikemux::launch {
 namespace {
 
 class GuardedDisk final : public Disk {
  public:
-  explicit GuardedDisk(std::function<void()> check_folder) : check_folder_(std::move(check_folder)) {}
+  GuardedDisk(Path folder, std::function<void()> check_folder)
+      : folder_(std::move(folder)), check_folder_(std::move(check_folder)) {}
 
   // A mark counts by its name, and this process may be paused for long between the check and the call.
   std::unique_ptr<File> create(const Path& file) override {
-    check_folder_();
+    check(file);
     auto created = disk_->create(file);
     try {
-      check_folder_();
+      check(file);
     } catch (const DiskError&) {
       disk_->remove(file);
       throw;
@@ -21,17 +24,18 @@ class GuardedDisk final : public Disk {
   }
 
   void make_folder(const Path& folder) override {
-    check_folder_();
+    check(folder);
     disk_->make_folder(folder);
   }
 
   void rename(const Path& from, const Path& to) override {
-    check_folder_();
+    check(from);
+    check(to);
     disk_->rename(from, to);
   }
 
   void remove(const Path& path) override {
-    check_folder_();
+    check(path);
     disk_->remove(path);
   }
 
@@ -42,14 +46,20 @@ class GuardedDisk final : public Disk {
   void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }
 
  private:
+  void check(const Path& path) const {
+    check_folder_();
+    require_no_link(folder_, path.parent_path());
+  }
+
+  Path folder_;
   std::function<void()> check_folder_;
   std::unique_ptr<Disk> disk_ = make_system_disk();
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> make_guarded_disk(std::function<void()> check_folder) {
-  return std::make_unique<GuardedDisk>(std::move(check_folder));
+std::unique_ptr<Disk> make_guarded_disk(Path folder, std::function<void()> check_folder) {
+  return std::make_unique<GuardedDisk>(std::move(folder), std::move(check_folder));
 }
 
 }  // namespace spikemux::launch

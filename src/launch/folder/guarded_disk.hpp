@@ -8,7 +8,7 @@
 namespace spikemux::launch {
 
 /// The system's disk, which calls `check_folder` before every change of a name. That must throw a DiskError
-/// if the change would not be in the run's own folder.
-std::unique_ptr<Disk> make_guarded_disk(std::function<void()> check_folder);
+/// if the change would not be in the run's own `folder`. It changes nothing through a link inside that.
+std::unique_ptr<Disk> make_guarded_disk(Path folder, std::function<void()> check_folder);
 
 }  // namespace spikemux::launch

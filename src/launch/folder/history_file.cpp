@@ -10,7 +10,6 @@
 
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/history_witness.hpp"
-#include "launch/folder/identity.hpp"
 #include "launch/folder/inode.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/folder/own_names.hpp"
@@ -145,7 +144,7 @@ Outline newest_outline(const Path& folder, const HostOptions& host_options, std:
     if (!outline.is_of_list && outline.epoch > newest.epoch) newest = outline;
   }
   // A machine that has left its list and gone on alone has written no history, but a record.
-  const Epoch alone = has_list || newest.epoch == 0 ? 0 : epoch_of_run(folder);
+  const Epoch alone = has_list || newest.epoch == 0 ? 0 : newest_epoch(*make_system_disk(), folder);
   if (struct stat record{}; alone > newest.epoch && stat((folder / "record").c_str(), &record) == 0) {
     const timespec& written = record.st_mtim;
     newest = {.epoch = alone,
@@ -158,7 +157,7 @@ Outline newest_outline(const Path& folder, const HostOptions& host_options, std:
 /// Whether a release that kept no note has run in the folder since the boot. Epochs begin as times.
 bool is_upgraded_since_boot(const Path& folder, const Path& file) {
   if (json_in(file).contains("epoch")) return false;
-  const Duration ran(epoch_of_run(folder));
+  const Duration ran(newest_epoch(*make_system_disk(), folder));
   const Duration now = calendar_time();
   return ran > now - time_since_boot() && ran <= now;
 }

@@ -2,13 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <algorithm>
 
 #include "launch/folder/checked_json.hpp"
-#include "launch/folder/identity.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
-#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -35,34 +33,11 @@ std::vector<Path> machine_files(const Path& folder) {
   return files;
 }
 
-/// Whether a subfolder is only left over: from before this machine last joined the others, or last saved.
-bool is_behind(const Path& subfolder, const Path& folder) {
-  const auto disk = make_system_disk();
-  if (epoch_of_run(subfolder) < epoch_of_run(folder)) return true;
-  Step held = last_saved_step(*disk, subfolder);  // a crash may have kept it from noting the last save
-  for (const auto& [format, step] : last_steps_by_format(*disk, subfolder, {})) held = std::max(held, step);
-  return held < last_saved_step(*disk, folder);
-}
-
-/// Whether the folder is shared with other machines, or has gathered the folders of all of them.
-bool serves_other_machines(const Path& folder, const HostOptions& own) {
-  const auto index_in = [&](const Path& file) {
-    const auto host_options = read_host_options(file);
-    return host_options && host_options->hosts == own.hosts ? host_options->index : own.index;
-  };
-  if (std::ranges::any_of(machine_files(folder),
-                          [&](const Path& file) { return index_in(file) != own.index; }))
-    return true;
-  std::set gathered{own.index};
-  for (const Path& subfolder : subfolders_of_run(folder)) {
-    try {
-      const std::vector<Path> files = machine_files(subfolder);
-      if (files.empty() || is_behind(subfolder, folder)) continue;
-      for (const Path& file : files) gathered.insert(index_in(file));
-    } catch (const DiskError&) {  // someone else's, such as lost+found
-    }
-  }
-  return std::ssize(gathered) > std::ranges::count(own.hosts, ',');
+bool is_shared(const Path& folder, const HostOptions& own) {
+  return std::ranges::any_of(machine_files(folder), [&](const Path& file) {
+    const auto theirs = read_host_options(file);
+    return theirs && theirs->hosts == own.hosts && theirs->index != own.index;
+  });
 }
 
 }  // namespace
@@ -78,7 +53,7 @@ HostOptions recall_host_options(const Path& folder, HostOptions given) {
   if (!earlier) return given;
   const bool same_hosts = given.hosts.empty() || given.hosts == earlier->hosts;
   if (!given.index && same_hosts) {
-    if (!serves_other_machines(folder, *earlier)) {
+    if (!is_shared(folder, *earlier)) {
       given.index = earlier->index;
     } else if (given.hosts.empty()) {
       return {};

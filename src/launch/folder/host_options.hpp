@@ -19,7 +19,7 @@ struct HostOptions {
 };
 
 /// `given`, completed with what the folder remembers. If nothing is given, a folder that several machines
-/// wrote, or that other machines' folders were copied into, goes on alone.
+/// wrote goes on alone.
 HostOptions recall_host_options(const Path& folder, HostOptions given);
 
 /// Those that may differ between machines, for which a shared run.json has only one place.

@@ -1,41 +1,9 @@
 #include "launch/folder/identity.hpp"
 
-#include "launch/folder/checked_json.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "simulator/model/restarts.hpp"
-#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
-namespace {
-
-/// Empty if it is not known. 0, which no begun run has, for that of a later release.
-std::optional<std::uint64_t> run_in(const Path& folder) try {
-  const std::optional<Manifest> manifest = readable_manifest(folder);
-  return manifest ? std::optional(manifest->run) : std::nullopt;
-} catch (const LaterFormat&) {
-  return 0;
-}
-
-bool may_be_of(std::optional<std::uint64_t> run, const Path& subfolder) {
-  return !run || run_in(subfolder).value_or(*run) == *run;
-}
-
-void add_subfolders(std::optional<std::uint64_t> run, const Path& parent, int levels,
-                    std::vector<Path>& found) {
-  std::vector<std::string> names;
-  try {
-    names = make_system_disk()->list_folders(parent);
-  } catch (const DiskError&) {  // someone else's, such as lost+found
-  }
-  for (const std::string& name : names) {
-    const bool is_own = name == "checkpoints" || name == "record" || name == "status" || name == "rendezvous";
-    if (is_own || !may_be_of(run, parent / name)) continue;
-    found.push_back(parent / name);
-    if (levels > 1) add_subfolders(run, parent / name, levels - 1, found);
-  }
-}
-
-}  // namespace
 
 std::string other_identity(const Manifest& wanted, const Manifest& held) {
   if (wanted.model != held.model) return "a run of another model or seed";
@@ -64,43 +32,6 @@ Manifest with_restarts(const Path& folder, Manifest manifest) {
   if (!manifest.origin || manifest.restarts) return manifest;
   manifest.restarts = sim::restarts_in(model_folder(folder)).digest();
   manifest.origins_gains = sim::digest_of_origins_gains(model_folder(folder));
-  return manifest;
-}
-
-SubfolderFilter subfolder_filter(const Path& folder, std::uint64_t run) {
-  return [folder, run](const Path& root, const Path& subfolder) {
-    return may_be_of(root == folder ? run : run_in(root), subfolder);
-  };
-}
-
-Epoch epoch_of_run(const Path& folder) {
-  return newest_epoch(
-      *make_system_disk(), folder,
-      [run = run_in(folder)](const Path&, const Path& subfolder) { return may_be_of(run, subfolder); });
-}
-
-std::vector<Path> subfolders_of_run(const Path& folder) {
-  std::vector<Path> found;
-  add_subfolders(run_in(folder), folder, 2, found);
-  return found;
-}
-
-std::vector<MachinesFolder> leavers_in(const Path& folder, const Manifest& manifest) {
-  std::vector<MachinesFolder> leavers;
-  if (manifest.run == 0) return leavers;
-  for (Path& subfolder : subfolders_of_run(folder)) {
-    std::optional<Manifest> theirs = readable_manifest(subfolder);
-    if (theirs && theirs->run == manifest.run) leavers.push_back({std::move(subfolder), *std::move(theirs)});
-  }
-  return leavers;
-}
-
-Manifest with_latest_options(Manifest manifest, const std::vector<MachinesFolder>& leavers) {
-  for (const auto& [folder, theirs] : leavers) {
-    if (theirs.revision <= manifest.revision) continue;
-    manifest.revision = theirs.revision;
-    manifest.options = changed(manifest.options, common_part(theirs.options));
-  }
   return manifest;
 }
 

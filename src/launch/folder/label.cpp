@@ -8,7 +8,7 @@ namespace {
 
 /// Not only the mark is asked, since that of 0.2.1 is an empty file.
 bool has_files_before_0_5(Disk& disk, const Path& folder) {
-  const auto formats = last_steps_by_format(disk, folder, [](const Path&, const Path&) { return false; });
+  const auto formats = last_steps_by_format(disk, folder);
   return !formats.empty() && writer_of(formats.begin()->first) < sim::Release::v0_5;
 }
 

@@ -1,28 +1,19 @@
-// DIR/checkpoints and DIR/record may be links to other disks.
+// A run's folder is one unit. It may itself be a link, but nothing is written or removed through a link or a
+// mount inside it: what lies behind one may be another run's, as in a copy that has kept the link.
 #pragma once
 
-#include "launch/folder/take_back.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::launch {
 
-/// Holds the path and inode of the folder, which may yet get such a link. By it, a copy knows that it is one.
-/// It lies in DIR itself: model/ may take no files, and machines with several paths may share a linked
-/// folder.
-Path home_file(const Path& folder, std::uint64_t run);
-void note_home(const Path& folder, std::uint64_t run);
+/// Before a command changes the folder. Throws InputError, with the command that mends it, if one of the
+/// run's files or folders is a link.
+void refuse_links(const Path& folder);
 
-/// A linked folder holds an empty file with its run's id, since the run may be long in saving anything there.
-bool is_claim(std::string_view name);
-/// Throws InputError if another run has claimed one.
-void claim_linked_folders(const Path& folder, std::uint64_t run, EarlierFiles& earlier);
-void release_linked_folders(const Path& folder, std::uint64_t run);
+/// While a command works. Throws DiskError if `path`, or a folder between it and the run's, has become one.
+void require_no_link(const Path& folder, const Path& path);
 
-/// Throws InputError if it is a link, and leads nowhere.
+/// For readers, which follow links. Throws InputError if it is a link that leads nowhere.
 void require_target(const Path& link);
-
-/// Throws InputError if a link leads nowhere, or may lead to the files of a folder that this one is a copy
-/// of.
-void check_linked_folders(const Path& folder);
 
 }  // namespace spikemux::launch

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "launch/folder/checked_json.hpp"
-#include "launch/folder/links.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/system/files.hpp"
@@ -36,6 +35,11 @@ bool is_checked_json(const Path& file) try {
 
 bool is_machine_file(std::string_view name) {
   return is_numbered(name, "machine-", ".json") || is_numbered(name, "generation-", ".json");
+}
+
+/// A checkpoint's, a segment's or a mark's.
+bool tells_of_a_step(std::string_view name) {
+  return (name.starts_with("step") || name.starts_with("saved")) && name.find("-epoch") != name.npos;
 }
 
 bool is_locked_folder(const Path& folder) { return type_of(folder / "lock") == file_type::regular; }
@@ -77,15 +81,6 @@ bool is_foreign(const Path& folder, const std::string& name) {
   return false;
 }
 
-/// These are written in place, or written into.
-void refuse_links(const Path& folder) {
-  for (const char* name : {"lock", "lock-probe", "status", "rendezvous", "rendezvous/notes"}) {
-    if (type_of(folder / name) != file_type::symlink) continue;
-    throw InputError(fmt::format("{} is a link, through which a run does not write; remove the link",
-                                 (folder / name).string()));
-  }
-}
-
 }  // namespace
 
 bool is_numbered(std::string_view name, std::string_view prefix, std::string_view suffix) {
@@ -114,21 +109,34 @@ bool belongs_to_model_copy(std::string_view name) {
          is_numbered(name, "edges_", "_set.rows");
 }
 
+bool is_own_folder(std::string_view name) {
+  return name == "checkpoints" || name == "record" || name == "model" || name == "status" ||
+         name == "rendezvous";
+}
+
+bool is_own_file(std::string_view name) {
+  return name == "run.json" || name == spare_manifest_file({}).native() || name == "report.json" ||
+         name == "trace.json" || is_machine_file(name);
+}
+
+bool is_transient_name(std::string_view name) {
+  return name == "lock" || name == "lock-probe" || name == "status" || name == "rendezvous";
+}
+
+bool is_stored_name(std::string_view name) {
+  return tells_of_a_step(name) || name == "bases" || is_numbered(name, "part", ".state") ||
+         is_numbered(name, "copy", ".state") || belongs_to_model_copy(name);
+}
+
 bool is_probe(std::string_view name) { return name.starts_with("machine") && name.ends_with(".probe"); }
 
 bool has_stored_files(const Path& folder) {
-  const auto is_stored = [](const std::string& name) {
-    return (name.starts_with("step") || name.starts_with("saved")) &&
-           name.find("-epoch") != std::string::npos;
-  };
   const auto disk = make_system_disk();
-  return std::ranges::any_of(disk->list(folder / "record"), is_stored) ||
-         std::ranges::any_of(disk->list(folder / "checkpoints"), is_stored);
+  return std::ranges::any_of(disk->list(folder / "record"), tells_of_a_step) ||
+         std::ranges::any_of(disk->list(folder / "checkpoints"), tells_of_a_step);
 }
 
 void refuse_foreign_names(const Path& folder) try {
-  refuse_links(folder);
-  check_linked_folders(folder);
   refuse_foreign_spares(folder);
   // The names first: another member may be filling the folder, and then its signs are there by now.
   const std::vector<std::string> names = make_system_disk()->list(folder);

@@ -16,14 +16,23 @@ std::string_view final_name(std::string_view name);
 /// Whether a run may have written a file or folder of this name into its copy of the model.
 bool belongs_to_model_copy(std::string_view name);
 
-/// For a name in checkpoints/ or record/.
+/// For a name in the run's folder itself: whether it is one of the run's folders, or of its lasting files, or
+/// of use only while processes live.
+bool is_own_folder(std::string_view name);
+bool is_own_file(std::string_view name);
+bool is_transient_name(std::string_view name);
+
+/// For a name at any depth in checkpoints/, record/ or model/: whether a run may have written it.
+bool is_stored_name(std::string_view name);
+
+/// For a name in checkpoints/.
 bool is_probe(std::string_view name);
 
 /// Whether the folder itself has a checkpoint, segment or mark. Their names tell, however damaged they are.
 bool has_stored_files(const Path& folder);
 
-/// Throws InputError if a command could not work in `folder` without replacing what no run has made, or
-/// without writing through a link. A folder that is half made, or has lost some of a run's files, passes.
+/// Throws InputError if a command could not work in `folder` without replacing what no run has made. A folder
+/// that is half made, or has lost some of a run's files, passes.
 void refuse_foreign_names(const Path& folder);
 
 }  // namespace spikemux::launch

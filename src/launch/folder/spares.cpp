@@ -27,12 +27,6 @@ bool has_room_for_spare(const Path& folder, const Path& file) {
                     2 * bytes + bytes_in(folder / "checkpoints") + bytes_in(folder / "record") <= room);
 }
 
-std::optional<Manifest> spare_manifest(const Path& folder) try {
-  return manifest_from(read_file(spare_manifest_file(folder)).value_or(""));
-} catch (const Error&) {
-  return {};
-}
-
 void refuse_unless_empty(const Path& file) {
   std::error_code ignored;
   if (!exists(symlink_status(file, ignored)) || is_empty(file, ignored)) return;
@@ -47,6 +41,12 @@ std::string command_to_copy(const Path& from, const Path& to) {
 }  // namespace
 
 Path spare_manifest_file(const Path& folder) { return manifest_file(folder) += spare_suffix; }
+
+std::optional<Manifest> spare_manifest(const Path& folder) try {
+  return manifest_from(read_file(spare_manifest_file(folder)).value_or(""));
+} catch (const Error&) {
+  return {};
+}
 
 bool has_spare_manifest(const Path& folder) { return spare_manifest(folder).has_value(); }
 

@@ -14,7 +14,8 @@ inline constexpr const char* spare_model_name = "model.toml.spare";
 /// Whenever the run's options are settled.
 void write_spare_manifest(const Path& folder, const Manifest& manifest);
 Path spare_manifest_file(const Path& folder);
-/// Whether that file is an intact run.json.
+/// Empty unless that file is an intact run.json.
+std::optional<Manifest> spare_manifest(const Path& folder);
 bool has_spare_manifest(const Path& folder);
 
 /// Throws InputError if the folder is an earlier release's, and a file of the user's has a spare's name.

@@ -22,13 +22,11 @@ void EarlierFiles::put_back() {
 
 std::set<Path> probes_in(const Path& folder) {
   std::set<Path> probes;
-  for (const Path& probed : {folder / "checkpoints", folder / "record"}) {
-    try {
-      for (const std::string& name : make_system_disk()->list(probed)) {
-        if (is_probe(name)) probes.insert(probed / name);
-      }
-    } catch (const DiskError&) {  // for the ranks to report
+  try {
+    for (const std::string& name : make_system_disk()->list(folder / "checkpoints")) {
+      if (is_probe(name)) probes.insert(folder / "checkpoints" / name);
     }
+  } catch (const DiskError&) {  // for the ranks to report
   }
   return probes;
 }
@@ -51,9 +49,7 @@ void remove_unbegun_run(const Path& folder) {
     const std::string_view wanted = final_name(name);  // a process may have been ended as it wrote
     if (is_numbered(wanted, "machine-", ".json") || is_numbered(wanted, "generation-", ".json"))
       disk->remove(path);
-    if (name != "status" && name != "checkpoints" && name != "record") continue;
-    std::error_code ignored;
-    if (!is_symlink(path, ignored)) disk->remove(path);  // if it is empty
+    if (name == "status" || name == "checkpoints" || name == "record") disk->remove(path);  // if it is empty
   }
   for (const char* name : {"status", "rendezvous", "lock-probe"}) is_clear &= !exists(folder / name);
   if (is_clear) disk->remove(folder / "lock");  // which shows whose those are

@@ -3,7 +3,6 @@
 
 #include "launch/folder/finish.hpp"
 #include "launch/folder/guarded_disk.hpp"
-#include "launch/folder/identity.hpp"
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/learning_report.hpp"
 #include "launch/rank/report.hpp"
@@ -75,7 +74,6 @@ class RankRun {
                              checkpoint_policy(job_.settings, job_.model.step_ms),
                              job_.manifest.origin,
                              !job_.lacks_machines,
-                             subfolder_filter(job_.folder, job_.manifest.run),
                              label_of(job_.manifest),
                              job_.before_gaps,
                              /*needs_final_state=*/false,
@@ -133,7 +131,7 @@ class RankRun {
   const Job& job_;
   const RankContext& context_;
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
-  std::unique_ptr<Disk> disk_ = make_guarded_disk(job_.check_folder);
+  std::unique_ptr<Disk> disk_ = make_guarded_disk(job_.folder, job_.check_folder);
   Trace trace_{*scheduler_, job_.settings.traced_intervals};
   Communicator communicator_;  // before the build, so that it answers peers meanwhile
   Binding binding_{context_.cores.of(context_.core_share)};

@@ -42,19 +42,6 @@ Step step_reached_in(const Path& folder) try {
   return 0;
 }
 
-/// The same, with the other machines' folders that were put into it.
-Step step_reached_below(const Path& folder) {
-  Step reached = step_reached_in(folder);
-  try {
-    if (const std::optional<Manifest> manifest = readable_manifest(folder)) {
-      for (const MachinesFolder& leaver : leavers_in(folder, *manifest))
-        reached = std::max(reached, step_reached_in(leaver.folder));
-    }
-  } catch (const Error&) {  // which the caller has met and said
-  }
-  return reached;
-}
-
 Manifest intact_manifest(const Path& folder) {
   std::string damage;
   try {
@@ -136,37 +123,26 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members,
   }
   const auto read = [&] {
     const Manifest manifest = intact_manifest(folder);
-    const std::vector<MachinesFolder> leavers = leavers_in(folder, manifest);
-    auto point = std::make_unique<BranchPoint>(
-        folder, with_earlier_work(folder, with_latest_options(manifest, leavers)));
+    auto point = std::make_unique<BranchPoint>(folder, with_earlier_work(folder, manifest));
     point->doubt_ = doubt_about_duration(folder, manifest);
-    point->find_last_step(members, leavers);
+    point->find_last_step(members);
     return point;
   };
   auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
-  if (const Step reached = point ? 0 : step_reached_below(folder); reached > 0)
-    reservation = {why, reached - 1};
+  if (const Step reached = point ? 0 : step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
   if (point) refuse_flawed_run(folder, point->manifest_, point->stored_.model());
   return point;
 }
 
-void BranchPoint::find_last_step(Rank members, const std::vector<MachinesFolder>& leavers) {
+void BranchPoint::find_last_step(Rank members) {
   const Step last_step = stored_.model().last_step;
   if (last_step == 0) return;
   const auto disk = make_system_disk();
-  Path latest = folder_;  // This machine's disk may be an old one.
-  const auto progress = [&](const Path& each) {
-    return std::pair(last_saved_step(*disk, each), step_reached_in(each));
-  };
-  for (const MachinesFolder& leaver : leavers) {
-    if (progress(leaver.folder) > progress(latest)) latest = leaver.folder;
-  }
-  require_own_label(latest);
-  require_saved_end(latest, manifest_, last_step);
+  require_own_label(folder_);
+  require_saved_end(folder_, manifest_, last_step);
   // To refuse before the build if a part is missing.
-  if (members == 1 && latest == folder_)
-    open_checkpoint(*disk, folder_, subfolder_filter(folder_, manifest_.run));
-  origin_ = origin_in(*disk, latest);
+  if (members == 1) open_checkpoint(*disk, folder_);
+  origin_ = origin_in(*disk, folder_);
   origin_->folder = absolute(folder_);
 }
 

@@ -39,7 +39,7 @@ class BranchPoint {
   std::set<sim::Release> simulated_by() const { return manifest_.simulated_by; }
 
  private:
-  void find_last_step(Rank members, const std::vector<MachinesFolder>& leavers);
+  void find_last_step(Rank members);
 
   Path folder_;
   Manifest manifest_;

@@ -4,6 +4,7 @@
 
 #include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/identity.hpp"
+#include "launch/folder/intake.hpp"
 #include "launch/folder/links.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/folder/spares.hpp"
@@ -20,12 +21,10 @@ bool is_there(const Path& path) {
   return std::filesystem::exists(path, ignored);
 }
 
-/// An empty folder, or a link to one, is the user's choice of a place for the run's files. Whose a claim
-/// is shows only once the run has its id.
+/// An empty folder is no sign of a run.
 bool is_used(const Path& path) try {
   const auto disk = make_system_disk();
-  const auto is_unused = [](const std::string& name) { return name == "lost+found" || is_claim(name); };
-  return is_there(path) && !(disk->is_folder(path) && std::ranges::all_of(disk->list(path), is_unused));
+  return is_there(path) && !(disk->is_folder(path) && disk->list(path).empty());
 } catch (const DiskError&) {
   return true;
 }
@@ -49,6 +48,7 @@ Session::Session(Request request, Group group, bool reference)
   request_.options = normalised(request_.options);
   appoint_deputy();
   for (const Path& folder : {job_.folder.parent_path(), job_.folder}) forget_missing_names(folder);
+  refuse_links(job_.folder);
   if (request_.origin || request_.model_file) unchecked_ = request_;
   // Several members come one by one, and a folder that the first has only set up binds none of the others.
   const bool has_run = holds_a_run() && (group_.members == 1 || !holds_unbegun_run(job_.folder));
@@ -56,15 +56,17 @@ Session::Session(Request request, Group group, bool reference)
   if (!wanted_) check_resumption();
   refuse_foreign_names(job_.folder);
   made_folder_ = !is_there(job_.folder);
-  const Settings timeouts = early_timeouts(request_);
-  const FolderLock::Patience patience{timeouts.timeout, timeouts.progress_timeout,
-                                      group_.role == Role::rank ? "rank" : "host", group_.tells_of_waits(),
-                                      is_requeued_job()};
   lock_.emplace(
-      job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); }, patience);
+      job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); }, patience());
   job_.check_folder = [this] { lock_->check_folder(); };
   branch_point_.reset();
   inspect_folder();
+}
+
+FolderLock::Patience Session::patience() const {
+  const Settings timeouts = early_timeouts(request_);
+  return {timeouts.timeout, timeouts.progress_timeout, group_.role == Role::rank ? "rank" : "host",
+          group_.tells_of_waits(), is_requeued_job()};
 }
 
 void Session::appoint_deputy() {
@@ -115,6 +117,7 @@ void Session::enter(bool alone) {
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
+    take_in_subfolders(folder);
   }
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
@@ -153,17 +156,11 @@ void Session::inspect_folder() {
     wanted_->files = stored_.value_or(Manifest()).files;
     stored_ = wanted_;
   }
-  const std::vector<MachinesFolder> leavers = leavers_in(folder, stored_.value_or(Manifest()));
   saved_here_ = std::max(found_steps_.saved, found_steps_.recorded);
   marked_here_ = found_steps_.saved;
-  for (const MachinesFolder& leaver : leavers) {
-    const StoredSteps steps = stored_steps(*make_system_disk(), leaver.folder);
-    saved_here_ = std::max({saved_here_, steps.saved, steps.recorded});
-    marked_here_ = std::max(marked_here_, steps.saved);
-  }
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
-  stored_ = with_earlier_work(folder, with_latest_options(with_restarts(folder, *stored_), leavers));
+  stored_ = with_earlier_work(folder, with_restarts(folder, *stored_));
 }
 
 /// Other machines can make up for a lost run.json.
@@ -185,14 +182,11 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     const auto values = [](const StoredSteps& each) {
       return std::tie(each.saved, each.recorded, each.ended);
     };
-    const auto is_unsaved = [](const std::string& name) { return is_probe(name) || is_claim(name); };
     if (!found_nothing_) {
       if (values(steps) != values(found_steps_)) return;
       earlier_.put_back();
       if (found_probes_ && lock_->alone()) remove_probes(folder, *found_probes_);
-    } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_unsaved)) {
-      release_linked_folders(folder, job_.manifest.run);
-      if (stored_) disk->remove(home_file(folder, stored_->run));  // which may have come with the model
+    } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
       status_->supersede_others();
       status_->remove();
       clear_rendezvous(folder);

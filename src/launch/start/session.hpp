@@ -42,6 +42,7 @@ class Session {
 
  private:
   void appoint_deputy();
+  FolderLock::Patience patience() const;
   sim::Model load_requested_model(Request& request, const Options& defaults);
   void check_new_run();
   void check_resumption();

@@ -1,12 +1,11 @@
 // Session::agree(): settles the run's manifest with the other members, and makes the job from it.
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/finish.hpp"
 #include "launch/folder/history_file.hpp"
 #include "launch/folder/identity.hpp"
-#include "launch/folder/links.hpp"
+#include "launch/folder/intake.hpp"
 #include "launch/folder/room.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/start/fit.hpp"
@@ -21,18 +20,7 @@ namespace {
 
 bool is_upgrade(const Manifest& manifest) { return !manifest.simulated_by.contains(sim::Release::current); }
 
-/// The folder's lock does not show who else uses such a record/.
-bool keeps_marks_apart(const Path& folder) {
-  struct stat own {};
-  struct stat record {};
-  return stat(folder.c_str(), &own) == 0 && lstat((folder / "record").c_str(), &record) == 0 &&
-         (S_ISLNK(record.st_mode) || record.st_dev != own.st_dev);
-}
-
-/// Those that go on in the folder write there, and a subfolder may be another run's.
-Epoch own_epoch(const Path& folder) {
-  return newest_epoch(*make_system_disk(), folder, [](const Path&, const Path&) { return false; });
-}
+Epoch own_epoch(const Path& folder) { return newest_epoch(*make_system_disk(), folder); }
 
 }  // namespace
 
@@ -59,8 +47,6 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
 std::optional<Ending> Session::own_finish() const {
   if (group_.role != Role::launcher || !damage_.empty()) return {};
   if (!disagreement(request_.options, stored_->options).empty()) return {};
-  // A leaver's folder may show that the run went on.
-  if (readable_manifest(job_.folder).value_or(Manifest()).revision != stored_->revision) return {};
   std::optional<Ending> ending = read_ending(job_.folder);
   if (!ending || ending->state != State::finished) return {};
   std::string doubt = find_damage_in_record(job_.folder, group_.member == 0 ? ending->last_step : 0);
@@ -104,7 +90,7 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
 
 MemberState Session::first_state() const {
   const std::uint64_t run = stored_ ? stored_->run : 0;
-  const Epoch epoch = epoch_of_run(job_.folder);
+  const Epoch epoch = own_epoch(job_.folder);
   const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
                                  std::max<std::uint64_t>(calendar_time().count(), epoch + 1),
                                  epoch,
@@ -152,9 +138,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     return encoded;
   };
   callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
-  callbacks.shares_folder = [this, is_apart = keeps_marks_apart(job_.folder)] {
-    return is_apart || lock_->is_shared();
-  };
+  callbacks.shares_folder = [this] { return lock_->is_shared(); };
   callbacks.changes_nothing = [this](const auto& states) {
     if (stored_ || wanted_) return false;
     const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, true).manifest;
@@ -242,10 +226,9 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
       return;
     }
     earlier_.keep(manifest_file(job_.folder));
-    earlier_.keep(home_file(job_.folder, agreed.run));
     draft.install();
-    note_home(job_.folder, agreed.run);
     write_manifest(job_.folder, manifest);
+    if (lock_->alone()) take_in_subfolders(job_.folder);  // which only now can be told from other runs
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
@@ -307,13 +290,10 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, bool are_origins_clea
     if (read_file(manifest_file(job_.folder)) == found_manifest_) {
       earlier_.keep(manifest_file(job_.folder));
       earlier_.keep(spare_manifest_file(job_.folder));
-      earlier_.keep(home_file(job_.folder, agreed.run));
     }
-    remove_report(job_.folder);                           // first, lest it be taken for that of a longer run
-    if (!reference_) note_home(job_.folder, agreed.run);  // before run.json asks for it
+    remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
     if (!reference_) write_spare_manifest(job_.folder, agreed);
-    claim_linked_folders(job_.folder, agreed.run, earlier_);
     remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
   });

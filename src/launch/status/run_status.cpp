@@ -6,7 +6,6 @@
 #include <cmath>
 #include <set>
 
-#include "launch/folder/identity.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/system/signals.hpp"
@@ -167,7 +166,9 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
   run.state = waiting ? State::waiting : started ? State::running : State::building;
 }
 
-RunStatus read_own_status(const Path& folder) {
+}  // namespace
+
+RunStatus read_run_status(const Path& folder) {
   const Statuses all = observe_processes(folder);
   if (all.empty() && !has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
   const std::optional<Ending> ending = read_ending(folder);
@@ -188,55 +189,11 @@ RunStatus read_own_status(const Path& folder) {
   return run;
 }
 
-}  // namespace
-
-RunStatus read_run_status(const Path& folder) {
-  RunStatus run = read_own_status(folder);
-  try {
-    const Manifest manifest = readable_manifest(folder).value_or(Manifest());
-    std::pair latest(manifest.revision, run.last_saved_step);
-    Step saved = run.last_saved_step;
-    for (const MachinesFolder& leaver : leavers_in(folder, manifest)) {
-      RunStatus theirs;
-      try {
-        theirs = read_own_status(leaver.folder);
-      } catch (const Error&) {
-        continue;  // It tells nothing, but the next one may.
-      }
-      const std::pair progress(leaver.manifest.revision, theirs.last_saved_step);
-      if (progress > latest && has_ended(run.state) && has_ended(theirs.state)) {
-        latest = progress;
-        run = theirs;
-      }
-      run.last_saved_step = saved = std::max(saved, theirs.last_saved_step);
-      run.done_step = std::max(run.done_step, saved);
-    }
-  } catch (const Error&) {  // Subfolders that cannot be found tell nothing.
-  }
-  return run;
-}
-
-std::optional<Path> later_subfolder(const Path& folder, const Manifest& manifest, Step last_step) {
-  const auto disk = make_system_disk();
-  for (const MachinesFolder& leaver : leavers_in(folder, manifest)) {
-    const StoredSteps theirs = stored_steps(*disk, leaver.folder), own = stored_steps(*disk, folder);
-    // After a crash, the marks of up-to-date disks may differ by a save.
-    if ((theirs.saved > own.saved && (own.ended || theirs.ended)) || theirs.recorded > last_step)
-      return leaver.folder;
-  }
-  return {};
-}
-
 void require_saved_end(const Path& folder, const Manifest& manifest, Step last_step) {
   if (manifest.reference)
     throw InputError(folder.string() + ": a reference keeps no state or learned weights");
   const Ending ending = read_ending(folder).value_or(Ending());
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
-  if (const std::optional<Path> later = later_subfolder(folder, manifest, last_step)) {
-    throw InputError(fmt::format(
-        "{} is an old folder of the run, which has gone on in {}; copy the others into that one instead",
-        folder.string(), later->string()));
-  }
   if (stored.saved < ending.last_saved_step) {
     throw InputError(fmt::format(
         "{}: the file in record/ that says that step {} is saved is lost, which resume makes up for",

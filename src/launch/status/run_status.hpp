@@ -14,11 +14,8 @@ struct RunStatus {
   std::vector<int> pids;  ///< Of this machine's ranks, in rank order.
 };
 
-/// Other machines' folders inside this one count, as for `resume`. Throws InputError if it holds no run.
+/// Throws InputError if the folder holds no run.
 RunStatus read_run_status(const Path& folder);
-
-/// Another machine's folder inside this one, in which the run has saved more or has passed `last_step`.
-std::optional<Path> later_subfolder(const Path& folder, const Manifest& manifest, Step last_step);
 
 /// For a reader of the last saved state. Throws InputError if the run reached `last_step` without saving it.
 void require_saved_end(const Path& folder, const Manifest& manifest, Step last_step);

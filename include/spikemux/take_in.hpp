@@ -1,0 +1,27 @@
+// A run reads only its own folder. The files of machines that have left must first be brought into it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "spikemux/disk.hpp"
+
+namespace spikemux {
+
+/// What the caller knows about the other folder.
+enum class Kinship {
+  same_run,  ///< It is another machine's folder of this run, or a copy of one.
+  unknown    ///< Only its state and record are taken, and only if they have the digest of the folder's own.
+};
+
+struct TakenIn {
+  std::size_t files = 0;
+  std::vector<std::string> damage;  ///< Why files were left out, for the user.
+};
+
+/// Links or copies the intact files of `other` that `folder` lacks or holds damaged, and leaves `other` as it
+/// is. No run may be at work in `folder`. After a crash, call it again. Throws InputError, and changes
+/// nothing, if `other` is said to be of the same run but was saved for another model.
+TakenIn take_in(Disk& disk, const Path& folder, const Path& other, Kinship kinship = Kinship::same_run);
+
+}  // namespace spikemux

@@ -1,0 +1,123 @@
+#include "spikemux/take_in.hpp"
+
+#include <functional>
+
+#include "checkpoint/mark.hpp"
+#include "checkpoint/one_model.hpp"
+#include "checkpoint/part.hpp"
+#include "checkpoint/segment.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// Reads the whole file, and throws Damage. False if it is intact, but not the run's.
+using Check = std::function<bool(const Path& file)>;
+
+class Intake {
+ public:
+  Intake(Disk& disk, Path folder, Path other, std::optional<Digest> model)
+      : disk_(disk), folder_(std::move(folder)), other_(std::move(other)), model_(model) {}
+
+  void take_segments() {
+    const std::vector<std::string> names = disk_.list(record_in(other_));
+    for (const Series series : both_series) {
+      for (const SegmentId& id : parse_all<SegmentId>(names, series)) {
+        take(record_in({}) / id.name(series), [&](const Path& file) {
+          SegmentReader segment(disk_, file.parent_path(), id, series);
+          segment.verify();
+          return segment.model() == model_;
+        });
+      }
+    }
+  }
+
+  void take_states(StateKind kind) {
+    for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk_, states_in(other_, kind)))) {
+      const Path parts = states_in({}, kind) / id.name();
+      for (const PartName& name : parse_all<PartName>(list_unless_broken(disk_, other_ / parts))) {
+        take(parts / name.name(), [&](const Path& file) {
+          const PartReader part(disk_, file);
+          if (part.header().checkpoint != id || part.header().part != name.part)
+            throw Damage(file, "it holds another part than its name says");
+          part.verify();
+          return part.header().model == model_;
+        });
+      }
+    }
+  }
+
+  /// Last, since the mark vouches for the other files.
+  void take_progress() {
+    for (const SummaryId& id : parse_all<SummaryId>(disk_.list(record_in(other_))))
+      take(record_in({}) / id.name(), has_description(FileKind::summary));
+    if (const std::optional<Mark> mark = newest_mark(disk_, other_); mark > newest_mark(disk_, folder_))
+      take(record_in({}) / mark.value().name(), has_description(FileKind::mark));
+  }
+
+  TakenIn result() && { return std::move(result_); }
+
+ private:
+  Check has_description(FileKind kind) const {
+    return
+        [this, kind](const Path& file) { return !SealedFile(disk_, file, kind).read_description().empty(); };
+  }
+
+  /// `name` is relative to both folders.
+  void take(const Path& name, const Check& check) try {
+    const Path own = folder_ / name;
+    if (is_intact(own, check) || !check(other_ / name)) return;
+    make_durable_folder(disk_, own.parent_path());
+    put(other_ / name, own);
+    disk_.sync_folder(own.parent_path());
+    ++result_.files;
+  } catch (const Damage& damage) {
+    result_.damage.emplace_back(damage.what());
+  } catch (const BrokenFile& error) {
+    result_.damage.emplace_back(error.what());
+  }
+
+  static bool is_intact(const Path& file, const Check& check) try {
+    check(file);
+    return true;
+  } catch (const Damage&) {
+    return false;
+  }
+
+  void put(const Path& from, const Path& to) {
+    const Path unfinished = Path(to) += unfinished_suffix;
+    disk_.remove(unfinished);
+    const std::unique_ptr<File> source = disk_.open(from);
+    if (!source) throw Damage(from, "it is missing");
+    if (disk_.link(from, unfinished)) {
+      source->sync();  // Whoever copied it there need not have.
+      return disk_.rename(unfinished, to);
+    }
+    NewFile copy(disk_, to);
+    Bytes chunk(1 << 20);
+    for (std::uint64_t offset = 0; const std::size_t size = source->read(offset, chunk); offset += size)
+      write_and_sync_early(copy.file(), offset, ByteView(chunk).first(size));
+    copy.publish();
+  }
+
+  Disk& disk_;
+  Path folder_;
+  Path other_;
+  std::optional<Digest> model_;
+  TakenIn result_;
+};
+
+}  // namespace
+}  // namespace spikemux::checkpoint
+
+spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& other, Kinship kinship) {
+  using namespace checkpoint;
+  const std::optional<Digest> own = digest_of_files(disk, folder);
+  const std::optional<Digest> theirs = digest_of_files(disk, other);
+  if (kinship == Kinship::unknown && (!own || own != theirs)) return {};
+  if (own && theirs && own != theirs) refuse_other_model(other);
+  Intake intake(disk, folder, other, own ? own : theirs);
+  intake.take_segments();
+  for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) intake.take_states(kind);
+  if (kinship == Kinship::same_run) intake.take_progress();
+  return std::move(intake).result();
+}

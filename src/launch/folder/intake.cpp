@@ -1,0 +1,159 @@
+#include "launch/folder/intake.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "launch/folder/checked_json.hpp"
+#include "launch/folder/earlier_releases.hpp"
+#include "launch/folder/links.hpp"
+#include "launch/folder/own_names.hpp"
+#include "launch/folder/spares.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/report_file.hpp"
+#include "launch/system/files.hpp"
+#include "spikemux/record.hpp"
+#include "spikemux/stored_checkpoint.hpp"
+#include "spikemux/take_in.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+struct Subfolder {
+  Path path;
+  std::optional<Manifest> manifest;  ///< Of the same run. Without one, only the files' digests can tell.
+};
+
+void add_subfolders(const Path& root, std::uint64_t run, const Path& parent, std::vector<Subfolder>& found) {
+  for (const std::string& name : make_system_disk()->list_folders(parent)) try {
+      const Path path = parent / name;
+      std::error_code ignored;
+      if (is_own_folder(name) || equivalent(path, root, ignored)) continue;
+      std::optional<Manifest> manifest = readable_manifest(path);
+      if (!manifest) manifest = spare_manifest(path);
+      if (manifest && manifest->run != run) continue;
+      if (manifest || has_stored_files(path)) found.push_back({path, std::move(manifest)});
+      if (parent == root) add_subfolders(root, run, path, found);
+    } catch (const DiskError&) {    // someone else's, such as lost+found
+    } catch (const LaterFormat&) {  // and so another run's
+    }
+}
+
+/// Those that are not known to hold another run, or to lie inside one that does.
+std::vector<Subfolder> subfolders_of(const Path& folder) {
+  std::vector<Subfolder> found;
+  if (const std::uint64_t run = readable_manifest(folder).value_or(Manifest()).run; run != 0)
+    add_subfolders(folder, run, folder, found);
+  return found;
+}
+
+/// Changes whenever a file is added or copied anew.
+Digest digest_of_tree(const Path& path, int levels) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return 0;
+  Digest digest = mix(mix(status.st_ino + mix(status.st_size)) + status.st_mtime);
+  if (levels == 0 || !S_ISDIR(status.st_mode)) return digest;
+  try {
+    for (const std::string& name : make_system_disk()->list(path))
+      digest = checksum(text_bytes(name), digest + digest_of_tree(path / name, levels - 1));
+  } catch (const DiskError&) {  // for the intake to report
+  }
+  return digest;
+}
+
+/// An empty file that says that the subfolder, as it is now, has been taken in. Without it the work is only
+/// repeated.
+Path note_of(const Path& folder, const Subfolder& subfolder) {
+  Digest digest = 0;
+  for (const char* name : {"run.json", "checkpoints", "record"})
+    digest = mix(digest + digest_of_tree(subfolder.path / name, 3));
+  return folder / "checkpoints" / fmt::format("subfolder-{}.taken", hex(digest));
+}
+
+bool is_ahead(const Subfolder& subfolder, const Path& folder) {
+  if (!subfolder.manifest) return false;
+  if (subfolder.manifest->revision > readable_manifest(folder).value_or(Manifest()).revision) return true;
+  const auto disk = make_system_disk();
+  const StoredSteps theirs = stored_steps(*disk, subfolder.path);
+  const StoredSteps own = stored_steps(*disk, folder);
+  return theirs.saved > own.saved || theirs.recorded > std::max(own.saved, own.recorded);
+}
+
+/// Before the files, whose steps may lie beyond the earlier duration.
+void take_options(const Path& folder, const Manifest& theirs) {
+  const Manifest before = read_manifest(folder).value();
+  Manifest own = before;
+  if (theirs.revision > own.revision) {
+    own.revision = theirs.revision;
+    own.options = changed(own.options, common_part(theirs.options));
+  }
+  add_earlier_work(own, theirs);
+  if (own != before) write_manifest(folder, own);
+}
+
+void take_in_one(const Path& folder, const Subfolder& subfolder) try {
+  const auto disk = make_system_disk();
+  const Path note = note_of(folder, subfolder);
+  if (disk->open(note)) return;
+  refuse_links(folder);
+  const bool was_ahead = is_ahead(subfolder, folder);
+  if (subfolder.manifest) take_options(folder, *subfolder.manifest);
+  const TakenIn taken =
+      take_in(*disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
+  for (const std::string& damage : taken.damage) say(damage);
+  if (taken.files > 0) {
+    say(fmt::format("took in {} file{} of {}", taken.files, taken.files > 1 ? "s" : "",
+                    subfolder.path.string()));
+  }
+  if (!subfolder.manifest && taken.files == 0) return;
+  if (was_ahead && read_ending(subfolder.path))
+    replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""));
+  disk->make_folder(note.parent_path());
+  disk->create(note);
+} catch (const Error& error) {
+  if (subfolder.manifest) throw;
+  say(fmt::format("{} is ignored: {}", subfolder.path.string(), error.what()));
+}
+
+std::optional<Path> later_subfolder(const Path& folder) {
+  for (const Subfolder& each : subfolders_of(folder)) {
+    if (is_ahead(each, folder)) return each.path;
+  }
+  return {};
+}
+
+bool holds_saved_state(const Path& folder) try {
+  open_checkpoint(*make_system_disk(), folder);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+}  // namespace
+
+void take_in_subfolders(const Path& folder) {
+  for (const Subfolder& each : subfolders_of(folder)) take_in_one(folder, each);
+}
+
+void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience) {
+  if (subfolders_of(folder).empty()) return;
+  const bool is_behind = later_subfolder(folder).has_value();
+  if (!is_behind && holds_saved_state(folder)) return;
+  try {
+    refuse_links(folder);
+    FolderLock::if_unused(folder, patience, [&] { take_in_subfolders(folder); });
+  } catch (const Error& error) {
+    const std::string text =
+        fmt::format("the folders inside {} cannot be taken in: {}", folder.string(), error.what());
+    if (is_behind) throw InputError(text);
+    say(text);  // The reader may do without them.
+  }
+}
+
+void mention_later_subfolder(const Path& folder) try {
+  if (const std::optional<Path> later = later_subfolder(folder)) {
+    say(fmt::format("the run has gone on in {}, which counts once resume has taken it in", later->string()));
+  }
+} catch (const Error&) {  // What is read needs no subfolder.
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,22 @@
+// The user may put other machines' folders up to two levels inside a run's. Their files are taken into the
+// folder here, and nothing else looks below it.
+#pragma once
+
+#include <optional>
+
+#include "launch/folder/folder_lock.hpp"
+
+namespace spikemux::launch {
+
+/// For a command that holds the folder's lock, and is alone in it. Takes in each subfolder once, with its
+/// options if they are later, and leaves the subfolder as it is.
+void take_in_subfolders(const Path& folder);
+
+/// For a reader of the last saved state. It takes the lock and changes the folder only if that lacks some of
+/// this state, and no run is at work in it.
+void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience = {});
+
+/// For the other readers, which never change the folder: says so if a subfolder has got further.
+void mention_later_subfolder(const Path& folder);
+
+}  // namespace spikemux::launch
