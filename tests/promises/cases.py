@@ -21,6 +21,7 @@ import starting_cases
 import tile_cases
 import waking_cases
 from client import Claims, Client
+from inherited import reset_signals
 
 PARTS = (resuming_cases, output_cases, branching_cases, damage_cases, earlier_cases, failing_cases)
 PARTS += (waking_cases, evicting_cases, link_cases, hub_cases, replay_cases, tile_cases)
@@ -46,6 +47,7 @@ def passes(case: Callable[[Client], Claims], program: Path, earlier: Path | None
 
 
 def main() -> int:
+    reset_signals()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, required=True)
     parser.add_argument("--earlier", type=Path, help="release 0.2.1: a yardstick, a peer, and its folders")

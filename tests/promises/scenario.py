@@ -16,6 +16,7 @@ from pathlib import Path
 
 import checker
 from faults import Faults
+from inherited import reset_signals
 from layouts import Layout
 from machines import HERE, Site, with_recorders
 from processes import StuckError, wait_until
@@ -171,6 +172,7 @@ def chosen_scenario(settings: argparse.Namespace) -> Scenario:
 
 
 def main() -> int:
+    reset_signals()
     settings = parse_arguments()
     scenario = chosen_scenario(settings)
     root = Path(os.path.realpath(settings.keep or tempfile.mkdtemp(prefix="promises-")))

@@ -1,0 +1,5 @@
+from inherited import reset_signals
+
+
+def pytest_configure():
+    reset_signals()
