@@ -35,7 +35,14 @@ class Cluster:
     def run(self, machine, *options, model=MODEL):
         folder = self.folders[machine]
         return self.lab.start(
-            "run", model, "--out", folder, "--audit", *self.host_options(machine), *options, folder=folder
+            "run",
+            model,
+            "--out",
+            folder,
+            *self.lab.audit,
+            *self.host_options(machine),
+            *options,
+            folder=folder,
         )
 
     def resume(self, machine, *options):
@@ -60,7 +67,8 @@ class Cluster:
         commands = [self.resume(machine, *duration, *options) for machine in self.all]
         assert [command.end() for command in commands] == [0] * len(commands)
         assert self.lab.report()["first_step"] >= saved
-        assert len({self.lab.report(folder)["delivery_digest"] for folder in self.folders}) == 1
+        reports = map(self.lab.report, self.folders)
+        assert len({(report["record_digest"], report.get("delivery_digest")) for report in reports}) == 1
         self.lab.check()
 
 

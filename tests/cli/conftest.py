@@ -1,5 +1,7 @@
+import os
 import shutil
 import tempfile
+import zlib
 
 import pytest
 
@@ -8,9 +10,16 @@ pytest.register_assert_rewrite("lab", "cluster")
 from lab import Lab  # noqa: E402
 
 
+def audits(test_name):
+    """Half of the tests do, and under the address sanitizer the other half."""
+    if choice := os.environ.get("SPIKEMUX_AUDIT"):
+        return {"on": True, "off": False}[choice]
+    return zlib.crc32(test_name.encode()) % 2 == ("address" in os.environ.get("SPIKEMUX_SANITIZE", ""))
+
+
 @pytest.fixture
-def lab(tmp_path):
-    with Lab(tmp_path) as opened:
+def lab(tmp_path, request):
+    with Lab(tmp_path, audits(request.node.name)) as opened:
         yield opened
 
 

@@ -21,10 +21,13 @@ PATIENCE_S = 120
 
 
 def until(condition, what="a condition"):
-    deadline = time.monotonic() + PATIENCE_S
+    """Looks every 20 ms. In a long wait, a costly look, such as `status`, gets a tenth of the time."""
+    began = looked = time.monotonic()
     while not (result := condition()):
-        assert time.monotonic() < deadline, f"waited in vain for {what}"
-        time.sleep(0.02)
+        now = time.monotonic()
+        assert now < began + PATIENCE_S, f"waited in vain for {what}"
+        time.sleep(max(0.02, min(9 * (now - looked), (now - began) / 4, 0.25)))
+        looked = time.monotonic()
     return result
 
 
@@ -120,9 +123,11 @@ class Command:
 
 
 class Lab(contextlib.ExitStack):
-    def __init__(self, path):
+    def __init__(self, path, audits=True):
         super().__init__()
         self.path = path
+        # For a fault test's runs. An audit checks each delivery, but not on the path that users get.
+        self.audit = ("--audit",) if audits else ()
         self.commands = []
         self.callback(self._end_commands)
 
@@ -146,7 +151,7 @@ class Lab(contextlib.ExitStack):
 
     def start_endless(self, processes, *options, every=30):
         layout = ("--processes", processes, "--threads", 2, "--workers", 1, "--checkpoint-every", every)
-        command = self.start("run", MODEL, "--out", "run", "--audit", *ENDLESS, *layout, *options)
+        command = self.start("run", MODEL, "--out", "run", *self.audit, *ENDLESS, *layout, *options)
         command.when_running(processes)
         return command
 
@@ -180,8 +185,10 @@ class Lab(contextlib.ExitStack):
             duration = report["options"]["duration"]
             self.call("reference", model, "--out", reference, "--duration", duration, "--audit")
         expected = self.report(reference)
-        for key in ("last_step", "spikes", "synapses", "synaptic_events", "record_digest", "delivery_digest"):
+        for key in ("last_step", "spikes", "synapses", "synaptic_events", "record_digest"):
             assert report[key] == expected[key], key
+        if self.audit or report["options"]["audit"] == "on":
+            assert report["delivery_digest"] == expected["delivery_digest"]
         if report["options"]["checkpoint-every"] != "never":  # which may end without the weights
             assert report.get("weights_digest") == expected.get("weights_digest")
         assert f" {expected['spikes']} spikes" in self.call("compare", reference, folder).stdout

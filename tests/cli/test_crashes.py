@@ -65,7 +65,7 @@ def test_a_second_crash_during_recovery(lab):
 def test_kills_at_any_moment_of_a_short_run_its_ending_too(lab):
     chance = random.Random(9)
     for turn in range(40):
-        run = lab.start("run", MODEL, "--out", turn, "--audit", "--processes", 3, folder=turn)
+        run = lab.start("run", MODEL, "--out", turn, *lab.audit, "--processes", 3, folder=turn)
         # Listed now: once they have ended, the launcher's only child is the leak sanitizer's tracer.
         while len(ranks := run.children()) < 3 and run.process.poll() is None:
             pass

@@ -26,7 +26,7 @@ class Job:
         if draw.random() < 0.4:
             self.saved = 200
             self.words = ("branch", "warm")
-            lab.call("run", MODEL, "--out", "warm", "--audit", "--duration", 20, "--processes", 2)
+            lab.call("run", MODEL, "--out", "warm", *lab.audit, "--duration", 20, "--processes", 2)
         if draw.random() < 0.6:
             assert not any(ends(self.start(self.draw_options(50))))
             self.saved = 500
@@ -40,7 +40,7 @@ class Job:
         return (*options, "--weights-every", self.draw.choice(["checkpoint", 30]))
 
     def start(self, options):
-        words = (*self.words, "--resume", "--audit", *options)
+        words = (*self.words, "--resume", *self.lab.audit, *options)
         return [
             self.lab.start(*words, "--out", folder, *self.cluster.host_options(machine), folder=folder)
             for machine, folder in enumerate(self.cluster.folders)

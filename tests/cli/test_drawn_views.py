@@ -49,7 +49,7 @@ def test_ranks_keep_what_is_saved_or_are_refused(lab, draw):
         (lab.path / f"rank{rank}").symlink_to((lab.path / folder).parent)
     is_split = len(set(zip(nodes, folders, strict=True))) > len(disks)
     for duration, first_step in ((50, 0), (90, 500)):
-        words = ("run", MODEL, "--out", "run", "--audit", "--resume", *OPTIONS, "--duration", duration)
+        words = ("run", MODEL, "--out", "run", *lab.audit, "--resume", *OPTIONS, "--duration", duration)
         job = on_nodes(lab, nodes, *words, workplace=f"{lab.path}/rank$OMPI_COMM_WORLD_RANK")
         if is_split:
             assert job.end() == 2 and "both run on" in job.log

@@ -30,7 +30,7 @@ def test_a_rank_that_ends_without_its_weights_spoils_no_digest(lab, monkeypatch)
     right = lab.report("reference")["weights_digest"]
     with Gates(lab, monkeypatch).closed("sync", "report.json") as reached:
         run = lab.start(
-            "run", MODEL, "--out", "run", "--audit", "--processes", 3, "--checkpoint-every", "never"
+            "run", MODEL, "--out", "run", *lab.audit, "--processes", 3, "--checkpoint-every", "never"
         )
         reached()
         send(run.children()[-1:], signal.SIGKILL)

@@ -15,7 +15,7 @@ def test_a_mark_that_is_lost_at_the_end_is_written_anew(lab, monkeypatch, every)
     with contextlib.ExitStack() as last_check:
         # An earlier save may read segments too, so that gate closes only with the last mark.
         with gates.closed("sync", "record/saved*.ended") as marking:
-            words = ("--audit", "--duration", 30, "--processes", 2, "--checkpoint-every", every)
+            words = (*lab.audit, "--duration", 30, "--processes", 2, "--checkpoint-every", every)
             run = lab.start("run", MODEL, "--out", "run", *words)
             marking()
             reached = last_check.enter_context(gates.closed("pread", "record/steps*.spikes"))

@@ -69,7 +69,7 @@ def test_a_long_pause_fails_the_run(lab, rank):
 @pytest.mark.parametrize("lasts", ["short", "long"])
 def test_a_pause_during_setup(lab, lasts):
     timeout = ("--timeout", 3 if lasts == "long" else 300)
-    run = lab.start("run", MODEL, "--out", "run", "--audit", *ENDLESS, "--processes", 16, *timeout)
+    run = lab.start("run", MODEL, "--out", "run", *lab.audit, *ENDLESS, "--processes", 16, *timeout)
     while not (first := run.children()[:1]):
         assert run.process.poll() is None
     send(first, signal.SIGSTOP)

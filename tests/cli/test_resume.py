@@ -24,7 +24,7 @@ def test_a_signal_to_any_process_saves_and_stops(lab, number, receiver):
 
 
 def test_a_signal_during_setup_stops_too(lab):
-    run = lab.start("run", MODEL, "--out", "run", "--audit", *ENDLESS, "--processes", 3)
+    run = lab.start("run", MODEL, "--out", "run", *lab.audit, *ENDLESS, "--processes", 3)
     while not (lab.path / "run").exists():
         assert run.process.poll() is None
     run.stop(signal.SIGTERM)

@@ -29,7 +29,7 @@ def mpirun(lab, ranks, *words):
 
 def start_endless(lab, *options):
     run = mpirun(
-        lab, 3, "run", MODEL, "--out", "run", "--audit", *ENDLESS, "--checkpoint-every", 30, *options
+        lab, 3, "run", MODEL, "--out", "run", *lab.audit, *ENDLESS, "--checkpoint-every", 30, *options
     )
     return run, run.when_saved_again()["pids"]
 
