@@ -29,6 +29,14 @@ function(spikemux_add_library name)
   target_link_libraries(spikemux_${name} PUBLIC ${arg_PUBLIC} PRIVATE ${arg_PRIVATE} fmt::fmt)
 endfunction()
 
+# ctest gets one slot for each core. A test that mostly waits takes one, and one that computes takes more.
+# Those with the highest COST start first, and one that needs several slots starves unless it is among them.
+function(spikemux_schedule test folder kind)
+  set(slots_waiting 1)
+  set(slots_computing 3)
+  set_tests_properties(${test} PROPERTIES LABELS "${folder};${kind}" PROCESSORS ${slots_${kind}} ${ARGN})
+endfunction()
+
 # test_NAME, from the .cpp files in this folder, linked to the libraries that follow.
 function(spikemux_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -38,7 +46,7 @@ function(spikemux_add_test name)
   target_compile_definitions(test_${name} PRIVATE SPIKEMUX_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(test_${name} PRIVATE ${ARGN} fmt::fmt GTest::gmock GTest::gtest_main rapidcheck)
   gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} TIMEOUT 600)
+                       PROPERTIES LABELS ${name} PROCESSORS 2 TIMEOUT 600)
 endfunction()
 
 function(spikemux_add_folders parent)

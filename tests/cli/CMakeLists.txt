@@ -19,6 +19,7 @@ endif()
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
 
+# A file that is not named runs in every stage, and a name without a file does no harm.
 macro(leave_out)
   foreach(subject ${ARGN})
     list(REMOVE_ITEM files ${CMAKE_CURRENT_SOURCE_DIR}/test_${subject}.py)
@@ -40,7 +41,12 @@ endif()
 # Single tests that take minutes under a sanitizer, and have a smaller sibling.
 set(heavy "nest_cases_(on_1x1|on_4x48|with_48)|lost_the_current_options|no_link_in_a_received_folder")
 
-# One test for each test function, so that ctest can run them side by side. Their cost starts them before the short tests.
+# These keep more than a core busy, or measure speeds. All others mostly wait.
+set(computing "balance\\.|cut_copies\\.|starved_ranks\\.|automatic_saves|serves_another_run|more_processes_than")
+# These take a minute or two, so they start first.
+set(long "nest_cases|slow_sync_in_an_eviction|only_entered|cannot_be_stored_in_an_eviction")
+
+# One test for each test function, so that ctest can run them side by side.
 foreach(file ${files})
   cmake_path(GET file STEM stem)
   string(REPLACE "test_" "cli." group ${stem})
@@ -54,9 +60,13 @@ foreach(file ${files})
     endif()
     add_test(NAME ${name}
              COMMAND ${SPIKEMUX_TEST_PYTHON} -m pytest -q -p no:cacheprovider ${file}::test_${behaviour})
-    set_tests_properties(${name} PROPERTIES LABELS cli TIMEOUT 900 COST 10 ENVIRONMENT "${environment}")
-    if(name MATCHES "nest_cases")
-      set_tests_properties(${name} PROPERTIES COST 200)
+    set_tests_properties(${name} PROPERTIES TIMEOUT 900 ENVIRONMENT "${environment}")
+    if(name MATCHES ${computing})
+      spikemux_schedule(${name} cli computing COST 100)
+    elseif(name MATCHES ${long})
+      spikemux_schedule(${name} cli waiting COST 300)
+    else()
+      spikemux_schedule(${name} cli waiting COST 10)
     endif()
   endforeach()
 endforeach()

@@ -7,8 +7,7 @@ endif()
 function(add_promise_test name)
   add_test(NAME promises.${name} COMMAND Python3::Interpreter -B ${ARGN}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  # Without PROCESSORS, since ctest would put them off until all other tests have begun.
-  set_tests_properties(promises.${name} PROPERTIES LABELS promises TIMEOUT 600 COST 100)
+  spikemux_schedule(promises.${name} promises computing TIMEOUT 600 COST 100)
 endfunction()
 
 set(program --program $<TARGET_FILE:spikemux>)

@@ -5,4 +5,5 @@ target_link_libraries(generation_simulation PRIVATE simulated_world)
 
 add_test(NAME simulation.AgreesOnGenerations COMMAND generation_simulation 1 300)
 add_test(NAME simulation.EvictsAmongManyMachines COMMAND generation_simulation large 150)
-set_tests_properties(simulation.AgreesOnGenerations simulation.EvictsAmongManyMachines PROPERTIES LABELS simulation TIMEOUT 900)
+set_tests_properties(simulation.AgreesOnGenerations simulation.EvictsAmongManyMachines
+                     PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

@@ -14,7 +14,7 @@ function(add_mpi_tests name library launcher)
   add_test(NAME ${name}.abort COMMAND ${launcher} -n 1 $<TARGET_FILE:test_${name}> --abort)
   add_test(NAME ${name}.serialized COMMAND ${launcher} -n 1 $<TARGET_FILE:test_${name}> --serialized)
   set_tests_properties(${name}.conformance ${name}.misuse ${name}.abort ${name}.serialized PROPERTIES
-                       LABELS transport TIMEOUT 300 ENVIRONMENT "${open_mpi_as_root_on_few_cores}")
+                       LABELS transport PROCESSORS 3 TIMEOUT 300 ENVIRONMENT "${open_mpi_as_root_on_few_cores}")
 endfunction()
 
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET ompi-c)
