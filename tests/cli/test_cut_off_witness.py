@@ -1,39 +1,134 @@
-"""What two machines cannot know."""
+"""A waiting machine goes on by itself only if a second disk vouches for it."""
 
 import re
+import shlex
 import shutil
+import signal
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, signal_all
 from lab import until
+from test_old_disks import put_back, reboot, take_snapshot
+from test_shared_votes import kill_all
 
 
-def resume_beside_a_replaced_machine(lab):
-    """Gives both commands, and the step that the successor had saved."""
-    cluster = Cluster(lab, 2)
-    first, replaced = cluster.start_endless(2)
-    first.crash()
-    elsewhere = Cluster(lab, 2)  # out of the waiting machine's reach
-    elsewhere.folders[1] = "successor"
+def begin(lab, disks, *options):
+    """Each letter is a machine's disk. The first is the folder `run`."""
+    cluster = Cluster(lab, len(disks))
+    cluster.folders = ["run" if disk == disks[0] else disk for disk in disks]
+    return cluster, cluster.start_endless(len(disks), *options)
+
+
+def users_of(cluster, folder):
+    return [machine for machine in cluster.all if cluster.folders[machine] == folder]
+
+
+def first_step_of(run):
+    return int(until(lambda: re.search(r"going on from step (\d+)", run.log), "a recovery")[1])
+
+
+def save_with_successors(lab, cluster):
+    """The users of `run` work with new machines, out of the others' reach. Then all crash."""
+    elsewhere = Cluster(lab, len(cluster.all))
+    elsewhere.folders = ["run" if folder == "run" else "successor" for folder in cluster.folders]
     runs = [elsewhere.resume(machine) for machine in elsewhere.all]
-    runs[1].when_saved_again()
-    saved = runs[1].when_saved_again()["last_saved_step"]
-    for run in runs:
-        run.crash()
-    shutil.rmtree(lab.path / "run")
-    first = cluster.resume(0)
-    first.when_logged("going on from step")
-    return first, replaced, saved
+    runs[-1].when_saved_again()
+    saved = runs[-1].when_saved_again()["last_saved_step"]
+    kill_all(runs)
+    return elsewhere, saved
 
 
-def test_the_run_says_that_only_one_disk_vouches_for_it(lab):
-    first, replaced, _ = resume_beside_a_replaced_machine(lab)
-    until(lambda: re.search("only the disk of .* knows how far", first.log + replaced.log), "the warning")
-
-
-@pytest.mark.xfail(
-    reason="bug 54: of two machines, one that was cut off cannot tell that it was replaced", strict=True
+@pytest.mark.parametrize(
+    ("disks", "away", "fate"),
+    [
+        ("ab", "cut off", "lost"),
+        ("ab", "cut off", "backup"),
+        ("ab", "cut off", "snapshot"),
+        ("ab", "paused", "snapshot"),
+        ("aab", "paused", "lost"),
+        ("aab", "cut off", "backup"),
+        ("abb", "paused", "lost"),
+        ("ababb", "cut off", "lost"),
+    ],
 )
-def test_a_machine_that_was_replaced_while_it_ran_takes_no_saved_step_back(lab):
-    first, _, saved = resume_beside_a_replaced_machine(lab)
-    assert int(first.log.partition("going on from step")[2].split()[0]) >= saved
+def test_a_replaced_machine_takes_no_saved_step_back(lab, disks, away, fate):
+    cluster, runs = begin(lab, disks)
+    replaced = [runs[machine] for machine in users_of(cluster, "b")]
+    for run in replaced * (away == "paused"):
+        signal_all(run, signal.SIGSTOP)
+    kill_all([runs[machine] for machine in users_of(cluster, "run")])
+    take_snapshot(lab, "run")
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    elsewhere, saved = save_with_successors(lab, cluster)
+    put_back(lab, "run") if fate == "snapshot" else shutil.rmtree(lab.path / "run")
+    if fate == "backup":
+        (lab.path / "backup").rename(lab.path / "run")
+
+    again = [cluster.resume(machine) for machine in users_of(cluster, "run")]
+    for run in replaced:
+        signal_all(run, signal.SIGCONT)
+    until(lambda: any(run.process.poll() for run in replaced) or "going on" in again[0].log, "an outcome")
+    assert not any("going on" in run.log for run in again)
+    assert any(run.process.poll() == 3 and "resume its successor" in run.log for run in replaced)
+    kill_all(again + replaced)
+    elsewhere.finish(at_least=saved)
+
+
+@pytest.mark.parametrize("fate", ["lost", "rebooted"])
+def test_of_two_disks_the_printed_command_is_the_operators_word(lab, fate):
+    cluster, (first, waiting) = begin(lab, "ab")
+    first.crash()
+    saved = lab.status()["last_saved_step"]
+    shutil.rmtree(lab.path / "run") if fate == "lost" else reboot(lab, cluster, [0])
+    first = cluster.resume(0)
+    until(lambda: waiting.process.poll() or "going on from" in first.log, "an outcome")
+    assert waiting.process.poll() == 3 and "no second disk vouches" in waiting.log
+    _, *words = shlex.split(waiting.log.partition("to go on: ")[2], comments=True)
+    runs = [first, lab.start(*words, folder="b")]
+    assert first_step_of(first) >= saved
+    first.when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
+
+
+@pytest.mark.parametrize(
+    ("disks", "crashed", "is_lost"),
+    [
+        ("ab", [0], False),
+        ("aa", [1], False),
+        ("aab", [0, 1], False),
+        ("aab", [2], False),
+        ("abc", [0], True),
+        ("abc", [2], True),
+        ("aabbc", [0, 1], True),
+        ("abcdef", [3], True),
+    ],
+)
+def test_a_crash_and_one_lost_disk_of_three_need_no_word(lab, disks, crashed, is_lost):
+    cluster, runs = begin(lab, disks)
+    folder = cluster.folders[crashed[0]]
+    saved = lab.status(folder)["last_saved_step"]
+    kill_all([runs[machine] for machine in crashed])
+    if is_lost:
+        shutil.rmtree(lab.path / folder)
+    for machine in crashed:
+        runs[machine] = cluster.resume(machine)
+    assert first_step_of(runs[crashed[0]]) >= saved
+    runs[crashed[0]].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
+
+
+def test_the_machines_of_one_disk_do_not_evict_the_only_other_disk_unasked(lab):
+    """They may all have been replaced, which only that disk knows."""
+    cluster, (first, *replaced) = begin(lab, "abb", "--evict-after", 2, "--timeout", 12)
+    for run in replaced:
+        signal_all(run, signal.SIGSTOP)
+    kill_all([first])
+    elsewhere, saved = save_with_successors(lab, cluster)
+    for run in replaced:
+        signal_all(run, signal.SIGCONT)
+    until(lambda: replaced[0].process.poll() or "going on" in replaced[0].log, "an outcome")
+    assert "going on" not in replaced[0].log
+    assert [run.end() for run in replaced] == [3, 3] and "to go on: " in replaced[0].log
+    elsewhere.finish("--timeout", 300, at_least=saved)

@@ -141,9 +141,11 @@ def test_a_sleeper_takes_in_no_lost_disk_that_held_its_generations_majority(lab)
         run.when_saved_again()
     sleeper = runs[1]
     signal_all(sleeper, signal.SIGSTOP)
-    until(lambda: runs[0].log.count("going on without") > 1, "a second eviction")
+    kill_all([runs[0], runs[2]])  # since the machines of one disk evict the last other disk only in a resume
+    runs = [cluster.resume(each) for each in (0, 2)]
+    runs[0].when_logged("going on without")
     runs[0].when_saved_again()
-    cluster.stop([runs[0], runs[2]])
+    cluster.stop(runs)
     runs = [cluster.resume(3)]
     runs[0].when_logged("waiting for")
     runs += [cluster.resume(each) for each in (0, 2)]

@@ -24,10 +24,10 @@ def test_a_slow_disk_is_not_evicted_when_another_machine_is_resumed(lab, monkeyp
 
 
 @needs_gates
-def test_a_slow_disk_is_no_sleep_when_the_other_machine_comes_back_from_a_reboot(lab, monkeypatch):
+def test_a_machine_with_a_slow_disk_takes_one_back_that_has_rebooted(lab, monkeypatch):
     gates = Gates(lab, monkeypatch)
-    cluster = Cluster(lab, 2)
-    first, second = cluster.start_endless(2)
+    cluster = Cluster(lab, 3)
+    first, second, _ = cluster.start_endless(3)
     second.crash()
     reboot(lab, cluster, [1])
     with gates.closed("sync", "/run/"):

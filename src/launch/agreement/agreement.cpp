@@ -22,11 +22,6 @@ constexpr std::size_t most_backlog_bytes = 64 << 10;
 constexpr Machine quick_search_width = 32;
 /// After an outage, links come back within this long of each other, unless --evict-after is shorter.
 constexpr Duration links_return_within = std::chrono::seconds(10);
-/// Ranks that wake can finish an interval or two on what had come before.
-constexpr std::uint64_t intervals_from_buffers = 3;
-/// A whole machine may have been put back, memory and all, so its disk vouches only for a sleep in which
-/// hardly anybody is replaced.
-constexpr Duration short_sleep = std::chrono::seconds(5);
 
 void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
 
@@ -87,9 +82,10 @@ const char* describe(Dismissal dismissal) {
     case Dismissal::displaced:
       return "another machine has taken over this one's place in the list of hosts, or --host-index is wrong";
     case Dismissal::only_witness:
-      return "this machine has stood still since it last simulated with the other one, which was restarted, "
-             "so it cannot tell whether it was "
-             "replaced meanwhile; if it was, resume its successor instead, which may have saved later steps";
+      return "no second disk vouches for this machine, since each is empty, a copy, or may be an old one, as "
+             "after a reboot. So this machine cannot tell whether it was replaced while it waited. If it "
+             "was, "
+             "resume its successor instead, which may have saved later steps. If it was not, resume it";
   }
   return "";
 }
@@ -101,9 +97,11 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       machine_count_(transport.machines().processes()),
       own_(std::move(own)),
       callbacks_(std::move(callbacks)),
+      vouching_(self_, own_, states_, callbacks_.shares_disk),
       silences_(machine_count_),
       next_tick_(scheduler.now()) {
   own_.timeout = shortest_timeout_ = callbacks_.timeout;
+  own_.question = scheduler.now().time_since_epoch().count() + 1;
 }
 
 void Agreement::wait(Duration limit) {
@@ -114,11 +112,6 @@ void Agreement::turn() {
   const Duration age = callbacks_.age ? callbacks_.age() : Duration();
   for (const auto& [from, message] : std::exchange(held_back_, {})) on_message(from, message);
   transport_.poll(*this);
-  if (const Duration slept = callbacks_.time_slept ? callbacks_.time_slept() : Duration();
-      slept > Duration()) {
-    longest_sleep_ = std::max(slept, has_slept() ? longest_sleep_ : Duration());
-    woke_at_interval_ = intervals_;
-  }
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   // A majority allows for one forgetful voter, and an old disk that is shared would make several.
   if (own_.history.is_in_doubt && !own_.terms && callbacks_.shares_folder && callbacks_.shares_folder())
@@ -130,6 +123,7 @@ void Agreement::turn() {
   if (is_tick) own_.starved = starved();
   if (is_tick) own_.shortest_progress_timeout = shortest(&MemberState::progress_timeout);
   if (is_tick) make_calls();
+  if (is_tick || !senders.empty()) seek_voucher(is_tick);
   if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
   const std::optional<Machine> led_by = leader();
   if (led_by == self_ && is_active() && (is_tick || !own_.terms)) lead();
@@ -163,9 +157,7 @@ void Agreement::report(const RankHealth& ranks) {
   is_held_up_ = ranks.are_held_up || !ranks.are_working || ranks.are_starved;
   is_starved_ = ranks.are_starved;
   own_.has_working_ranks = ranks.are_working || !own_.evict_after;
-  intervals_ = ranks.intervals;
-  if (woke_at_interval_ && intervals_ > *woke_at_interval_ + intervals_from_buffers)
-    woke_at_interval_.reset();
+  had_other_disks_ = ranks.had_other_disks;
   joined_epoch_ = ranks.joined_epoch;
   if (std::optional<History> history = history_after(ranks)) {
     own_.history = *std::move(history);
@@ -290,7 +282,10 @@ void Agreement::on_message(Rank from, ByteView message) {
   silence.since_message = silence.ticks_reading = 0;
   // A newcomer's state is answered even if it is itself an answer, since the newcomer needs the terms.
   state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
+  // The terms may have been meant for an earlier launcher of this machine, whose disk was another.
+  if (state->terms && state->answer != own_.question) state->terms->body.clear();
   known = std::move(*state);
+  vouching_.note_state(from);
   if (own_.phase < Phase::running || (known.phase >= Phase::running && known.has_working_ranks))
     silence.calls_without_ranks = 0;
   if (is_present(from)) silence.unanswered_calls = silence.since_leader_missed = 0;
@@ -318,8 +313,7 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   if (evicts(state, self_, own_)) return Dismissal::evicted;
   if (own_.run != 0 && is_overtaken_by(state)) return Dismissal::outdated;
   if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
-  if (state.outdates(own_)) return Dismissal::outdated;
-  return !state.terms && is_only_witness(state) ? Dismissal::only_witness : Dismissal::none;
+  return state.outdates(own_) ? Dismissal::outdated : Dismissal::none;
 }
 
 /// Whether the run has simulated without this member since its command began, and others are now starting
@@ -405,6 +399,19 @@ bool Agreement::finds_remembered(const Generation& ran, std::uint64_t run) {
   return false;
 }
 
+void Agreement::seek_voucher(bool is_tick) {
+  bool is_needed = false;
+  for (const Machine newcomer : vouching_.newcomers()) {
+    if (dismissal_ != Dismissal::none || !is_present(newcomer) || vouching_.admits(newcomer)) continue;
+    is_needed = true;
+    if (vouching_.has_failed(newcomer)) dismissal_ = Dismissal::only_witness;
+  }
+  if (!is_needed) vouchers_asked_ = 0;
+  if (!is_needed || (vouchers_asked_ > 0 && !is_tick)) return;
+  vouchers_asked_ = std::clamp<std::size_t>(4 * vouchers_asked_, 2, machine_count_);
+  for (const Machine machine : vouching_.next_to_ask(vouchers_asked_)) call(machine);
+}
+
 void Agreement::lead() {
   std::map<Machine, const MemberState*> present;
   const MemberState* settled = nullptr;  // in the highest generation
@@ -465,6 +472,8 @@ void Agreement::lead() {
   std::ranges::sort(next.machines);
   if (next.machines.size() < machine_count_ && !is_past_remembered(next, proposal.ran, present, terms.run))
     return;
+  // All machines of one disk may have been replaced together, and only those that are left out would know.
+  if (had_other_disks_ && vouching_.are_on_own_disk(next.machines)) return;
   // One of all machines needs no votes, so no later doubt may keep a machine out of it.
   if (next.machines.size() == machine_count_) next.voters = next.doubted = {};
   const bool is_unchanged = next.machines == proposal.ran.machines && next.number == proposal.ran.number + 1;
@@ -572,8 +581,11 @@ void Agreement::tell(Machine machine, bool wants_answer) {
   own_.wants_answer = wants_answer;
   const bool is_newcomer = known != states_.end() && !known->second.terms;
   if (is_newcomer && callbacks_.refresh) callbacks_.refresh(own_);
+  own_.answer = known != states_.end() ? known->second.question : 0;
+  own_.shares_disk =
+      known != states_.end() && known->second.phase >= Phase::running && callbacks_.shares_disk(machine);
   const Bytes message =
-      own_.encode(machine_count_, scheduler_.now(), is_newcomer && !is_only_witness(known->second));
+      own_.encode(machine_count_, scheduler_.now(), is_newcomer && vouching_.admits(machine));
   const ByteView part = message;
   transport_.send(machine, {&part, 1});
 }
@@ -619,15 +631,6 @@ bool Agreement::is_fellow(const MemberState& state) const {
 bool Agreement::is_ready(Machine machine) const {
   const auto state = states_.find(machine);
   return state != states_.end() && state->second.phase >= Phase::ready && is_fellow(state->second);
-}
-
-/// A successor leaves its trace on all other machines. If there is only one, that may have lost it.
-bool Agreement::is_only_witness(const MemberState& newcomer) const {
-  if (!has_slept() || own_.phase != Phase::running || own_.history.latest().machines.size() != 2)
-    return false;
-  const bool has_own_disk =
-      newcomer.run == own_.run && newcomer.history.votes && !newcomer.history.is_in_doubt;
-  return !has_own_disk || longest_sleep_ > short_sleep;
 }
 
 bool Agreement::is_silent(Machine machine) const {

@@ -13,6 +13,8 @@
 // A member that is still reading its command, or storing its history, is neither present nor silent, so all
 // wait for it.
 //
+// A member whose ranks run gives a newcomer the terms only if a second disk vouches; see vouching.hpp.
+//
 // No member starts its ranks before all have loaded the model, since ranks would take a busy machine for a
 // silent one. The first machine of the generation sees to that, and the others follow whoever has started.
 #pragma once
@@ -21,6 +23,7 @@
 #include <map>
 
 #include "launch/agreement/member_state.hpp"
+#include "launch/agreement/vouching.hpp"
 #include "spikemux/scheduler.hpp"
 #include "spikemux/transport.hpp"
 
@@ -32,7 +35,7 @@ enum class Dismissal : std::uint8_t {
   evicted,       ///< The run goes on in a generation without it.
   outdated,      ///< Its command has been followed by another.
   displaced,     ///< Another machine has its place in the others' list.
-  only_witness,  ///< It may have been replaced while it stood still, and nobody is left who would know.
+  only_witness,  ///< It may have been replaced while it waited, and no second disk would know.
 };
 
 /// For the user.
@@ -57,8 +60,7 @@ class Agreement final : private Receiver {
     std::function<void(MemberState& own)> refresh = {};
     /// After which ranks that wait give up. A machine that still reads its model is evicted before that.
     Duration timeout = Duration::max();
-    /// For how long the process has stood still since the last call.
-    std::function<Duration()> time_slept = {};
+    Vouching::SharesDisk shares_disk = [](Machine /*machine*/) { return false; };
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
     /// Whether another member may keep its marks in this one's folder now.
@@ -77,10 +79,10 @@ class Agreement final : private Receiver {
     bool have_joined = false;  ///< They have joined all ranks of the member's latest generation.
     bool are_held_up = false;
     bool are_working = true;
-    std::uint64_t intervals = 0;  ///< Counts those that they simulate.
-    Epoch epoch = 0;              ///< The newest in which they have begun to simulate.
-    bool are_starved = false;     ///< One is silent, but only waits for a core.
-    Epoch joined_epoch = 0;       ///< The newest in which they have joined all others.
+    Epoch epoch = 0;               ///< The newest in which they have begun to simulate.
+    bool are_starved = false;      ///< One is silent, but only waits for a core.
+    Epoch joined_epoch = 0;        ///< The newest in which they have joined all others.
+    bool had_other_disks = false;  ///< Not all machines shared this one's folder when they last began.
   };
 
   /// `transport` has a rank for each machine.
@@ -112,8 +114,6 @@ class Agreement final : private Receiver {
   /// The last state of each machine that has sent one.
   const std::map<Machine, MemberState>& states() const { return states_; }
   Dismissal dismissal() const { return dismissal_; }
-  /// Whether it has stood still, and its ranks have not worked with the others since.
-  bool has_slept() const { return woke_at_interval_.has_value(); }
   /// The machines whose ranks wait for a core, as far as it knows. It asks while a stop is held up.
   MachineSet starved() const;
   /// After which the first ranks give up on one that hangs, as far as it knows. It asks while any are held
@@ -150,6 +150,7 @@ class Agreement final : private Receiver {
   void pass_on_outdating(const MemberState& later);
   bool is_proposed_to_it(const History& history, const Terms& terms) const;
   bool finds_remembered(const Generation& ran, std::uint64_t run);
+  void seek_voucher(bool is_tick);
   void lead();
   void take_newest_evict_after(const std::map<Machine, const MemberState*>& present);
   void keep_start_together();
@@ -166,7 +167,6 @@ class Agreement final : private Receiver {
   bool is_present(Machine machine) const;
   bool is_fellow(const MemberState& state) const;
   bool is_ready(Machine machine) const;
-  bool is_only_witness(const MemberState& newcomer) const;
   bool is_silent(Machine machine) const;
   bool is_last_moment(std::uint32_t calls) const;
   bool is_overdue(Machine machine) const;
@@ -182,23 +182,23 @@ class Agreement final : private Receiver {
   MemberState own_;
   Callbacks callbacks_;
   std::map<Machine, MemberState> states_;
+  Vouching vouching_;
   std::vector<Silence> silences_;
   MachineSet unread_;                // the machines whose last message is yet to be considered, in any order
   std::map<Rank, Bytes> held_back_;  // what came to a stand-in, for the next turn
   TimePoint next_tick_;
-  Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
+  Machine search_width_ = 0;        // how many machines the last tick called in search of a leader
+  std::size_t vouchers_asked_ = 0;  // likewise, in search of a second disk
+  bool had_other_disks_ = false;
   bool is_held_up_ = false;
   bool is_starved_ = false;
   bool is_overtaken_ = false;
   bool has_asked_in_tick_ = false;
   std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
-  std::uint64_t intervals_ = 0;
   Epoch joined_epoch_ = 0;
   Epoch missed_epoch_ = 0;  // in which others have simulated before its ranks had joined it
-  std::optional<std::uint64_t> woke_at_interval_;  // until its ranks have worked with the others again
-  Duration shortest_timeout_ = Duration::max();    // of those that it has led
+  Duration shortest_timeout_ = Duration::max();  // of those that it has led
   Duration age_at_last_turn_{};
-  Duration longest_sleep_{};  // likewise
   Dismissal dismissal_ = Dismissal::none;
 };
 

@@ -29,8 +29,8 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   }
   put_machines(writer, missing, machine_count);
   writer.array(objection);
-  for (const bool flag :
-       {has_working_ranks, wants_answer, begins_run, names_evict_after, missing_are_reading, gave_up_vote})
+  for (const bool flag : {has_working_ranks, wants_answer, begins_run, names_evict_after, missing_are_reading,
+                          gave_up_vote, shares_disk})
     writer.varint(flag ? 1 : 0);
   writer.put(stop);
   writer.put(phase);
@@ -42,6 +42,7 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   for (const Duration limit : {timeout, progress_timeout, shortest_progress_timeout}) writer.put(limit);
   writer.put(epoch_began ? Duration(now - *epoch_began) : Duration());
   writer.put(saved);
+  for (const std::uint64_t number : {question, answer}) writer.put(number);
   return message;
 }
 
@@ -55,8 +56,9 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
                         now - reader.get<Duration>(), reader.varint(),      reader.varint()};
   state.missing = get_machines(reader, machine_count);
   state.objection = reader.text();
-  for (bool* flag : {&state.has_working_ranks, &state.wants_answer, &state.begins_run,
-                     &state.names_evict_after, &state.missing_are_reading, &state.gave_up_vote})
+  for (bool* flag :
+       {&state.has_working_ranks, &state.wants_answer, &state.begins_run, &state.names_evict_after,
+        &state.missing_are_reading, &state.gave_up_vote, &state.shares_disk})
     *flag = reader.varint() != 0;
   state.stop = reader.get<Stop>();
   state.phase = reader.get<Phase>();
@@ -70,6 +72,7 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
     *limit = reader.get<Duration>();
   if (const auto age = reader.get<Duration>(); age > Duration()) state.epoch_began = now - age;
   state.saved = reader.get<Step>();
+  for (std::uint64_t* number : {&state.question, &state.answer}) *number = reader.get<std::uint64_t>();
   return state;
 } catch (const FormatError&) {
   return {};

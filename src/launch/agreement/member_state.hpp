@@ -62,6 +62,11 @@ struct MemberState {
   bool is_behind = false;
   /// It had a vote until then, so it remembers its generations.
   bool gave_up_vote = false;
+  /// Differs between a machine's processes, and rises whenever the member needs fresh answers.
+  std::uint64_t question = 0;
+  std::uint64_t answer = 0;  ///< The receiver's last question that the member has read.
+  /// With a receiver whose ranks run. That one could no longer tell once this member has left the folder.
+  bool shares_disk = false;
 
   /// Whether this member has gone on to a later command than the one that `settled` works for.
   bool outdates(const MemberState& settled) const;

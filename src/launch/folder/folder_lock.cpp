@@ -215,4 +215,10 @@ bool FolderLock::try_enter(Digest command, Rank member) {
          try_lock(file_, folder_lock(Inode(opened_folder_)), LockMode::shared);
 }
 
+std::function<bool(Rank member)> members_in(const Path& folder) {
+  return [file = std::make_shared<Descriptor>(open_or_create(lock_file(folder)))](Rank member) {
+    return locked_by_another(*file, {first_member + member, 1});
+  };
+}
+
 }  // namespace spikemux::launch

@@ -63,4 +63,7 @@ class FolderLock {
   Descriptor file_;
 };
 
+/// Tells whether a member holds the lock of `folder` at the moment. The caller must be one of them.
+std::function<bool(Rank member)> members_in(const Path& folder);
+
 }  // namespace spikemux::launch

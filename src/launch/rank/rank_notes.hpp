@@ -21,9 +21,10 @@ struct alignas(64) RankNotes {
   std::atomic<Epoch> started{0};  ///< In which it has loaded its state too, so that nothing was refused.
   std::atomic<Epoch> noted{~Epoch{0}};  ///< That the launcher has put on its disk, if it is to.
   std::atomic<bool> is_held_up{false};
-  std::atomic<Duration> has_held_up{};    ///< See Liveness.
-  std::atomic<bool> has_reported{false};  ///< The folder's report is of this generation.
-  std::atomic<Stop> stop{Stop::none};     ///< Either side raises it.
+  std::atomic<Duration> has_held_up{};       ///< See Liveness.
+  std::atomic<bool> has_reported{false};     ///< The folder's report is of this generation.
+  std::atomic<bool> had_other_disks{false};  ///< The launcher's own; see Agreement::RankHealth.
+  std::atomic<Stop> stop{Stop::none};        ///< Either side raises it.
 
   bool is_starved() const {
     return launch::is_starved(pid, std::chrono::steady_clock::now() - last_sign.load());

@@ -9,7 +9,6 @@
 #include "launch/start/terms.hpp"
 #include "launch/status/console.hpp"
 #include "launch/system/signals.hpp"
-#include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -47,13 +46,8 @@ class RankWatch {
         notes_, [&](const RankNotes& one) { return one.has_held_up.load() > hangs_after; });
     const bool any_starved = std::ranges::any_of(notes_, &RankNotes::is_starved);
     const Epoch joined = epoch_in(notes_, &RankNotes::joined);
-    return {joined != 0,
-            now < held_up_until_,
-            all_work && !any_hangs,
-            notes_.front().intervals,
-            epoch,
-            any_starved,
-            joined};
+    return {joined != 0, now < held_up_until_,          all_work && !any_hangs, epoch, any_starved,
+            joined,      notes_.front().had_other_disks};
   }
 
  private:
@@ -121,7 +115,6 @@ Dismissal AgreementProcess::take_part(Transport& transport) const {
   own.progress_timeout = job.settings.progress_timeout;
   const auto scheduler = make_system_scheduler();
   ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
-  SleepWatch sleep_watch;
   HistoryWriter writer(std::bind_front(&AgreementProcess::store, this));
   Agreement agreement(transport, *scheduler, std::move(own),
                       {.store =
@@ -132,7 +125,7 @@ Dismissal AgreementProcess::take_part(Transport& transport) const {
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
                        .refresh = std::bind_front(&AgreementProcess::refresh, this),
                        .timeout = job.settings.timeout,
-                       .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
+                       .shares_disk = shares_disk,
                        .is_displaced = is_displaced});
 
   const auto pass_on_stop = [&] {
@@ -145,9 +138,14 @@ Dismissal AgreementProcess::take_part(Transport& transport) const {
   RankWatch rank_watch(notes);
   bool has_joined = state.history.has_joined() || notes.front().noted != 0;
   Step noted_save = 0;
+  Epoch disks_seen_in = notes.front().noted;
   while (agreement.own().history.latest() == state.history.latest()) {
     const bool is_unnoted = notes.front().noted < std::max<Epoch>(epoch_in(notes, &RankNotes::joined), 1);
     agreement.wait(is_unnoted ? wait_for_joining : Agreement::tick);
+    // Only a running machine shows whether it shares the folder, and all run when the ranks have just begun.
+    const Epoch began = epoch_in(notes, &RankNotes::started);
+    if (job.settings.evict_after && began > std::exchange(disks_seen_in, began))
+      notes.front().had_other_disks = !std::ranges::all_of(state.history.latest().machines, shares_disk);
     Agreement::RankHealth ranks =
         rank_watch.look(hangs_after(job.settings, agreement.shortest_progress_timeout()));
     const std::optional<History> joined = agreement.history_after(ranks);

@@ -20,6 +20,7 @@ struct AgreementProcess {
   std::span<std::atomic<bool>> starved_machines;  ///< For those, by position in the generation.
   pid_t launcher_pid = 0;
   std::function<bool()> is_displaced;
+  Vouching::SharesDisk shares_disk;  ///< True of this machine too.
   /// Called when it has been noted that the ranks have joined all others.
   std::function<void()> on_joining;
 

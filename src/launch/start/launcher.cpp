@@ -39,10 +39,6 @@ HostOptions checked_host_options(const Request& request) {
     throw InputError(
         "--hosts needs --secret-file: a private file with the same random text on every machine");
   }
-  if (is_readable_by_all(host_options.secret_file)) {
-    say("every user can read the secret, and join the run with it; run: chmod 600 " +
-        shell_word(host_options.secret_file));
-  }
   return host_options;
 }
 
@@ -148,6 +144,8 @@ class Launcher {
   }
 
   Outcome run_generations() {
+    session_.job().check_folder();
+    shares_disk_ = members_in(folder_);
     for (MemberState state = session_.state();;) {
       const std::optional<Outcome> outcome = run_generation(state);
       session_.job().check_folder();  // or the report and the history may be another run's
@@ -172,6 +170,7 @@ class Launcher {
     const bool is_noted = alone() || state.history.has_joined();
     for (RankNotes& notes : starter.notes()) {
       notes.stop = stop_;
+      notes.had_other_disks = had_other_disks_;
       if (!alone()) notes.noted = 0;
     }
     const auto tell = [&](const char* what) {
@@ -189,6 +188,7 @@ class Launcher {
                                              starter.starved_machines(),
                                              getpid(),
                                              [this] { return is_displaced_.load(); },
+                                             shares_disk_,
                                              [&] { tell("going on"); }};
     if (!alone()) {
       children.agreement_process = [&] {
@@ -200,6 +200,7 @@ class Launcher {
     session_.status().publish(State::running);
     std::optional<Outcome> outcome = supervise(children);
     stop_ = stop_in(starter.notes());
+    had_other_disks_ = starter.notes().front().had_other_disks;
     if (!outcome) agreement_process.refresh(state);
     if (outcome && !alone()) agreement_process.close(outcome->in_order);
     return outcome;
@@ -262,7 +263,9 @@ class Launcher {
   std::atomic<bool> is_displaced_ = false;
   Doorman doorman_;
   Session session_;
-  Stop stop_ = Stop::none;  // outlives the ranks that were asked for it
+  Vouching::SharesDisk shares_disk_;
+  Stop stop_ = Stop::none;        // outlives the ranks that were asked for it
+  bool had_other_disks_ = false;  // outlives a generation that fails before its ranks begin
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "launch/folder/folder_lock.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/rank/rank_notes.hpp"
 #include "launch/start/terms.hpp"
@@ -43,20 +44,23 @@ Startup::Startup(Transport& transport, const Group& group, const Path& folder, M
       machines_(transport.machines()),
       member_(transport.rank()),
       model_transfer_(transport, folder, FolderState::of(own).manifest.value_or(Manifest()).files),
-      agreement_(transport, *scheduler_, std::move(own), completed(std::move(callbacks), settings.timeout)),
+      agreement_(transport, *scheduler_, std::move(own),
+                 completed(std::move(callbacks), folder, settings.timeout)),
       status_(status),
       timeout_(settings.timeout),
       progress_timeout_(settings.progress_timeout),
       ranks_of_(std::move(ranks_of)) {}
 
-Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, Duration timeout) {
+Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, const Path& folder,
+                                        Duration timeout) {
+  callbacks.shares_disk = members_in(folder);
   callbacks.timeout = timeout;
   callbacks.store = [this, store = callbacks.store](const MemberState& own) {
+    sleep_watch_.look();
     agreement_.stand_in_during([&] { store(own); });
   };
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
-  callbacks.time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch_);
   callbacks.is_displaced = group_.is_displaced;
   callbacks.age = [this] { return time_since_boot() - group_.began; };
   return callbacks;
@@ -93,7 +97,7 @@ Launchers Startup::launchers() const {
   // A member that has slept through the agreement must not go above its successor. It knows that from terms
   // that are younger than itself and name another, or from its own clock.
   const bool is_overtaken = state().terms.value().drafted > began_ && number > wish;
-  if (is_overtaken || (number != wish && agreement_.has_slept())) {
+  if (is_overtaken || (number != wish && sleep_watch_.has_slept())) {
     number = wish;
     return terms.launchers;
   }
@@ -232,6 +236,7 @@ void Startup::turn(const MachineSet& awaited) {
   heed_signals();
   show_waiting(awaited);
   agreement_.wait();
+  sleep_watch_.look();
   agreement_.turn();
   if (agreement_.dismissal() != Dismissal::none) throw Fault(launch::describe(agreement_.dismissal()));
 }

@@ -44,7 +44,7 @@ class Startup {
   void leave(const std::string& objection = {});
 
  private:
-  Agreement::Callbacks completed(Agreement::Callbacks callbacks, Duration timeout);
+  Agreement::Callbacks completed(Agreement::Callbacks callbacks, const Path& folder, Duration timeout);
   std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
   bool fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft);
   std::optional<Bytes> fetch_chunk(Machine source, Digest model, const std::string& name,

@@ -30,13 +30,12 @@ SleepWatch::SleepWatch() : looked_(time_since_boot()) {
 }
 
 // A short gap may also be the lack of a core, unless the process has been continued.
-Duration SleepWatch::time_slept() {
+void SleepWatch::look() {
   const Duration before = std::exchange(looked_, time_since_boot());
   const sigset_t set = continuation();
   const timespec at_once{};
   const bool was_continued = sigtimedwait(&set, nullptr, &at_once) == SIGCONT;
-  const Duration gap = looked_ - before;
-  return gap > (was_continued ? 300ms : 1000ms) ? gap : Duration();
+  has_slept_ |= looked_ - before > (was_continued ? 300ms : 1000ms);
 }
 
 }  // namespace spikemux::launch

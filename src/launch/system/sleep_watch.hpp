@@ -12,11 +12,13 @@ class SleepWatch {
  public:
   /// Keeps SIGCONT pending in this thread, and in those started later.
   SleepWatch();
-  /// For how long since the last call; zero if it has not.
-  Duration time_slept();
+  void look();
+  /// Before any look so far.
+  bool has_slept() const { return has_slept_; }
 
  private:
   Duration looked_;
+  bool has_slept_ = false;
 };
 
 }  // namespace spikemux::launch

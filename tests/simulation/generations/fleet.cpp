@@ -43,6 +43,15 @@ void Fleet::crash(Machine machine) {
   network_.detach(*nodes_[machine].process, true);
 }
 
+void Fleet::save_with_successors(const MachineSet& machines) {
+  ++saved_step_;
+  for (const Machine machine : machines) nodes_[machine].saved_step = saved_step_;
+}
+
+bool Fleet::shares_disk(Machine machine, Machine other) const {
+  return is_alive(other) && nodes_[machine].disk && nodes_[machine].disk == nodes_[other].disk;
+}
+
 void Fleet::cut(const std::vector<Route>& routes) {
   cuts_.insert(routes.begin(), routes.end());
   network_.cut(routes);
@@ -72,7 +81,10 @@ void Fleet::launch(Machine machine, Process& process) {
     });
     state.evict_after = evict_after_;
     Agreement agreement(transport, *scheduler, state,
-                        {.store = store, .draft = draft, .timeout = evict_after_ + 5s});
+                        {.store = store,
+                         .draft = draft,
+                         .timeout = evict_after_ + 5s,
+                         .shares_disk = std::bind_front(&Fleet::shares_disk, this, machine)});
     const MemberState& own = agreement.own();
     const auto is_evicted = [&] { return agreement.dismissal() != Dismissal::none; };
     while (!is_evicted() && (!own.terms || own.history.latest() == process.works_in)) {
@@ -86,7 +98,7 @@ void Fleet::launch(Machine machine, Process& process) {
     if (is_evicted()) break;
     timeline_.sleep(timeline_.chance().spread(1ms, 200ms));  // meanwhile the old ranks live on
     process.works_in = state.history.latest();
-    process.ranks = {};
+    process.ranks = {.had_other_disks = process.ranks.had_other_disks};
     process.ranks_are_paused = false;
   }
   timeline_.trace(Detail::events, "is evicted");
@@ -107,6 +119,10 @@ void Fleet::simulate_ranks() {
     if (is_new && (entry->second = can_run(entry->first))) run(entry->first);
     // A machine may fail before it hears that its ranks have joined.
     process.ranks.have_joined |= entry->second && timeline_.chance().one_in(2);
+    if (entry->second) {
+      process.ranks.had_other_disks =
+          !std::ranges::all_of(entry->first.machines, std::bind_front(&Fleet::shares_disk, this, machine));
+    }
     process.ranks.are_held_up = !entry->second;
     process.ranks.are_working = !process.ranks_are_paused;
   }

@@ -22,6 +22,7 @@ class Fleet {
     std::vector<launch::History> snapshots;  ///< All that it has stored.
     std::uint64_t saved_step = 0;
     std::uint64_t messages = 0;
+    std::optional<Machine> disk;  ///< Machines with the same one share their folder.
   };
 
   Fleet(Timeline& timeline, Machine count, Duration evict_after);
@@ -33,6 +34,8 @@ class Fleet {
   void put_in_doubt(Machine machine) {
     if (nodes_[machine].history) nodes_[machine].history->is_in_doubt = true;
   }
+  /// As if `machines` had saved a step with others that the fleet does not have.
+  void save_with_successors(const launch::MachineSet& machines);
   void cut(const std::vector<Route>& routes);
   void heal(const std::vector<Route>& routes);
 
@@ -48,6 +51,7 @@ class Fleet {
 
  private:
   void launch(Machine machine, Process& process);
+  bool shares_disk(Machine machine, Machine other) const;
   void take_step(Machine machine, Process& process);
   void simulate_ranks();
   bool can_run(const launch::Generation& generation) const;

@@ -17,8 +17,11 @@ int main(int count, char** words) {
   std::uint64_t failures = 0;
   std::uint64_t generations = 0;
   for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
-    const Verdict verdict = is_large ? tell_large_story(std::stoul(words[2]), stacks)
-                                     : tell_story(seed, stacks, seeds == 1 ? Detail::events : Detail::none);
+    const Detail detail = seeds == 1 ? Detail::events : Detail::none;
+    Verdict verdict =
+        is_large ? tell_large_story(std::stoul(words[2]), stacks) : tell_story(seed, stacks, detail);
+    if (!is_large && !verdict.violation)
+      verdict.violation = tell_story_of_replacement(seed, stacks, detail).violation;
     generations += verdict.generations_run;
     if (!verdict.violation) continue;
     ++failures;

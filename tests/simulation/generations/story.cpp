@@ -93,6 +93,39 @@ class Story {
     timeline_.sleep(2 * evict_after_ + longest_eviction);
   }
 
+  /// The machines of one disk are paused or cut off, and replaced. Their successors save a step with all
+  /// others, and go down with them. A second disk is lost or put back, and then the replaced ones return.
+  void tempt_replaced(Machine disks) {
+    const auto lost = static_cast<Machine>(chance_.between(1, disks - 1));
+    const bool are_paused = chance_.one_in(2);
+    launch::MachineSet others;
+    std::vector<Route> routes;
+    for (Machine machine = 0; machine < count_; ++machine) {
+      if (fleet_[machine].disk != 0U) others.push_back(machine);
+    }
+    for (Machine machine = 0; machine < count_; ++machine) {
+      if (launch::contains(others, machine)) continue;
+      for (const Machine other : others) routes.insert(routes.end(), {{machine, other}, {other, machine}});
+      if (!are_paused) continue;
+      ++fleet_[machine].process->pauses;
+      later([this, process = fleet_[machine].process] { timeline_.unpause(*process); });
+    }
+    if (!are_paused) fleet_.cut(routes);
+    if (!are_paused) later([this, routes] { fleet_.heal(routes); });
+    for (const Machine machine : others) fleet_.crash(machine);
+    fleet_.save_with_successors(others);
+    const bool is_put_back = chance_.one_in(2);
+    for (const Machine machine : others) {
+      later([this, machine] { fleet_.start(machine); });
+      if (fleet_[machine].disk != lost) continue;
+      --fleet_[machine].saved_step;
+      if (!is_put_back) fleet_[machine].history.reset();
+      fleet_.put_in_doubt(machine);
+      if (is_put_back) fleet_[machine].history->votes = false;  // as on a copy
+    }
+    timeline_.sleep(calm_at_ - timeline_.now() + 2 * evict_after_ + longest_eviction);
+  }
+
   Fleet& fleet() { return fleet_; }
 
  private:
@@ -193,6 +226,21 @@ Verdict tell_story(std::uint64_t seed, StackPool& stacks, Detail detail) {
       story.lose_for_good(lost);
       story.wake_evicted(lost);
     }
+  });
+}
+
+Verdict tell_story_of_replacement(std::uint64_t seed, StackPool& stacks, Detail detail) {
+  Timeline timeline(seed, stacks, detail);
+  Chance& chance = timeline.chance();
+  const Machine count = chance.between(2, 7);
+  const Machine disks = chance.between(2, count);
+  Story story(timeline, count, chance.spread(2s, 5s));
+  const auto first = static_cast<Machine>(chance.below(count));
+  for (Machine nth = 0; nth < count; ++nth)
+    story.fleet()[(first + nth) % count].disk = nth < disks ? nth : static_cast<Machine>(chance.below(disks));
+  return story.tell([&] {
+    story.start_all();
+    story.tempt_replaced(disks);
   });
 }
 

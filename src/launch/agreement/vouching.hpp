@@ -1,0 +1,59 @@
+// Keeps a machine that waits for restarted ones from taking saved steps back.
+//
+// A waiting machine may have been replaced while it was paused or cut off, and cannot know that by itself.
+// Its successor has left a trace on every other disk of the run. But one disk may be lost or old, with all
+// the machines that share it. So a newcomer gets the terms only once a second disk *vouches*: it is not the
+// waiting machine's, and is neither empty, nor a copy, nor in doubt. If that disk knows of a successor, the
+// ranks find it, and the waiting machine's give way.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "launch/agreement/member_state.hpp"
+
+namespace spikemux::launch {
+
+class Vouching {
+ public:
+  /// Whether a machine keeps the run in this one's folder now. It need not be true of this one itself.
+  using SharesDisk = std::function<bool(Machine)>;
+
+  /// Keeps `own` and `states` by reference, and raises `own.question`.
+  Vouching(Machine self, MemberState& own, const std::map<Machine, MemberState>& states,
+           SharesDisk shares_disk);
+
+  /// Call it when `states` has a new state of `machine`.
+  void note_state(Machine machine);
+
+  /// The machines whose last state had no terms.
+  MachineSet newcomers() const;
+  /// Whether this member may give `newcomer` the terms.
+  bool admits(Machine newcomer) const;
+  /// Whether all machines have answered since `newcomer` came, and no second disk vouches.
+  bool has_failed(Machine newcomer) const;
+  /// The first `count` machines of other disks that have not answered since the last newcomer came.
+  MachineSet next_to_ask(std::size_t count) const;
+  /// Whether `machines` all share this member's disk.
+  bool are_on_own_disk(const MachineSet& machines) const;
+
+ private:
+  struct Arrival {
+    std::uint64_t its_question;  ///< Tells it from the machine's other launchers.
+    std::uint64_t own_question;
+  };
+
+  bool is_on_own_disk(Machine machine) const { return machine == self_ || shares_disk_(machine); }
+  bool is_stranger(const MemberState& state) const { return state.run != 0 && state.run != own_.run; }
+  bool remembers(const MemberState& state) const;
+  const MemberState* answer_to(std::uint64_t question, Machine machine) const;
+  const MemberState* state_since(Machine newcomer, Machine machine) const;
+
+  Machine self_;
+  MemberState& own_;
+  const std::map<Machine, MemberState>& states_;
+  SharesDisk shares_disk_;
+  std::map<Machine, Arrival> arrivals_;
+};
+
+}  // namespace spikemux::launch
