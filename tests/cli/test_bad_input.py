@@ -92,12 +92,14 @@ def test_a_model_too_large_for_the_machine(lab):
         ((*HOSTS, "--host-index", 0, "--secret-file", "/dev/null"), "empty"),
         ((*HOSTS, "--host-index", 0, "--secret-file", "/dev/urandom"), "too long"),
         ((*HOSTS, "--host-index", 0, "--secret-file", "."), "Is a directory"),
-        ((*HOSTS, "--host-index", 0, "--secret-file", MODEL, "--processes", 1), "without one"),
-        ((*HOSTS, "--host-index", 0, "--secret-file", MODEL, "--processes", 200), "7700 too"),
+        ((*HOSTS, "--host-index", 0, "--secret-file", "secret", "--processes", 1), "without one"),
+        ((*HOSTS, "--host-index", 0, "--secret-file", "secret", "--processes", 200), "7700 too"),
         (("--hosts", "127.0.0.1:http,127.0.0.1"), "HOST:PORT"),
     ],
 )
 def test_mistakes_in_the_options(lab, options, cause):
+    (lab.path / "secret").touch(0o600)
+    (lab.path / "secret").write_text("the secret of this test")
     assert cause in refusal(lab, "run", MODEL, "--out", "run", *options)
 
 

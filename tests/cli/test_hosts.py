@@ -207,7 +207,7 @@ def test_strangers_are_turned_away(lab):
     runs = cluster.start_endless(4)
     runs[1].crash()
 
-    (lab.path / "wrong").write_text("another secret")
+    (lab.path / "wrong").write_text("the secret of another test")
     stranger = cluster.resume(1, "--secret-file", "wrong", "--timeout", 2)
     assert stranger.end() == 3 and "secret" in stranger.log.partition("to go on")[0]
     assert "another run" in lab.call("resume", "other1", expect=2).stderr

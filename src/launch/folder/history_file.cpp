@@ -99,6 +99,16 @@ bool has_run_with_another_list(const Path& folder, const HostOptions& host_optio
   return start.size() == 2 && start[0] != name_of_list(host_options) && start[1] > since;
 }
 
+bool is_writable_by_all(const Path& file) {
+  struct stat status {};
+  return stat(file.c_str(), &status) == 0 && (status.st_mode & S_IWOTH) != 0;
+}
+
+/// This user's notes know nothing of what another has done in the folder since.
+bool has_run_for_a_colleague(const Path& folder, std::uint64_t run) {
+  return witness_of_starts(folder, run).is_superseded(folder);
+}
+
 /// What any history file of the run tells, whichever list and index it is of.
 struct Outline {
   bool is_of_list = false;
@@ -165,7 +175,9 @@ bool is_upgraded_since_boot(const Path& folder, const Path& file) {
 /// An old disk has forgotten the votes that the machine has given since, and the steps that it has saved.
 void question_vote(History& history, const Path& folder, const HostOptions& host_options, std::uint64_t run) {
   const Path file = history_file(folder, host_options);
-  history.votes &= is_original(file) && !has_run_with_another_list(folder, host_options, run, history.epoch);
+  const bool is_old = has_run_with_another_list(folder, host_options, run, history.epoch);
+  history.votes &= is_original(file) && !is_old;
+  history.is_in_doubt |= is_old || has_run_for_a_colleague(folder, run) || is_writable_by_all(file);
   const HistoryWitness witness = witness_of(host_options, run);
   const std::vector<Digest> newest = witness.recall();
   const Digest identity = identity_of(file);
@@ -230,7 +242,7 @@ std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host
 void note_start(const Path& folder, const HostOptions& host_options, std::uint64_t run, Epoch epoch) {
   const HistoryWitness witness = witness_of_starts(folder, run);
   // Without a list since the boot, there is no note of a vote to correct.
-  if (host_options.hosts.empty() && witness.recall().empty()) return;
+  if (host_options.hosts.empty() && witness.recall().empty() && !has_run_for_a_colleague(folder, run)) return;
   witness.remember(std::array<Digest, 2>{name_of_list(host_options), epoch});
 }
 
@@ -258,6 +270,9 @@ void write_history(const Path& folder, const HostOptions& host_options, std::uin
   const HistoryWitness witness = witness_of(host_options, run);
   std::vector<Digest> newest = witness.recall();
   replace_file(file, [&](const Path& draft) {
+    std::error_code unsupported;  // by a file system without modes
+    permissions(draft, std::filesystem::perms::group_write | std::filesystem::perms::others_write,
+                std::filesystem::perm_options::remove, unsupported);
     newest.push_back(identity_of(draft));
     witness.remember(newest);  // a crash may leave either
     return checked_text({{"format", format_version},

@@ -17,6 +17,7 @@ namespace {
 constexpr std::string_view prefix = "spikemux-vote-";
 /// Each takes a page of memory, and nothing tells that a run will never be resumed.
 constexpr std::size_t most_witnesses = 4096;
+constexpr mode_t foreign_writes = S_IWGRP | S_IWOTH;
 
 /// 0 stands for no file. The marked step follows, and then the ranks' epoch and step.
 using Content = std::array<Digest, 2>;
@@ -37,12 +38,36 @@ void remove_oldest(const Path& folder) {
 }
 
 Descriptor open_witness(const Path& file, int flags) {
-  return Descriptor(open(file.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+  Descriptor opened(open(file.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+  struct stat status {};
+  const bool is_private = fstat(opened.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+                          status.st_nlink == 1 && status.st_uid == geteuid() &&
+                          (status.st_mode & foreign_writes) == 0;
+  return is_private ? std::move(opened) : Descriptor();
 }
 
 }  // namespace
 
-HistoryWitness::HistoryWitness(Digest place) : file_(fmt::format("/dev/shm/{}{:016x}", prefix, place)) {}
+HistoryWitness::HistoryWitness(Digest place)
+    : stem_(fmt::format("{}{:016x}-", prefix, place)),
+      file_(fmt::format("/dev/shm/{}{}", stem_, geteuid())) {}
+
+bool HistoryWitness::is_superseded(const Path& folder) const {
+  struct stat of_folder {};
+  stat(folder.c_str(), &of_folder);
+  const auto can_write = [&](uid_t user) {
+    return user == 0 || user == of_folder.st_uid || (of_folder.st_mode & foreign_writes) != 0;
+  };
+  std::error_code error;
+  const auto own_time = last_write_time(file_, error);  // the earliest of all if there is no note
+  for (const Path& note : std::filesystem::directory_iterator(file_.parent_path(), error)) {
+    struct stat status {};
+    if (!note.filename().native().starts_with(stem_) || lstat(note.c_str(), &status) != 0) continue;
+    if (status.st_uid != geteuid() && can_write(status.st_uid) && last_write_time(note, error) >= own_time)
+      return true;
+  }
+  return false;
+}
 
 std::vector<Digest> HistoryWitness::recall() const {
   Content content{};
@@ -52,9 +77,9 @@ std::vector<Digest> HistoryWitness::recall() const {
 }
 
 void HistoryWitness::remember(std::span<const Digest> files) const {
-  if (const Descriptor made = open_witness(file_, O_WRONLY | O_CREAT | O_EXCL); made.get() >= 0) {
-    fchmod(made.get(), 0666);  // a colleague who resumes the run must keep it true
-    remove_oldest(file_.parent_path());
+  if (open_witness(file_, O_WRONLY).get() < 0) {
+    unlink(file_.c_str());
+    if (open_witness(file_, O_WRONLY | O_CREAT | O_EXCL).get() >= 0) remove_oldest(file_.parent_path());
   }
   Content content{};
   std::ranges::copy(files.last(std::min(files.size(), content.size())), content.begin());

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "launch/system/files.hpp"
 #include "launch/system/open_files.hpp"
 
 namespace spikemux::launch {
@@ -18,6 +19,7 @@ Bytes random_secret() {
 }
 
 Bytes read_secret(const Path& file) {
+  constexpr std::size_t fewest_bytes = 16;
   constexpr std::size_t most_bytes = 1 << 16;  // it may be a device without an end
   std::ifstream stream(file, std::ios::binary);
   std::string text(most_bytes + 1, '\0');
@@ -29,10 +31,18 @@ Bytes read_secret(const Path& file) {
   const bool is_whole = stream.eof();
   text.resize(stream.gcount());
   text.erase(text.find_last_not_of(" \t\r\n") + 1);
-  if (!is_whole || text.empty()) {
+  const auto refuse = [&](std::string_view flaw) {
     throw InputError(fmt::format(
-        "the secret file {} is {}; make one with: (umask 077; head -c 32 /dev/urandom | base64 > secret)",
-        file.string(), is_whole ? "empty" : "too long"));
+        "the secret file {} {}; make one with: (umask 077; head -c 32 /dev/urandom | base64 > secret)",
+        file.string(), flaw));
+  };
+  if (!is_whole) refuse("is too long");
+  if (text.empty()) refuse("is empty");
+  if (text.size() < fewest_bytes) refuse(fmt::format("is too short: it needs {} characters", fewest_bytes));
+  if (is_readable_by_all(file)) {
+    throw InputError(
+        fmt::format("every user can read the secret file, and join the run with it; run: chmod 600 {}",
+                    shell_word(file)));
   }
   const ByteView bytes = text_bytes(text);
   return {bytes.begin(), bytes.end()};

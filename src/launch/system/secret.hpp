@@ -10,7 +10,8 @@ std::uint64_t random_id();
 
 Bytes random_secret();
 
-/// The file's bytes, without the white space at their end.
+/// The file's bytes, without the white space at their end. Throws InputError if they are too few to withstand
+/// guessing, or if every user can read them.
 Bytes read_secret(const Path& file);
 
 /// Judges by the file's permissions and those of all folders above it.
