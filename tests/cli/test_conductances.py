@@ -1,4 +1,4 @@
-"""iaf_cond_exp beside values of NEST 3.10."""
+"""iaf_cond_exp beside the solution of its equation."""
 
 import pytest
 
@@ -19,9 +19,9 @@ interval = 0.1
 """
 
 
-@pytest.mark.xfail(reason="bug 60: here NEST's own solver is 0.006 mV from the equation", strict=True)
-def test_a_neuron_that_falls_back_from_its_threshold_is_within_the_stated_distance_of_nests(lab):
+def test_a_neuron_that_falls_back_from_its_threshold_is_within_the_stated_distance_of_the_equation(lab):
+    """The value is from Runge-Kutta at 5 ns. NEST 3.10 and 3.11 give -55.068943."""
     (lab.path / "model.toml").write_text(MODEL)
     lab.call("run", "model.toml", "--out", "run")
     potential = float(lab.call("traces", "run", "--recorder", "V").stdout.split(",")[-1])
-    assert potential == pytest.approx(-55.068943, abs=0.005)
+    assert potential == pytest.approx(-55.062722, abs=0.00005)
