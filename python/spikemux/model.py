@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from .errors import InputError
 from .plain_values import own_copy
-from .program import PathLike
+from .program import PathLike, call
 from .saving import replace_text, write_new
 from .toml_text import format_document
 
@@ -129,6 +129,8 @@ class Model:
     def save(self, file: PathLike) -> Path:
         """Writes the model file, and beside it an edge file for each call of `add_edges`."""
         path = Path(file)
+        if path.exists():
+            self._refuse_to_replace(path)
         path.parent.mkdir(parents=True, exist_ok=True)
         document = dict(self.document)
         if _projections_with_files(document):
@@ -150,6 +152,13 @@ class Model:
             projection["file"] = os.path.abspath(edges) if is_linked else os.path.relpath(edges, real.parent)
         replace_text(path, format_document(document))
         return path
+
+    def _refuse_to_replace(self, file: Path) -> None:
+        call("check-files", "--output", file.absolute())
+        for projection in _projections_with_files(self.document):
+            edges = projection["file"]
+            if not isinstance(edges, EdgeArrays) and os.path.realpath(edges) == os.path.realpath(file):
+                raise InputError(f"cannot write {file}: it is an edge file of the model; choose another name")
 
     def _add(self, section: str, table: Table) -> Table:
         """A copy, since a loop often changes one dict or array from call to call."""

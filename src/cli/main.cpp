@@ -8,10 +8,12 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "launch/folder/run_files.hpp"
 #include "launch/start/task_environment.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
 #include "launch/system/signals.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 
@@ -72,6 +74,16 @@ class CommandLine {
     };
     add_command("tasks", "For the Python package: how many tasks were started with this one", tasks)
         .group("");
+    const Command check_files = [](const Arguments& arguments) {
+      launch::refuse_run_file(arguments.output);
+      if (const Path& secret = arguments.request.host_options.secret_file; !secret.empty())
+        launch::read_secret(secret);
+      return launch::exit_finished;
+    };
+    CLI::App& checking =
+        *add_command("check-files", "For the Python package: refuse as others would", check_files).group("");
+    add_path(checking, "--output", "FILE", arguments_.output, "That is to be written");
+    add_path(checking, "--secret-file", "FILE", request_.host_options.secret_file, "That is to be used");
     add_model(*add_command("census", "For the Python package: count the connections", census).group(""));
     add_options(*add_command("terms", "For the Python package: how long runs wait", terms).group(""),
                 {"timeout", "evict-after"});

@@ -6,12 +6,14 @@
 #include "cli/commands.hpp"
 #include "cli/run_reader.hpp"
 #include "launch/folder/intake.hpp"
+#include "launch/folder/run_files.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/open_files.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/model/names.hpp"
+#include "simulator/model/section_names.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -24,6 +26,22 @@ SynapseType synapse_type_named(const sim::Model& model, const std::string& name)
   return static_cast<SynapseType>(found - names.begin());
 }
 
+/// The folder of a command that writes --output.
+const Path& folder_to_export(const Arguments& arguments) {
+  launch::refuse_run_file(arguments.output, arguments.request.folder);
+  return arguments.request.folder;
+}
+
+/// The names of projections and stimuli leave no trace in a record.
+bool differ_only_in_names(const Path& a, const Path& b) {
+  const auto names_in = [](const Path& run) {
+    return sim::names_digest(launch::model_folder(run) / "model.toml");
+  };
+  const std::optional<launch::Manifest> of_a = launch::readable_manifest(a);
+  const std::optional<launch::Manifest> of_b = launch::readable_manifest(b);
+  return of_a && of_b && of_a->model == of_b->model && names_in(a) != names_in(b);
+}
+
 }  // namespace
 
 int compare(const Arguments& arguments) {
@@ -33,33 +51,37 @@ int compare(const Arguments& arguments) {
     if (!comparison.equal || comparison.steps > 0 || run.has_finished()) continue;
     throw InputError(run.folder().path.string() + " holds nothing to compare; the run has not finished");
   }
+  if (comparison.equal && differ_only_in_names(arguments.request.folder, arguments.second_folder)) {
+    fmt::print("the spikes agree, but the sections of the two models have different names\n");
+    return launch::exit_other;
+  }
   fmt::print("{}\n", comparison.summary);
   if (comparison.equal) runs[runs[0].has_finished() ? 1 : 0].note_if_unfinished(comparison.steps);
   return comparison.equal ? launch::exit_finished : launch::exit_other;
 }
 
 int spikes(const Arguments& arguments) {
-  const Recorded run(arguments.request.folder);
+  const Recorded run(folder_to_export(arguments));
   run.note_if_unfinished(
       sim::export_spikes(run.folder(), arguments.format, arguments.filter, arguments.output));
   return launch::exit_finished;
 }
 
 int traces(const Arguments& arguments) {
-  const Recorded run(arguments.request.folder);
+  const Recorded run(folder_to_export(arguments));
   run.note_if_unfinished(sim::export_traces(run.folder(), arguments.recorder, arguments.trace_format,
                                             arguments.filter, arguments.output));
   return launch::exit_finished;
 }
 
 int plot(const Arguments& arguments) {
-  const Recorded run(arguments.request.folder);
+  const Recorded run(folder_to_export(arguments));
   run.note_if_unfinished(sim::plot_run(run.folder(), arguments.filter, arguments.output));
   return launch::exit_finished;
 }
 
 int weights(const Arguments& arguments) {
-  const Path& folder = arguments.request.folder;
+  const Path& folder = folder_to_export(arguments);
   launch::allow_many_descriptors();  // for the checkpoint's parts
   launch::take_in_for_reading(folder);
   const launch::Manifest manifest = manifest_for_wiring(folder);

@@ -71,6 +71,19 @@ def test_compare_sees_a_quantity_however_it_was_recorded(lab):
         assert re.search("spikes agree, but at step 10 .* for neuron 1's V_m in", said)
 
 
+@pytest.mark.parametrize("synapse", ["static_synapse", "stdp_pl_synapse_hom"])
+def test_compare_does_not_call_records_equal_if_only_one_has_samples(lab, synapse):
+    kind = f"synapse_type.own.model={synapse}"
+    run(lab, "sampled", kind)
+    run(lab, "bare", kind, model=MODEL.partition("[[recorder]]")[0])
+    run(lab, "late", kind, "recorder.W.start=200")
+    for pair in ("sampled", "bare"), ("late", "sampled"):
+        assert (
+            lab.call("compare", *pair, expect=1).stdout == "the spikes agree, but only sampled has samples\n"
+        )
+    lab.call("compare", "bare", "late")
+
+
 def test_branches_keep_their_origins_samples_of_fixed_weights(lab):
     """As they keep the stored samples of a type that could learn, but does not."""
     stages = [

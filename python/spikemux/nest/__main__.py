@@ -1,6 +1,7 @@
 """`python -m spikemux.nest SCRIPT`: runs a PyNEST script, in which `import nest` gives this package."""
 
 import argparse
+import glob
 import os
 import runpy
 import sys
@@ -74,6 +75,14 @@ def script_frames(error: BaseException) -> list[traceback.FrameSummary]:
     return list(takewhile(lambda each: not each.filename.startswith((PACKAGE, "<frozen")), in_script))
 
 
+def refuse_to_replace(file: Path, script: Path) -> None:
+    """A script that changes its network also gets models with a number after the name."""
+    call("check-files", "--output", file)
+    for model in (file, *file.parent.glob(f"{glob.escape(file.stem)}-[0-9]*{glob.escape(file.suffix)}")):
+        if model.exists() and model.samefile(script):
+            raise InputError(f"--write-model would replace the script {script}; choose another name")
+
+
 def write_model(command: list[str]) -> None:
     """The script runs until it ends or needs results."""
     try:
@@ -120,6 +129,8 @@ def simulate(command: list[str]) -> None:
 def main() -> int:
     options, command = parse_arguments()
     try:
+        if options.write_model:
+            refuse_to_replace(options.write_model, Path(command[0]))
         start(options)
         (write_model if options.write_model else simulate)(command)
     except SpikemuxError as error:

@@ -144,6 +144,7 @@ class Hosts:
     def _next_round(self) -> Round:
         if self._index not in self._members or not self._options.get("secret_file"):
             raise InputError(f"--hosts needs a --secret-file, and a --host-index below {self._listed}")
+        call("check-files", "--secret-file", self._options["secret_file"])
         try:
             secret = Path(self._options["secret_file"]).read_bytes().rstrip()
             address_of(self._members[min(self._members)])

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/output/compare_names.hpp"
 #include "simulator/output/compare_samples.hpp"
 
 namespace spikemux::sim {
@@ -60,7 +61,11 @@ Comparison compare_runs(const RunFolder& first, const RunFolder& second) {
   }
   if (const auto difference = differing_sample(a.selection, b.selection, shared)) return {false, *difference};
   if (a.selection.last_step() == b.selection.last_step()) {
-    return {true, fmt::format("the records are equal: {} spikes in {} steps", equal, shared), shared};
+    if (const auto difference = misplaced_name(a.selection, b.selection)) return {false, *difference};
+    return {true,
+            fmt::format("the records are equal: {} spikes in {} steps{}", equal, shared,
+                        note_on_recorders(a.selection.model(), b.selection.model())),
+            shared};
   }
   const bool a_is_longer = a.selection.last_step() > shared;
   ComparedRecord& longer = a_is_longer ? a : b;

@@ -160,9 +160,22 @@ bool may_share_weights(const Model& a, const Recorder& in_a, const Model& b, con
           (in_a.name == in_b.name || overlap(in_a.neurons.range, in_b.neurons.range) > 0));
 }
 
+/// Weights that do not learn leave no samples in the record, and a branch's past may be of other recorders.
+bool has_samples(const Selection& run, Step last_step) {
+  const auto has_sampled = [&](const Recorder& recorder) { return recorder.next_sample(1) <= last_step; };
+  if (std::ranges::any_of(run.model().recorders, has_sampled)) return true;
+  const std::unique_ptr<RecordReader> reader = run.open_record();
+  const std::span<const Sample> first = reader->next_samples();
+  return !first.empty() && first.front().step <= last_step;
+}
+
 }  // namespace
 
 std::optional<std::string> differing_sample(const Selection& a, const Selection& b, Step last_step) {
+  if (has_samples(a, last_step) != has_samples(b, last_step)) {
+    return fmt::format("the spikes agree, but only {} has samples",
+                       (has_samples(a, last_step) ? a : b).folder().string());
+  }
   if (a.model().recorders.empty() || b.model().recorders.empty()) return {};
   std::optional<Difference> first = differing_neuron(a, b, last_step);
   for (const Recorder& in_a : a.model().recorders) {

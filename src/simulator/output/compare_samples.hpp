@@ -5,7 +5,8 @@
 
 namespace spikemux::sim {
 
-/// Describes the first sample up to `last_step` that both records have, with different bits.
+/// Describes the first sample up to `last_step` that both records have, with different bits, or that only
+/// one has any.
 std::optional<std::string> differing_sample(const Selection& a, const Selection& b, Step last_step);
 
 }  // namespace spikemux::sim
