@@ -45,11 +45,12 @@ def test_two_of_three_rejoin_after_an_eviction_and_the_loss_of_their_disk(lab):
     runs[0].when_logged("spikemux: going on without")
     for run in runs:
         run.when_saved_again()
-    starts = runs[0].log.count("going on from")
     kill_all(runs[1:])
     shutil.rmtree(lab.path / "disk1")
     back = [cluster.resume(each, "--timeout", 15) for each in (1, 2)]
-    until(lambda: runs[0].process.poll() or runs[0].log.count("going on from") > starts, "an outcome")
+    assert runs[0].end() == 3  # since no second disk vouches for it
+    runs[0] = cluster.resume(0)
+    until(lambda: runs[0].process.poll() or "going on from" in runs[0].log, "an outcome")
     assert runs[0].process.poll() is None, runs[0].log + back[0].log
 
 
@@ -76,7 +77,9 @@ def test_a_generation_that_one_has_only_entered_is_not_revived_by_a_lost_disk(la
         runs[0].when_saved_again()
         agreement_process = set(first.children()) - set(first.status()["pids"])
         signal_all(first, signal.SIGSTOP) if is_asleep else kill_all([first])
-        until(lambda: runs[0].log.count("going on without") > 1, "the first one's eviction")
+        kill_all(runs)  # since the machines of one disk evict the last other disk only in a resume
+        runs = [cluster.resume(each, *options) for each in (1, 2)]
+        runs[0].when_logged("going on without")
         runs[0].when_saved_again()
         cluster.stop(runs)
         runs = [cluster.resume(3, *options)]
