@@ -13,8 +13,13 @@
 namespace spikemux::cli {
 
 int status(const Arguments& arguments) {
-  const launch::RunStatus run = launch::read_run_status(arguments.request.folder);
-  launch::mention_later_subfolder(arguments.request.folder);
+  launch::RunStatus run = launch::read_run_status(arguments.request.folder);
+  if (has_ended(run.state)) {
+    if (const std::optional<Path> later = launch::mention_later_subfolder(arguments.request.folder)) {
+      const launch::RunStatus theirs = launch::read_run_status(*later);
+      if (has_ended(theirs.state)) run = theirs;
+    }
+  }
   if (arguments.json) {
     const nlohmann::ordered_json json = {{"state", name_of(run.state)},
                                          {"done_step", run.done_step},

@@ -15,8 +15,6 @@ def test_a_run_goes_on_if_its_model_is_write_protected(lab):
     lab.call("run", MODEL, "--out", "run", "--audit")
     model = lab.path / "run/model"
     (model / "model.toml.spare").unlink()  # as in an earlier release's folder
-    (lab.path / "run/record").rename(lab.path / "large")
-    (lab.path / "run/record").symlink_to(lab.path / "large")
     model.chmod(0o555)
     lab.callback(model.chmod, 0o755)
     plain = ("setpriv", "--bounding-set=-dac_override") if os.geteuid() == 0 else ()
@@ -49,18 +47,14 @@ def test_an_empty_mark_does_not_hide_that_the_record_is_another_runs(lab):
     assert "different models" in lab.call("spikes", "run", expect=2).stderr
 
 
-@pytest.mark.parametrize("is_link_still", [False, True])
-def test_the_spare_of_run_json_is_renewed_although_the_model_folder_takes_no_files(lab, is_link_still):
+def test_the_spare_of_run_json_has_the_latest_options(lab):
     lab.call("run", MODEL, "--out", "run")
-    (lab.path / "run/model").rename(lab.path / "model")
-    (lab.path / "run/model").symlink_to(lab.path / "model")
     lab.call("resume", "run", "--duration", 210)
-    copy = shutil.copytree(lab.path / "run", lab.path / "copy", symlinks=is_link_still)
-    (copy / "run.json").unlink()
-    _, command = lab.call("resume", "copy", expect=2).stderr.split("put it back with: ")
+    (lab.path / "run/run.json").unlink()
+    _, command = lab.call("resume", "run", expect=2).stderr.split("put it back with: ")
     subprocess.run(command, shell=True, check=True, cwd=lab.path)
-    lab.call("resume", "copy")
-    assert lab.report("copy")["last_step"] == 2100
+    lab.call("resume", "run")
+    assert lab.report()["last_step"] == 2100
 
 
 def test_a_run_without_its_mark_cannot_end_before_its_saved_step(lab):

@@ -120,21 +120,12 @@ def test_no_link_in_a_received_folder_leads_outside(lab, link, target):
     subprocess.run(["rm", "-rf", place], check=True)
     place.parent.mkdir(exist_ok=True)
     place.symlink_to(lab.path / "home" / target)
-    if link in ("status", "lock", "lock-probe", "rendezvous", "rendezvous/notes"):
+    if not link.startswith("status/"):  # which a process replaces
         first = cluster.resume(0, "--timeout", 1)
         assert first.end() == 2 and f"{link} is a link" in first.log
         place.unlink()
     cluster.finish("--trace", 3)
     assert snapshot(lab.path / "home") == before
-
-
-def test_the_folder_and_its_large_parts_may_be_links(lab):
-    lab.call("run", MODEL, "--out", "real", "--audit", "--duration", 50)
-    for name in ("checkpoints", "record", "model"):
-        (lab.path / "real" / name).rename(lab.path / name)
-        (lab.path / "real" / name).symlink_to(lab.path / name)
-    (lab.path / "run").symlink_to("real")
-    lab.finish()
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("setpriv"), reason="it takes two users")

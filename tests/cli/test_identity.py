@@ -366,5 +366,5 @@ def test_a_copy_of_the_model_that_cannot_be_read_is_fetched_again(lab):
     assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]
     broken = lab.path / "disk1/model/edges_0.csv"
     broken.unlink()
-    broken.symlink_to("/proc/self/mem")  # which opens, and fails to read with EIO
+    broken.mkdir()  # which opens, and fails to read
     cluster.finish(at_least=2000)

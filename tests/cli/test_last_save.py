@@ -15,13 +15,10 @@ SHARERS = [0, 2, 3]
 @needs_gates
 def test_a_backup_from_before_the_last_command_makes_no_majority(lab, monkeypatch):
     cluster, gates = Cluster(lab, 4), Gates(lab, monkeypatch)
-    for name in "checkpoints", "record":
-        (lab.path / "big" / name).mkdir(parents=True)
-        for each in SHARERS:
-            (lab.path / cluster.folders[each]).mkdir(exist_ok=True)
-            (lab.path / cluster.folders[each] / name).symlink_to(lab.path / "big" / name)
+    for each in SHARERS:
+        cluster.folders[each] = "run"
     assert ends([cluster.run(each, "--duration", 50) for each in cluster.all]) == [0] * 4
-    shutil.copytree(lab.path / "big", lab.path / "backup")
+    shutil.copytree(lab.path / "run", lab.path / "backup")
     with gates.closed("sync", "/record/saved1000-") as reached:
         runs = [cluster.resume(each, "--duration", 100) for each in cluster.all]
         reached()
@@ -30,7 +27,8 @@ def test_a_backup_from_before_the_last_command_makes_no_majority(lab, monkeypatc
             send(set(run.children()) - set(ranks), signal.SIGSTOP)
     assert ends(runs) == [0] * 4
     assert [noted_save(lab, cluster, each) for each in cluster.all] == [1000] * 4
-    shutil.rmtree(lab.path / "big")
-    (lab.path / "backup").rename(lab.path / "big")
+    for name in "checkpoints", "record":
+        shutil.rmtree(lab.path / "run" / name)
+        (lab.path / "backup" / name).rename(lab.path / "run" / name)
     runs = [cluster.resume(each, *EVICT, "--timeout", 1, "--duration", 110) for each in SHARERS]
     assert ends(runs) == [3, 3, 3]

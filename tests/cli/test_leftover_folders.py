@@ -1,4 +1,4 @@
-"""Leavers' folders inside a machine's own make a plain resume go on alone only if they hold the whole run."""
+"""Leavers' folders inside a machine's own never change with which machines a plain resume goes on."""
 
 import shutil
 import signal
@@ -14,8 +14,8 @@ def gather(lab, cluster, machines):
         shutil.copytree(lab.path / f"disk{machine}", lab.path / f"run/from{machine}")
 
 
-@pytest.mark.parametrize("machines, has_gone_on", [([1, 2, 3], True), ([1], False)])
-def test_a_machine_with_old_or_too_few_subfolders_remembers_its_hosts(lab, machines, has_gone_on):
+@pytest.mark.parametrize("machines, has_gone_on", [([1, 2, 3], True), ([1, 2, 3], False), ([1], False)])
+def test_a_machine_with_subfolders_remembers_its_hosts(lab, machines, has_gone_on):
     cluster = Cluster(lab, 4)
     gather(lab, cluster, machines)
     if has_gone_on:
@@ -25,11 +25,6 @@ def test_a_machine_with_old_or_too_few_subfolders_remembers_its_hosts(lab, machi
     assert runs[0].end() == 0 and lab.report()["first_step"] == saved
     assert [run.end() for run in runs] == [0] * 4
     lab.check()
-
-
-def test_a_machine_with_the_folders_of_all_others_goes_on_alone(lab):
-    gather(lab, Cluster(lab, 4), [1, 2, 3])
-    lab.finish()
 
 
 def test_copies_of_a_run_that_has_saved_since_are_left_over(lab):

@@ -1,6 +1,7 @@
 """A link in place of a machine's history."""
 
 from cluster import Cluster
+from trees import mend_links
 
 
 def test_what_a_linked_history_leads_to_is_left_alone(lab):
@@ -13,5 +14,8 @@ def test_what_a_linked_history_leads_to_is_left_alone(lab):
     (history,) = (lab.path / "disk1").glob("generation-*.json")
     history.unlink()
     history.symlink_to(notes)
+    refused = cluster.resume(1)
+    assert refused.end() == 2
+    mend_links(lab, refused.log)
     cluster.finish(at_least=2000)
     assert (notes.read_text(), notes.stat().st_mtime_ns) == ("the user's", before)

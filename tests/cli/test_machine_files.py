@@ -55,7 +55,11 @@ def test_the_record_is_read_beside_a_leavers_that_cannot_be_listed(lab):
     lab.callback(record.chmod, 0o700)
     plain = ("setpriv", "--bounding-set=-dac_override,-dac_read_search") if os.geteuid() == 0 else ()
     reader = lab.start("spikes", first, through=plain)
-    assert reader.end() == 0 and "leaver/record" in reader.log and "up to step 500" in reader.log
+    assert (
+        reader.end() == 0
+        and "leaver/record" in reader.log
+        and lab.report(first)["spikes"] < reader.log.count("\n")
+    )
 
 
 @pytest.mark.skipif(os.geteuid() == 0 and not shutil.which("setpriv"), reason="root can list anything")

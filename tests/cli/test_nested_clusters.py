@@ -33,6 +33,6 @@ def test_gathered_folders_go_on_alone_beside_a_later_run_in_a_subfolder(lab):
     other.folders = ["run/other"] * 2
     assert ends([other.run(each, "--duration", 10, "--seed", 5) for each in other.all]) == [0, 0]
     (lab.path / "disk1").rename(lab.path / "run/disk1")
-    lab.call("resume", "run", "--duration", 100, "--timeout", 10)
+    lab.call("resume", "run", "--duration", 100, "--hosts", "localhost")
     assert lab.report()["first_step"] == 500
     lab.check()

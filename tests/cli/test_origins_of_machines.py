@@ -52,16 +52,21 @@ def test_an_old_folder_does_not_hide_that_the_origin_ended_without_a_checkpoint(
 
 
 @pytest.mark.parametrize("every", ["auto", "never"])
-def test_an_old_folder_gives_no_weights_beside_a_later_one(lab, every):
+def test_an_old_folder_gives_no_old_weights_beside_a_later_one(lab, every):
     cluster = Cluster(lab, 3)
     warm = warm_up(cluster)
     shutil.copytree(lab.path / warm[0], lab.path / "old")
     extend_without_the_last(cluster, warm, "--checkpoint-every", every)
     for folder in warm[1:]:
         shutil.copytree(lab.path / folder, lab.path / "old" / folder)
-    refusal = lab.call("weights", "old", "--synapse-type", "learning", expect=2).stderr
-    assert "has gone on in old/warm1" in refusal
-    assert "gone on in old/warm1; this is the record up to step 500" in lab.call("spikes", "old").stderr
+    assert "gone on in old/warm1" in lab.call("spikes", "old").stderr
+    done = lab.call("weights", "old", "--synapse-type", "learning", expect=0 if every == "auto" else 2)
+    if every == "auto":
+        lab.call("run", MODEL, "--out", "right", "--duration", 80)
+        right = lab.call("weights", "right", "--synapse-type", "learning")
+        assert done.stdout == right.stdout
+    else:
+        assert "ended without a checkpoint" in done.stderr
 
 
 def test_a_rescale_is_judged_by_the_latest_folder_of_the_origin(lab):

@@ -162,21 +162,18 @@ def test_a_sleeper_takes_in_no_lost_disk_that_held_its_generations_majority(lab)
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])
-def test_machines_that_link_to_one_lost_disk_make_no_majority(lab, is_rebooted):
+def test_machines_whose_one_folder_lost_its_files_make_no_majority(lab, is_rebooted):
     cluster = Cluster(lab, 4)
     sharers = [0, 2, 3]
-    for name in ("checkpoints", "record"):
-        (lab.path / "big" / name).mkdir(parents=True)
-        for each in sharers:
-            (lab.path / cluster.folders[each]).mkdir(exist_ok=True)
-            (lab.path / cluster.folders[each] / name).symlink_to(lab.path / "big" / name)
+    for each in sharers:
+        cluster.folders[each] = "run"
     runs = cluster.start_endless(4)
     until(lambda: all(noted_save(lab, cluster, each) for each in sharers), "a note of a save")
     cluster.stop(runs)
     reboot(lab, cluster, sharers * is_rebooted)
     for name in ("checkpoints", "record"):
-        shutil.rmtree(lab.path / "big" / name)
-        (lab.path / "big" / name).mkdir()
+        shutil.rmtree(lab.path / "run" / name)
+        (lab.path / "run" / name).mkdir()
     runs = [cluster.resume(each, *EVICT, "--timeout", 1) for each in sharers]
     until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
     assert runs[0].process.poll() == 3 and ends(runs) == [3, 3, 3]

@@ -1,7 +1,6 @@
 """An earlier release's folder gets spares and a copy of its record, which its disk may have no room for."""
 
 import errno
-import json
 import os
 import resource
 import shutil
@@ -64,10 +63,8 @@ def test_a_spare_never_takes_the_room_of_the_next_checkpoint(lab, edges):
 
 def test_an_earlier_release_keeps_a_folder_without_room_for_the_records_copy(lab):
     run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
-    note = run / f"run-{json.loads((run / 'run.json').read_text())['run']}.claim"
-    note.write_text(f"{run.stat().st_ino}\n")  # as a link asks for
     before = [(run / name).read_bytes() for name in ("run.json", "report.json")]
-    done = resume_with_room(lab, "run/record", 0, "--duration", 150)
+    done = resume_with_room(lab, "run", 16 << 10, "--duration", 150)
     assert done.returncode == 2, done.stderr
     assert "for its second copy" in done.stderr
     assert [(run / name).read_bytes() for name in ("run.json", "report.json")] == before

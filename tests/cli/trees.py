@@ -1,6 +1,7 @@
 """Plants a user's files in a folder, and tells whether a command has changed it."""
 
 import os
+import subprocess
 from pathlib import Path
 
 TEXT = '{"months": "of work"}\n'
@@ -16,6 +17,12 @@ def plant(folder, *names):
 
 def are_intact(files):
     return all(file.is_file() and file.read_text() == TEXT for file in files)
+
+
+def mend_links(lab, refusal):
+    """Runs the command with which a refusal of links ends."""
+    _, command = refusal.split("and mends the folder: ")
+    subprocess.run(command, shell=True, check=True, cwd=lab.path)
 
 
 def snapshot(folder, leave_out=()):

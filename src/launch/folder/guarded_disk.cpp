@@ -28,6 +28,11 @@ class GuardedDisk final : public Disk {
     disk_->make_folder(folder);
   }
 
+  bool link(const Path& file, const Path& name) override {
+    check(name);
+    return disk_->link(file, name);
+  }
+
   void rename(const Path& from, const Path& to) override {
     check(from);
     check(to);
@@ -43,6 +48,7 @@ class GuardedDisk final : public Disk {
   std::vector<std::string> list(const Path& folder) override { return disk_->list(folder); }
   std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_->is_folder(path); }
+  bool leads_elsewhere(const Path& path) override { return disk_->leads_elsewhere(path); }
   void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }
 
  private:

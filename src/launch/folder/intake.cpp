@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <tuple>
+
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/earlier_releases.hpp"
+#include "launch/folder/guarded_disk.hpp"
 #include "launch/folder/links.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/folder/spares.hpp"
@@ -69,13 +72,10 @@ Path note_of(const Path& folder, const Subfolder& subfolder) {
   return folder / "checkpoints" / fmt::format("subfolder-{}.taken", hex(digest));
 }
 
-bool is_ahead(const Subfolder& subfolder, const Path& folder) {
-  if (!subfolder.manifest) return false;
-  if (subfolder.manifest->revision > readable_manifest(folder).value_or(Manifest()).revision) return true;
-  const auto disk = make_system_disk();
-  const StoredSteps theirs = stored_steps(*disk, subfolder.path);
-  const StoredSteps own = stored_steps(*disk, folder);
-  return theirs.saved > own.saved || theirs.recorded > std::max(own.saved, own.recorded);
+/// The revision of the options, the last saved step, and the last recorded one.
+std::tuple<std::uint64_t, Step, Step> progress_in(const Path& folder, const Manifest& manifest) {
+  const StoredSteps steps = stored_steps(*make_system_disk(), folder);
+  return {manifest.revision, steps.saved, std::max(steps.saved, steps.recorded)};
 }
 
 /// Before the files, whose steps may lie beyond the earlier duration.
@@ -91,11 +91,11 @@ void take_options(const Path& folder, const Manifest& theirs) {
 }
 
 void take_in_one(const Path& folder, const Subfolder& subfolder) try {
-  const auto disk = make_system_disk();
+  const auto disk = make_guarded_disk(folder, [] {});  // The caller has just checked the folder itself.
   const Path note = note_of(folder, subfolder);
   if (disk->open(note)) return;
-  refuse_links(folder);
-  const bool was_ahead = is_ahead(subfolder, folder);
+  const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
+                                                   progress_in(folder, read_manifest(folder).value());
   if (subfolder.manifest) take_options(folder, *subfolder.manifest);
   const TakenIn taken =
       take_in(*disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
@@ -110,15 +110,27 @@ void take_in_one(const Path& folder, const Subfolder& subfolder) try {
   disk->make_folder(note.parent_path());
   disk->create(note);
 } catch (const Error& error) {
-  if (subfolder.manifest) throw;
+  if (subfolder.manifest)
+    throw InputError(fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}",
+                                 subfolder.path.string(), error.what(), folder.string()));
   say(fmt::format("{} is ignored: {}", subfolder.path.string(), error.what()));
 }
 
-std::optional<Path> later_subfolder(const Path& folder) {
-  for (const Subfolder& each : subfolders_of(folder)) {
-    if (is_ahead(each, folder)) return each.path;
+std::optional<Path> later_subfolder(const Path& folder, const std::vector<Subfolder>& subfolders) {
+  if (subfolders.empty()) return {};
+  std::optional<Path> later;
+  auto furthest = progress_in(folder, readable_manifest(folder).value_or(Manifest()));
+  for (const auto& [path, manifest] : subfolders) {
+    try {
+      if (!manifest) continue;
+      const auto progress = progress_in(path, *manifest);
+      if (progress > furthest) later = path;
+      furthest = std::max(furthest, progress);
+    } catch (const Error& error) {  // The next one may tell more.
+      say(error.what());
+    }
   }
-  return {};
+  return later;
 }
 
 bool holds_saved_state(const Path& folder) try {
@@ -135,25 +147,27 @@ void take_in_subfolders(const Path& folder) {
 }
 
 void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience) {
-  if (subfolders_of(folder).empty()) return;
-  const bool is_behind = later_subfolder(folder).has_value();
+  const std::vector<Subfolder> subfolders = subfolders_of(folder);
+  if (subfolders.empty()) return;
+  const bool is_behind = later_subfolder(folder, subfolders).has_value();
   if (!is_behind && holds_saved_state(folder)) return;
   try {
-    refuse_links(folder);
+    refuse_links(folder);  // before the lock's file is made
     FolderLock::if_unused(folder, patience, [&] { take_in_subfolders(folder); });
   } catch (const Error& error) {
     const std::string text =
-        fmt::format("the folders inside {} cannot be taken in: {}", folder.string(), error.what());
+        fmt::format("{} needs the files of the folders inside it, but: {}", folder.string(), error.what());
     if (is_behind) throw InputError(text);
-    say(text);  // The reader may do without them.
+    say(text);  // Other machines may have them.
   }
 }
 
-void mention_later_subfolder(const Path& folder) try {
-  if (const std::optional<Path> later = later_subfolder(folder)) {
-    say(fmt::format("the run has gone on in {}, which counts once resume has taken it in", later->string()));
-  }
-} catch (const Error&) {  // What is read needs no subfolder.
+std::optional<Path> mention_later_subfolder(const Path& folder) try {
+  std::optional<Path> later = later_subfolder(folder, subfolders_of(folder));
+  if (later) say(fmt::format("the run has gone on in {}, which resume will take in", later->string()));
+  return later;
+} catch (const DiskError&) {  // The reader may do without a listing of the folder.
+  return {};
 }
 
 }  // namespace spikemux::launch

@@ -16,7 +16,8 @@ void take_in_subfolders(const Path& folder);
 /// this state, and no run is at work in it.
 void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience = {});
 
-/// For the other readers, which never change the folder: says so if a subfolder has got further.
-void mention_later_subfolder(const Path& folder);
+/// For the other readers, which never change the folder. If the run has got further in a subfolder, this says
+/// so, and gives the furthest.
+std::optional<Path> mention_later_subfolder(const Path& folder);
 
 }  // namespace spikemux::launch

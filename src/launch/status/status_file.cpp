@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "launch/folder/inode.hpp"
+#include "launch/folder/links.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
@@ -124,6 +125,7 @@ StatusFile::StatusFile(const Path& folder, ProcessStatus status, std::optional<R
   status_.boot = this_boot();
   status_.pid_namespace = this_pid_namespace();
   status_.folder = Inode(folder).number;
+  require_no_link(folder, status_folder(folder));
   make_system_disk()->make_folder(status_folder(folder));
   file_ = open_own_file(path_);
   publish();  // before the lock, or the last process's words would pass for this one's

@@ -1,0 +1,131 @@
+"""Other machines' folders inside a run's are taken in once, and stay as they are."""
+
+import errno
+import shutil
+
+import pytest
+from cluster import Cluster
+from gates import Gates, needs_gates
+from lab import MODEL
+from seeds import seeds
+from test_identity import ends, warm_up
+from trees import snapshot
+
+ALONE = ("--hosts", "localhost")
+
+
+def gather(lab, machines=3, stays=0):
+    """The folder of the machine that stays becomes `run`, with the others in `run/left`."""
+    folders = warm_up(Cluster(lab, machines))
+    (lab.path / folders.pop(stays)).rename(lab.path / "run")
+    for folder in folders:
+        shutil.move(lab.path / folder, lab.path / "run/left" / folder)
+    return lab.path / "run/left"
+
+
+def goes_on_from_the_saved_step(lab):
+    lab.call("resume", "run", "--duration", 70, *ALONE)
+    assert lab.report()["first_step"] == 500
+    lab.check()
+
+
+@pytest.mark.parametrize("stays", [0, 2])
+def test_subfolders_are_taken_in_once_and_stay_as_they_are(lab, stays):
+    left = gather(lab, stays=stays)
+    before = snapshot(left)
+    assert "took in" in lab.call("resume", "run", "--duration", 60, *ALONE).stderr
+    assert lab.report()["first_step"] == 500
+    assert "took in" not in lab.call("resume", "run", "--duration", 70).stderr
+    assert snapshot(left) == before
+    shutil.rmtree(left)
+    lab.check()
+
+
+@pytest.mark.parametrize(
+    "reader", [("weights", "--synapse-type", "learning"), ("branch", "--out", "next", *ALONE)]
+)
+def test_a_reader_of_the_state_takes_in_what_the_folder_lacks(lab, reader):
+    left = gather(lab)
+    lab.call(reader[0], "run", *reader[1:])
+    shutil.rmtree(left)
+    goes_on_from_the_saved_step(lab)
+
+
+def test_no_reader_changes_a_folder_that_has_what_it_needs(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 30)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    lab.call("resume", "run", "--duration", 50)
+    (lab.path / "backup").rename(lab.path / "run/backup")
+    before = snapshot(lab.path / "run")
+    for words in (
+        ("status",),
+        ("spikes",),
+        ("weights", "--synapse-type", "learning"),
+        ("branch", "--out", "next"),
+    ):
+        lab.call(words[0], "run", *words[1:])
+    assert snapshot(lab.path / "run") == before
+
+
+def test_nothing_is_taken_in_through_a_link(lab):
+    gather(lab)
+    (lab.path / "run/checkpoints").rename(lab.path / "large")
+    (lab.path / "run/checkpoints").symlink_to(lab.path / "large")
+    before = snapshot(lab.path / "large")
+    assert "mends the folder" in lab.call("weights", "run", "--synapse-type", "learning", expect=2).stderr
+    assert snapshot(lab.path / "large") == before
+
+
+@pytest.mark.parametrize("lost", [["run.json"], ["run.json", "run.json.spare"]])
+def test_a_leaver_without_its_run_json_still_gives_its_state(lab, lost):
+    for folder in gather(lab).iterdir():
+        for name in lost:
+            (folder / name).unlink()
+    goes_on_from_the_saved_step(lab)
+
+
+def test_a_new_machine_takes_in_a_leaver_once_it_knows_the_run(lab):
+    folders = warm_up(Cluster(lab, 3))
+    cluster = Cluster(lab, 2)
+    (lab.path / folders[0]).rename(lab.path / "run")
+    shutil.move(lab.path / folders[1], lab.path / "disk1/left")
+    assert ends([cluster.resume(each, "--duration", 70) for each in cluster.all]) == [0, 0]
+    assert lab.report()["first_step"] == 500
+    lab.check()
+
+
+def test_a_subfolder_that_was_still_being_copied_is_taken_in_again(lab):
+    left = gather(lab)
+    whole = shutil.copytree(left, lab.path / "whole")
+    for part in left.glob("*/checkpoints/*/*.state"):
+        part.write_bytes(part.read_bytes()[:100])
+    assert "is damaged" in lab.call("weights", "run", "--synapse-type", "learning", expect=2).stderr
+    shutil.copytree(whole, left, dirs_exist_ok=True)
+    goes_on_from_the_saved_step(lab)
+
+
+@needs_gates
+@pytest.mark.parametrize("passes", [0, 3, 9])
+def test_an_intake_that_fails_is_repeated(lab, monkeypatch, passes):
+    left = gather(lab, stays=2)
+    before = snapshot(left)
+    with Gates(lab, monkeypatch).closed("sync", "/run/", passes, errno.ENOSPC):
+        assert "cannot be taken in" in lab.call("resume", "run", *ALONE, expect=2).stderr
+    assert snapshot(left) == before
+    goes_on_from_the_saved_step(lab)
+
+
+@seeds(4)
+def test_of_two_files_with_one_name_the_intact_one_counts(lab, draw):
+    lab.call("run", MODEL, "--out", "run", "--audit", "--duration", 50, "--processes", 2)
+    run = lab.path / "run"
+    names = [file.relative_to(run) for file in sorted(run.glob("**/*.s[tp]*")) if file.suffix != ".spare"]
+    backup = shutil.copytree(run, lab.path / "backup").rename(run / "backup")
+    for name in names:
+        file = draw.choice([run, backup]) / name
+        data = bytearray(file.read_bytes())
+        data[draw.randrange(len(data))] ^= 1
+        file.write_bytes(data)
+    before = snapshot(backup)
+    goes_on_from_the_saved_step(lab)
+    assert snapshot(backup) == before
