@@ -194,7 +194,7 @@ def test_resume_remembers_the_hosts_and_can_drop_them(lab):
     (lab.path / "disk2").rename(lab.path / "disk1/from2")
     Cluster(lab, 2).finish()
     (lab.path / "disk1").rename(lab.path / "run/from1")
-    lab.finish()
+    lab.finish("--hosts", "localhost")
     assert lab.report()["layout"]["hosts"] == 1
     Cluster(lab, 4).finish()
     assert lab.report()["layout"]["processes"] == 4

@@ -109,8 +109,9 @@ def test_a_leavers_later_state_counts_beside_an_old_disk(lab):
     shutil.copytree(lab.path / folders[0], lab.path / "run")
     assert ends([lab.start("resume", folder, "--duration", 120) for folder in folders]) == [0, 0]
     shutil.copytree(lab.path / folders[1], lab.path / "run/host1")
-    lab.call("branch", "run", "--out", "next", "--duration", 150)
-    lab.call("resume", "run")
+    shutil.copytree(lab.path / "run", lab.path / "origin")
+    lab.call("branch", "origin", "--out", "next", "--duration", 150, "--hosts", "localhost")
+    lab.call("resume", "run", "--hosts", "localhost")
     assert lab.report()["first_step"] == lab.report()["last_step"] == lab.report("next")["first_step"] == 1200
     shutil.rmtree(lab.path / "run/host1")
     lab.check()
