@@ -1,4 +1,4 @@
-# Bug 471: a copy without a note passes if its `run.json` is damaged (open)
+# Bug 471: a copy without a note passes if its `run.json` is damaged (mended)
 
 **Found by.** A model that tested the last fixes of 0.5.1. It is a remainder of bug 448.
 
@@ -8,6 +8,6 @@ The copies resume, and remove the original's checkpoints behind the link. The ot
 **Cause.** `refuse_if_unnoted()` returns if no manifest can be read, and `fetch_model()` then writes a fresh note. A machine with a new disk and a new link must pass that way,
 but it has neither an unreadable `run.json` nor a `model/`.
 
-**Why it is open.** No fix was tried.
+**Test.** `a_copy_with_a_damaged_run_json_never_writes_into_its_originals_files` in `tests/cli/test_linked_folders.py`.
 
-**Test.** `a_copy_without_a_note_and_a_whole_manifest_never_writes_into_its_originals_files` in `tests/cli/test_linked_folders.py`, which is expected to fail.
+**Mended** in 0.6.0: [nothing is written through a link](one-folder.md), whatever the state of `run.json`.
