@@ -12,12 +12,7 @@ namespace {
 
 /// For a name in DIR. All that lies below such a folder is the run's too.
 bool is_own_name(const Path& name) {
-  constexpr std::array own{"run.json", "run.json.spare", "report.json", "trace.json",
-                           "lock",     "lock-probe",     "model",       "checkpoints",
-                           "record",   "status",         "rendezvous"};
-  return std::ranges::find(own, name.native()) != own.end() ||
-         is_numbered(name.native(), "machine-", ".json") ||
-         is_numbered(name.native(), "generation-", ".json");
+  return is_own_folder(name.native()) || is_own_file(name.native()) || is_transient_name(name.native());
 }
 
 /// Checkpoints, segments and marks have such names, also in the folder of an application of the library.
