@@ -1,5 +1,7 @@
 # Bug 215: a short pause ended the wait of one of two machines
 
+Since 0.6.0 [a second disk vouches](a-second-disk-vouches.md) for a pause of any length.
+
 **Found** by a model that tested the fixes of the cluster.
 
 **How it showed.** Host 0 crashed, and the waiting host 1 was paused for 0.5 s. When host 0 was resumed on its intact disk, host 1 exited with 3.

@@ -1,5 +1,7 @@
 # Bug 54: of two machines, a woken one took saved steps back
 
+**Mended** in 0.6.0: [a second disk vouches](a-second-disk-vouches.md) has replaced the fix below, and ended what it left open.
+
 **Found** in the records of 0.4.0, and shown by a model that tested the running cluster.
 
 **How it showed.** Host 1 froze and was replaced. Its successor saved more and went down, and host 0 lost its disk. Host 1 woke, and the run

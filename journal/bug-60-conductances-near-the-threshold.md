@@ -1,5 +1,7 @@
 # Bug 60: `iaf_cond_exp` missed a spike of NEST's, and passed its stated error
 
+**Closed** in 0.6.0: what remains below is the error of NEST's solver, so the manual and the test now state the bound against the equation.
+
 **Found by** the model that tested the engine of 0.4.0; the missed spike stood in an earlier record.
 
 **How it showed.** A neuron that passed its threshold within a step of 0.1 ms and fell back was 0.1 mV off. Dense input gave 0.008 mV, for a stated 0.00005.

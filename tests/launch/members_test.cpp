@@ -108,6 +108,26 @@ TEST(Agreement, TheEndOfAnOutageEvictsNobody) {
   EXPECT_EQ(members[0].own().history.latest().machines, (MachineSet{0, 1, 2, 3}));
 }
 
+// While the message lay unread, a successor may have worked with the sender, and the sender's disk been lost.
+TEST(Agreement, NoDiskVouchesThroughAMessageFromBeforeTheNewcomerCame) {
+  Members members(3, {});
+  members.run_for(1s);
+  for (Machine machine = 0; machine < 3; ++machine) {
+    members[machine].set_phase(Phase::running);
+    members[machine].report({.have_joined = true, .epoch = 5});
+  }
+  members.run_for(1s);
+  members[2].call(0);
+  members.cut_off = {2};
+  members.start(1, {.history = History::blank(3)});
+  members.run_for(3s);
+  EXPECT_FALSE(members[1].own().terms);
+  EXPECT_EQ(members[0].dismissal(), Dismissal::none) << "the third machine may yet vouch";
+  members.cut_off = {};
+  members.run_for(1s);
+  EXPECT_TRUE(members[1].own().terms);
+}
+
 TEST(Agreement, TheEndOfAnOutageAtTheStartEvictsNobody) {
   Members members(5, 3s);
   History history = History::blank(5);

@@ -1,0 +1,50 @@
+# A second disk vouches
+
+## The problem
+
+A machine that waits for a restarted one may have been replaced meanwhile, and cannot know that by itself. Its successor has left a trace on every other
+disk. If there is only one other disk, and that is lost or old, the run went on from the replaced machine's last step ([bug 54](bug-54-woken-machine-is-the-only-witness.md)).
+
+Release 0.5.1 refused this only among two *machines*, and only after the waiting one had stood still. A model that audited it showed both gaps on the real program.
+A cut in place of a pause took the run from step 2400 back to 600. So did a pause among three machines, of which two shared a folder. With a backup in
+place of the lost disk, the run said nothing.
+
+Bug 54 had been called unfixable, because the harmless history and the harmful one look alike. That is true, but it only rules out an *unattended* recovery there.
+
+## The rule
+
+A machine whose ranks run gives a newcomer the terms only if a machine on another disk vouches: its folder is of this run, is not in doubt, and has a vote or knows the waiting
+machine's last epoch. If all have answered and none does, the waiting machine exits with 3. A command that has not started its ranks is the operator's word, as is a newcomer in the waiting machine's own folder.
+For the same reason the running machines of one disk do not evict the last other disk.
+
+A vouching disk need not be free of a successor's trace. It only has to remember one, since the ranks then [give way](sleepers.md).
+
+| Option | Outcome |
+| --- | --- |
+| Drop the test for a sleep, and keep the count of two machines | Three lines. It ended bug 54, but not the case of three machines. |
+| Go by the states that the other machines last sent | The audit tried it, and it also stopped an ordinary recovery of three, probably since running machines send nothing. A state can also lie unread through the very pause in which its disk is lost. |
+| **Ask, and count only answers to a question from after the newcomer came** | Chosen. Each member asks its next two machines, and four times as many at each tick, so one lost disk among many costs each a few messages. The terms carry the newcomer's own number, so they cannot reach its next launcher. |
+| Hold the ranks back in place of the terms | By the time that ranks wait for their launcher, they have written marks to the emptied disk. |
+| Let any two other disks do, even in doubt | Safe for one bad disk, and it would spare a `resume` when all but one machine reboot. But it takes steps back with two bad disks, where the chosen rule only costs a command. |
+| Also demand that half of the machines remember | It would cover two replaced machines that vouch for each other beside a lost disk that held a majority. Each machine would have to call half of all. Not built. |
+
+## What failed
+
+The receiver first judged who shares its disk, by the members' locks in its own folder. `generation_simulation` got a story for this rule: 2 to 7 machines on
+2 or more disks, of which one disk's machines are replaced and another disk is lost or put back. Four of its first 1,000 seeds went back a step. In their traces, one of the
+replaced machines had just exited. Its lock was gone, so its last answer passed for another disk's. Now the *sender* says whether it shares the receiver's folder,
+since both are alive then. The simulation had also forgotten across a generation that the run had several disks, which the program does not. After both mends, none of 9,000 seeds failed.
+
+## What it costs, and what remains
+
+- With two disks, a lost disk or a reboot takes one more `resume`. The loss of the only other disk is no longer evicted while the run goes on.
+- A pause no longer matters, so the agreement has no watch for sleeps. Only a starting launcher keeps one, to choose its number.
+- Two stale disks beside a lost one are beyond promise 6: two machines on different disks that were both replaced vouch for each other.
+- An operator who resumes the replaced machine in place of its successor takes the steps back. The message says so.
+- A whole machine that is put back with its memory looks current. Release 0.5.1 caught that if the other machine had also been paused for over 5 s, but not if it was cut off.
+
+## The notes that decide votes
+
+The notes in `/dev/shm` had mode 666, so that a colleague who resumed the run kept them true. Any user could thus make an old disk pass as current. Each user now has private
+notes, and one that others could have written counts as missing. A colleague's work still has to outdate them. So a later note of a start in the same folder puts the disk in doubt, but only
+if its owner can write in that folder. Giving the notes the folder's mode would have been shorter, but a note that a colleague cannot write, as under an access list, would stay wrong.
