@@ -64,7 +64,7 @@ void update(benchmark::State& state, const Workload& load) {
     fired.clear();
     const TimePoint start = std::chrono::steady_clock::now();
     for (const Step end = last + steps; last < end; last += load.interval_steps)
-      group.update({last + 1, last + load.interval_steps}, input, fired);
+      group.update({last + 1, last + load.interval_steps}, {&input, 1}, fired);
     best = std::min<Duration>(best, std::chrono::steady_clock::now() - start);
     spikes += static_cast<double>(fired.size());
   }

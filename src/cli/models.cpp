@@ -14,6 +14,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+/// With one port. The parameters that have an entry for each are lists.
 Json describe(const sim::NeuronModel& model) {
   Json parameters = Json::object(), recordables = Json::array();
   for (const sim::NeuronParameter& parameter : model.parameters) {
@@ -21,7 +22,10 @@ Json describe(const sim::NeuronModel& model) {
     parameters[std::string(parameter.name)] =
         is_flag ? Json(parameter.default_value != 0) : Json(parameter.default_value);
   }
-  for (const sim::Recordable& recordable : model.recordables) recordables.push_back(recordable.name);
+  for (const sim::NeuronParameter& parameter : model.each_port.parameters)
+    parameters[std::string(parameter.name)] = Json::array({parameter.default_value});
+  for (const sim::Recordable* recordable : sim::NeuronShape{&model}.recordables())
+    recordables.push_back(recordable->name);
   return {{"parameters", parameters}, {"recordables", recordables}};
 }
 

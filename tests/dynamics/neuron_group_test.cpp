@@ -38,8 +38,8 @@ class Bench {
 
   Spike update(Interval interval) {
     store.begin(interval);
-    const Spike overflow =
-        group.update(interval, {cells_.data(), &cells_[rows * stride_], stride_, rows, limit}, fired);
+    const InputRows input = {cells_.data(), &cells_[rows * stride_], stride_, rows, limit};
+    const Spike overflow = group.update(interval, {&input, 1}, fired);
     while (store.has_more()) store.take(samples);
     EXPECT_TRUE(cells_ == empty_);
     std::sort(fired.begin(), fired.end());
@@ -223,13 +223,16 @@ TEST(NeuronGroup, GoesOnFromSavedStateAndFromTheStart) {
   bench.run(102, 400);
   const std::vector<Spike> whole = bench.fired;
 
+  double bytes = 0;
+  for (const Bytes& each : saved) bytes += static_cast<double>(each.size());
+  EXPECT_NEAR(bytes / static_cast<double>(saved.size()), NeuronGroup::saved_bytes(model), 1);
+
   Bench fresh(model, all_neurons(model));
   for (Bench* resumed : {&fresh, &bench}) {
     for (std::uint32_t i = 0; i < model.neurons(); ++i) {
       ByteReader in(saved[i]);
       resumed->group.load(i, in);
       EXPECT_TRUE(in.empty());
-      EXPECT_LE(saved[i].size(), NeuronGroup::saved_bytes);
     }
     resumed->fired = before;
     resumed->run(102, 400);

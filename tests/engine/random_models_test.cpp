@@ -66,7 +66,7 @@ class Generator {
       params = { Kplus = 1.0, tau_plus = 8.0 }
     )";
     for (int left = between(1, 4); left > 0; --left) text += population();
-    for (int left = between(0, 7); left > 0; --left) text += projection();
+    for (int left = between(0, 9); left > 0; --left) text += projection();
     for (int left = between(0, 3); left > 0; --left) text += recorder(left);
     return model_from(text, between(300, one_of({600, 2600})) / 10.0, seed_ >> 1);
   }
@@ -75,36 +75,58 @@ class Generator {
   struct Group {
     int size;
     std::string model;
+    int ports = 0;  ///< That are numbered.
     bool parrot() const { return model == "parrot_neuron"; }
     /// A weight that moves the potential noticeably.
-    double unit() const { return model == "iaf_psc_delta" ? 1.0 : model == "iaf_cond_exp" ? 10.0 : 80.0; }
+    double unit() const {
+      return model == "iaf_psc_delta" || model == "izhikevich" ? 1.0 : model == "iaf_cond_exp" ? 10.0 : 80.0;
+    }
   };
 
   std::string population() {
-    const Group group{
-        one_of({1, 2, 17, 17, 64, 130}),
-        one_of({"iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "iaf_cond_exp", "parrot_neuron"})};
+    Group group{one_of({1, 2, 17, 17, 64, 130}),
+                one_of({"iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "iaf_cond_exp", "parrot_neuron",
+                        "iaf_psc_exp_multisynapse", "iaf_psc_alpha_multisynapse", "izhikevich"})};
+    if (group.model.ends_with("multisynapse")) group.ports = one_of({1, 2, 3, 11});
     const std::size_t name = groups_.size();
     groups_.push_back(group);
     std::string text =
         fmt::format("[[population]]\nname = \"p{}\"\nsize = {}\nmodel = \"{}\"\nrecord = {}\n", name,
                     group.size, group.model, one_of({"true", "true", "true", "1", "false"}));
     if (!group.parrot()) {
-      text += R"(params = { I_e = { distribution = "normal", mean = 330.0, std = 60.0 }, )"
+      text += "params = { " + own_parameters(group) +
               R"(V_m = { distribution = "uniform", min = -70.0, max = -54.0 }, )"
               R"(tau_minus = { distribution = "uniform", min = 10.0, max = 30.0 } })"
               "\n";
     }
     return text +
            fmt::format(
-               "[[stimulus]]\nmodel = \"poisson_generator\"\ntarget = \"p{0}\"\nrate = {1}\nweight = {2}\n"
+               "[[stimulus]]\nmodel = \"poisson_generator\"\ntarget = \"p{0}\"\nrate = {1}\nweight = {2}\n{4}"
                "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"p{0}\"\n"
-               "spike_times = [2.0, 2.0, 21.3]\nweight = {3}\n"
+               "spike_times = [2.0, 2.0, 21.3]\nweight = {3}\n{5}"
                "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"p{0}\"\nspike_times = [1.0, 1.0, 1.1, "
                "9.7]\n"
                "weight = {{ distribution = \"uniform\", min = -1, max = 2, scale = {2} }}\n"
-               "delay = {{ distribution = \"uniform\", min = 0.1, max = 12 }}\n",
-               name, one_of({0, 30, 200}), group.unit(), 10 * group.unit());
+               "delay = {{ distribution = \"uniform\", min = 0.1, max = 12 }}\n{6}",
+               name, one_of({0, 30, 200}), group.unit(), 10 * group.unit(), receptor(group), receptor(group),
+               receptor(group));
+  }
+
+  std::string own_parameters(const Group& group) {
+    if (group.model == "izhikevich") {
+      return fmt::format(
+          "I_e = {{ distribution = 'normal', mean = 6, std = 3 }}, d = {}, consistent_integration = {}, ",
+          one_of({"2", "{ distribution = 'uniform', min = 2, max = 8 }"}), one_of({true, false}));
+    }
+    std::string taus;
+    for (int port = 0; port < group.ports; ++port)
+      taus += one_of({"0.5, ", "10, ", "{ distribution = 'uniform', min = 1, max = 4 }, "});
+    return "I_e = { distribution = 'normal', mean = 330, std = 60 }, " +
+           (taus.empty() ? "" : "tau_syn = [" + taus + "], ");
+  }
+
+  std::string receptor(const Group& target) {
+    return target.ports == 0 ? "" : fmt::format("receptor_type = {}\n", between(1, target.ports));
   }
 
   std::string projection() {
@@ -120,8 +142,8 @@ class Generator {
     const double odd_factor = has_alike_weights_ ? one_of({0.3, -0.7}) : one_of({1e-6, 1e-6, 0.0, -1e-30});
     const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, odd_factor}) : 1.0);
     return fmt::format(
-        "[[projection]]\nsource = \"p{}\"\ntarget = \"p{}\"\nsynapse_type = \"{}\"\n{}\n{}\n{}\n", source,
-        target, type, rule(groups_[source], to), weight(unit, may_inhibit), delay());
+        "[[projection]]\nsource = \"p{}\"\ntarget = \"p{}\"\nsynapse_type = \"{}\"\n{}\n{}\n{}\n{}", source,
+        target, type, rule(groups_[source], to), weight(unit, may_inhibit), delay(), receptor(to));
   }
 
   std::string recorder(int name) {
@@ -136,7 +158,10 @@ class Generator {
     }
     const bool has_currents = group.model == "iaf_psc_exp" || group.model == "iaf_psc_alpha";
     return common + fmt::format("model = 'multimeter'\nrecord_from = [{}'V_m']\ninterval = {}\n",
-                                has_currents ? "'I_syn_in', " : "", one_of({0.1, 1.0, 6.4}));
+                                has_currents      ? "'I_syn_in', "
+                                : group.ports > 0 ? "'I_syn', 'I_syn_1', "
+                                                  : "",
+                                one_of({0.1, 1.0, 6.4}));
   }
 
   std::string rule(const Group& from, const Group& to) {
@@ -197,7 +222,7 @@ class Generator {
 };
 
 void for_random_seeds(const std::function<void(Generator&)>& property) {
-  setenv("RC_PARAMS", spikemux::test::is_sanitized ? "seed=2027 max_success=15" : "seed=2027 max_success=40",
+  setenv("RC_PARAMS", spikemux::test::is_sanitized ? "seed=2027 max_success=15" : "seed=2027 max_success=64",
          0);
   EXPECT_TRUE(rc::check([&] {
     Generator generator(

@@ -169,7 +169,7 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
       {"[[projection]]\nsource = 'E'\ntarget = 'P'\nrule = 'one_to_one'", "14: one_to_one needs populations"},
       {"[[projection]]\nrule = 'from_file'\nfile = 'none.csv'", "13: cannot read the edge file none.csv"},
       {projection("synapse_type = 'static'"), "15: unknown synapse type 'static'"},
-      {projection("receptor_type = 1"), "15: NEST's 'receptor_type' is not supported"},
+      {projection("make_symmetric = true"), "15: NEST's 'make_symmetric' is not supported"},
       {"[[projection]]\nrule = 'all_to_all'\nsource = { first = 3, last = 16 }",
        "13: last must be a whole number from 3 to 15"},
       {"[[projection]]\nrule = 'all_to_all'\nsource = 'E'\ntarget = { first = 1, last = 11 }",

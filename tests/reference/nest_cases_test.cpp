@@ -1,4 +1,4 @@
-// The records in tests/data/nest-cases were made by NEST 3.10.
+// The records in tests/data/nest-cases were made by NEST: see the README there.
 #include <gtest/gtest.h>
 
 #include <fstream>

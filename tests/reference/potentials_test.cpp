@@ -158,6 +158,7 @@ TEST(Conductances, ThatTurnANeuronBackJustAboveItsThresholdGiveNestsSpike) {
 TEST(InitialValues, AreWhatAMultimeterWouldReadAtStep0) {
   for (const NeuronModel& kind : neuron_models()) {
     for (const Recordable& what : kind.recordables) {
+      if (what.sums_ports) continue;  // As in NEST, a port starts at 0.
       const Model model = model_of(population("a", 2, kind.name, fmt::format("{} = [-3.5, 2]", what.name)));
       const reference::Neurons neurons(model, infinity);
       EXPECT_EQ(neurons.read(0, what), -3.5) << kind.name << ' ' << what.name;
@@ -179,8 +180,10 @@ TEST(Coefficients, ThatAModelLeavesUnsetAreAnError) {
   GivenCoefficients given;
   given[0] = 1;
   given[2] = 0;
-  EXPECT_EQ(all_set(given, 1, "forgetful")[0], 1);
-  EXPECT_THAT([&] { all_set(given, 3, "forgetful"); },
+  std::array<double, 3> set{};
+  copy_all_set(given, std::span(set).first(1), "forgetful");
+  EXPECT_EQ(set[0], 1);
+  EXPECT_THAT([&] { copy_all_set(given, set, "forgetful"); },
               testing::ThrowsMessage<std::logic_error>("forgetful leaves its coefficient 1 unset"));
 }
 

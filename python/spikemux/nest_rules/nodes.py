@@ -24,6 +24,7 @@ _REPORTED = frozenset(
         "vp",
     ]
 )
+_ONLY_IN_MODEL_FILES = ("iaf_psc_exp_multisynapse", "iaf_psc_alpha_multisynapse", "izhikevich")
 _NOT_IN_NEST = ("I_syn_ex", "I_syn_in")  # A model file can set these, but NEST only records them.
 
 # These serve synapse models, structural plasticity or switches that are themselves refused.
@@ -77,7 +78,11 @@ def _recorder(role: str, carried: Table, fixed: Table) -> ValueRules:
 @cache
 def node_rules() -> dict[str, ValueRules]:
     """By the name of each model that spikemux has."""
-    neurons = {name: _neuron(name, model["parameters"]) for name, model in known_models()["neurons"].items()}
+    neurons = {
+        name: _neuron(name, model["parameters"])
+        for name, model in known_models()["neurons"].items()
+        if name not in _ONLY_IN_MODEL_FILES
+    }
     return neurons | {
         "poisson_generator": _generator({"rate": 0.0}, {}, {}),
         "inhomogeneous_poisson_generator": _generator({"rate_times": [], "rate_values": []}, _OFF_GRID, {}),

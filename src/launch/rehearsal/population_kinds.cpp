@@ -16,6 +16,7 @@ Digest input_digest(const sim::Model& model, const sim::Projection& projection) 
   sim::Projection input;
   input.sources = projection.sources;
   input.type = sim::has_trace(type) && !sim::learns(type) ? projection.type : 0;
+  input.receptor = projection.receptor;
   input.count = std::llround(indegree * 10);
   input.weight = projection.weight;
   input.delay_ms = projection.delay_ms;
@@ -24,7 +25,7 @@ Digest input_digest(const sim::Model& model, const sim::Projection& projection) 
 
 Digest input_digest(const sim::Stimulus& stimulus) {
   const sim::StimulusSettings& settings = stimulus.settings;
-  Digest digest = stimulus.model->number;
+  Digest digest = stimulus.model->number + (Digest{stimulus.receptor} << 32);
   const auto add = [&](const sim::NeuronValue& value) { digest = mix(digest ^ sim::value_digest(value)); };
   add(std::vector<double>{static_cast<double>(settings.start), static_cast<double>(settings.stop)});
   for (const auto& setting : settings.values) add(setting.second);
@@ -54,6 +55,9 @@ std::vector<Digest> firing_classes(const sim::Model& model) {
   for (const sim::Population& population : model.populations) {
     Digest& sum = classes.emplace_back(mix(population.model->number));
     for (const auto& [key, value] : population.parameters) sum += mix(key ^ sim::value_digest(value));
+    for (const auto& [key, values] : population.port_parameters) {
+      for (const sim::NeuronValue& value : values) sum = mix(sum + (key ^ sim::value_digest(value)));
+    }
   }
   // An input that differs between a population's neurons gives it a class of its own.
   const auto add = [&](sim::NeuronRange targets, bool is_even, Digest input) {

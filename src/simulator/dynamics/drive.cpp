@@ -1,6 +1,7 @@
 #include "simulator/dynamics/drive.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "simulator/dynamics/stimulus_draws.hpp"
@@ -66,11 +67,13 @@ struct Drive::Counts {
   std::uint32_t& at(std::size_t row, std::size_t neuron) { return cells[row * stride + neuron]; }
 };
 
-Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons)
+Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, Port port)
     : stride_(padded(neurons.size()) + max_doubles),
       currents_(model, neurons.size()),
       neurons_(neurons.begin(), neurons.end()) {
-  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) add_feed(model, tables, index);
+  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
+    if (port_of(model.stimuli[index].receptor) == port) add_feed(model, tables, index);
+  }
   single_out_background(neurons.size(), model.interval_steps);
   feeds_.shrink_to_fit();
   wakes_.resize(feeds_.size());
@@ -300,7 +303,7 @@ std::size_t Drive::bytes() const {
 double Drive::predict_bytes(const Model& model, double share) {
   const auto varies = [](const Distribution& value) { return value.kind != Distribution::Kind::constant; };
   double bytes = 0;
-  std::map<std::pair<SourceId, bool>, double> sums;  // bytes, by targets and sign
+  std::map<std::tuple<SourceId, Receptor, bool>, double> sums;  // bytes, by targets, port and sign
   for (const Stimulus& stimulus : model.stimuli) {
     const double targets = share * stimulus.targets.range.size;
     bytes += (targets / max_subgroup_size + std::min(1.0, targets)) *
@@ -311,7 +314,7 @@ double Drive::predict_bytes(const Model& model, double share) {
     }
     const bool poisson = std::holds_alternative<PoissonSpikes>(stimulus.signal);
     const bool inhibits = stimulus.weight.mean * stimulus.weight.scale < 0;
-    double& sum_bytes = sums[{stimulus.targets.range.first, inhibits}];
+    double& sum_bytes = sums[{stimulus.targets.range.first, stimulus.receptor, inhibits}];
     const bool background = sum_bytes == 0 && !inhibits && poisson;
     sum_bytes = targets * block_steps *
                 (background ? background_blocks(model.interval_steps) : double{sizeof(double)});

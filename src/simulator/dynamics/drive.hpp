@@ -1,4 +1,5 @@
-// The stimuli's input to a subgroup of neurons. It is a function of the step alone, so it needs no saving.
+// The stimuli's input to one port of a subgroup of neurons. It is a function of the step alone, so it needs
+// no saving. Currents count with the first port.
 #pragma once
 
 #include <optional>
@@ -33,7 +34,7 @@ class Drive {
     const double* current = nullptr;  ///< In pA. This one row acts throughout all the steps.
   };
 
-  Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons);
+  Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, Port port);
 
   /// For the first of `steps` and as many more as it can, up to most_steps. Valid until the next call.
   Rows rows(Interval steps);

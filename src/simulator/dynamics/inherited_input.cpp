@@ -30,6 +30,7 @@ void InheritedInput::set(std::uint32_t neuron, std::vector<StepInput> inputs) {
 
 InputRows InheritedInput::add_to(const InputRows& sums, Interval interval,
                                  const std::function<const NeuronModel&(std::uint32_t)>& model_of) {
+  inputs_.resize(neurons_);
   const std::size_t width = padded(neurons_) + max_doubles;
   cells_.assign(2 * width * interval.steps(), 0);
   // The limit is for the new spikes alone, so a sum that has reached it becomes infinite here.

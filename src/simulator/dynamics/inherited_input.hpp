@@ -25,7 +25,7 @@ struct StepInput {
   void add(const NeuronModel& model, double more_excitatory, double more_inhibitory, double rest);
 };
 
-/// Of a group of neurons. It takes no memory once all has arrived.
+/// Of one port of a group of neurons.
 class InheritedInput {
  public:
   explicit InheritedInput(std::size_t neurons) : neurons_(neurons) {}
@@ -42,9 +42,6 @@ class InheritedInput {
   /// limit.
   InputRows add_to(const InputRows& sums, Interval interval,
                    const std::function<const NeuronModel&(std::uint32_t)>& model_of);
-  void release_if_empty() {
-    if (empty() && !inputs_.empty()) *this = InheritedInput(neurons_);
-  }
 
  private:
   std::size_t neurons_;

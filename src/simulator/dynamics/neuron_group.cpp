@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 
 #include "simulator/dynamics/drive.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -26,16 +27,16 @@ std::size_t run_size(const Population& population, std::span<const SourceId> neu
 /// latest, so that the next one's input is aligned.
 std::vector<NeuronSetup> set_up_subgroup(const Model& model, std::span<const SourceId> neurons,
                                          std::size_t first) {
-  const NeuronModel* neuron_model = population_of(model, neurons[first]).model;
+  const NeuronShape shape = population_of(model, neurons[first]).shape();
   const std::size_t room = max_subgroup_size - first % max_subgroup_size;
   std::vector<NeuronSetup> setups;
   while (setups.size() < room && first + setups.size() < neurons.size()) {
     const std::span<const SourceId> rest = neurons.subspan(first + setups.size());
     const Population& population = population_of(model, rest.front());
     const std::size_t size = run_size(population, rest);
-    if (!setups.empty() && (size >= small_population || population.model != neuron_model)) break;
-    const auto added = set_up_neurons(model, population, rest.first(std::min(size, room - setups.size())));
-    setups.insert(setups.end(), added.begin(), added.end());
+    if (!setups.empty() && (size >= small_population || population.shape() != shape)) break;
+    auto added = set_up_neurons(model, population, rest.first(std::min(size, room - setups.size())));
+    std::ranges::move(added, std::back_inserter(setups));
     if (size >= small_population) break;
   }
   return setups;
@@ -57,77 +58,86 @@ class NeuronGroup::Impl {
 
   void reset() {
     parts_.clear();
-    inherited_ = InheritedInput(neurons_.size());
+    drives_.clear();
+    Port ports = 1;
     for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().subgroup.size) {
-      const NeuronModel& model = *population_of(model_, neurons_[first]).model;
+      const NeuronShape shape = population_of(model_, neurons_[first]).shape();
       const std::vector<NeuronSetup> setups = set_up_subgroup(model_, neurons_, first);
       const std::span<const SourceId> neurons(&neurons_[first], setups.size());
-      parts_.push_back({first, Subgroup(model, setups), Drive(model_, poisson_tables_, neurons),
+      parts_.push_back({first, drives_.size(), Subgroup(shape, setups),
                         samples_ != nullptr ? Probes(*samples_, neurons) : Probes()});
+      for (Port port = 0; port < shape.ports; ++port)
+        drives_.emplace_back(model_, poisson_tables_, neurons, port);
+      ports = std::max(ports, shape.ports);
     }
     parts_.shrink_to_fit();
+    drives_.shrink_to_fit();
+    inherited_.assign(ports, InheritedInput(neurons_.size()));
+    port_inputs_.resize(ports);
   }
 
-  bool has_inherited_input() const { return !inherited_.empty(); }
+  Port ports() const { return static_cast<Port>(inherited_.size()); }
+  bool has_inherited_input() const { return !std::ranges::all_of(inherited_, &InheritedInput::empty); }
 
-  Spike update(Interval interval, const InputRows& sums, std::vector<Spike>& fired) {
+  Spike update(Interval interval, std::span<const InputRows> sums, std::vector<Spike>& fired) {
+    if (!has_inherited_input()) return update_parts(interval, sums, fired);
     const auto model_of = [&](std::uint32_t index) -> const NeuronModel& {
-      return *parts_[part_of(index)].subgroup.model;
+      return *parts_[part_of(index)].subgroup.shape.model;
     };
-    const InputRows input = inherited_.empty() ? sums : inherited_.add_to(sums, interval, model_of);
-    rows_.resize(interval.steps());
-    for (Step i = 0, row = (interval.first - 1) % input.rows; i < rows_.size(); ++i) {
-      rows_[i] = {static_cast<std::ptrdiff_t>(row * input.stride), static_cast<double>(interval.first + i)};
-      row = row + 1 == input.rows ? 0 : row + 1;
-    }
-    Spike overflow;
-    for (Part& part : parts_) update(part, interval, input, {&neurons_[part.first], fired, overflow});
-    inherited_.release_if_empty();
-    drawn_ahead_ = 0;
+    std::vector<InputRows> totals(ports());  // All ports' rows must have one layout.
+    for (Port port = 0; port < ports(); ++port)
+      totals[port] = inherited_[port].add_to(sums[port], interval, model_of);
+    const Spike overflow = update_parts(interval, totals, fired);
+    if (!has_inherited_input()) inherited_.assign(ports(), InheritedInput(neurons_.size()));
     return overflow;
   }
 
   bool draw_ahead(Interval interval) {
-    for (; drawn_ahead_ < parts_.size(); ++drawn_ahead_) {
-      if (parts_[drawn_ahead_].drive.draw_ahead(interval.first)) return true;
+    for (; drawn_ahead_ < drives_.size(); ++drawn_ahead_) {
+      if (drives_[drawn_ahead_].draw_ahead(interval.first)) return true;
     }
     return false;
   }
 
   void save(std::uint32_t index, ByteWriter& out) const {
     const Part& part = parts_[part_of(index)];
-    const NeuronModel& model = *part.subgroup.model;
-    SavedNeuron saved{.inherited = inherited_.of(index)};
-    for (std::size_t i = 0; i < model.variables; ++i)
+    const NeuronShape shape = part.subgroup.shape;
+    SavedNeuron saved{std::vector<double>(shape.variables())};
+    for (std::size_t i = 0; i < shape.variables(); ++i)
       saved.variables[i] = part.subgroup.at(index - part.first, i);
-    if (model.variables > 0)
+    if (shape.variables() > 0)
       saved.resting = part.subgroup.coefficient_of(index - part.first, coefficient::resting);
-    saved.write(model, out);
+    for (Port port = 0; has_inherited_input() && port < shape.ports; ++port)
+      saved.inherited.push_back(inherited_[port].of(index));
+    saved.write(shape, out);
   }
 
   void load(std::uint32_t index, ByteReader& in) {
     Part& part = parts_[part_of(index)];
-    const NeuronModel& model = *part.subgroup.model;
-    SavedNeuron saved = SavedNeuron::read(model, in);
+    const NeuronShape shape = part.subgroup.shape;
+    SavedNeuron saved = SavedNeuron::read(shape, in);
     if (saved.resting)
       saved.set_resting(part.subgroup.coefficient_of(index - part.first, coefficient::resting));
-    for (std::size_t i = 0; i < model.variables; ++i)
+    for (std::size_t i = 0; i < shape.variables(); ++i)
       part.subgroup.at(index - part.first, i) = saved.variables[i];
-    inherited_.set(index, std::move(saved.inherited));
+    saved.inherited.resize(shape.ports);
+    for (Port port = 0; port < shape.ports; ++port)
+      inherited_[port].set(index, std::move(saved.inherited[port]));
   }
 
   std::size_t bytes() const {
     std::size_t bytes = neurons_.size() * sizeof(SourceId);
     for (const auto& entry : poisson_tables_) bytes += sizeof entry + entry.second.bytes();
-    for (const Part& part : parts_) bytes += sizeof part + part.subgroup.bytes() + part.drive.bytes();
+    for (const Part& part : parts_) bytes += sizeof part + part.subgroup.bytes();
+    for (const Drive& drive : drives_) bytes += sizeof drive + drive.bytes();
     return bytes;
   }
 
  private:
   struct Part {
     std::size_t first;
+    std::size_t first_drive;
     Subgroup subgroup;
-    Drive drive;
     Probes probes;
   };
 
@@ -137,17 +147,33 @@ class NeuronGroup::Impl {
            parts_.begin() - 1;
   }
 
-  void update(Part& part, Interval interval, const InputRows& input, const SubgroupOutput& output) {
+  Spike update_parts(Interval interval, std::span<const InputRows> input, std::vector<Spike>& fired) {
+    const InputRows& layout = input.front();
+    rows_.resize(interval.steps());
+    for (Step i = 0, row = (interval.first - 1) % layout.rows; i < rows_.size(); ++i) {
+      rows_[i] = {static_cast<std::ptrdiff_t>(row * layout.stride), static_cast<double>(interval.first + i)};
+      row = row + 1 == layout.rows ? 0 : row + 1;
+    }
+    Spike overflow;
+    for (Part& part : parts_) update(part, interval, input, {&neurons_[part.first], fired, overflow});
+    drawn_ahead_ = 0;
+    return overflow;
+  }
+
+  void update(Part& part, Interval interval, std::span<const InputRows> input, const SubgroupOutput& output) {
+    const std::span ports(port_inputs_.data(), part.subgroup.shape.ports);
     part.subgroup.prefetch_start();
     for (std::span<const StepRow> rest = rows_; !rest.empty();) {
       const Step first = interval.last + 1 - rest.size();
       const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
-      const Drive::Rows drive = part.drive.rows(
-          {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})});
-      kernel_for(part.subgroup, drive)(part.subgroup,
-                                       {rest.first(drive.steps), input.from(part.first), drive}, output);
-      if (!part.probes.empty()) part.probes.sample(part.subgroup, first + drive.steps - 1);
-      rest = rest.subspan(drive.steps);
+      Interval steps = {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})};
+      for (Port port = 0; port < ports.size(); ++port) {
+        ports[port] = {input[port].from(part.first), drives_[part.first_drive + port].rows(steps)};
+        steps.last = first + ports[port].drive.steps - 1;
+      }
+      kernel_for(part.subgroup, ports[0].drive)(part.subgroup, {rest.first(steps.steps()), ports}, output);
+      if (!part.probes.empty()) part.probes.sample(part.subgroup, steps.last);
+      rest = rest.subspan(steps.steps());
     }
   }
 
@@ -155,17 +181,21 @@ class NeuronGroup::Impl {
   SampleStore* samples_;
   std::vector<SourceId> neurons_;
   PoissonTables poisson_tables_;
-  InheritedInput inherited_{0};
+  std::vector<InheritedInput> inherited_;  ///< By port.
   std::vector<Part> parts_;
-  std::vector<StepRow> rows_;    ///< Of the interval's steps.
-  std::size_t drawn_ahead_ = 0;  ///< Parts, since the last update.
+  std::vector<Drive> drives_;           ///< By part, and then by port.
+  std::vector<PortInput> port_inputs_;  ///< Of the part that is being updated.
+  std::vector<StepRow> rows_;           ///< Of the interval's steps.
+  std::size_t drawn_ahead_ = 0;         ///< Drives, since the last update.
 };
 
 NeuronGroup::NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples)
     : impl_(std::make_unique<Impl>(model, neurons, samples)) {}
 NeuronGroup::~NeuronGroup() = default;
 
-Spike NeuronGroup::update(Interval interval, const InputRows& input, std::vector<Spike>& fired) {
+Port NeuronGroup::ports() const { return impl_->ports(); }
+
+Spike NeuronGroup::update(Interval interval, std::span<const InputRows> input, std::vector<Spike>& fired) {
   return impl_->update(interval, input, fired);
 }
 
@@ -176,20 +206,31 @@ void NeuronGroup::load(std::uint32_t index, ByteReader& in) { impl_->load(index,
 void NeuronGroup::reset() { impl_->reset(); }
 std::size_t NeuronGroup::bytes() const { return impl_->bytes(); }
 
+double NeuronGroup::saved_bytes(const Model& model) {
+  double bytes = 0;
+  for (const Population& population : model.populations)
+    bytes += population.neurons.size * (1.0 + sizeof(Step) + population.shape().variables() * sizeof(double));
+  return bytes / static_cast<double>(model.neurons());
+}
+
 double NeuronGroup::predict_bytes(const Model& model, double share) {
-  constexpr double per_subgroup = sizeof(Subgroup) + sizeof(Drive) + 512;
+  constexpr double per_port = sizeof(Drive) + 512;
   const auto subgroups = [&](NeuronRange range) {
     return share * range.size / max_subgroup_size + std::min(1.0, share * range.size);
   };
   double bytes = 0;
   for (const Population& population : model.populations) {
-    double doubles = 1 + population.model->variables;  // the id is kept twice
+    double doubles = 1 + population.shape().variables();  // the id is kept twice
     for (const NeuronParameter& parameter : population.model->parameters) {
       if (parameter.is_initial || parameter.key == CommonParameters::tau_minus.key) continue;
       // The positive ones are capacitances and time constants, which enter several coefficients.
       if (varies(population.parameters.at(parameter.key)))
         doubles += parameter.form == NeuronParameter::Form::positive ? 4 : 1;
     }
+    for (const auto& [key, values] : population.port_parameters)
+      doubles += std::ranges::count_if(values, varies) * population.model->each_port.coefficients;
+    const double per_subgroup =
+        sizeof(Subgroup) + population.shape().coefficients() * sizeof(double) + population.ports * per_port;
     bytes += share * population.neurons.size * doubles * sizeof(double) +
              subgroups(population.neurons) * per_subgroup;
   }

@@ -23,10 +23,13 @@ class NeuronGroup {
   NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples = nullptr);
   ~NeuronGroup();
 
-  /// Makes the interval's steps, zeroes the input that it used, and appends the spikes; each neuron's come
-  /// in step order. Returns the first spike-shaped (step, neuron) whose input reached the limit, or whose
-  /// parrot would fire more often than max_multiplicity; its step is 0 if there is none.
-  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired);
+  /// The most that one of its neurons has.
+  Port ports() const;
+
+  /// `input` is by port. Makes the interval's steps, zeroes the input that it used, and appends the spikes;
+  /// each neuron's come in step order. Returns the first spike-shaped (step, neuron) whose input reached the
+  /// limit, or whose parrot would fire more often than max_multiplicity; its step is 0 if there is none.
+  Spike update(Interval interval, std::span<const InputRows> input, std::vector<Spike>& fired);
 
   /// Then update() needs InputRows::rests.
   bool has_inherited_input() const;
@@ -44,8 +47,8 @@ class NeuronGroup {
   std::size_t bytes() const;
   /// bytes() of a group that has this share (0 ... 1) of every population.
   static double predict_bytes(const Model& model, double share);
-  /// The most that save() writes for a neuron, but for its InheritedInput.
-  static constexpr std::size_t saved_bytes = 1 + sizeof(Step) + most_variables * sizeof(double);
+  /// What save() writes for a neuron of the model on average, but for its InheritedInput.
+  static double saved_bytes(const Model& model);
 
  private:
   class Impl;

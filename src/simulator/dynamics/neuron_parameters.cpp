@@ -59,33 +59,52 @@ double in_whole_steps(double ms, double step_ms) {
   return std::min<double>(std::ceil(in_microseconds(ms) / in_microseconds(step_ms)), max_step);
 }
 
+/// One of a neuron's numbers: a parameter, or a port's entry of one.
+struct Setting {
+  NeuronParameter parameter;
+  const NeuronValue* value;
+};
+
+/// In the order in which NeuronModel::set_up takes them.
+std::vector<Setting> settings_of(const Population& population) {
+  std::vector<Setting> settings;
+  for (const NeuronParameter& parameter : population.model->parameters)
+    settings.push_back({parameter, &population.parameters.at(parameter.key)});
+  for (Port port = 0; port < population.ports; ++port) {
+    for (const NeuronParameter& parameter : population.model->each_port.parameters)
+      settings.push_back({parameter.entry(port), &population.port_parameters.at(parameter.key)[port]});
+  }
+  return settings;
+}
+
 /// As NeuronModel::set_up takes them.
 std::vector<double> checked_parameters(const Model& model, const Population& population,
                                        std::span<const SourceId> neurons) {
-  const std::span<const NeuronParameter> parameters = population.model->parameters;
-  std::vector<double> all(neurons.size() * parameters.size()), resets, thresholds;
-  for (std::size_t position = 0; position < parameters.size(); ++position) {
-    const NeuronParameter& parameter = parameters[position];
-    std::vector<double> values = parameter_values(model, population, parameter, neurons);
+  const std::vector<Setting> settings = settings_of(population);
+  std::vector<double> all(neurons.size() * settings.size());
+  for (std::size_t position = 0; position < settings.size(); ++position) {
+    const auto& [parameter, value] = settings[position];
+    const std::vector<double> values = values_of(model, population, parameter, *value, neurons);
     for (std::size_t i = 0; i < neurons.size(); ++i) {
       const std::string_view condition = broken_condition(parameter, values[i]);
       if (!condition.empty()) refuse(population, neurons[i], parameter, values[i], condition);
-      all[i * parameters.size() + position] =
+      all[i * settings.size() + position] =
           parameter.form == Form::duration ? in_whole_steps(values[i], model.step_ms) : values[i];
     }
-    if (parameter.key == Common::V_reset.key) resets.swap(values);
-    if (parameter.key == Common::V_th.key) thresholds.swap(values);
   }
-  for (std::size_t i = 0; i < resets.size(); ++i) {
-    if (resets[i] < thresholds[i]) continue;
-    refuse(population, neurons[i], Common::V_reset, resets[i],
-           fmt::format("below its V_th of {:.6g}", thresholds[i]));
+  for (const auto& [lower, upper] : population.model->conditions) {
+    const std::vector<double> lows = parameter_values(model, population, lower, neurons);
+    const std::vector<double> highs = parameter_values(model, population, upper, neurons);
+    for (std::size_t i = 0; i < neurons.size(); ++i) {
+      if (!(lows[i] < highs[i]))
+        refuse(population, neurons[i], lower, lows[i],
+               fmt::format("below its {} of {:.6g}", upper.name, highs[i]));
+    }
   }
   return all;
 }
 
-ValueRange range_of(const Population& population, const NeuronParameter& parameter) {
-  const NeuronValue& value = population.parameters.at(parameter.key);
+ValueRange range_of(const NeuronValue& value) {
   const auto* list = std::get_if<std::vector<double>>(&value);
   if (list == nullptr) return sim::range_of(std::get<Distribution>(value));
   const auto [low, high] = std::minmax_element(list->begin(), list->end());
@@ -93,13 +112,15 @@ ValueRange range_of(const Population& population, const NeuronParameter& paramet
 }
 
 bool surely_valid(const Population& population) {
-  for (const NeuronParameter& parameter : population.model->parameters) {
-    const ValueRange range = range_of(population, parameter);
+  for (const auto& [parameter, value] : settings_of(population)) {
+    const ValueRange range = range_of(*value);
     if (!broken_condition(parameter, range.low).empty()) return false;
     if (!broken_condition(parameter, range.high).empty()) return false;
   }
-  return !population.parameters.contains(Common::V_th.key) ||
-         range_of(population, Common::V_reset).high < range_of(population, Common::V_th).low;
+  return std::ranges::all_of(population.model->conditions, [&](const Below& each) {
+    return range_of(population.parameters.at(each.lower.key)).high <
+           range_of(population.parameters.at(each.upper.key)).low;
+  });
 }
 
 }  // namespace
@@ -121,7 +142,8 @@ std::vector<double> parameter_values(const Model& model, const Population& popul
 
 std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& population,
                                         std::span<const SourceId> neurons) {
-  std::vector<NeuronSetup> setups(neurons.size());
+  std::vector<NeuronSetup> setups(neurons.size(), {std::vector<double>(population.shape().coefficients()),
+                                                   std::vector<double>(population.shape().variables())});
   population.model->set_up(model.step_ms, checked_parameters(model, population, neurons), setups);
   return setups;
 }

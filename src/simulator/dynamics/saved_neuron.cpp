@@ -1,6 +1,8 @@
 // The model's number, the last refractory step as an integer, the other variables, E_L, and any inherited
-// input.
+// input, port by port.
 #include "simulator/dynamics/saved_neuron.hpp"
+
+#include <algorithm>
 
 #include "spikemux/errors.hpp"
 
@@ -13,33 +15,40 @@ constexpr std::uint8_t has_inherited_bit = 0x40;
 
 }  // namespace
 
-SavedNeuron SavedNeuron::read(const NeuronModel& model, ByteReader& in) {
-  SavedNeuron neuron;
+SavedNeuron SavedNeuron::read(NeuronShape shape, ByteReader& in) {
+  const NeuronModel& model = *shape.model;
+  SavedNeuron neuron{std::vector<double>(shape.variables())};
   const auto head = in.get<std::uint8_t>();
   const bool has_resting = model.variables > 0 && (head & has_resting_bit) != 0;
   if ((head & ~has_inherited_bit) != (model.number | (has_resting ? has_resting_bit : 0)))
     throw FormatError("a saved neuron is of another model");
-  for (std::size_t i = 0; i < model.variables; ++i)
+  for (std::size_t i = 0; i < shape.variables(); ++i)
     neuron.variables[i] = i == variable::refractory_until ? in.get<Step>() : in.get<double>();
   if (has_resting) neuron.resting = in.get<double>();
   if ((head & has_inherited_bit) == 0) return neuron;
-  neuron.inherited.resize(in.count(sizeof(Step) + 2 * sizeof(double)));
-  for (StepInput& input : neuron.inherited) input = {in.get<Step>(), in.get<double>(), in.get<double>()};
+  neuron.inherited.resize(shape.ports);
+  for (std::vector<StepInput>& inputs : neuron.inherited) {
+    inputs.resize(in.count(sizeof(Step) + 2 * sizeof(double)));
+    for (StepInput& input : inputs) input = {in.get<Step>(), in.get<double>(), in.get<double>()};
+  }
   return neuron;
 }
 
-void SavedNeuron::write(const NeuronModel& model, ByteWriter& out) const {
-  out.put<std::uint8_t>(model.number | (resting ? has_resting_bit : 0) |
-                        (inherited.empty() ? 0 : has_inherited_bit));
-  for (std::size_t i = 0; i < model.variables; ++i)
+void SavedNeuron::write(NeuronShape shape, ByteWriter& out) const {
+  const bool has_inherited = !std::ranges::all_of(inherited, std::ranges::empty);
+  out.put<std::uint8_t>(shape.model->number | (resting ? has_resting_bit : 0) |
+                        (has_inherited ? has_inherited_bit : 0));
+  for (std::size_t i = 0; i < shape.variables(); ++i)
     i == variable::refractory_until ? out.put(static_cast<Step>(variables[i])) : out.put(variables[i]);
   if (resting) out.put(*resting);
-  if (inherited.empty()) return;
-  out.varint(inherited.size());
-  for (const StepInput& input : inherited) {
-    out.put(input.step);
-    out.put(input.excitatory);
-    out.put(input.inhibitory);
+  if (!has_inherited) return;
+  for (const std::vector<StepInput>& inputs : inherited) {
+    out.varint(inputs.size());
+    for (const StepInput& input : inputs) {
+      out.put(input.step);
+      out.put(input.excitatory);
+      out.put(input.inhibitory);
+    }
   }
 }
 

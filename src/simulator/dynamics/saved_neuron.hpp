@@ -10,16 +10,16 @@
 namespace spikemux::sim {
 
 struct SavedNeuron {
-  /// Throws FormatError if the bytes are not of this model.
-  static SavedNeuron read(const NeuronModel& model, ByteReader& in);
-  void write(const NeuronModel& model, ByteWriter& out) const;
+  /// Throws FormatError if the bytes are not of this shape.
+  static SavedNeuron read(NeuronShape shape, ByteReader& in);
+  void write(NeuronShape shape, ByteWriter& out) const;
 
   /// The potential is relative to E_L. This changes that without moving the potential.
   void set_resting(double value);
 
-  std::array<double, most_variables> variables{};
+  std::vector<double> variables = {};
   std::optional<double> resting = {};  ///< E_L. A parrot has none, and release 0.2.1 did not save it.
-  std::vector<StepInput> inherited = {};
+  std::vector<std::vector<StepInput>> inherited = {};  ///< By port. May be empty if there is none.
 };
 
 }  // namespace spikemux::sim

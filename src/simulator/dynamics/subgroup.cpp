@@ -120,6 +120,10 @@ HWY_INLINE void add_drive(const Drive::Rows& drive, std::size_t row, std::size_t
     inhibitory = inhibitory + hn::Load(d, drive.inhibitory + row * drive.stride + first);
 }
 
+HWY_INLINE Mask are_exact(V excitatory, V inhibitory, V limit) {
+  return hn::And(hn::Lt(excitatory, limit), hn::Lt(hn::Neg(inhibitory), limit));
+}
+
 /// Bit i stands for the subgroup's neuron first + i.
 HWY_NOINLINE void note_overflow(std::uint32_t bits, std::size_t first, double step,
                                 const SubgroupOutput& output) {
@@ -158,9 +162,14 @@ class Events {
   std::size_t size_ = 0;
 };
 
+/// A copy of a SubgroupInput with one port. It cannot alias the stores, so it stays in registers.
+struct OnePort : PortInput {
+  std::span<const StepRow> rows;
+};
+
 /// Takes some vectors of neurons through all steps, with their state in registers. Each has `used` neurons.
 template <class Model, Input kind, std::size_t vectors, class C>
-HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, const SubgroupInput& input,
+HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, const OnePort& input,
                                 std::size_t first_neuron, std::size_t used, Events& events) {
   constexpr bool any_drive = kind == Input::any;
   double* state = subgroup_state + Subgroup::state_index(Model::variables, first_neuron, 0);
@@ -197,17 +206,16 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, c
                        network_inhibitory);
       V excitatory = network_excitatory, inhibitory = network_inhibitory;
       add_drive<any_drive>(input.drive, row, first, excitatory, inhibitory);
-      const V bias = any_drive && input.drive.current != nullptr
-                         ? bias_with(c, hn::Load(d, input.drive.current + first))
-                         : c[coefficient::bias];
-      const Mask fires = advance_neuron<Model>(d, c, x[vector], step, excitatory, inhibitory, bias);
+      const bool has_current = any_drive && input.drive.current != nullptr;
+      const V current = has_current ? hn::Load(d, input.drive.current + first) : hn::Zero(d);
+      const V bias = has_current ? bias_with(c, current) : c[coefficient::bias];
+      const Mask fires = advance_neuron<Model>(d, c, x[vector], step, excitatory, inhibitory, current, bias);
       // One comparison rules out both overflows.
       const Mask far_from_limit = hn::Lt(network_excitatory - network_inhibitory, limit);
       if (HWY_UNLIKELY(!hn::AllTrue(d, hn::AndNot(fires, far_from_limit)))) {
-        fire(c, x[vector], fires, step);
+        Model::reset(c, x[vector], fires, step);
         hn::Store(x[vector][variable::refractory_until], d, state_of(vector, variable::refractory_until));
-        const Mask exact =
-            hn::And(hn::Lt(network_excitatory, limit), hn::Lt(hn::Neg(network_inhibitory), limit));
+        const Mask exact = are_exact(network_excitatory, network_inhibitory, limit);
         events.add(first, row, bits_of(d, fires, used), bits_of(d, hn::Not(exact), used));
       }
     }
@@ -223,7 +231,7 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, c
 
 HWY_NOINLINE void stop_decays(Subgroup& subgroup) {
   for (std::size_t first = 0; first < subgroup.size; first += lanes) {
-    for (std::size_t index = variable::potential; index < subgroup.model->variables; ++index) {
+    for (std::size_t index = variable::potential; index < subgroup.variables; ++index) {
       hn::Store(stop_decay(d, index, hn::Load(d, &subgroup.at(first, index))), d, &subgroup.at(first, index));
     }
   }
@@ -232,15 +240,14 @@ HWY_NOINLINE void stop_decays(Subgroup& subgroup) {
 template <class Model, template <class> class C, Input kind>
 void advance_neurons(Subgroup& subgroup, const SubgroupInput& shared_input, const SubgroupOutput& output) {
   if (static_cast<Step>(shared_input.rows[0].step) % decay_stop_steps == 0) stop_decays(subgroup);
-  // Copies cannot alias the stores, so they stay in registers.
-  const SubgroupInput input = shared_input;
+  const OnePort input = {shared_input.ports[0], shared_input.rows};
   const std::size_t size = subgroup.size;
   double* state = subgroup.state.data();
   const C<Model> c(subgroup);
   Events events;
   std::size_t first = 0;
   if (input.rows.size() == 1) {  // Knowing that, the compiler drops the loop over steps.
-    SubgroupInput one_step = input;
+    OnePort one_step = input;
     const StepRow row = input.rows[0];
     one_step.rows = {&row, 1};
     for (; first + lanes <= size; first += lanes)
@@ -253,8 +260,80 @@ void advance_neurons(Subgroup& subgroup, const SubgroupInput& shared_input, cons
   events.report(input.rows, output);
 }
 
+/// A port's coefficients for one vector of neurons.
+struct PortCoefficients {
+  HWY_INLINE V operator[](std::size_t index) const { return hn::Load(d, views[index].at(neuron)); }
+
+  const SubgroupValues::View* views;
+  std::size_t neuron;
+};
+
+/// Takes a vector of `used` neurons through all steps. Their ports may be too many for the registers, so
+/// those variables stay in the first-level cache.
+template <class Model>
+HWY_INLINE void advance_vector_with_ports(Subgroup& subgroup, const VaryingCoefficients<Model>& coefficients,
+                                          const SubgroupValues::View* port_views, const SubgroupInput& input,
+                                          std::size_t first, std::size_t used, Events& events) {
+  using EachPort = typename Model::EachPort;
+  double* const state = &subgroup.at(first, 0);
+  const VectorCoefficients<VaryingCoefficients<Model>> c = {coefficients, first};
+  Variables<Model, D> x;
+  for (std::size_t index = 0; index < x.size(); ++index) x[index] = hn::Load(d, state + index * max_doubles);
+  const double* currents = input.ports[0].drive.current;
+  const V current = currents != nullptr ? hn::Load(d, currents + first) : hn::Zero(d);
+  const V bias = bias_with(c, current);
+
+  for (std::size_t row = 0; row < input.rows.size(); ++row) {
+    const std::ptrdiff_t cell = input.rows[row].offset + first;
+    Mask exact = hn::FirstN(d, lanes);
+    const auto each_port = [&](auto advance_port) SPIKEMUX_INLINE_LAMBDA {
+      double* own = state + Model::variables * max_doubles;
+      PortCoefficients own_coefficients = {port_views, first};
+      for (const PortInput& port : input.ports) {
+        V excitatory, inhibitory;
+        take_input<Input::any>(port.network, cell, used, true, excitatory, inhibitory);
+        exact = hn::And(exact, are_exact(excitatory, inhibitory, hn::Set(d, port.network.limit)));
+        add_drive<true>(port.drive, row, first, excitatory, inhibitory);
+        Variables<EachPort, D> y;
+        for (std::size_t index = 0; index < y.size(); ++index)
+          y[index] = hn::Load(d, own + index * max_doubles);
+        advance_port(own_coefficients, y, excitatory, inhibitory);
+        for (std::size_t index = 0; index < y.size(); ++index)
+          hn::Store(y[index], d, own + index * max_doubles);
+        own += EachPort::variables * max_doubles;
+        own_coefficients.views += EachPort::coefficients;
+      }
+    };
+    const V step = hn::Set(d, input.rows[row].step);
+    const Mask fires =
+        advance_neuron<Model>(d, c, x, step, hn::Zero(d), hn::Zero(d), current, bias, each_port);
+    if (HWY_UNLIKELY(!hn::AllTrue(d, hn::AndNot(fires, exact)))) {
+      Model::reset(c, x, fires, step);
+      events.add(first, row, bits_of(d, fires, used), bits_of(d, hn::Not(exact), used));
+    }
+  }
+  for (std::size_t index = 0; index < x.size(); ++index) hn::Store(x[index], d, state + index * max_doubles);
+}
+
+template <class Model>
+void advance_neurons_with_ports(Subgroup& subgroup, const SubgroupInput& input,
+                                const SubgroupOutput& output) {
+  if (static_cast<Step>(input.rows[0].step) % decay_stop_steps == 0) stop_decays(subgroup);
+  const VaryingCoefficients<Model> c(subgroup);
+  SubgroupValues::View port_views[most_ports * Model::EachPort::coefficients];
+  for (std::size_t index = Model::coefficients; index < subgroup.varying.size(); ++index)
+    port_views[index - Model::coefficients] = subgroup.varying[index].view();
+  Events events;
+  std::size_t first = 0;
+  for (; first + lanes <= subgroup.size; first += lanes)
+    advance_vector_with_ports(subgroup, c, port_views, input, first, lanes, events);
+  if (first < subgroup.size)
+    advance_vector_with_ports(subgroup, c, port_views, input, first, subgroup.size - first, events);
+  events.report(input.rows, output);
+}
+
 void advance_parrots(Subgroup& subgroup, const SubgroupInput& shared_input, const SubgroupOutput& output) {
-  const SubgroupInput input = shared_input;
+  const OnePort input = {shared_input.ports[0], shared_input.rows};
   const std::size_t size = subgroup.size;
   for (std::size_t row = 0; row < input.rows.size(); ++row) {
     const auto [offset, step] = input.rows[row];
@@ -280,7 +359,7 @@ void advance_parrots(Subgroup& subgroup, const SubgroupInput& shared_input, cons
 
 template <class Model>
 void advance_usual_neurons(Subgroup& subgroup, const SubgroupInput& input, const SubgroupOutput& output) {
-  if (has_units<Input::any>(input.network))
+  if (has_units<Input::any>(input.ports[0].network))
     return advance_neurons<Model, SharedCoefficients, Input::counts_and_units>(subgroup, input, output);
   advance_neurons<Model, SharedCoefficients, Input::counts_and_doubles>(subgroup, input, output);
 }
@@ -295,6 +374,9 @@ template <class Model>
 constexpr Kernels kernels_of = {advance_usual_neurons<Model>,
                                 advance_neurons<Model, SharedCoefficients, Input::any>,
                                 advance_neurons<Model, VaryingCoefficients, Input::any>};
+template <class Model>
+requires has_ports<Model>
+constexpr Kernels kernels_of<Model> = {nullptr, nullptr, advance_neurons_with_ports<Model>};
 template <>
 constexpr Kernels kernels_of<ParrotNeuron> = {advance_parrots, advance_parrots, advance_parrots};
 
@@ -320,7 +402,7 @@ const Kernels& kernels_for(const Subgroup& subgroup) {
 SubgroupKernel choose_kernel(const Subgroup& subgroup, const Drive::Rows& drive) {
   static constexpr auto by_model =
       for_each_neuron_model([](auto model) { return kernels_for<decltype(model)>; });
-  const Kernels& kernels = by_model[subgroup.model->number](subgroup);
+  const Kernels& kernels = by_model[subgroup.shape.model->number](subgroup);
   if (!subgroup.varying.empty()) return kernels.varying;
   const bool has_sums =
       drive.excitatory != nullptr || drive.inhibitory != nullptr || drive.current != nullptr;
@@ -344,28 +426,29 @@ SubgroupValues values_of(std::span<const NeuronSetup> neurons, std::size_t index
 
 }  // namespace
 
-Subgroup::Subgroup(const NeuronModel& neuron_model, std::span<const NeuronSetup> neurons)
-    : model(&neuron_model),
+Subgroup::Subgroup(NeuronShape neuron_shape, std::span<const NeuronSetup> neurons)
+    : shape(neuron_shape),
+      variables(shape.variables()),
       size(neurons.size()),
-      state(padded(size) * model->variables),
-      bias(values_of(neurons, coefficient::bias)),
+      state(padded(size) * variables),
       shared(neurons.front().coefficients) {
-  if (model->variables == 0) return;
+  if (variables == 0) return;
   for (std::size_t i = 0; i < size; ++i) {
-    for (std::size_t index = 0; index < model->variables; ++index) at(i, index) = neurons[i].state[index];
+    for (std::size_t index = 0; index < variables; ++index) at(i, index) = neurons[i].state[index];
   }
   // The padding never fires.
   for (std::size_t i = size; i < padded(size); ++i)
     at(i, variable::potential) = std::numeric_limits<double>::quiet_NaN();
 
-  const auto differs = [&](NeuronSetup neuron) {
-    neuron.coefficients[coefficient::bias] = shared[coefficient::bias];
-    return neuron.coefficients != shared;
+  const auto agrees = [&](const NeuronSetup& neuron) {
+    static_assert(coefficient::bias == 0);
+    return std::equal(shared.begin() + 1, shared.end(), neuron.coefficients.begin() + 1);
   };
-  if (std::none_of(neurons.begin(), neurons.end(), differs)) return;
-  bias = {};
-  for (std::size_t index = 0; index < model->coefficients; ++index)
-    varying.push_back(values_of(neurons, index));
+  if (!shape.model->has_ports() && std::ranges::all_of(neurons, agrees)) {
+    bias = values_of(neurons, coefficient::bias);
+    return;
+  }
+  for (std::size_t index = 0; index < shared.size(); ++index) varying.push_back(values_of(neurons, index));
 }
 
 double Subgroup::coefficient_of(std::size_t neuron, std::size_t index) const {
@@ -374,7 +457,7 @@ double Subgroup::coefficient_of(std::size_t neuron, std::size_t index) const {
 }
 
 std::size_t Subgroup::bytes() const {
-  std::size_t bytes = state.bytes() + bias.bytes();
+  std::size_t bytes = state.bytes() + bias.bytes() + shared.size() * sizeof(double);
   for (const SubgroupValues& values : varying) bytes += sizeof values + values.bytes();
   return bytes;
 }

@@ -33,7 +33,7 @@ class Engine::Impl final : public Replayer {
         workers_(workers),
         audit_(options.audit),
         network_(model, communicator, workers, options),
-        input_(network_.geometry(), network_.grid(), workers, static_cast<double>(network_.synapses())),
+        input_(network_.geometry(), network_.grid(), workers, network_.synapses_by_port()),
         neurons_(network_, workers, input_),
         items_(network_, workers, neurons_, input_),
         weight_samplers_(network_, workers, neurons_.samples()),
@@ -143,7 +143,8 @@ class Engine::Impl final : public Replayer {
 
   std::uint64_t state_bytes() const {
     const std::size_t usual_pending_bytes = spikes_give_input(model_) ? 2 : 256;
-    return network_.share().size() * (NeuronGroup::saved_bytes + usual_pending_bytes) + replayable_bytes();
+    const auto neuron_bytes = static_cast<std::uint64_t>(NeuronGroup::saved_bytes(model_));
+    return network_.share().size() * (neuron_bytes + usual_pending_bytes) + replayable_bytes();
   }
 
   EngineStats stats() const {
@@ -286,7 +287,7 @@ class Engine::Impl final : public Replayer {
     return population.recorded == population.neurons.size;
   });
   Network network_;
-  PendingInput input_;
+  PortInputs input_;
   Neurons neurons_;
   NeuronItems items_;
   WeightSamplers weight_samplers_;

@@ -60,14 +60,15 @@ double miss_chance(const Projection& projection, double connections, double part
 }
 
 /// The entries that all processes get if every neuron fires once.
-double entries_of_all_sources(const Model& model, Rank processes, const EngineOptions& options) {
+double entries_of_all_sources(const Model& model, Rank processes, const RowTypes& row_types,
+                              const EngineOptions& options) {
   const bool off = options.compression == Compression::off;
   const double parts = static_cast<double>(processes) * (off ? options.threads : 1);
   std::map<Group, double> misses;
   for (const Projection& projection : model.projections) {
     const double connections = bounds_of(model, projection).expected_connections;
     if (connections == 0) continue;
-    const Group group{off ? projection.type : 0, projection.sources.first, projection.sources.size};
+    const Group group{off ? row_types.of(projection) : 0, projection.sources.first, projection.sources.size};
     misses.try_emplace(group, 1).first->second *= miss_chance(projection, connections, parts);
   }
   double entries = 0;
@@ -172,6 +173,7 @@ double largest_learning_indegree(const Model& model) {
 struct Census {
   std::vector<FanOut> fan_outs;
   std::vector<SynapseType> types;  // of each fan-out
+  std::vector<double> by_port;     // synapses
   double on_all_processes = 0;
   double synapses = 0;
   double learning = 0;
@@ -181,16 +183,17 @@ struct Census {
   double item_steps = 0;    // their delays' sum
 
   Census(const Model& model, std::span<const double> by_projection, const RowTypes& row_types,
-         const InputGrid& grid) {
+         const InputGrid& grid)
+      : by_port(ports_of(model)) {
     std::map<Group, double> groups;
     for (std::size_t index = 0; index < by_projection.size(); ++index) {
       const Projection& projection = model.projections[index];
       const double connections = by_projection[index];
       on_all_processes += bounds_of(model, projection).expected_connections;
       if (connections == 0) continue;
-      groups[{row_types.of(projection.type), projection.sources.first, projection.sources.size}] +=
-          connections;
+      groups[{row_types.of(projection), projection.sources.first, projection.sources.size}] += connections;
       synapses += connections;
+      by_port[port_of(projection.receptor)] += connections;
       if (learns(model.synapse_types[projection.type])) learning += connections;
       if (projection.rule == Rule::from_file) from_files += connections;
       delay_steps += connections * mean_delay_steps(model, projection);
@@ -211,12 +214,11 @@ struct TypeSize {
 };
 
 /// By row type. `settings` name a sharing.
-std::vector<TypeSize> sizes_by_type(const Model& model, const Census& census, const ExchangeOptions& settings,
-                                    Worker workers) {
+std::vector<TypeSize> sizes_by_type(const Census& census, const ExchangeOptions& settings, Worker workers) {
   std::map<SynapseType, std::vector<FanOut>> by_type;
   for (std::size_t i = 0; i < census.fan_outs.size(); ++i)
     by_type[census.types[i]].push_back(census.fan_outs[i]);
-  std::vector<TypeSize> sizes(model.synapse_types.size());
+  std::vector<TypeSize> sizes(settings.synapse_types);
   for (const auto& [type, fan_outs] : by_type) {
     for (const FanOut& fan_out : fan_outs) sizes[type].synapses += fan_out.connections;
     sizes[type].rows = Exchange::predict(settings, workers, fan_outs, 0).rows;
@@ -229,13 +231,14 @@ struct StoreBytes {
   double used = 0;
   double held = 0;
 
-  StoreBytes(const Model& model, const InputGrid& grid, const InputGeometry& geometry,
-             std::span<const TypeBounds> bounds, std::span<const TypeSize> sizes) {
+  StoreBytes(const Model& model, const RowTypes& row_types, const InputGrid& grid,
+             const InputGeometry& geometry, std::span<const TypeBounds> bounds,
+             std::span<const TypeSize> sizes) {
     for (SynapseType type = 0; type < sizes.size(); ++type) {
-      const SynapseTypeSpec& spec = model.synapse_types[type];
-      for (const double bytes :
-           SynapseStore::predict_bytes(spec, RecordFormat(spec, bounds[type], grid, geometry),
-                                       sizes[type].synapses, sizes[type].rows, grid.has_doubles(type))) {
+      const SynapseTypeSpec& spec = model.synapse_types[row_types.model_type(type)];
+      for (const double bytes : SynapseStore::predict_bytes(
+               spec, RecordFormat(spec, bounds[type], grid, geometry), sizes[type].synapses, sizes[type].rows,
+               grid.has_doubles(row_types.model_type(type)))) {
         used += bytes;
         held += static_cast<double>(large_array_footprint(static_cast<std::size_t>(std::min(bytes, 1e19))));
       }
@@ -279,7 +282,7 @@ double sample_bytes(const Model& model, double parts) {
     };
     const auto of_sampler = [&](const WeightSampler& sampler) {
       const double synapses = learning_synapses_onto(model, sampler.type, recorder.neurons) / parts;
-      fixed += synapses * sizeof(Slot);
+      fixed += synapses * sizeof(double*);
       return synapses;
     };
     const double frame = std::visit(Cases{of_meter, of_sampler}, recorder.model);
@@ -315,9 +318,10 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       Exchange::predict(settings, workers, census.fan_outs, std::max(1.0, firing_share)).buffer_bytes;
   settings.sharing = exchange.sharing;
 
+  const PortCounts ports(model);
   const auto geometry_for = [&](Step longest_delay) {
     return InputGeometry({Share::largest(most_neurons, options.threads, workers), workers,
-                          model.interval_steps, longest_delay},
+                          model.interval_steps, longest_delay, ports},
                          exchange.sharing, grid, options.delivery);
   };
   const InputGeometry geometry = geometry_for(delay_bound(model));
@@ -327,15 +331,21 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   while (ring_steps < geometry.max_delay && geometry_for(ring_steps + 1).is_direct) ++ring_steps;
   const InputGeometry shorter = geometry_for(ring_steps);
   const std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);
-  const std::vector<TypeSize> sizes = sizes_by_type(model, census, settings, workers);
+  const std::vector<TypeSize> sizes = sizes_by_type(census, settings, workers);
   const auto input_bytes = [&](double queued) {
-    return PendingInput::predict_bytes(geometry, grid, workers, census.synapses, queued);
+    double bytes = 0;
+    for (const double synapses : census.by_port) {
+      bytes += PendingInput::predict_bytes(geometry, grid, workers, synapses,
+                                           synapses > 0 ? synapses / census.synapses * queued : 0);
+    }
+    return bytes;
   };
-  const double ring_bytes = shorter.is_direct ? PendingInput::predict_bytes(shorter, grid, workers, 0, 0) : 0;
+  const double ring_bytes =
+      shorter.is_direct ? ports.most * PendingInput::predict_bytes(shorter, grid, workers, 0, 0) : 0;
   const double pending = census.delay_steps * spikes_per_step;
   // Queues are longest just before an update, by half an interval's deliveries.
   const double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
-  const StoreBytes stores(model, grid, geometry, bounds, sizes);
+  const StoreBytes stores(model, row_types, grid, geometry, bounds, sizes);
   const double traces = SourceTraces::predict_count(model) / parts;
 
   Plan result{.synapses = census.on_all_processes,
@@ -358,17 +368,17 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
-  const double cells = 2 * neurons * geometry.max_delay;
+  const double cells = 2 * ports.mean * neurons * geometry.max_delay;
   const double stored_sums = cells * -std::expm1(-pending / cells);
   const double stored_input = spikes_give_input(model)
-                                  ? neurons * (2 + 2 * spikes_per_step * geometry.max_delay)
+                                  ? neurons * (1 + ports.mean + 2 * spikes_per_step * geometry.max_delay)
                                   : stored_sums * (sizeof(double) + 2);
   result.weight_bytes = census.learning * sizeof(double);
-  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes + stored_input + result.weight_bytes +
+  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes(model) + stored_input + result.weight_bytes +
                             traces * SourceTraces::saved_bytes +
                             histories * SpikeHistory::predict_saved_bytes(rate_hz * history_s);
 
-  result.entries = firing_share * entries_of_all_sources(model, processes, options);
+  result.entries = firing_share * entries_of_all_sources(model, processes, row_types, options);
   result.entry_bytes = result.entries * bytes_per_entry(spikes_per_step, options.compression);
   return result;
 }

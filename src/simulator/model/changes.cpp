@@ -125,17 +125,22 @@ void add_populations(const Model& origin, const Model& branch, const Documents& 
                      std::vector<Change>& changes) {
   for (std::size_t at = 0; at < branch.populations.size(); ++at) {
     const Population& now = branch.populations[at];
-    for (const NeuronParameter& each : now.model->parameters) {
+    const auto add = [&](const NeuronParameter& each, std::span<const NeuronValue> before,
+                         std::span<const NeuronValue> after) {
       const Parameter parameter = {"population", at, at, now.name, each.name, each.is_initial};
       const auto describe = [&](const toml::table& document) {
         const toml::node* value = parameter.find_in(document);
         return value != nullptr ? describe_value(value) : fmt::to_string(each.default_value);
       };
-      const NeuronValue& before = origin.populations[at].parameters.at(each.key);
-      if (value_digest(before) != value_digest(now.parameters.at(each.key)) ||
+      if (!std::ranges::equal(before, after, {}, value_digest, value_digest) ||
           parameter.is_asked_for(documents))
         changes.push_back(parameter.change(describe(documents.origin), describe(documents.branch)));
-    }
+    };
+    const Population& before = origin.populations[at];
+    for (const NeuronParameter& each : now.model->parameters)
+      add(each, {&before.parameters.at(each.key), 1}, {&now.parameters.at(each.key), 1});
+    for (const NeuronParameter& each : now.model->each_port.parameters)
+      add(each, before.port_parameters.at(each.key), now.port_parameters.at(each.key));
   }
 }
 

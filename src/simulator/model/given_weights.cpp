@@ -24,6 +24,7 @@ bool stays_double(const Model& model, SynapseType type, const Population& target
 void note_given_weight(const Model& model, std::size_t target_population, double weight,
                        Projection& projection) {
   const bool stays = stays_double(model, projection.type, model.populations[target_population], weight);
+  projection.given_onto.insert(target_population);
   if (weight == 0 && !stays) return;
   const double size = weight == 0 ? FLT_MIN : std::abs(weight);  // Learning may take it to any size.
   projection.given[target_population][weight < 0 ? 1 : 0].include({size, size, stays ? size : infinity});

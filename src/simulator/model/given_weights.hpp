@@ -29,7 +29,7 @@ bool has_only_tiny_jumps(const Population& target, const std::array<GivenWeights
 /// Whether a weight that was given as a number, for a synapse of `type` onto `target`, stays a double.
 bool stays_double(const Model& model, SynapseType type, const Population& target, double weight);
 
-/// Counts such a weight in the projection's `given`.
+/// Counts such a weight in the projection's `given` and `given_onto`.
 void note_given_weight(const Model& model, std::size_t target_population, double weight,
                        Projection& projection);
 

@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <variant>
@@ -37,6 +38,8 @@ using NeuronValue = std::variant<Distribution, std::vector<double>>;
 using Stream = std::uint32_t;
 
 struct Population {
+  NeuronShape shape() const { return {model, ports}; }
+
   std::string name;
   NeuronRange neurons;
   std::uint32_t skipped_ids = 0;  ///< The ids below its first that no neuron has, such as NEST's devices'.
@@ -44,6 +47,9 @@ struct Population {
   std::uint32_t recorded = 0;  ///< The first so many neurons.
   /// Every parameter that the neuron model has, by NeuronParameter::key, with the defaults filled in.
   std::map<std::uint32_t, NeuronValue> parameters;
+  Port ports = 1;
+  /// The same for the parameters of its ports, each with a value for every port.
+  std::map<std::uint32_t, std::vector<NeuronValue>> port_parameters;
   /// In place of tau_minus where a neuron adds a spike to its trace, but not where a synapse reads that.
   std::optional<NeuronValue> tau_minus_at_spikes;
   Stream stream = 0;
@@ -128,6 +134,7 @@ struct Projection {
   NeuronRange sources;  ///< For from_file, the smallest ranges that cover the rows.
   NeuronRange targets;
   SynapseType type = 0;
+  Receptor receptor = 0;
   Stream stream = 0;
   std::optional<Draws> draws;  ///< In place of the stream.
   std::uint64_t count = 0;     ///< `indegree` or `N`.
@@ -143,12 +150,15 @@ struct Projection {
   EdgeFile file;
   /// By the target population's position; excitatory, then inhibitory. Empty if the weights are drawn.
   std::map<std::size_t, std::array<GivenWeights, 2>> given;
+  std::set<std::size_t>
+      given_onto;  ///< The same positions, and those of the populations that get only zeros.
   std::string origin;
 };
 
 struct Stimulus {
   const StimulusModel* model = nullptr;
   NeuronSet targets;
+  Receptor receptor = 0;
   StimulusSettings settings;
   StimulusSignal signal;  ///< What the model makes of the settings.
   Stream stream = 0;
@@ -189,6 +199,13 @@ struct Model {
                : std::uint64_t{populations.back().neurons.first} + populations.back().neurons.size;
   }
 };
+
+/// The most that a neuron has.
+inline Port ports_of(const Model& model) {
+  Port ports = 1;
+  for (const Population& population : model.populations) ports = std::max(ports, population.ports);
+  return ports;
+}
 
 /// The steps after a source's last spike for which its targets keep their own.
 inline Step kept_horizon(const Model& model, StdpSynapse rule) {

@@ -78,6 +78,7 @@ class Digester {
     for (const auto& [key, value] : p.parameters) {
       if (!is_later_default(*p.model, key, value)) (*this)(key, value);
     }
+    for (const auto& [key, values] : p.port_parameters) (*this)(key, values);
     if (p.tau_minus_at_spikes) (*this)(std::string_view("tau_minus_at_spikes"), *p.tau_minus_at_spikes);
   }
   void add(const Projection& p) {
@@ -87,6 +88,7 @@ class Digester {
     if (p.gain != 1) (*this)(std::string_view("gain"), p.gain, p.weight_before_gain);
     if (p.rescaling) (*this)(std::string_view("rescale"), p.rescaling->step, p.rescaling->by);
     add(p.draws);
+    add_receptor(p.receptor);
   }
   void add(const Stimulus& s) {
     constexpr StimulusParameter rate = PoissonGenerator::rate;
@@ -101,6 +103,10 @@ class Digester {
     if (!s.listed_weights.empty()) (*this)(std::string_view("weight"), s.listed_weights);
     if (!s.listed_delays_ms.empty()) (*this)(std::string_view("delay"), s.listed_delays_ms);
     add(s.draws);
+    add_receptor(s.receptor);
+  }
+  void add_receptor(Receptor receptor) {
+    if (receptor != 0) (*this)(std::string_view("receptor_type"), receptor);
   }
   void add(const Recorder& r) {
     (*this)(r.id, r.neurons.size());

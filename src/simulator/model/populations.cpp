@@ -11,9 +11,6 @@ namespace {
 
 using Form = NeuronParameter::Form;
 
-constexpr std::uint32_t reset_key = CommonParameters::V_reset.key;
-constexpr std::uint32_t threshold_key = CommonParameters::V_th.key;
-
 /// When so many draws are expected to break a condition, no seed will do. Rarer ones show when drawn.
 constexpr double hopeless_draws = 20;
 
@@ -60,18 +57,42 @@ ValueRange range_at(const NeuronValue& value, std::size_t index) {
   return range_of(std::get<Distribution>(value));
 }
 
-void check_reset_below_threshold(const Table& params, const Population& population) {
-  const NeuronValue& reset = population.parameters.at(reset_key);
-  const NeuronValue& threshold = population.parameters.at(threshold_key);
-  const bool listed = !std::holds_alternative<Distribution>(reset) ||  //
-                      !std::holds_alternative<Distribution>(threshold);
+void check_condition(const Table& params, const Population& population, const Below& condition) {
+  const NeuronValue& lower = population.parameters.at(condition.lower.key);
+  const NeuronValue& upper = population.parameters.at(condition.upper.key);
+  const bool listed = !std::holds_alternative<Distribution>(lower) ||  //
+                      !std::holds_alternative<Distribution>(upper);
   for (std::size_t index = 0; index < (listed ? population.neurons.size : 1); ++index) {
-    const double reset_mv = range_at(reset, index).low;
-    const double threshold_mv = range_at(threshold, index).high;
-    if (reset_mv < threshold_mv) continue;
-    params.get(params.find("V_reset") ? "V_reset" : "V_th")
-        .refuse(fmt::format("V_reset ({} mV) must be below V_th ({} mV){}", reset_mv, threshold_mv,
+    const double lower_mv = range_at(lower, index).low;
+    const double upper_mv = range_at(upper, index).high;
+    if (lower_mv < upper_mv) continue;
+    params.get(params.find(condition.lower.name) ? condition.lower.name : condition.upper.name)
+        .refuse(fmt::format("{} ({} mV) must be below {} ({} mV){}", condition.lower.name, lower_mv,
+                            condition.upper.name, upper_mv,
                             listed ? fmt::format(" for the population's neuron {}", index + 1) : ""));
+  }
+}
+
+/// The first list gives the number of ports. One that is left out has its default for each.
+void read_port_parameters(const std::optional<Table>& params, Population& population, double step_ms) {
+  for (const NeuronParameter& parameter : population.model->each_port.parameters) {
+    const bool is_first = population.port_parameters.empty();
+    std::vector<NeuronValue>& values = population.port_parameters[parameter.key];
+    const std::optional<Field> field = params ? params->find(parameter.name) : std::nullopt;
+    if (!field) {
+      values.assign(population.ports, Distribution::constant(parameter.default_value));
+      continue;
+    }
+    if (!field->node().is_array()) field->must_be("an array with an entry for each port");
+    const std::vector<Field> entries = field->elements();
+    if (is_first) population.ports = std::clamp<std::size_t>(entries.size(), 1, most_ports);
+    if (entries.size() != population.ports) {
+      field->refuse(fmt::format(
+          "{} has {} entries, but must have one for each of {} ports", parameter.name, entries.size(),
+          is_first ? fmt::format("1 to {}", most_ports) : fmt::to_string(population.ports)));
+    }
+    for (const Field& entry : entries)
+      values.push_back(read_value(entry, parameter, population.neurons.size, step_ms));
   }
 }
 
@@ -87,7 +108,9 @@ void read_parameters(const Table& table, Population& population, double step_ms)
     names.push_back(parameter.name);
     population.parameters[parameter.key] = Distribution::constant(parameter.default_value);
   }
-  if (!table.find("params")) return;
+  for (const NeuronParameter& parameter : population.model->each_port.parameters)
+    names.push_back(parameter.name);
+  if (!table.find("params")) return read_port_parameters({}, population, step_ms);
   const Table params = table.get("params").table();
   params.allow_only(names, "parameter of " + table.get("model").text());
   for (const NeuronParameter& parameter : population.model->parameters) {
@@ -95,7 +118,8 @@ void read_parameters(const Table& table, Population& population, double step_ms)
       population.parameters[parameter.key] = read_value(*field, parameter, population.neurons.size, step_ms);
     }
   }
-  if (population.parameters.contains(threshold_key)) check_reset_below_threshold(params, population);
+  read_port_parameters(params, population, step_ms);
+  for (const Below& condition : population.model->conditions) check_condition(params, population, condition);
 }
 
 std::uint32_t read_recorded(const std::optional<Field>& record, std::uint32_t neurons) {

@@ -6,6 +6,7 @@
 #include "simulator/model/edge_file.hpp"
 #include "simulator/model/gain.hpp"
 #include "simulator/model/limits.hpp"
+#include "simulator/model/receptors.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/values.hpp"
 #include "simulator/numerics/distribution.hpp"
@@ -31,7 +32,7 @@ constexpr std::uint64_t max_total_number = std::uint64_t{1} << 48;
 
 Rule read_rule(const Table& table) {
   Names keys = {"name",   "rule", "synapse_type", "allow_autapses", "allow_multapses",
-                "stream", "gain", "rescale"};
+                "stream", "gain", "rescale",      "receptor_type"};
   keys.insert(keys.end(), std::begin(keys_of_drawn_rules), std::end(keys_of_drawn_rules));
   for (const auto& [key, rule] : rule_keys) keys.push_back(key);
   if (!table.find("rule")) table.allow_only(keys);  // It may be the mistyped one.
@@ -82,6 +83,18 @@ void require_one_model(const Field& field, const Model& model, NeuronRange targe
   }
 }
 
+/// An edge file's rows may leave out some of the populations in their range.
+void check_receptors(const Table& table, const Model& model, const Projection& projection) {
+  const NeuronRange targets = projection.targets;
+  if (targets.size == 0) return;
+  const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
+  for (std::size_t position = find_population(model.populations, targets.first); position <= last;
+       ++position) {
+    if (projection.rule != Rule::from_file || projection.given_onto.contains(position))
+      check_receptor(table, projection.receptor, model.populations[position]);
+  }
+}
+
 /// `indegree` or `N`, which is spread over so many `targets`.
 std::uint64_t read_count(const Field& field, const Projection& projection, std::uint64_t targets,
                          std::uint64_t limit) {
@@ -120,6 +133,7 @@ void read_drawn(const Table& table, const ModelDraft& draft, Projection& project
   projection.draws = read_draws(table);
   read_rule_parameters(table, projection);
   require_one_model(table.get("target"), draft.model, projection.targets);
+  check_receptors(table, draft.model, projection);
   if (const auto weight = table.find("weight")) projection.weight_before_gain = read_weight(*weight);
   apply_gain(draft.model, projection);
   for (const double weight : {range_of(projection.weight).low, range_of(projection.weight).high}) {
@@ -153,6 +167,7 @@ Projection read_projection(const Table& table, const ModelDraft& draft) {
   projection.allow_autapses = read_permission(table, "allow_autapses", projection.rule);
   projection.allow_multapses = read_permission(table, "allow_multapses", projection.rule);
   if (const auto type = table.find("synapse_type")) projection.type = draft.synapse_types.position_of(*type);
+  projection.receptor = read_receptor(table);
   if (const auto gain = table.find("gain")) projection.gain = read_gain(*gain);
   if (const auto rescale = table.find("rescale")) {
     if (!learns(draft.model.synapse_types[projection.type]))
@@ -184,6 +199,7 @@ void take_survey(const Projection& equal, Projection& projection) {
   projection.sources = equal.sources;
   projection.targets = equal.targets;
   projection.given = equal.given;
+  projection.given_onto = equal.given_onto;
   const EdgeFile own = std::exchange(projection.file, equal.file);
   projection.file.path = own.path;
   projection.file.part = own.part;
@@ -195,7 +211,8 @@ void read_projections(const Table& document, std::span<const Projection> surveye
   Model& model = draft.model;
   NameIndex names("projection");
   StreamNumbers streams;
-  for (const Table& table : document.tables("projection")) {
+  const std::vector<Table> tables = document.tables("projection");
+  for (const Table& table : tables) {
     model.projections.push_back(read_projection(table, draft));
     model.projections.back().stream = streams.read(table);
     if (const auto name = table.find("name")) names.declare(*name);
@@ -205,6 +222,7 @@ void read_projections(const Table& document, std::span<const Projection> surveye
     Projection& projection = model.projections[index];
     if (projection.rule != Rule::from_file) continue;
     index < surveyed.size() ? take_survey(surveyed[index], projection) : survey_edges(model, projection);
+    check_receptors(tables[index], model, projection);
   }
   model.interval_steps = interval_of(model);
 }

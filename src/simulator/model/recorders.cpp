@@ -14,12 +14,12 @@ using RecorderModel = decltype(Recorder::model);
 
 Names keys_of(const Multimeter& /*meter*/) { return {"record_from"}; }
 
-std::string read_into(Multimeter& meter, const Table& table, const ModelDraft& /*draft*/,
-                      const NeuronModel& target) {
+std::string read_into(Multimeter& meter, const Table& table, const ModelDraft& /*draft*/, NeuronShape shape) {
+  const NeuronModel& target = *shape.model;
   const Field record_from = table.get("record_from");
   if (target.recordables.empty()) record_from.refuse(fmt::format("a {} has nothing to record", target.name));
   std::vector<Named<const Recordable*>> known;
-  for (const Recordable& recordable : target.recordables) known.emplace_back(recordable.name, &recordable);
+  for (const Recordable* recordable : shape.recordables()) known.emplace_back(recordable->name, recordable);
   std::string meaning;
   for (const Field& name : record_from.elements()) {
     const Recordable* recordable = name.choice(fmt::format("recordable of {}", target.name), known);
@@ -35,7 +35,7 @@ std::string read_into(Multimeter& meter, const Table& table, const ModelDraft& /
 Names keys_of(const WeightSampler& /*sampler*/) { return {"synapse_type"}; }
 
 std::string read_into(WeightSampler& sampler, const Table& table, const ModelDraft& draft,
-                      const NeuronModel& /*target*/) {
+                      NeuronShape /*shape*/) {
   sampler.type = draft.synapse_types.position_of(table.get("synapse_type"));
   table.get("interval");  // NEST's default of 1 ms would fill a disk.
   return std::to_string(sampler.type);
@@ -70,7 +70,7 @@ Recorder read_recorder(const Table& table, const ModelDraft& draft) {
   recorder.neurons = read_neuron_set(table.find("neurons"), population);
   if (recorder.neurons.size() == 0) table.get("neurons").refuse("a recorder needs at least one neuron");
   const std::string meaning = std::visit(
-      [&](auto& model) { return read_into(model, table, draft, *population.model); }, recorder.model);
+      [&](auto& model) { return read_into(model, table, draft, population.shape()); }, recorder.model);
   const std::string identity = fmt::format("{}\n{}\n{}", recorder.name, table.get("model").text(), meaning);
   recorder.id = static_cast<std::uint32_t>(checksum(std::as_bytes(std::span(identity))));
   read_times(table, recorder, draft.model.step_ms);

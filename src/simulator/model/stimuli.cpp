@@ -2,6 +2,7 @@
 
 #include "simulator/model/defaults.hpp"
 #include "simulator/model/neuron_set.hpp"
+#include "simulator/model/receptors.hpp"
 #include "simulator/model/values.hpp"
 
 namespace spikemux::sim {
@@ -82,7 +83,8 @@ const StimulusModel* read_model(const Table& table) {
   for (const StimulusModel& model : stimulus_models()) models.emplace_back(model.name, &model);
   const auto field = table.find("model");
   const StimulusModel* chosen = field ? field->choice("stimulus model", models) : nullptr;
-  Names keys = {"name", "model", "target", "neurons", "weight", "delay", "start", "stop", "stream", "draws"};
+  Names keys = {"name",  "model", "target", "neurons", "weight",       "delay",
+                "start", "stop",  "stream", "draws",   "receptor_type"};
   for (const StimulusModel& model : chosen != nullptr ? std::span(chosen, 1) : stimulus_models()) {
     for (const StimulusParameter& parameter : model.parameters) keys.push_back(parameter.name);
   }
@@ -140,9 +142,15 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   stimulus.draws = read_draws(table, step_ms);
 
   stimulus.signal = stimulus.model->signal(stimulus.settings);
-  if (std::holds_alternative<Current>(stimulus.signal) && population.model->counts_spikes)
+  stimulus.receptor = read_receptor(table);
+  if (!std::holds_alternative<Current>(stimulus.signal)) {
+    check_receptor(table, stimulus.receptor, population);
+  } else if (stimulus.receptor != 0) {
+    table.get("receptor_type").must_be("0 for a current, which reaches no port");
+  } else if (population.model->counts_spikes) {
     table.get("target").refuse(
         fmt::format("a {} takes no current from a {}", population.model->name, stimulus.model->name));
+  }
   return stimulus;
 }
 

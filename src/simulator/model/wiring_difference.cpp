@@ -56,6 +56,7 @@ void compare(const Population& before, const Population& now, Differences& diffe
   differences.turn_to(fmt::format("{}: the population {}", now.origin, in_quotes(now.name)));
   differences.compare("the size", before.neurons.size, now.neurons.size);
   differences.compare("the model", before.model->name, now.model->name);
+  differences.compare("a number of ports of", before.ports, now.ports);
   differences.compare("stream", before.stream, now.stream);
   if (now.recorded >= before.recorded) return;
   differences.note(
@@ -68,6 +69,7 @@ void compare(const Projection& before, const Projection& now, Differences& diffe
   differences.require_same("source", are_same(before.sources, now.sources));
   differences.require_same("target", are_same(before.targets, now.targets));
   differences.require_same("synapse_type", before.type == now.type);
+  differences.compare("receptor_type", before.receptor, now.receptor);
   differences.compare(now.rule == Rule::fixed_indegree ? "indegree" : "N", before.count, now.count);
   differences.compare("p", before.probability, now.probability);
   differences.compare("allow_autapses", before.allow_autapses, now.allow_autapses);

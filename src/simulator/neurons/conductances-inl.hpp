@@ -15,7 +15,7 @@
 #define SPIKEMUX_NEURONS_CONDUCTANCES_INL
 #endif
 
-#include "simulator/neurons/membrane-inl.hpp"
+#include "simulator/neurons/equations-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {

@@ -14,16 +14,14 @@
 #include <cmath>
 
 #include "simulator/neurons/conductances-inl.hpp"
+#include "simulator/neurons/integrate_and_fire-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-struct IafCondExp : CommonParameters {
+struct IafCondExp : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_cond_exp";
   static constexpr WeightEffect weight_effect = WeightEffect::conductance;
-  /// As in NEST, a refractory neuron follows a V_reset that a branch changes. The other models stay where
-  /// they are.
-  static constexpr bool holds_at_reset = true;
   static constexpr NeuronParameter g_L = {"g_L", 16.6667, not_negative};
   static constexpr NeuronParameter E_ex = {"E_ex", 0};
   static constexpr NeuronParameter E_in = {"E_in", -85};
@@ -49,7 +47,7 @@ struct IafCondExp : CommonParameters {
 
   /// A stage's *rate* is its conductance times its duration over C_m. All of these are for one substep.
   enum Coefficient : std::size_t {
-    leak_rate = coefficient::common,
+    leak_rate = membrane,
     ex_reversal,
     ex_decay,
     ex_steepness,
@@ -104,7 +102,7 @@ struct IafCondExp : CommonParameters {
              c[in_steepness]},
             c[leak_rate],
             bias,
-            c[coefficient::threshold]};
+            c[threshold]};
   }
 
   /// From the potential and the two conductances to those after a step. It is a call with copies, so
@@ -160,6 +158,13 @@ struct IafCondExp : CommonParameters {
     x[g_ex] = ex + input.excitatory;
     x[g_in] = in - input.inhibitory;
     return v;
+  }
+
+  /// As in NEST, a refractory neuron follows a V_reset that a branch changes.
+  template <class C, class X, class D>
+  static HWY_INLINE hn::Mask<D> fires(const C& c, X& x, hn::Vec<D> potential, const Arrivals<D>& input) {
+    x[variable::potential] = c[reset_potential];
+    return IntegrateAndFire::fires(c, x, potential, input);
   }
 };
 

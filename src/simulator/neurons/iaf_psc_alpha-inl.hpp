@@ -9,13 +9,13 @@
 
 #include <numbers>
 
-#include "simulator/neurons/membrane-inl.hpp"
+#include "simulator/neurons/integrate_and_fire-inl.hpp"
 #include "simulator/neurons/propagators.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-struct IafPscAlpha : CommonParameters {
+struct IafPscAlpha : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_psc_alpha";
   static constexpr WeightEffect weight_effect = WeightEffect::current;
   static constexpr std::array parameters = {C_m,     tau_m,     t_ref,    E_L,        V_th,
@@ -27,7 +27,7 @@ struct IafPscAlpha : CommonParameters {
       {membrane_potential, {"I_syn_ex", "pA", ex_current}, {"I_syn_in", "pA", in_current}}};
 
   enum Coefficient : std::size_t {
-    leak = coefficient::common,
+    leak = membrane,
     lowest,
     step_ms,
     ex_decay,
@@ -42,11 +42,11 @@ struct IafPscAlpha : CommonParameters {
   };
 
   static GivenCoefficients coefficients_for(double h, ParameterValues<parameters> p) {
-    const MembranePropagators membrane(h, p[tau_m], p[C_m]);
+    const MembranePropagators leaky(h, p[tau_m], p[C_m]);
     const SynapticPropagators ex(h, p[tau_m], p[C_m], p[tau_syn_ex]);
     const SynapticPropagators in(h, p[tau_m], p[C_m], p[tau_syn_in]);
-    GivenCoefficients c = membrane_coefficients(p, membrane.current_gain);
-    c[leak] = membrane.leak;
+    GivenCoefficients c = membrane_coefficients(p, leaky.current_gain);
+    c[leak] = leaky.leak;
     c[lowest] = p[V_min] - p[E_L];
     c[step_ms] = h;
     c[ex_decay] = ex.decay;

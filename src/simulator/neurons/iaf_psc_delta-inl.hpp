@@ -7,13 +7,13 @@
 #define SPIKEMUX_NEURONS_IAF_PSC_DELTA_INL
 #endif
 
-#include "simulator/neurons/membrane-inl.hpp"
+#include "simulator/neurons/integrate_and_fire-inl.hpp"
 #include "simulator/neurons/propagators.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-struct IafPscDelta : CommonParameters {
+struct IafPscDelta : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_psc_delta";
   static constexpr WeightEffect weight_effect = WeightEffect::potential;
   static constexpr std::array parameters = {
@@ -22,18 +22,12 @@ struct IafPscDelta : CommonParameters {
   enum Variable : std::size_t { held_input = variable::common, variables };
   static constexpr std::array recordables = {membrane_potential};
 
-  enum Coefficient : std::size_t {
-    leak = coefficient::common,
-    leak_exponent,
-    lowest,
-    holds_input,
-    coefficients
-  };
+  enum Coefficient : std::size_t { leak = membrane, leak_exponent, lowest, holds_input, coefficients };
 
   static GivenCoefficients coefficients_for(double h, ParameterValues<parameters> p) {
-    const MembranePropagators membrane(h, p[tau_m], p[C_m]);
-    GivenCoefficients c = membrane_coefficients(p, membrane.current_gain);
-    c[leak] = membrane.leak;
+    const MembranePropagators leaky(h, p[tau_m], p[C_m]);
+    GivenCoefficients c = membrane_coefficients(p, leaky.current_gain);
+    c[leak] = leaky.leak;
     c[leak_exponent] = -h / p[tau_m];
     c[lowest] = p[V_min] - p[E_L];
     c[holds_input] = p[refractory_input];

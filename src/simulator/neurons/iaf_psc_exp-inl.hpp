@@ -6,13 +6,13 @@
 #define SPIKEMUX_NEURONS_IAF_PSC_EXP_INL
 #endif
 
-#include "simulator/neurons/membrane-inl.hpp"
+#include "simulator/neurons/integrate_and_fire-inl.hpp"
 #include "simulator/neurons/propagators.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-struct IafPscExp : CommonParameters {
+struct IafPscExp : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_psc_exp";
   static constexpr WeightEffect weight_effect = WeightEffect::current;
   static constexpr std::array parameters = {C_m, tau_m,      t_ref,      E_L,       V_th,     V_reset, V_m,
@@ -22,21 +22,14 @@ struct IafPscExp : CommonParameters {
   static constexpr std::array<Recordable, 3> recordables = {
       {membrane_potential, {"I_syn_ex", "pA", ex_current}, {"I_syn_in", "pA", in_current}}};
 
-  enum Coefficient : std::size_t {
-    leak = coefficient::common,
-    ex_decay,
-    ex_gain,
-    in_decay,
-    in_gain,
-    coefficients
-  };
+  enum Coefficient : std::size_t { leak = membrane, ex_decay, ex_gain, in_decay, in_gain, coefficients };
 
   static GivenCoefficients coefficients_for(double h, ParameterValues<parameters> p) {
-    const MembranePropagators membrane(h, p[tau_m], p[C_m]);
+    const MembranePropagators leaky(h, p[tau_m], p[C_m]);
     const SynapticPropagators ex(h, p[tau_m], p[C_m], p[tau_syn_ex]);
     const SynapticPropagators in(h, p[tau_m], p[C_m], p[tau_syn_in]);
-    GivenCoefficients c = membrane_coefficients(p, membrane.current_gain);
-    c[leak] = membrane.leak;
+    GivenCoefficients c = membrane_coefficients(p, leaky.current_gain);
+    c[leak] = leaky.leak;
     c[ex_decay] = ex.decay;
     c[ex_gain] = ex.current_gain;
     c[in_decay] = in.decay;

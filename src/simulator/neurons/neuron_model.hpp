@@ -4,21 +4,25 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "simulator/neurons/parameters.hpp"
 
 namespace spikemux::sim {
 
-/// No model has more; the list checks that.
-inline constexpr std::size_t most_variables = 6;
-inline constexpr std::size_t most_coefficients = 20;
+/// Where spikes reach a neuron, counted from 0. Each port has two sums, one for each sign of the weights.
+using Port = std::uint32_t;
+inline constexpr Port most_ports = 255;
+/// NEST's receptor_type: a port counted from 1, or 0 for the only port of a model that numbers none.
+using Receptor = std::uint32_t;
+constexpr Port port_of(Receptor receptor) { return receptor == 0 ? 0 : receptor - 1; }
 
 /// Every model that has a state begins it with these. A variable starts at 0, unless a parameter is its
 /// initial value.
 namespace variable {
 enum Index : std::size_t {
-  refractory_until,  ///< The last step in which the potential is held.
-  potential,         ///< Relative to E_L, as all potentials among the coefficients are.
+  refractory_until,  ///< The last step in which the neuron is refractory.
+  potential,         ///< Relative to `resting`, as all potentials among the coefficients are.
   common
 };
 }  // namespace variable
@@ -28,10 +32,7 @@ namespace coefficient {
 enum Index : std::size_t {
   bias,          ///< current_gain times I_e.
   current_gain,  ///< From a current in pA that lasts a step to the equations' term for it.
-  resting,       ///< E_L.
-  threshold,
-  reset,
-  refractory_steps,
+  resting,       ///< E_L, or 0 if there is none.
   common
 };
 }  // namespace coefficient
@@ -39,31 +40,44 @@ enum Index : std::size_t {
 /// stop_decay() comes before each step that is a multiple of this.
 inline constexpr std::uint32_t decay_stop_steps = 64;
 
-using Coefficients = std::array<double, most_coefficients>;
-/// As a model works them out. One that it leaves unset is an error.
-using GivenCoefficients = std::array<std::optional<double>, most_coefficients>;
+/// Those of a model or of one port, as it works them out. One that it leaves unset is an error.
+using GivenCoefficients = std::array<std::optional<double>, 32>;
 
-/// The first `count`. Throws std::logic_error if one of them is unset.
-Coefficients all_set(const GivenCoefficients& given, std::size_t count, std::string_view model);
+/// Fills `into`. Throws std::logic_error if one of those is unset.
+void copy_all_set(const GivenCoefficients& given, std::span<double> into, std::string_view model);
 
-/// A neuron at step 0.
+/// A neuron at step 0. Its model's own numbers come first, and then each port's.
 struct NeuronSetup {
-  Coefficients coefficients{};
-  std::array<double, most_variables> state{};
+  std::vector<double> coefficients;
+  std::vector<double> state;
 };
 
 /// What a multimeter can read: a variable, plus a coefficient if one is given.
 struct Recordable {
+  /// For one of a port: the sum over all of them.
+  constexpr Recordable of_all_ports() const { return {name, unit, variable, offset, true}; }
+
   std::string_view name;
   std::string_view unit;
   std::size_t variable = 0;
   std::optional<std::size_t> offset = {};
+  bool sums_ports = false;  ///< Then `variable` is one of a port's.
 };
 
 /// What a synapse's weight is added to.
 enum class WeightEffect { none, potential, current, conductance };
 
+/// What each port adds to a model. All empty if the model numbers no ports.
+struct PortModel {
+  std::span<const NeuronParameter> parameters = {};
+  std::span<const Recordable> recordables = {};  ///< Of all most_ports, port by port, such as I_syn_1.
+  std::size_t variables = 0;
+  std::size_t coefficients = 0;
+};
+
 struct NeuronModel {
+  bool has_ports() const { return !each_port.parameters.empty(); }
+
   std::string_view name;
   std::uint8_t number;  ///< Its position in the list. Digests and checkpoints hold it.
   WeightEffect weight_effect;
@@ -71,11 +85,38 @@ struct NeuronModel {
   /// many.
   bool counts_spikes;
   std::span<const NeuronParameter> parameters;
+  std::span<const Below> conditions;
   std::span<const Recordable> recordables;
   std::size_t variables;
   std::size_t coefficients;
-  /// `values` has the first neuron's parameters, in their order, then the second's, and so on.
+  PortModel each_port;
+  /// `values` has the first neuron's parameters, in their order, and those of each of its ports; then the
+  /// second's, and so on. The setups come zeroed and in their full size.
   void (*set_up)(double step_ms, std::span<const double> values, std::span<NeuronSetup> neurons);
+};
+
+/// A model with its number of ports, which together give the size of a neuron.
+struct NeuronShape {
+  std::size_t variables() const { return model->variables + ports * model->each_port.variables; }
+  std::size_t coefficients() const { return model->coefficients + ports * model->each_port.coefficients; }
+  std::vector<const Recordable*> recordables() const;
+
+  /// Both functions take an index.
+  template <class VariableAt, class CoefficientAt>
+  double read(const Recordable& what, VariableAt variable_at, CoefficientAt coefficient_at) const {
+    if (!what.sums_ports)
+      return what.offset ? variable_at(what.variable) + coefficient_at(*what.offset)
+                         : variable_at(what.variable);
+    double sum = 0;
+    for (Port port = 0; port < ports; ++port)
+      sum += variable_at(model->variables + port * model->each_port.variables + what.variable);
+    return sum;
+  }
+
+  bool operator==(const NeuronShape&) const = default;
+
+  const NeuronModel* model = nullptr;
+  Port ports = 1;
 };
 
 std::span<const NeuronModel> neuron_models();

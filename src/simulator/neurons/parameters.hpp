@@ -27,8 +27,15 @@ struct NeuronParameter {
   constexpr NeuronParameter with_default(double value) const { return {name, value, form, key}; }
 
   /// The value at step 0 of the model's recordable of the same name.
-  static constexpr NeuronParameter initial(std::string_view name) {
-    return {.name = name, .is_initial = true};
+  static constexpr NeuronParameter initial(std::string_view name, double default_value = 0) {
+    return {.name = name, .default_value = default_value, .is_initial = true};
+  }
+
+  /// For the entry at `position` of a list, which has draws of its own.
+  constexpr NeuronParameter entry(std::uint32_t position) const {
+    NeuronParameter own = *this;
+    own.key = (key * 131 + position) | named_key;
+    return own;
   }
 
   std::string_view name;
@@ -38,6 +45,12 @@ struct NeuronParameter {
   std::uint32_t key = key_of(name);
   double allowed_infinity = 0;  ///< Any other value must be finite.
   bool is_initial = false;      ///< It sets the state at step 0, or where a branch changes it.
+};
+
+/// A condition that each neuron's parameters must meet.
+struct Below {
+  NeuronParameter lower;
+  NeuronParameter upper;
 };
 
 struct CommonParameters {
@@ -56,6 +69,7 @@ struct CommonParameters {
   static constexpr NeuronParameter V_min = {"V_min", -infinity, any, 10, -infinity};
   static constexpr NeuronParameter refractory_input = {"refractory_input", 0, flag, 11};
   static constexpr NeuronParameter tau_minus = {"tau_minus", 20, positive, 12, infinity};
+  static constexpr NeuronParameter tau_syn = {"tau_syn", 2, positive};
   static constexpr NeuronParameter I_syn_ex = NeuronParameter::initial("I_syn_ex");
   static constexpr NeuronParameter I_syn_in = NeuronParameter::initial("I_syn_in");
 };

@@ -10,6 +10,7 @@ struct ParrotNeuron : CommonParameters {
   static constexpr std::string_view name = "parrot_neuron";
   static constexpr WeightEffect weight_effect = WeightEffect::none;
   static constexpr std::array parameters = {tau_minus};
+  static constexpr std::array<Below, 0> conditions = {};
   static constexpr std::array<Recordable, 0> recordables = {};
   static constexpr std::size_t variables = 0;
   static constexpr std::size_t coefficients = 0;

@@ -27,6 +27,7 @@ void Adjacency::allocate(const Model& model, const InputGrid& grid, const Wiring
     return Position{a.synapse + b.synapse, a.state + b.state};
   });
   synapses_ = LargeArray<Synapse>(starts_.back().synapse);
+  if (ports_of(model) > 1) ports_ = LargeArray<std::uint8_t>(synapses_.size());
   states_ = LargeArray<SynapseState>(starts_.back().state);
 }
 
@@ -44,6 +45,7 @@ void Adjacency::place(const Model& model, const InputGrid& grid, const Connectio
     if (with_state) __builtin_prefetch(states_.data() + ahead.state);
 
     Position& at = next[batch.sources[i]];
+    if (batch.port > 0) ports_[at.synapse] = static_cast<std::uint8_t>(batch.port);
     synapses_[at.synapse++] = {batch.targets[i], effective[i], static_cast<std::uint16_t>(batch.delays[i]),
                                static_cast<std::uint16_t>(batch.type)};
     if (with_state) states_[at.state++] = {trace, batch.weight(i), batch.is_double(i)};

@@ -17,7 +17,8 @@ struct Synapse {
   std::uint16_t delay;
   std::uint16_t type;
 };
-static_assert(sizeof(Synapse) == 12 && max_delay_steps <= UINT16_MAX && max_synapse_types <= UINT16_MAX);
+static_assert(sizeof(Synapse) == 12 && max_delay_steps <= UINT16_MAX && max_synapse_types <= UINT16_MAX &&
+              most_ports <= UINT8_MAX);
 
 struct SynapseState {
   SourceTrace trace;
@@ -43,6 +44,11 @@ class Adjacency {
   /// A state for each of the source's synapses that has one, in their order.
   SynapseState* states_of(SourceId source) { return states_.data() + starts_[source].state; }
 
+  /// For one of those of synapses_of().
+  Port port_of(const Synapse& synapse) const {
+    return ports_.size() == 0 ? 0 : ports_[&synapse - synapses_.data()];
+  }
+
   std::uint64_t size() const { return starts_.back().synapse; }
   Step max_delay() const { return max_delay_; }
 
@@ -60,6 +66,7 @@ class Adjacency {
 
   std::vector<Position> starts_;
   LargeArray<Synapse> synapses_;
+  LargeArray<std::uint8_t> ports_;  ///< By synapse. Empty if no neuron has several.
   LargeArray<SynapseState> states_;
   Step max_delay_ = 1;
 };

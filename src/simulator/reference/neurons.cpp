@@ -13,29 +13,55 @@ using OneLane = hn::CappedTag<double, 1>;
 constexpr OneLane d;
 
 struct CoefficientLanes {
-  const Coefficients& values;
+  const double* values;
   hn::Vec<OneLane> operator[](std::size_t index) const { return hn::Set(d, values[index]); }
 };
 
-/// Returns how often the neuron fires.
+/// Of a model or of one port, which begin at `first`.
+template <class Part>
+struct VariableLanes : equations::Variables<Part, OneLane> {
+  VariableLanes(std::span<const double> state, std::size_t first) : equations::Variables<Part, OneLane>() {
+    for (std::size_t i = 0; i < Part::variables; ++i) (*this)[i] = hn::Set(d, state[first + i]);
+  }
+  void store(std::span<double> state, std::size_t first) const {
+    for (std::size_t i = 0; i < Part::variables; ++i) state[first + i] = hn::GetLane((*this)[i]);
+  }
+};
+
+/// Returns how often the neuron fires. `input` is by port.
 template <class Equations>
-std::size_t advance_one(const Coefficients& coefficients, std::span<double> state, Step step,
-                        const StimulusInput& input) {
+std::size_t advance_one(NeuronSetup& neuron, Step step, std::span<const StimulusInput> input) {
   if constexpr (std::is_same_v<Equations, ParrotNeuron>) {
-    return static_cast<std::size_t>(input.excitatory);
+    return static_cast<std::size_t>(input[0].excitatory);
   } else {
-    equations::Variables<Equations, OneLane> x;
-    for (std::size_t i = 0; i < x.size(); ++i) {
-      x[i] = hn::Set(d, state[i]);
-      if (step % decay_stop_steps == 0) x[i] = equations::stop_decay(d, i, x[i]);
+    const std::span<double> state = neuron.state;
+    for (std::size_t i = 0; step % decay_stop_steps == 0 && i < state.size(); ++i)
+      state[i] = hn::GetLane(equations::stop_decay(d, i, hn::Set(d, state[i])));
+    VariableLanes<Equations> x(state, 0);
+    const CoefficientLanes c{neuron.coefficients.data()};
+    const auto now = hn::Set(d, step), current = hn::Set(d, input[0].current);
+    const auto advance = [&](const auto&... each_port) {
+      return equations::advance_neuron<Equations>(d, c, x, now, hn::Set(d, input[0].excitatory),
+                                                  hn::Set(d, input[0].inhibitory), current,
+                                                  equations::bias_with(c, current), each_port...);
+    };
+    hn::Mask<OneLane> fires;
+    if constexpr (equations::has_ports<Equations>) {
+      using EachPort = typename Equations::EachPort;
+      fires = advance([&](auto advance_port) {
+        for (std::size_t port = 0; port < input.size(); ++port) {
+          const std::size_t first = Equations::variables + port * EachPort::variables;
+          VariableLanes<EachPort> y(state, first);
+          advance_port(CoefficientLanes{c.values + Equations::coefficients + port * EachPort::coefficients},
+                       y, hn::Set(d, input[port].excitatory), hn::Set(d, input[port].inhibitory));
+          y.store(state, first);
+        }
+      });
+    } else {
+      fires = advance();
     }
-    const CoefficientLanes c{coefficients};
-    const auto now = hn::Set(d, step);
-    const auto fires = equations::advance_neuron<Equations>(
-        d, c, x, now, hn::Set(d, input.excitatory), hn::Set(d, input.inhibitory),
-        equations::bias_with(c, hn::Set(d, input.current)));
-    equations::fire(c, x, fires, now);
-    for (std::size_t i = 0; i < x.size(); ++i) state[i] = hn::GetLane(x[i]);
+    Equations::reset(c, x, fires, now);
+    x.store(state, 0);
     return hn::CountTrue(d, fires);
   }
 }
@@ -45,11 +71,11 @@ constexpr auto advance_by_model =
 
 }  // namespace
 
-Neurons::Neurons(const Model& model, double limit) : limit_(limit), stimuli_(model) {
+Neurons::Neurons(const Model& model, double limit) : limit_(limit), stimuli_(model), ports_(ports_of(model)) {
   neurons_.reserve(model.neurons());
   for (const Population& population : model.populations) {
     for (const NeuronSetup& setup : set_up_neurons(model, population, all_of(population.neurons))) {
-      neurons_.push_back({population.model, setup.coefficients, setup.state});
+      neurons_.push_back({setup, population.shape()});
     }
   }
 }
@@ -58,22 +84,28 @@ Spike Neurons::advance(Step step, std::span<const Input> network, std::vector<Sp
   const std::span<const StimulusInput> stimulated = stimuli_.input_at(step);
   for (SourceId id = 0; id < neurons_.size(); ++id) {
     Neuron& neuron = neurons_[id];
-    StimulusInput input = stimulated[id];
-    input.excitatory += network[id].excitatory;
-    input.inhibitory += network[id].inhibitory;
-    const bool within_limit = neuron.model->counts_spikes
-                                  ? input.excitatory <= max_multiplicity
-                                  : network[id].excitatory < limit_ && network[id].inhibitory > -limit_;
-    if (!within_limit) return {step, id};
-    const auto advance = advance_by_model[neuron.model->number];
-    fired.insert(fired.end(), advance(neuron.coefficients, neuron.state, step, input), {step, id});
+    const NeuronModel& model = *neuron.shape.model;
+    for (Port port = 0; port < neuron.shape.ports; ++port) {
+      const Input sums = network[port * neurons_.size() + id];
+      StimulusInput& input = ports_[port] = stimulated[port * neurons_.size() + id];
+      input.excitatory += sums.excitatory;
+      input.inhibitory += sums.inhibitory;
+      const bool within_limit = model.counts_spikes ? input.excitatory <= max_multiplicity
+                                                    : sums.excitatory < limit_ && sums.inhibitory > -limit_;
+      if (!within_limit) return {step, id};
+    }
+    const std::size_t spikes =
+        advance_by_model[model.number](neuron, step, {ports_.data(), neuron.shape.ports});
+    fired.insert(fired.end(), spikes, {step, id});
   }
   return {};
 }
 
 double Neurons::read(SourceId neuron, const Recordable& what) const {
-  const double value = neurons_[neuron].state[what.variable];
-  return what.offset ? value + neurons_[neuron].coefficients[*what.offset] : value;
+  const Neuron& own = neurons_[neuron];
+  return own.shape.read(
+      what, [&](std::size_t index) { return own.state[index]; },
+      [&](std::size_t index) { return own.coefficients[index]; });
 }
 
 }  // namespace spikemux::sim::reference

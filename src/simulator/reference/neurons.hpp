@@ -12,8 +12,8 @@ class Neurons {
   /// Keeps `model` by reference. Input from the network must stay below `limit`.
   Neurons(const Model& model, double limit);
 
-  /// Makes one step and appends its spikes, ascending. Returns the first neuron whose input reached the
-  /// limit, with the step; otherwise step 0.
+  /// `network` is by port, and then by neuron. Makes one step and appends its spikes, ascending. Returns the
+  /// first neuron whose input reached the limit, with the step; otherwise step 0.
   Spike advance(Step step, std::span<const Input> network, std::vector<Spike>& fired);
 
   /// The variables of the neuron's model, in their order.
@@ -22,15 +22,14 @@ class Neurons {
   double read(SourceId neuron, const Recordable& what) const;
 
  private:
-  struct Neuron {
-    const NeuronModel* model;
-    Coefficients coefficients;
-    std::array<double, most_variables> state{};
+  struct Neuron : NeuronSetup {
+    NeuronShape shape;
   };
 
   double limit_;
   std::vector<Neuron> neurons_;
   Stimuli stimuli_;
+  std::vector<StimulusInput> ports_;  ///< Of the neuron that is making its step.
 };
 
 }  // namespace spikemux::sim::reference

@@ -17,47 +17,54 @@ namespace {
 /// The input of the coming steps, as a ring with a row for each.
 class PendingInput {
  public:
-  PendingInput(const InputGrid& grid, std::size_t neurons, Step max_delay)
+  PendingInput(const InputGrid& grid, std::size_t neurons, Port ports, Step max_delay)
       : grid_(grid),
         neurons_(neurons),
+        ports_(ports),
         rows_(max_delay + 1),
-        sums_(rows_ * 2 * neurons * grid.planes()),
+        sums_(rows_ * ports * 2 * neurons * grid.planes()),
         ids_(neurons),
-        present_(neurons) {
+        present_(ports * neurons) {
     std::iota(ids_.begin(), ids_.end(), 0);
   }
 
-  void add_weight(Step delay, SourceId target, double weight) {
-    grid_.add(weight, &sums_[row(delay) + (weight > 0 ? 0 : neurons_) + target], plane_stride());
+  void add_weight(Step delay, Port port, SourceId target, double weight) {
+    grid_.add(weight, &sums_[row(delay, port) + (weight > 0 ? 0 : neurons_) + target], plane_stride());
   }
 
-  void add_spike(Step delay, SourceId parrot) { sums_[row(delay) + parrot] += 1; }
+  void add_spike(Step delay, SourceId parrot) { sums_[row(delay, 0) + parrot] += 1; }
 
-  void prefetch(Step delay, SourceId target, float weight) const {
-    __builtin_prefetch(&sums_[row(delay) + (weight < 0 ? neurons_ : 0) + target]);
+  void prefetch(Step delay, Port port, SourceId target, float weight) const {
+    __builtin_prefetch(&sums_[row(delay, port) + (weight < 0 ? neurons_ : 0) + target]);
   }
 
-  /// Moves on to the next step, from which delays then count.
+  /// Moves on to the next step, from which delays then count. By port, and then by neuron.
   std::span<const Input> take_next() {
     now_ = (now_ + 1) % rows_;
-    double* excitatory = &sums_[row(0)];
-    double* inhibitory = excitatory + neurons_;
-    grid_.add_up(ids_, excitatory, inhibitory, plane_stride());
-    for (std::size_t neuron = 0; neuron < neurons_; ++neuron)
-      present_[neuron] = {std::exchange(excitatory[neuron], 0), std::exchange(inhibitory[neuron], 0)};
+    for (Port port = 0; port < ports_; ++port) {
+      double* excitatory = &sums_[row(0, port)];
+      double* inhibitory = excitatory + neurons_;
+      grid_.add_up(ids_, excitatory, inhibitory, plane_stride());
+      for (std::size_t neuron = 0; neuron < neurons_; ++neuron)
+        present_[port * neurons_ + neuron] = {std::exchange(excitatory[neuron], 0),
+                                              std::exchange(inhibitory[neuron], 0)};
+    }
     return present_;
   }
 
  private:
   /// Below rows_, the difference wraps around to a large number.
-  std::size_t row(Step delay) const { return std::min(now_ + delay, now_ + delay - rows_) * 2 * neurons_; }
-  std::size_t plane_stride() const { return 2 * neurons_ * rows_; }
+  std::size_t row(Step delay, Port port) const {
+    return (std::min(now_ + delay, now_ + delay - rows_) * ports_ + port) * 2 * neurons_;
+  }
+  std::size_t plane_stride() const { return 2 * neurons_ * ports_ * rows_; }
 
   InputGrid grid_;
   std::size_t neurons_;
+  std::size_t ports_;
   Step rows_;
   Step now_ = 0;             ///< The present step's row.
-  LargeArray<double> sums_;  ///< By plane, row, sign and neuron.
+  LargeArray<double> sums_;  ///< By plane, row, port, sign and neuron.
   std::vector<SourceId> ids_;
   std::vector<Input> present_;
 };
@@ -70,7 +77,7 @@ class Network {
         grid_(model),
         neurons_(model, grid_.limit()),
         adjacency_(model, grid_),
-        pending_(grid_, model.neurons(), adjacency_.max_delay()),
+        pending_(grid_, model.neurons(), ports_of(model), adjacency_.max_delay()),
         recorders_(model, grid_, neurons_, adjacency_) {
     for (const Population& population : model.populations) {
       is_parrot_.insert(is_parrot_.end(), population.neurons.size, population.model->counts_spikes);
@@ -116,20 +123,21 @@ class Network {
     const std::span<const Synapse> synapses = adjacency_.synapses_of(spike.source);
     for (std::size_t i = 0; i < synapses.size(); ++i) {
       const Synapse& ahead = synapses[std::min(i + prefetch_distance, synapses.size() - 1)];
-      pending_.prefetch(ahead.delay, ahead.target, ahead.weight);
+      pending_.prefetch(ahead.delay, adjacency_.port_of(ahead), ahead.target, ahead.weight);
 
       const Synapse& synapse = synapses[i];
+      const Port port = adjacency_.port_of(synapse);
       const auto [rounded, weight] = has_state(model_, grid_, synapse.type)
                                          ? transmit(synapse, spike.step, *state++)
                                          : Weight{synapse.weight, synapse.weight};
       if (is_parrot_[synapse.target]) {
         pending_.add_spike(synapse.delay, synapse.target);
       } else {
-        pending_.add_weight(synapse.delay, synapse.target, weight);
+        pending_.add_weight(synapse.delay, port, synapse.target, weight);
       }
       if (!audit_) continue;
-      result.delivery_digest +=
-          delivery_digest(spike.source, synapse.target, synapse.type, spike.step + synapse.delay, rounded);
+      result.delivery_digest += delivery_digest(spike.source, synapse.target, digest_key(synapse.type, port),
+                                                spike.step + synapse.delay, rounded);
     }
     result.synaptic_events += synapses.size();
   }

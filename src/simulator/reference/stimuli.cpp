@@ -20,14 +20,16 @@ std::vector<SourceId> all_of(NeuronRange range) {
   return neurons;
 }
 
-Stimuli::Stimuli(const Model& model) : model_(model), stimulated_(model.neurons()) {
+Stimuli::Stimuli(const Model& model) : model_(model), stimulated_(ports_of(model) * model.neurons()) {
   for (const Stimulus& stimulus : model.stimuli)
     generators_.push_back({stimulus, {model, stimulus, all_of(stimulus.targets.range)}});
 }
 
 void Stimuli::add_spikes(const Generator& generator, std::uint32_t nth, double count) {
   const double weight = generator.synapses.weights[nth];
-  Input& input = stimulated_[generator.stimulus.targets.range.first + nth];
+  const Stimulus& stimulus = generator.stimulus;
+  Input& input =
+      stimulated_[port_of(stimulus.receptor) * model_.neurons() + stimulus.targets.range.first + nth];
   (weight > 0 ? input.excitatory : input.inhibitory) += count * weight;
 }
 

@@ -8,7 +8,8 @@
 
 namespace spikemux::sim::reference {
 
-/// The weights that reach one neuron in one step, summed by sign. For a parrot, `excitatory` counts spikes.
+/// The weights that reach one port of a neuron in one step, summed by sign. For a parrot, `excitatory` counts
+/// spikes.
 struct Input {
   double excitatory = 0;
   double inhibitory = 0;
@@ -23,7 +24,7 @@ class Stimuli {
   /// Keeps `model` by reference.
   explicit Stimuli(const Model& model);
 
-  /// By neuron. The steps come in order, from 1.
+  /// By port, and then by neuron. Currents count with the first port. The steps come in order, from 1.
   std::span<const StimulusInput> input_at(Step step);
 
  private:

@@ -7,17 +7,20 @@
 
 namespace spikemux::sim {
 
-ByteView take_pending_input(ByteReader& in) {
+ByteView take_pending_input(Port ports, ByteReader& in) {
   const ByteView all = in.rest();
-  while (in.varint() != 0) in.get<double>();
+  for (Port port = 0; port < ports; ++port) {
+    while (in.varint() != 0) in.get<double>();
+  }
   return all.first(all.size() - in.rest().size());
 }
 
 StoredNeuron::StoredNeuron(const Model& model, SourceId neuron, ByteView item) {
   ByteReader in(item);
   weights = in.raw(in.count(sizeof(double)) * sizeof(double));
-  SavedNeuron::read(*population_of(model, neuron).model, in);
-  take_pending_input(in);
+  const NeuronShape shape = population_of(model, neuron).shape();
+  SavedNeuron::read(shape, in);
+  take_pending_input(shape.ports, in);
   traces = in.rest();
   read_traces(model, in);
   history = in.rest();

@@ -23,7 +23,7 @@ struct StoredNeuron {
 };
 
 /// Takes one neuron's pending sums from `in`.
-ByteView take_pending_input(ByteReader& in);
+ByteView take_pending_input(Port ports, ByteReader& in);
 
 /// Takes one neuron's traces from `in`. A neuron that has not fired has none.
 std::vector<std::pair<SynapseType, SourceTrace>> read_traces(const Model& model, ByteReader& in);

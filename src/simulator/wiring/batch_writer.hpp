@@ -20,9 +20,10 @@ class BatchWriter {
       : with_weights_(detail == Detail::all), with_delays_(detail != Detail::sources), take_(take) {}
 
   /// For at most column_capacity connections, to be written before the next call.
-  Room append(SynapseType type, std::size_t count) {
-    if (type != type_ || size_ + count > column_capacity) flush();
+  Room append(SynapseType type, Port port, std::size_t count) {
+    if (type != type_ || port != port_ || size_ + count > column_capacity) flush();
     type_ = type;
+    port_ = port;
     const Room room = {&sources_[size_], &targets_[size_], with_weights_ ? &weights_[size_] : nullptr,
                        with_delays_ ? &delays_[size_] : nullptr};
     size_ += count;
@@ -38,6 +39,7 @@ class BatchWriter {
   void flush() {
     if (size_ == 0) return;
     take_({type_,
+           port_,
            {sources_.data(), size_},
            {targets_.data(), size_},
            {weights_.data(), with_weights_ ? size_ : 0},
@@ -57,6 +59,7 @@ class BatchWriter {
   bool with_delays_;
   const std::function<void(const ConnectionBatch&)>& take_;
   SynapseType type_ = 0;
+  Port port_ = 0;
   std::size_t size_ = 0;
 };
 

@@ -52,7 +52,7 @@ static_assert(max_delay_steps <= std::numeric_limits<std::uint16_t>::max());
 
 KeptEdges::KeptEdges(const Model& model, const Projection& projection,
                      const std::function<bool(SourceId)>& wanted)
-    : type_(projection.type) {
+    : type_(projection.type), port_(port_of(projection.receptor)) {
   struct Kept {
     SourceId target;
     KeptRow row;
@@ -104,7 +104,7 @@ void KeptEdges::write_rows(std::size_t first, std::size_t end, std::uint32_t pos
                            BatchWriter& out) const {
   for (; first < end; first += column_capacity) {
     const std::size_t count = std::min(column_capacity, end - first);
-    const BatchWriter::Room room = out.append(type_, count);
+    const BatchWriter::Room room = out.append(type_, port_, count);
     std::fill_n(room.targets, count, position);
     if (room.weights != nullptr && doubles_.size() > 0)
       std::copy_n(&doubles_[first], count, out.doubles_of_last(count));

@@ -25,6 +25,7 @@ class KeptEdges {
   void write_rows(std::size_t first, std::size_t end, std::uint32_t position, BatchWriter& out) const;
 
   SynapseType type_;
+  Port port_;
   std::vector<SourceId> targets_;        ///< Those with rows, ascending.
   std::vector<std::size_t> first_rows_;  ///< For each of them, and one more.
   LargeArray<KeptRow> rows_;

@@ -104,7 +104,8 @@ inline void RuleDrawer::add(const TargetRun& run) {
 void RuleDrawer::write_queue() {
   if (ranks_from_ == Ranks::skipped && queued_connections_ > 0) skip_through_queue();
   if (queued_connections_ > 0) {
-    const BatchWriter::Room room = out_.append(projection_->type, queued_connections_);
+    const BatchWriter::Room room =
+        out_.append(projection_->type, port_of(projection_->receptor), queued_connections_);
     expand_runs(queue(), ranks_from_ == Ranks::random ? 0 : 1, sites_, ranks_, room.targets);
     has_words_ = false;
     if (ranks_from_ == Ranks::random || ranks_from_ == Ranks::distinct)

@@ -13,6 +13,7 @@ namespace spikemux::sim {
 /// Parallel arrays of a few thousand connections at most, valid during the call.
 struct ConnectionBatch {
   SynapseType type = 0;
+  Port port = 0;
   std::span<const SourceId> sources;
   std::span<const std::uint32_t> targets;  ///< Positions in the list of targets that was asked for.
   std::span<const float> weights;
@@ -25,6 +26,12 @@ struct ConnectionBatch {
   }
   double weight(std::size_t i) const { return first_weight(is_double(i) ? doubles[i] : weights[i]); }
 };
+
+/// One number for a synapse type and a port, as digests hold it.
+inline std::uint32_t digest_key(SynapseType type, Port port) {
+  static_assert(max_synapse_types <= 1 << 16);
+  return type | port << 16;
+}
 
 /// The arrays that the caller needs. The others may be empty.
 enum class Detail { sources, sources_and_delays, all };

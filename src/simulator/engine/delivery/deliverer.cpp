@@ -19,7 +19,7 @@ void drop_arrived(DeliveryBatch& batch, Step now) {
 
 }  // namespace
 
-Deliverer::Deliverer(Network& network, Neurons& neurons, PendingInput& input, LateRows& late_rows,
+Deliverer::Deliverer(Network& network, Neurons& neurons, PortInputs& input, LateRows& late_rows,
                      Worker worker, bool audit)
     : network_(network),
       neurons_(neurons),
@@ -35,8 +35,9 @@ void Deliverer::read(SynapseType type, std::span<const RowSpike> rows) {
 
 void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
   if (!audit_ && network_.has_plain_weights(type))
-    return add_rows(input_, worker_, network_.stores()[type], rows);
-  transmitter_.transmit(type, rows, [this](DeliveryBatch& batch) { add_batch(input_, worker_, batch); });
+    return add_rows(input_of(type), worker_, network_.stores()[type], rows);
+  transmitter_.transmit(type, rows,
+                        [this, type](DeliveryBatch& batch) { add_batch(input_of(type), worker_, batch); });
 }
 
 bool Deliverer::catch_up() {
@@ -65,7 +66,7 @@ void Deliverer::pass_again(std::span<const Volley> volleys) {
     const auto pass_rows = [&] {
       transmitter_.transmit(type, rows, [&](DeliveryBatch& batch) {
         drop_arrived(batch, input_.now());
-        add_batch(input_, worker_, batch);
+        add_batch(input_of(type), worker_, batch);
       });
       rows.clear();
     };

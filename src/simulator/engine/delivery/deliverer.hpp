@@ -10,7 +10,7 @@ namespace spikemux::sim {
 /// While frames are under way, it reads the last interval's late rows, and then works ahead for the update.
 class Deliverer final : public RowReader {
  public:
-  Deliverer(Network& network, Neurons& neurons, PendingInput& input, LateRows& late_rows, Worker worker,
+  Deliverer(Network& network, Neurons& neurons, PortInputs& input, LateRows& late_rows, Worker worker,
             bool audit);
 
   void read(SynapseType type, std::span<const RowSpike> rows) override;
@@ -27,11 +27,12 @@ class Deliverer final : public RowReader {
   Digest digest() const { return transmitter_.digest(); }
 
  private:
+  PendingInput& input_of(SynapseType type) { return input_[network_.row_types().port(type)]; }
   void read_now(SynapseType type, std::span<const RowSpike> rows);
 
   Network& network_;
   Neurons& neurons_;
-  PendingInput& input_;
+  PortInputs& input_;
   Worker worker_;
   bool audit_;
   Transmitter transmitter_;

@@ -53,7 +53,7 @@ Learner::Learner(Network& network, Worker worker, const SpikeHistory& history)
     const std::uint32_t end = position_from(projection.targets.first + projection.targets.size);
     if (first == end) continue;
     const auto bounds = bounds_of(network.model(), projection);
-    auto& [delay, targets] = common_[projection.type];
+    auto& [delay, targets] = common_[network.row_types().of(projection)];
     if (targets.size == 0) delay = bounds.max_delay, targets.first = first;
     if (bounds.min_delay != delay || bounds.max_delay != delay) delay = 0;
     const std::uint32_t lowest = std::min(first, targets.first);

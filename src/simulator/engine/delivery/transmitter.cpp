@@ -63,13 +63,14 @@ void Transmitter::audit(SynapseType type, std::span<const RowSpike> rows, const 
   const std::span<const SourceId> neurons = network_.share().neurons();
   const std::span<const std::uint16_t> model_types = network_.stores()[type].model_types();
   const SynapseType model_type = network_.row_types().model_type(type);
+  const Port port = network_.row_types().port(type);
   Digest sum = 0;
   std::size_t i = 0;
   for (const RowSpike& row : rows) {
     for (Slot slot = row.first; slot < row.first + row.count; ++slot, ++i) {
       sum += delivery_digest(row.source, neurons[batch.positions[i]],
-                             model_types.empty() ? model_type : model_types[slot], row.step + batch.delays[i],
-                             batch.weights[i]);
+                             digest_key(model_types.empty() ? model_type : model_types[slot], port),
+                             row.step + batch.delays[i], batch.weights[i]);
     }
   }
   digest_ += sum;

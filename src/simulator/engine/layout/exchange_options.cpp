@@ -91,7 +91,8 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
   }
   const double synapses = connections / placement.processes();
   const InputGeometry::Process process = {Share::largest(placement.largest_count(), options.threads, workers),
-                                          workers, model.interval_steps, delay_bound(model)};
+                                          workers, model.interval_steps, delay_bound(model),
+                                          PortCounts(model)};
   return {.placement = placement,
           .threads = options.threads,
           .synapse_types = row_types.size(),

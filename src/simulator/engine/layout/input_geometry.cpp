@@ -46,20 +46,28 @@ std::size_t half_of_second_level_cache() {
   return bytes > 0 ? static_cast<std::size_t>(bytes) / 2 : InputGeometry::largest_block_bytes;
 }
 
+PortCounts::PortCounts(const Model& model) : most(ports_of(model)) {
+  for (const Population& population : model.populations)
+    mean += (population.ports - 1.0) * population.neurons.size / static_cast<double>(model.neurons());
+}
+
 bool InputGeometry::Process::ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const {
-  // Through a queue a double travels as three parts, so a ring far beyond the caches still beats that.
-  constexpr std::size_t allowance_for_doubles = 20;
   const std::size_t plane_bytes =
       2 * cell_bytes(grid) * padded_row(neurons_per_worker) * std::max(longest_delay, interval_steps);
-  if (grid.has_doubles()) return grid.planes() * plane_bytes <= allowance_for_doubles * limits.ring_bytes;
-  return plane_bytes <= limits.ring_bytes;
+  // Every port's ring takes memory, but only the cells of the neurons that have the port take cache.
+  constexpr std::size_t allowance_in_memory = 20;
+  const std::size_t planes = ports.most * (grid.has_doubles() ? grid.planes() : 1);
+  if (planes * plane_bytes > allowance_in_memory * limits.ring_bytes) return false;
+  // Through a queue a double travels as three parts, so a ring far beyond the caches still beats that.
+  return grid.has_doubles() ||
+         ports.mean * static_cast<double>(plane_bytes) <= static_cast<double>(limits.ring_bytes);
 }
 
 double InputGeometry::Process::open_queues(double delay_steps, const InputGrid& grid,
                                            const DeliveryLimits& limits) const {
   const Step window = window_for(interval_steps);
   const double tiles = divide_up(neurons_per_worker, 1U << tile_bits_for(window, grid, limits.block_bytes));
-  return tiles * workers * std::ceil(delay_steps / window);
+  return ports.mean * tiles * workers * std::ceil(delay_steps / window);
 }
 
 bool InputGeometry::Process::may_share_rows() const {

@@ -7,6 +7,8 @@
 //   block    = [step in window][excitatory, inhibitory][neuron in tile]
 //   queue    = | tile | window % windows |
 //
+// Each port of the neurons has such blocks and queues of its own: see PortInputs.
+//
 // On the direct way a worker has one tile, and one window spans the longest delay. That block is a ring, to
 // which the worker adds at once.
 #pragma once
@@ -22,6 +24,15 @@ namespace spikemux::sim {
 /// A sum's place in its block.
 using Cell = std::uint32_t;
 
+/// Of a model's neurons.
+struct PortCounts {
+  PortCounts() = default;
+  explicit PortCounts(const Model& model);
+
+  Port most = 1;
+  double mean = 1;
+};
+
 struct InputGeometry {
   /// A queued delivery names a cell of eight bytes in 16 bits, and one of four in 17.
   static constexpr std::size_t largest_block_bytes = 512 << 10;
@@ -35,6 +46,7 @@ struct InputGeometry {
     Worker workers;
     Step interval_steps;
     Step longest_delay;
+    PortCounts ports = {};
 
     bool ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const;
     /// How many of the process's queues hold deliveries, if delays reach so far.

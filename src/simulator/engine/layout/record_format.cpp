@@ -35,7 +35,7 @@ std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_t
   for (const Projection& projection : model.projections) {
     const ProjectionBounds bounds = bounds_of(model, projection);
     if (bounds.expected_connections == 0) continue;
-    TypeBounds& type = all[row_types.of(projection.type)];
+    TypeBounds& type = all[row_types.of(projection)];
     type.synapses += bounds.expected_connections;
     type.min_delay = std::min(type.min_delay, bounds.min_delay);
     type.max_delay = std::max(type.max_delay, bounds.max_delay);
@@ -48,7 +48,7 @@ std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_t
       type.weights_are_given = false;
     }
   }
-  for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
+  for (SynapseType type = 0; type < row_types.size(); ++type) {
     std::vector<float>& given = all[type].given_weights;
     std::ranges::sort(given);
     given.erase(std::unique(given.begin(), given.end()), given.end());

@@ -1,10 +1,14 @@
 #include "simulator/engine/layout/row_types.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/engine/layout/record_format.hpp"
+#include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -54,13 +58,26 @@ std::vector<bool> share_a_source(const Model& model, const std::vector<SynapseTy
 
 RowTypes::RowTypes(const Model& model, const EngineOptions& options, bool waits, Rank processes,
                    Worker workers)
-    : row_types_(first_equals(model)) {
+    : owners_(first_equals(model)) {
   const bool compresses = options.compression != Compression::off;
   const std::vector<bool> mixed =
-      compresses ? share_a_source(model, row_types_) : std::vector<bool>(row_types_.size());
-  for (SynapseType type = 0; type < row_types_.size(); ++type) {
-    if (!mixed[row_types_[type]]) row_types_[type] = type;
-    kinds_.push_back({.model_type = type, .is_mixed = mixed[type]});
+      compresses ? share_a_source(model, owners_) : std::vector<bool>(owners_.size());
+  for (SynapseType type = 0; type < owners_.size(); ++type) {
+    if (!mixed[owners_[type]]) owners_[type] = type;
+  }
+  std::vector<std::set<Port>> ports(owners_.size());
+  for (const Projection& each : model.projections) ports[owners_[each.type]].insert(port_of(each.receptor));
+  for (SynapseType type = 0; type < owners_.size(); ++type) {
+    firsts_.push_back(size());
+    if (ports[type].empty()) ports[type].insert(0);
+    for (const Port port : ports[type])
+      kinds_.push_back({.model_type = type, .port = port, .is_mixed = mixed[type]});
+  }
+  firsts_.push_back(size());
+  if (size() > max_synapse_types) {
+    throw InputError(
+        fmt::format("the model has {} pairs of a synapse type and a receptor_type, and the limit is {}",
+                    size(), max_synapse_types));
   }
   if (compresses && waits) set_late_synapses_apart(model, processes, workers, options.delivery);
 }
@@ -73,7 +90,8 @@ void RowTypes::set_late_synapses_apart(const Model& model, Rank processes, Worke
   const std::vector<TypeBounds> bounds = bounds_by_type(model, *this);
   for (SynapseType type = 0; type < bounds.size(); ++type) {
     const TypeBounds& own = bounds[type];
-    if (has_trace(model.synapse_types[type]) || grid.has_doubles(type) || own.max_delay < late_delay(model))
+    if (has_trace(model.synapse_types[model_type(type)]) || grid.has_doubles(model_type(type)) ||
+        own.max_delay < late_delay(model))
       continue;
     kinds_[type].is_late = own.min_delay >= late_delay(model);
     has_late_rows_ = has_late_rows_ || kinds_[type].is_late;

@@ -3,12 +3,15 @@
 // Copies of a type differ only in name. Where sources have several of them, one long row for all is read many
 // times faster than a short one for each. Types that learn stay apart: a checkpoint lists weights by type.
 //
+// All synapses of a row type lead to one port, so a type has a row type for each port that it reaches.
+//
 // A *late* synapse has a delay of two intervals or more, so the next update never needs its input. Where
 // exchanges take long, late synapses get rows of their own, which are read during the next exchange.
 #pragma once
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "simulator/engine/engine.hpp"
 
@@ -19,13 +22,25 @@ class RowTypes {
   static Step late_delay(const Model& model) { return 2 * model.interval_steps; }
 
   /// Compression::off keeps the model's types, since it stands for sending an entry for each. `waits` says
-  /// that exchanges cross a network.
+  /// that exchanges cross a network. Throws InputError if there would be too many.
   RowTypes(const Model& model, const EngineOptions& options, bool waits, Rank processes, Worker workers);
 
-  /// The model's types, and then the late parts.
+  /// The model's types, each by ascending port, and then the late parts.
   SynapseType size() const { return static_cast<SynapseType>(kinds_.size()); }
-  /// For one of the model's types: itself, or an earlier one that is equal.
-  SynapseType of(SynapseType type) const { return row_types_[type]; }
+  /// For one of the model's types: its own, or those of an earlier one that is equal. Without late parts.
+  std::ranges::iota_view<SynapseType, SynapseType> all_of(SynapseType type) const {
+    return std::views::iota(firsts_[owners_[type]], firsts_[owners_[type] + 1]);
+  }
+  /// The one among those for a port that the type reaches.
+  SynapseType of(SynapseType type, Port port = 0) const {
+    SynapseType row_type = firsts_[owners_[type]];
+    while (kinds_[row_type].port != port) ++row_type;
+    return row_type;
+  }
+  SynapseType of(const Projection& projection) const {
+    return of(projection.type, port_of(projection.receptor));
+  }
+  Port port(SynapseType row_type) const { return kinds_[row_type].port; }
   std::optional<SynapseType> late_part_of(SynapseType row_type) const { return kinds_[row_type].late_part; }
   bool has_late_parts() const {
     return std::ranges::any_of(kinds_, [](const Kind& kind) { return kind.late_part.has_value(); });
@@ -40,6 +55,7 @@ class RowTypes {
  private:
   struct Kind {
     SynapseType model_type = 0;
+    Port port = 0;
     bool is_mixed = false;
     bool is_late = false;
     std::optional<SynapseType> late_part = {};
@@ -48,7 +64,8 @@ class RowTypes {
   void set_late_synapses_apart(const Model& model, Rank processes, Worker workers,
                                const DeliveryLimits& limits);
 
-  std::vector<SynapseType> row_types_;
+  std::vector<SynapseType> owners_;  // by type: the one in whose rows it is
+  std::vector<SynapseType> firsts_;  // by type, and one more: its first row type
   std::vector<Kind> kinds_;
   bool has_late_rows_ = false;
 };

@@ -14,7 +14,7 @@ std::vector<SourceId> by_worker(const Share& share) {
 
 }  // namespace
 
-Neurons::Neurons(Network& network, Workers& workers, PendingInput& input)
+Neurons::Neurons(Network& network, Workers& workers, PortInputs& input)
     : network_(network),
       geometry_(network.geometry()),
       input_(input),
@@ -32,6 +32,7 @@ Neurons::Neurons(Network& network, Workers& workers, PendingInput& input)
   workers.run([&](Worker worker) {
     const std::size_t neurons = network.share().of_worker(worker).size();
     workers_[worker].tiles = (neurons + geometry_.tile_size() - 1) >> geometry_.tile_bits;
+    workers_[worker].input.resize(input.size());
     for (std::uint32_t nth = 0; nth < workers_[worker].tiles; ++nth) {
       const std::uint32_t tile = geometry_.first_tile(worker) + nth;
       tiles_[tile] = std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_);
@@ -63,12 +64,15 @@ void Neurons::update(Worker worker, Interval interval) {
 
 void Neurons::update_tile(Worker worker, std::uint32_t tile, Interval interval) {
   Results& results = results_[worker];
+  NeuronGroup& group = *tiles_[tile];
+  const std::span input(workers_[worker].input.data(), group.ports());
   for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
     part = geometry_.part_of_window(part.last + 1, interval.last);
-    const InputRows input =
-        input_.take(worker, tile, part, neurons_of(tile), tiles_[tile]->has_inherited_input());
-    results.overflow = first_overflow(results.overflow, tiles_[tile]->update(part, input, results.fired));
-    input_.end_taking(worker, tile, part);
+    const bool with_rests = group.has_inherited_input();
+    for (Port port = 0; port < input.size(); ++port)
+      input[port] = input_[port].take(worker, tile, part, neurons_of(tile), with_rests);
+    results.overflow = first_overflow(results.overflow, group.update(part, input, results.fired));
+    for (Port port = 0; port < input.size(); ++port) input_[port].end_taking(worker, tile, part);
   }
 }
 

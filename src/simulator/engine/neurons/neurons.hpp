@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "simulator/dynamics/neuron_group.hpp"
-#include "simulator/engine/input/pending_input.hpp"
+#include "simulator/engine/input/port_inputs.hpp"
 #include "simulator/engine/layout/claims.hpp"
 #include "simulator/engine/neurons/source_traces.hpp"
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
@@ -22,7 +22,7 @@ class Neurons {
     Spike overflow;  ///< Its step is 0 if there was none.
   };
 
-  Neurons(Network& network, Workers& workers, PendingInput& input);
+  Neurons(Network& network, Workers& workers, PortInputs& input);
 
   /// Before each update, while no worker is in one.
   void offer_tiles(Worker worker) { claims_.offer(worker, workers_[worker].tiles); }
@@ -48,6 +48,7 @@ class Neurons {
     std::uint32_t tiles = 0;
     Interval next_interval = {};
     std::uint32_t drawing_tile = 0;
+    std::vector<InputRows> input = {};  ///< By port, of the tile that is being updated.
   };
 
   std::span<const SourceId> neurons_of(std::uint32_t tile) const;
@@ -56,7 +57,7 @@ class Neurons {
 
   Network& network_;
   const InputGeometry& geometry_;
-  PendingInput& input_;
+  PortInputs& input_;
   SampleStore samples_;
   std::vector<std::unique_ptr<NeuronGroup>> tiles_;
   Claims claims_;

@@ -15,7 +15,7 @@ double SourceTraces::predict_count(const Model& model) {
 SourceTraces::SourceTraces(Network& network) : network_(network) {
   for (const auto& [type, sources] : traced_sources(network.model())) {
     types_.push_back({type, sources});
-    row_types_.insert(network.row_types().of(type));
+    for (const SynapseType row_type : network.row_types().all_of(type)) row_types_.insert(row_type);
   }
   if (any()) entries_.resize(network.share().neurons().size());
 }
@@ -71,10 +71,13 @@ Bytes SourceTraces::list_by_type(Rank rank) const {
   for (std::uint32_t nth = 0; nth < network_.share().size(); ++nth) {
     const SourceId source = network_.placement().source_at(rank, nth);
     for (const Entry& entry : entries_[network_.share().position_of(source)]) {
-      const SynapseType type = network_.row_types().of(entry.type);  // equal types have equal traces
-      ByteWriter out(lists[type]);
-      out.put(source);
-      write_trace(type, entry.trace, out);
+      // Equal types have equal traces.
+      for (const SynapseType row_type : network_.row_types().all_of(entry.type)) {
+        ByteWriter out(lists[row_type]);
+        out.varint(row_type);
+        out.put(source);
+        write_trace(entry.type, entry.trace, out);
+      }
     }
   }
   Bytes all;
@@ -93,10 +96,11 @@ void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
     for_own_rows(worker, [&](SynapseType type, const Row& row) {
       ByteReader& cursor = cursors[network_.placement().rank_of(row.source)];
       for (ByteReader in = cursor; !in.empty(); cursor = in) {
+        const auto row_type = static_cast<SynapseType>(in.varint());
         const auto source = in.get<SourceId>();
         SourceTrace trace;
-        const auto order =
-            std::pair(read_trace(network_.model(), in, trace), source) <=> std::pair(type, row.source);
+        read_trace(network_.model(), in, trace);
+        const auto order = std::pair(row_type, source) <=> std::pair(type, row.source);
         if (std::is_eq(order)) network_.stores()[type].traces()[row.id] = trace;
         if (std::is_gteq(order)) break;
       }

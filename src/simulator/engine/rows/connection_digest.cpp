@@ -56,7 +56,8 @@ HWY_EXPORT(sum_products);
 Digest digest_of(const ConnectionBatch& batch, std::span<const SourceId> targets) {
   Column<SourceId> neurons;
   for (std::size_t i = 0; i < batch.targets.size(); ++i) neurons[i] = targets[batch.targets[i]];
-  return HWY_DYNAMIC_DISPATCH(sum_products)(batch, neurons.data()) * (mix(batch.type) | 1);
+  return HWY_DYNAMIC_DISPATCH(sum_products)(batch, neurons.data()) *
+         (mix(digest_key(batch.type, batch.port)) | 1);
 }
 
 }  // namespace spikemux::sim

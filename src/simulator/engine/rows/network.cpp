@@ -32,9 +32,9 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   std::optional<SourceBins> bins(std::in_place, model, row_types_, share_);
   const Step longest_delay = count_connections(workers, *bins);
   exchange_.assign_slots();
-  geometry_.emplace(
-      InputGeometry::Process{share_.largest(), workers.size(), model.interval_steps, longest_delay},
-      exchange_.sharing(), grid_, options.delivery);
+  geometry_.emplace(InputGeometry::Process{share_.largest(), workers.size(), model.interval_steps,
+                                           longest_delay, PortCounts(model)},
+                    exchange_.sharing(), grid_, options.delivery);
   for (SynapseType type = 0; type < row_types_.size(); ++type) {
     const SynapseType model_type = row_types_.model_type(type);
     const SynapseTypeSpec& spec = model.synapse_types[model_type];
@@ -235,6 +235,13 @@ std::uint64_t Network::synapses() const {
   std::uint64_t sum = 0;
   for (SynapseType type = 0; type < stores_.size(); ++type) sum += exchange_.slot_count(type);
   return sum;
+}
+
+std::vector<double> Network::synapses_by_port() const {
+  std::vector<double> sums(ports_of(model_));
+  for (SynapseType type = 0; type < stores_.size(); ++type)
+    sums[row_types_.port(type)] += static_cast<double>(exchange_.slot_count(type));
+  return sums;
 }
 
 std::uint64_t Network::bytes() const {

@@ -50,6 +50,7 @@ class Network {
   /// This process's term of the wiring's digest.
   Digest digest() const { return digest_; }
   std::uint64_t synapses() const;
+  std::vector<double> synapses_by_port() const;
   std::uint64_t bytes() const;
 
  private:

@@ -55,7 +55,7 @@ namespace spikemux::sim {
 HWY_EXPORT(select_by_delay);
 
 void RowFiler::file(const ConnectionBatch& batch, const Take& take) {
-  const SynapseType row_type = row_types_.of(batch.type);
+  const SynapseType row_type = row_types_.of(batch.type, batch.port);
   const std::optional<SynapseType> late_part = row_types_.late_part_of(row_type);
   if (!late_part) return take(row_type, batch);
 
@@ -64,6 +64,7 @@ void RowFiler::file(const ConnectionBatch& batch, const Take& take) {
     if (size == 0) return;
     const std::size_t with_values = batch.weights.empty() ? 0 : size;
     take(part, {batch.type,
+                batch.port,
                 {part_.sources.data(), size},
                 {part_.targets.data(), with_values},
                 {part_.weights.data(), with_values},

@@ -35,7 +35,7 @@ struct SourceSpan {
 std::vector<SourceSpan> spans_by_type(const Model& model, const RowTypes& row_types) {
   std::vector<SourceSpan> spans(row_types.size());
   for (const Projection& projection : model.projections) {
-    const SynapseType type = row_types.of(projection.type);
+    const SynapseType type = row_types.of(projection);
     const NeuronRange sources = projection.sources;
     if (sources.size == 0) continue;
     spans[type] = {std::min(spans[type].lowest, sources.first),

@@ -47,8 +47,9 @@ std::vector<Volley> BranchItems::gather_spikes_in_flight(const Placement& placem
     saved_.read(id, item);
     ByteReader in(item);
     in.array<double>();
-    SavedNeuron::read(*population_of(model_, id).model, in);
-    take_pending_input(in);
+    const NeuronShape shape = population_of(model_, id).shape();
+    SavedNeuron::read(shape, in);
+    take_pending_input(shape.ports, in);
     if (!in.empty()) own.load(0, id, now, in);
   }
   std::vector<Volley> all;
@@ -69,13 +70,13 @@ void BranchItems::read(SourceId neuron, Bytes& item) {
   if (synapses_) synapses_->scale(neuron, learned);
   out.array(learned);
 
-  const NeuronModel& neuron_model = *population_of(model_, neuron).model;
-  SavedNeuron state = SavedNeuron::read(neuron_model, in);
-  if (neuron_model.variables > 0) set_neuron(neuron, state);
+  const NeuronShape shape = population_of(model_, neuron).shape();
+  SavedNeuron state = SavedNeuron::read(shape, in);
+  if (shape.variables() > 0) set_neuron(neuron, state);
   if (synapses_) synapses_->add_input(neuron, in, state.inherited);
-  state.write(neuron_model, out);
+  state.write(shape, out);
 
-  synapses_ ? StoredInput::save_nothing(out) : out.raw(take_pending_input(in));
+  synapses_ ? StoredInput::save_nothing(shape.ports, out) : out.raw(take_pending_input(shape.ports, in));
   if (has_traces_) copy_traces(in, out);
   if (has_traces_ || !synapses_) out.raw(in.rest());
 }

@@ -1,6 +1,7 @@
 #include "simulator/engine/state/connection_lists.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace spikemux::sim {
 
@@ -9,7 +10,8 @@ std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
   std::vector<std::vector<Connection>> lists(neurons.size());
   wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
     for (std::size_t i = 0; i < batch.sources.size(); ++i) {
-      lists[batch.targets[i]].push_back({batch.type, batch.sources[i], batch.delays[i], batch.weight(i)});
+      lists[batch.targets[i]].push_back(
+          {batch.type, batch.port, batch.sources[i], batch.delays[i], batch.weight(i)});
     }
   });
   for (std::vector<Connection>& list : lists) {
@@ -17,6 +19,14 @@ std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
         list, {}, [](const Connection& each) { return std::uint64_t{each.type} << 32 | each.source; });
   }
   return lists;
+}
+
+std::vector<std::size_t> stored_order(std::span<const Connection> list) {
+  std::vector<std::size_t> order(list.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto key = [&](std::size_t i) { return std::pair(list[i].type, list[i].port); };
+  if (!std::ranges::is_sorted(order, {}, key)) std::ranges::stable_sort(order, {}, key);
+  return order;
 }
 
 }  // namespace spikemux::sim

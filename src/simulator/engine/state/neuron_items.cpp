@@ -5,15 +5,17 @@
 
 namespace spikemux::sim {
 
-NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, PendingInput& input)
+NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input)
     : network_(network),
       share_(network.share()),
       workers_(workers),
       neurons_(neurons),
       input_(input),
-      stored_input_(network.geometry(), network.grid(), input),
       keeps_spikes_(spikes_give_input(network.model())),
-      scratch_(workers.size()) {}
+      scratch_(workers.size()) {
+  for (Port port = 0; port < input.size(); ++port)
+    stored_input_.emplace_back(network.geometry(), network.grid(), input[port]);
+}
 
 void NeuronItems::save(ItemWriter& items, bool is_brief) {
   const Step now = input_.now();
@@ -39,14 +41,19 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   ByteWriter out(item);
   out.array(weights);
   neurons_.tile_at(position).save(in_tile, out);
+  const Port ports = population_of(network_.model(), neuron).ports;
   if (saved_volleys_) {
-    StoredInput::save_nothing(out);
+    StoredInput::save_nothing(ports, out);
   } else {
     if (in_tile == 0) {
-      tile_input.resize(std::min<std::size_t>(geometry.tile_size(), share_.of_worker(worker).size() - index));
-      stored_input_.save(worker, position >> geometry.tile_bits, tile_input);
+      tile_input.resize(neurons_.tile_at(position).ports());
+      for (Port port = 0; port < tile_input.size(); ++port) {
+        tile_input[port].resize(
+            std::min<std::size_t>(geometry.tile_size(), share_.of_worker(worker).size() - index));
+        stored_input_[port].save(worker, position >> geometry.tile_bits, tile_input[port]);
+      }
     }
-    out.raw(tile_input[in_tile]);
+    for (Port port = 0; port < ports; ++port) out.raw(tile_input[port][in_tile]);
   }
   neurons_.traces().save(position, out);
   if (network_.learning_onto(position) > 0) neurons_.history()->save(position, out);
@@ -70,7 +77,8 @@ void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<doub
   ByteReader in(scratch_[worker].item);
   read_weight_list(in, weights);
   neurons_.tile_at(position).load(index % network_.geometry().tile_size(), in);
-  stored_input_.load(worker, position, in);
+  const Port ports = population_of(network_.model(), neuron).ports;
+  for (Port port = 0; port < ports; ++port) stored_input_[port].load(worker, position, in);
   neurons_.traces().load(position, in);
   if (network_.learning_onto(position) > 0) neurons_.history()->load(position, in);
   if (keeps_spikes_ && !in.empty()) {

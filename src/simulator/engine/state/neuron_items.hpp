@@ -1,8 +1,8 @@
 // A process's state as a checkpoint's items, one for each neuron.
 //
-// An item is the neuron's learning weights, its state, its pending sums, its traces and its history. If its
-// spikes in flight follow, they stand for all pending input, and there are no sums. A brief item has no
-// weights.
+// An item is the neuron's learning weights, its state, each port's pending sums, its traces and its history.
+// If its spikes in flight follow, they stand for all pending input, and there are no sums. A brief item has
+// no weights.
 #pragma once
 
 #include <atomic>
@@ -14,7 +14,7 @@ namespace spikemux::sim {
 
 class NeuronItems {
  public:
-  NeuronItems(Network& network, Workers& workers, Neurons& neurons, PendingInput& input);
+  NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input);
 
   /// All spikes must have passed their synapses.
   void save(ItemWriter& items, bool is_brief);
@@ -26,7 +26,7 @@ class NeuronItems {
  private:
   struct alignas(64) Scratch {
     Bytes item;
-    std::vector<Bytes> tile_input;  // of the tile that is being saved
+    std::vector<std::vector<Bytes>> tile_input;  // by port, of the tile that is being saved
   };
 
   void save_neuron(Worker worker, std::uint32_t index, std::span<const double> weights, ItemWriter& items);
@@ -36,8 +36,8 @@ class NeuronItems {
   const Share& share_;
   Workers& workers_;
   Neurons& neurons_;
-  PendingInput& input_;
-  StoredInput stored_input_;
+  PortInputs& input_;
+  std::vector<StoredInput> stored_input_;  // by port
   bool keeps_spikes_;
   std::atomic<Step> sums_loaded_at_ = 0;  // the spikes before that step are not known
   std::optional<std::vector<Volley>> saved_volleys_;

@@ -50,7 +50,7 @@ void OriginSynapses::scale(SourceId neuron, std::span<double> learned) const {
   std::vector<Connection> list = std::move(connections_onto(wiring_, {&neuron, 1}).front());
   if (list.size() != learned.size()) throw FormatError("a neuron's stored weights do not fit the model");
   std::ranges::stable_sort(list, {}, [&](const Connection& each) {
-    return std::pair(origin_.projections[each.type].type, each.source);
+    return std::tuple(origin_.projections[each.type].type, each.port, each.source);
   });
   for (std::size_t i = 0; i < list.size(); ++i) {
     for (const Gain& gain : branch_.origin->scalings[list[i].type]) learned[i] = gain.times(learned[i]);
@@ -61,7 +61,7 @@ double* OriginSynapses::planes_of(Step arrival, bool inhibitory, Sums& sums) con
   return &sums.try_emplace(arrival, 2 * grid_.planes()).first->second[inhibitory ? grid_.planes() : 0];
 }
 
-void OriginSynapses::pass_spikes(SourceId neuron, Sums& sums) const {
+void OriginSynapses::pass_spikes(SourceId neuron, std::span<Sums> sums) const {
   const bool counts_spikes = population_of(origin_, neuron).model->counts_spikes;
   wiring_.draw({&neuron, 1}, Detail::all, [&](const ConnectionBatch& batch) {
     const bool has_doubles = grid_.has_doubles(origin_.projections[batch.type].type);
@@ -75,7 +75,7 @@ void OriginSynapses::pass_spikes(SourceId neuron, Sums& sums) const {
                      std::ranges::upper_bound(first, in_flight_.end(), first->source, {}, &Volley::source))) {
         const Step arrival = volley.step + batch.delays[i];
         if (arrival <= step_) continue;
-        double* planes = planes_of(arrival, !counts_spikes && weight < 0, sums);
+        double* planes = planes_of(arrival, !counts_spikes && weight < 0, sums[batch.port]);
         for (std::uint32_t nth = 0; nth < volley.count; ++nth)
           grid_.add(counts_spikes ? 1 : weight, planes, 1);
       }
@@ -83,11 +83,19 @@ void OriginSynapses::pass_spikes(SourceId neuron, Sums& sums) const {
   });
 }
 
-void OriginSynapses::add_input(SourceId neuron, ByteReader& saved, std::vector<StepInput>& inputs) const {
-  Sums sums;
-  while (const auto sum = read_stored_sum(grid_.planes(), max_delay_steps, saved))
-    planes_of(step_ + sum->ahead, sum->inhibitory, sums)[sum->plane] += sum->value;
+void OriginSynapses::add_input(SourceId neuron, ByteReader& saved,
+                               std::vector<std::vector<StepInput>>& inputs) const {
+  std::vector<Sums> sums(population_of(origin_, neuron).ports);
+  for (Sums& own : sums) {
+    while (const auto sum = read_stored_sum(grid_.planes(), max_delay_steps, saved))
+      planes_of(step_ + sum->ahead, sum->inhibitory, own)[sum->plane] += sum->value;
+  }
   if (!in_flight_.empty()) pass_spikes(neuron, sums);
+  inputs.resize(sums.size());
+  for (Port port = 0; port < sums.size(); ++port) add_totals(neuron, sums[port], inputs[port]);
+}
+
+void OriginSynapses::add_totals(SourceId neuron, Sums& sums, std::vector<StepInput>& inputs) const {
   std::map<Step, StepInput, std::greater<>> totals;
   for (const StepInput& input : inputs) totals[input.step] = input;
   for (auto& [arrival, planes] : sums) {

@@ -20,15 +20,18 @@ class OriginSynapses {
   /// Multiplies each of a neuron's learned weights by its projection's learned_scalings().
   void scale(SourceId neuron, std::span<double> learned) const;
 
-  /// Reads the pending sums of the neuron's item, and adds them and the spikes in flight to `inputs`.
-  void add_input(SourceId neuron, ByteReader& sums, std::vector<StepInput>& inputs) const;
+  /// Reads the pending sums of the neuron's item, and adds them and the spikes in flight to `inputs`, by
+  /// port.
+  void add_input(SourceId neuron, ByteReader& sums, std::vector<std::vector<StepInput>>& inputs) const;
 
  private:
   /// By step of arrival: the excitatory sum's planes, then the inhibitory one's.
   using Sums = std::map<Step, std::vector<double>>;
 
   double* planes_of(Step arrival, bool inhibitory, Sums& sums) const;
-  void pass_spikes(SourceId neuron, Sums& sums) const;
+  /// `sums` are by port.
+  void pass_spikes(SourceId neuron, std::span<Sums> sums) const;
+  void add_totals(SourceId neuron, Sums& sums, std::vector<StepInput>& inputs) const;
 
   const Model& branch_;
   const Model& origin_;

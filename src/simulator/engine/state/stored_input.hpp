@@ -1,4 +1,5 @@
-// Pending input as a checkpoint holds it: for each neuron its sums that are not zero, in no layout's terms.
+// Pending input as a checkpoint holds it: for each port of a neuron its sums that are not zero, in no
+// layout's terms.
 #pragma once
 
 #include <optional>
@@ -19,13 +20,17 @@ struct StoredSum {
 /// The next of a neuron's sums on a grid of so many planes. Empty after the last.
 std::optional<StoredSum> read_stored_sum(std::size_t planes, Step max_delay, ByteReader& in);
 
+/// Of one port.
 class StoredInput {
  public:
   StoredInput(const InputGeometry& geometry, const InputGrid& grid, PendingInput& input);
 
   /// Fills `neurons`, which has an element for each of the tile's.
   void save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const;
-  static void save_nothing(ByteWriter& out) { out.varint(0); }
+  /// For all ports of a neuron.
+  static void save_nothing(Port ports, ByteWriter& out) {
+    for (Port port = 0; port < ports; ++port) out.varint(0);
+  }
   /// Adds what save() gave for one neuron.
   void load(Worker worker, std::uint32_t position, ByteReader& in) const;
 

@@ -24,7 +24,7 @@ void for_own_learning_rows(Network& network, Worker worker,
     network.for_own_rows(worker, type, [&](const Row& row) {
       const RowSpike whole{row};
       network.unpack(worker, type, {&whole, 1}, batch);
-      visit({type,
+      visit({network.row_types().model_type(type),
              row.source,
              {batch.positions.data(), batch.size},
              {batch.delays.data(), batch.size},
@@ -105,7 +105,8 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
     if (weights.empty()) return;
     const auto lists =
         connections_onto(wiring, network.share().neurons().subspan(position_of(network, worker, index), 1));
-    std::ranges::transform(lists.front(), weights.begin(), &Connection::weight);
+    std::ranges::transform(stored_order(lists.front()), weights.begin(),
+                           [&](std::size_t i) { return lists.front()[i].weight; });
   });
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "simulator/engine/state/connection_lists.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -13,9 +15,10 @@ std::span<const Place> part_for(Worker worker, Worker workers, std::span<const P
   return places.subspan(first, places.size() * (worker + 1) / workers - first);
 }
 
-/// The slots of one type's synapses onto some neurons: each neuron's by source, and then as they were drawn.
-struct SampledSlots {
-  SampledSlots(Network& network, Workers& workers, SynapseType row_type, const NeuronSet& targets) {
+/// The weights of one type's synapses onto some neurons: each neuron's by source, and then as they were
+/// drawn.
+struct SampledWeights {
+  SampledWeights(Network& network, Workers& workers, SynapseType type, const NeuronSet& targets) {
     const Share& share = network.share();
     std::vector<std::uint32_t> place_at(share.neurons().size(), none);  // by position
     std::size_t room = 0;                                               // for all that learn
@@ -31,14 +34,26 @@ struct SampledSlots {
       }
     }
     if (places.empty()) return;
-    slots = LargeArray<Slot>(room);
+    weights = std::vector<const double*>(room);
     LargeArray<SourceId> sources(room);
-    workers.run([&](Worker worker) { find(network, worker, row_type, place_at, sources); });
-    workers.run([&](Worker worker) { sort(part_for(worker, workers.size(), places), sources); });
+    const auto row_types = network.row_types().all_of(type);
+    for (const SynapseType row_type : row_types) {
+      const std::vector<Place> before = places;
+      workers.run([&](Worker worker) { find(network, worker, row_type, place_at, sources); });
+      workers.run([&](Worker worker) {
+        for (const Place& place : part_for(worker, workers.size(), places))
+          sort(place.first + before[&place - places.data()].count, place.first + place.count, sources);
+      });
+    }
+    if (row_types.size() == 1) return;
+    workers.run([&](Worker worker) {
+      for (const Place& place : part_for(worker, workers.size(), places))
+        merge_ports(network.wiring(), type, place);
+    });
   }
 
-  void find(const Network& network, Worker worker, SynapseType row_type,
-            std::span<const std::uint32_t> place_at, LargeArray<SourceId>& sources) {
+  void find(Network& network, Worker worker, SynapseType row_type, std::span<const std::uint32_t> place_at,
+            LargeArray<SourceId>& sources) {
     DeliveryBatch batch;
     network.for_own_rows(worker, row_type, [&](const Row& row) {
       const RowSpike whole = {row};
@@ -48,26 +63,31 @@ struct SampledSlots {
         Place& place = places[place_at[batch.positions[i]]];
         const std::size_t at =
             place.first + std::atomic_ref(place.count).fetch_add(1, std::memory_order_relaxed);
-        slots[at] = row.first + i;
+        weights[at] = network.stores()[row_type].learned(row.first + i);
         sources[at] = row.source;
       }
     });
   }
 
-  void sort(std::span<const Place> own, const LargeArray<SourceId>& sources) {
-    std::vector<std::pair<SourceId, Slot>> list;
-    for (const Place& place : own) {
-      list.clear();
-      for (std::size_t at = place.first; at < place.first + place.count; ++at)
-        list.emplace_back(sources[at], slots[at]);
-      std::ranges::sort(list);
-      for (std::size_t i = 0; i < list.size(); ++i) slots[place.first + i] = list[i].second;
-    }
+  void sort(std::size_t first, std::size_t end, const LargeArray<SourceId>& sources) {
+    std::vector<std::pair<SourceId, const double*>> list;
+    for (std::size_t at = first; at < end; ++at) list.emplace_back(sources[at], weights[at]);
+    std::ranges::sort(list);
+    for (std::size_t i = 0; i < list.size(); ++i) weights[first + i] = list[i].second;
+  }
+
+  /// The weights come port by port. Only the wiring knows in which order a source's were drawn.
+  void merge_ports(const Wiring& wiring, SynapseType type, const Place& place) {
+    std::vector<Connection> list = std::move(connections_onto(wiring, {&place.neuron, 1}).front());
+    std::erase_if(list, [&](const Connection& each) { return each.type != type; });
+    const std::vector<const double*> by_port(&weights[place.first], &weights[place.first] + place.count);
+    for (std::size_t next = 0; const std::size_t i : stored_order(list))
+      weights[place.first + i] = by_port[next++];
   }
 
   static constexpr std::uint32_t none = ~0U;
   std::vector<Place> places;
-  LargeArray<Slot> slots;
+  std::vector<const double*> weights;
 };
 
 }  // namespace
@@ -87,10 +107,9 @@ WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& 
   for (const Recorder& recorder : network.model().recorders) {
     const auto add = [&](const WeightSampler& sampler) {
       if (!learns(network.model().synapse_types[sampler.type])) return;
-      const SynapseType row_type = network.row_types().of(sampler.type);
-      SampledSlots found(network, workers, row_type, recorder.neurons);
+      SampledWeights found(network, workers, sampler.type, recorder.neurons);
       SampleFrames* frames = found.places.empty() ? nullptr : &store.add(recorder, std::move(found.places));
-      samplers_.push_back({&recorder, &network.stores()[row_type], frames, std::move(found.slots)});
+      samplers_.push_back({&recorder, frames, std::move(found.weights)});
     };
     std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
   }
@@ -103,7 +122,7 @@ void WeightSamplers::sample(Step step) {
     workers_.run([&](Worker worker) {
       for (const Place& place : part_for(worker, workers_.size(), sampler.frames->places())) {
         for (std::size_t at = place.first; at < place.first + place.count; ++at)
-          values[at] = *sampler.synapses->learned(sampler.slots[at]);
+          values[at] = *sampler.weights[at];
       }
     });
   }

@@ -20,9 +20,8 @@ class WeightSamplers {
  private:
   struct Sampler {
     const Recorder* recorder;
-    const SynapseStore* synapses;
-    SampleFrames* frames;    ///< Null if this process has none of its synapses.
-    LargeArray<Slot> slots;  ///< Of the weight at each place of a frame.
+    SampleFrames* frames;                ///< Null if this process has none of its synapses.
+    std::vector<const double*> weights;  ///< For each place of a frame.
   };
 
   Workers& workers_;

@@ -79,7 +79,8 @@ class StoredWeights {
       weights.resize(before[nth] + lists[nth].size() + after[nth]);
       stored.copy_weights(weights);
       if (origin_) origin_->scale(targets[nth], weights);
-      for (std::size_t i = 0; i < lists[nth].size(); ++i) lists[nth][i].weight = weights[before[nth] + i];
+      for (std::size_t next = before[nth]; const std::size_t i : stored_order(lists[nth]))
+        lists[nth][i].weight = weights[next++];
       if (replayed) replayed->load(nth, stored.history);
     }
   }

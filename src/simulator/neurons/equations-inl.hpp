@@ -1,9 +1,9 @@
-// What all integrate-and-fire models share: threshold, reset and refractory time.
-#if defined(SPIKEMUX_NEURONS_MEMBRANE_INL) == defined(HWY_TARGET_TOGGLE)
-#ifdef SPIKEMUX_NEURONS_MEMBRANE_INL
-#undef SPIKEMUX_NEURONS_MEMBRANE_INL
+// What the equations of all neuron models are written with.
+#if defined(SPIKEMUX_NEURONS_EQUATIONS_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef SPIKEMUX_NEURONS_EQUATIONS_INL
+#undef SPIKEMUX_NEURONS_EQUATIONS_INL
 #else
-#define SPIKEMUX_NEURONS_MEMBRANE_INL
+#define SPIKEMUX_NEURONS_EQUATIONS_INL
 #endif
 
 #include "simulator/neurons/neuron_model.hpp"
@@ -16,33 +16,22 @@ namespace spikemux::sim::HWY_NAMESPACE {
 // The equations serve any number of lanes; the reference uses one. In them, c[index] is a vector of a
 // coefficient, and x[index] one of a variable.
 
-/// What reaches the neurons in one step.
+/// What reaches the neurons in one step. A model with ports gets its weights port by port instead.
 template <class D>
 struct Arrivals {
   hn::Vec<D> step;
   hn::Vec<D> excitatory;  ///< The sum of the positive weights ...
   hn::Vec<D> inhibitory;  ///< ... and that of the negative ones.
-  hn::Vec<D> bias;        ///< coefficient::current_gain times the current from I_e and stimuli.
+  hn::Vec<D> current;     ///< From stimuli, in pA.
+  hn::Vec<D> bias;        ///< coefficient::current_gain times that and I_e.
   hn::Mask<D> refractory;
 };
 
-template <class Model, class D>
-using Variables = std::array<hn::Vec<D>, Model::variables>;
+/// Of a model, or of one of its ports.
+template <class Part, class D>
+using Variables = std::array<hn::Vec<D>, Part::variables>;
 
 inline constexpr Recordable membrane_potential = {"V_m", "mV", variable::potential, coefficient::resting};
-
-/// The common coefficients, but for the bias. `p` gives a parameter's value.
-template <class P>
-GivenCoefficients membrane_coefficients(const P& p, double current_gain) {
-  using Common = CommonParameters;
-  GivenCoefficients c;
-  c[coefficient::current_gain] = current_gain;
-  c[coefficient::resting] = p[Common::E_L];
-  c[coefficient::threshold] = p[Common::V_th] - p[Common::E_L];
-  c[coefficient::reset] = p[Common::V_reset] - p[Common::E_L];
-  c[coefficient::refractory_steps] = p[Common::t_ref];
-  return c;
-}
 
 /// The bias while stimuli give a current. It has the bits of coefficient::bias where that is 0.
 template <class C, class V>
@@ -61,25 +50,14 @@ HWY_INLINE V at_least(V value, V lowest) {
 #endif
 }
 
-/// Makes `step` and returns the lanes that reach the threshold. The caller passes them to fire().
-template <class Model, class D, class C, class V = hn::Vec<D>>
+/// Makes `step` and returns the lanes that fire. The caller passes them to Model::reset(). For a model with
+/// ports it adds a function, which calls its argument with each port's coefficients, variables and two sums.
+template <class Model, class D, class C, class... Ports, class V = hn::Vec<D>>
 HWY_INLINE hn::Mask<D> advance_neuron(D d, const C& c, Variables<Model, D>& x, V step, V excitatory,
-                                      V inhibitory, V bias) {
-  using variable::potential;
-  const auto refractory = hn::Le(step, x[variable::refractory_until]);
-  const V free_potential =
-      Model::advance(d, c, x, Arrivals<D>{step, excitatory, inhibitory, bias, refractory});
-  const V held = requires { Model::holds_at_reset; }
-  ? c[coefficient::reset] : x[potential];
-  x[potential] = hn::IfThenElse(refractory, held, free_potential);
-  return hn::Ge(x[potential], c[coefficient::threshold]);
-}
-
-template <class C, class X, class M, class V>
-HWY_INLINE void fire(const C& c, X& x, M fires, V step) {
-  using variable::potential, variable::refractory_until;
-  x[potential] = hn::IfThenElse(fires, c[coefficient::reset], x[potential]);
-  x[refractory_until] = hn::IfThenElse(fires, step + c[coefficient::refractory_steps], x[refractory_until]);
+                                      V inhibitory, V current, V bias, const Ports&... each_port) {
+  const Arrivals<D> input{step,    excitatory, inhibitory,
+                          current, bias,       hn::Le(step, x[variable::refractory_until])};
+  return Model::fires(c, x, Model::advance(d, c, x, input, each_port...), input);
 }
 
 /// Left alone, a silent neuron's variables would end as denormal numbers, which are slow, and stay there.
