@@ -46,7 +46,7 @@ bool Vouching::has_failed(Machine newcomer) const {
 // Each member begins with its own next machine, so that a thousand do not all call the same one.
 MachineSet Vouching::next_to_ask(std::size_t count) const {
   MachineSet in_turn = own_.history.latest().machines;
-  std::ranges::rotate(in_turn, std::ranges::upper_bound(in_turn, self_));
+  std::rotate(in_turn.begin(), std::ranges::upper_bound(in_turn, self_), in_turn.end());
   MachineSet machines;
   for (const Machine machine : in_turn) {
     if (machines.size() < count && answer_to(own_.question, machine) == nullptr && !is_on_own_disk(machine))
