@@ -23,3 +23,5 @@ An expected failure in `tests/cli/test_edge_titles.py` shows it.
 rows under the rules of 0.4.0. `tests/cli/test_stored_edges.py` goes on with a folder of that release.
 
 For unknown titles: `TitlesThatMayMakeUpForRowNamesAreRefused` and `tests/cli/test_edge_titles.py`.
+
+**Mended** in 0.6.0: [the grammar](edge-grammar.md) refuses such a file. The test is now `tests/model/edge_grammar_test.cpp`.

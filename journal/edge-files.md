@@ -26,3 +26,5 @@ default, since `wieght` would otherwise pass as an extra column.
 
 **Model files.** toml++ is compiled in with `from_chars` switched on. Debian's build goes through streams, whose 17
 digits would turn 0.1 into 0.10000000000000001 in a run's copy of its model.
+
+Since 0.6.0 the reader is that of [edge-grammar.md](edge-grammar.md), and a run keeps the rows in binary.

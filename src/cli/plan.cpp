@@ -10,6 +10,7 @@
 #include "launch/rehearsal/assumed_layout.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
+#include "simulator/model/edge_file.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -17,7 +18,7 @@ namespace {
 void print_json(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
                 double rate_hz) {
   const auto whole = [](double value) { return std::llround(std::min(value, 9e18)); };
-  const nlohmann::ordered_json json = {
+  nlohmann::ordered_json json = {
       {"neurons", model.neurons()},
       {"synapses", whole(plan.synapses)},
       {"interval_steps", model.interval_steps},
@@ -39,7 +40,9 @@ void print_json(const sim::Model& model, const launch::AssumedLayout& layout, co
       {"entries_per_interval", plan.entries},
       {"bytes_per_interval", plan.entry_bytes},
   };
-  fmt::print("{}\n", json.dump(2));
+  for (const sim::RowCount& count : sim::count_edge_rows(model))
+    json["edge_files"].push_back({{"file", count.file.string()}, {"rows", count.rows}});
+  fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 void print_text(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
@@ -47,6 +50,7 @@ void print_text(const sim::Model& model, const launch::AssumedLayout& layout, co
   const auto row = [](std::string_view name, double bytes) {
     fmt::print("  {:<24}{:>10}\n", name, launch::size_text(bytes));
   };
+  for (const sim::RowCount& count : sim::count_edge_rows(model)) fmt::print("{}\n", count.text());
   fmt::print("{} neurons, {:.4g} synapses\n{}\n\nThe largest process:\n", model.neurons(), plan.synapses,
              layout.text());
   row("synapses", plan.synapse_bytes);

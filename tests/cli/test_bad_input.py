@@ -120,11 +120,13 @@ def test_run_overwrites_nothing(lab):
 
 
 @pytest.mark.parametrize(
-    "name, old, new", [("model.toml", "size = 13", "size = 14"), ("edges_0.csv", "63,5,", "63,6,")]
+    "name, old, new",
+    [("model.toml", b"size = 13", b"size = 14"), ("edges_0.rows", b"?\0\0\0\5", b"?\0\0\0\6")],
 )
 def test_an_edited_copy_of_the_model_is_refused(lab, name, old, new):
     lab.call("run", MODEL, "--out", "run")
-    edit(lab.path / "run/model" / name, old, new)
+    file = lab.path / "run/model" / name
+    file.write_bytes(file.read_bytes().replace(old, new))
     assert f"{name} was changed" in lab.call("resume", "run", "--duration", 300, expect=2).stderr
 
 

@@ -7,16 +7,16 @@ from cluster import Cluster
 from lab import send, until
 
 DAMAGES = {
-    "row": lambda text: "".join(text.splitlines(keepends=True)[:-1]),
-    "garbage": lambda text: text + "1,x\n",
+    "row": lambda rows: rows[:-48] + rows[-24:],
+    "garbage": lambda rows: rows + b"1,x\n",
 }
 
 
 def damage(lab, folder, kind):
-    file = lab.path / folder / "model/edges_0.csv"
-    whole = file.read_text()
-    file.write_text(DAMAGES[kind](whole))
-    return lambda: file.exists() and file.read_text() == whole
+    file = lab.path / folder / "model/edges_0.rows"
+    whole = file.read_bytes()
+    file.write_bytes(DAMAGES[kind](whole))
+    return lambda: file.exists() and file.read_bytes() == whole
 
 
 @pytest.mark.parametrize("kind", DAMAGES)
@@ -37,4 +37,4 @@ def test_one_machine_stops_with_a_fault(lab):
     run = lab.start_endless(2)
     damage(lab, "run", "row")
     send(run.status()["pids"][:1], signal.SIGKILL)
-    assert run.end() == 3 and "edges_0.csv was changed" in run.log
+    assert run.end() == 3 and "edges_0.rows was changed" in run.log

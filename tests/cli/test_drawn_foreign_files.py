@@ -14,7 +14,7 @@ NAMES = [
     *NAMES_OF_A_RUN,
     *OTHER_NAMES,
     *("notes.txt", "run.json.bak", "report.json.tmp", "model.old/model.toml", "generation-x.json"),
-    *("status/rank-0", "status/launcher-0", "rendezvous", "model/edges_0.csv", "model/edges_9.csv.orig"),
+    *("status/rank-0", "status/launcher-0", "rendezvous", "model/edges_0.rows", "model/edges_9.csv.orig"),
     *("record/notes.txt", "record/steps.spikes", "record/old/spikes.txt", "record/saved.running"),
     *("checkpoints/notes.txt", "checkpoints/step1/part0.state", "checkpoints/bases/notes.txt"),
     *("CHECKPOINT/notes.txt", "CHECKPOINT/part0.state.bak", "CHECKPOINT/plots/v.png"),
@@ -22,7 +22,7 @@ NAMES = [
 # Once a folder holds a run, these names are that run's.
 OWN = re.compile(
     r"(run|report|trace|machine-0|generation-1)\.json|lock|lock-probe|status(/(rank|launcher)-0)?|rendezvous"
-    r"|model(/model\.toml|/edges_0\.csv)?|model\.0\.tmp/.*"
+    r"|model(/model\.toml|/edges_0\.rows)?|model\.0\.tmp/.*"
 )
 SCRATCH = ("lock", "status", "rendezvous")
 
@@ -67,7 +67,7 @@ def draw_command(draw, cluster, duration):
 def test_no_command_touches_what_is_not_the_runs(lab, draw):
     cluster = Cluster(lab, 2)
     folder = lab.path / "run"
-    plant(lab.path / "home", "table", "rank-0", "launcher-0", "model.toml", "edges_0.csv", "0", "notes/0")
+    plant(lab.path / "home", "table", "rank-0", "launcher-0", "model.toml", "edges_0.rows", "0", "notes/0")
     lab.call("run", MODEL, "--out", "warm", "--audit", "--duration", 9)
     outside = [snapshot(lab.path / name) for name in ("home", "warm")]
     if draw.random() < 0.5:

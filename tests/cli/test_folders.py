@@ -111,7 +111,7 @@ def test_a_damaged_list_of_hosts_is_not_guessed(lab):
     cluster.finish()
 
 
-@pytest.mark.parametrize("name, status", [("run.json", 0), ("model/edges_0.csv", 3)])
+@pytest.mark.parametrize("name, status", [("run.json", 0), ("model/edges_0.rows", 3)])
 def test_damage_beside_the_record_during_a_run(lab, name, status):
     run = lab.start("run", MODEL, "--out", "run", "--audit", "--duration", 3000, "--checkpoint-every", 30)
     until(lambda: list((lab.path / "run").glob("record/saved*")), "the run to go")

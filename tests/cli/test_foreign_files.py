@@ -78,7 +78,7 @@ def test_the_users_files_in_a_runs_folder_stay(lab):
     cluster = Cluster(lab, 2)
     assert [run.end() for run in [cluster.run(each) for each in cluster.all]] == [0, 0]
     files = [file for folder in cluster.folders for file in plant(lab.path / folder, *OTHER_NAMES)]
-    (lab.path / "disk1/model/edges_0.csv").write_text("damaged")
+    (lab.path / "disk1/model/edges_0.rows").write_text("damaged")
     cluster.finish()
     assert [task.end() for task in [start_task(lab, i, 2, "resume", "run") for i in range(2)]] == [0, 0]
     lab.call("resume", "run", "--hosts", "localhost")

@@ -365,7 +365,7 @@ def test_a_report_that_cannot_be_examined_is_replaced(lab):
 def test_a_copy_of_the_model_that_cannot_be_read_is_fetched_again(lab):
     cluster = Cluster(lab, 2)
     assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]
-    broken = lab.path / "disk1/model/edges_0.csv"
+    broken = lab.path / "disk1/model/edges_0.rows"
     broken.unlink()
     broken.mkdir()  # which opens, and fails to read
     cluster.finish(at_least=2000)

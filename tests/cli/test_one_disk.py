@@ -89,7 +89,7 @@ def test_any_file_of_an_earlier_releases_run_once_it_was_resumed(lab):
     try_each_file(lab, run_of_an_earlier_release)
 
 
-@pytest.mark.parametrize("name", ["run.json", "model/edges_0.csv"])
+@pytest.mark.parametrize("name", ["run.json", "model/edges_0.rows"])
 def test_a_resume_renews_a_damaged_spare(lab, name):
     plastic_run(lab)
     file = lab.path / "run" / name

@@ -232,7 +232,9 @@ def test_progress_is_a_plain_line_in_a_log(lab):
     run = lab.start_endless(1)  # A second rank that stalls would rightly add a line.
     run.when_logged(" left\n")
     assert re.fullmatch(
-        r"(spikemux: [\d.]+ of 100000000 ms, real-time factor .* saved until .* left\n)+", run.log
+        r"spikemux: read 12 rows of .*\n"
+        r"(spikemux: [\d.]+ of 100000000 ms, real-time factor .* saved until .* left\n)+",
+        run.log,
     )
 
 
@@ -242,7 +244,7 @@ def test_progress_stays_in_place_on_a_terminal(lab):
     run = lab.start("run", MODEL, "--out", "run", *ENDLESS, through=("sh", "-c", words))
     seen = bytearray()
     until(lambda: seen.extend(os.read(terminal, 4096)) or seen.count(b"real-time factor") >= 3)
-    assert b"\n" not in seen
+    assert seen.count(b"\n") == seen.count(b"edges.csv\r\n") == 1  # after the number of its rows
     run.stop()
 
 

@@ -8,6 +8,7 @@
 #include "launch/start/fit.hpp"
 #include "launch/start/session.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/model/edge_file.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -80,6 +81,7 @@ void Session::check_new_run() try {
     wanted.origins_run = branch_point_->run();
     wanted.restarts = wanted.origin->changes = branch_point_->restarts(request);
   }
+  if (speaks()) std::ranges::for_each(sim::count_edge_rows(model), say, &sim::RowCount::text);
   if (branch_point_ && speaks()) say(changes);
   wanted_ = std::move(wanted);
   request_ = std::move(request);

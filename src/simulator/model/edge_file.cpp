@@ -3,11 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
-#include "simulator/model/edge_columns.hpp"
-#include "simulator/model/edge_row_names.hpp"
+#include "simulator/model/edge_checks.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
+#include "simulator/model/neuron_set.hpp"
 #include "simulator/model/target_sample.hpp"
 
 namespace spikemux::sim {
@@ -16,29 +17,36 @@ namespace {
 /// The batch size is part of the digest's definition.
 constexpr std::size_t rows_per_batch = 4096;
 
-SourceId neuron_of(double id, std::string_view column, double neurons, const auto& table) {
-  if (id >= 1 && id <= neurons && id == static_cast<SourceId>(id)) return static_cast<SourceId>(id) - 1;
-  table.refuse(fmt::format("the {} {} is out of range: neuron ids are the whole numbers from 1 to {}", column,
-                           id, neurons));
+/// Whoever reads the row adds its place.
+struct BadRow : InputError {
+  using InputError::InputError;
+};
+
+SourceId look_up(std::uint32_t id, std::string_view column, const Model& model) {
+  if (const std::optional<SourceId> neuron = neuron_with_id(model, id)) return *neuron;
+  throw BadRow(fmt::format("the {} {} is out of range: {}", column, id, describe_ids_near(id, model)));
 }
 
-Edge edge_of(const EdgeTable::Row& row, const Model& model, const Projection& projection, const auto& table) {
-  const auto neurons = static_cast<double>(model.neurons());
-  const double step_ms = model.step_ms;
-  const double weight = projection.gain.times(row[EdgeTable::weight]);
-  const double delay_ms = row[EdgeTable::delay];
-  const double delay = delay_in_steps(delay_ms, step_ms);
-  if (!std::isfinite(row[EdgeTable::weight]))
-    table.refuse(fmt::format("the weight must be a finite number, not {}", row[EdgeTable::weight]));
-  if (!std::isfinite(delay_ms))
-    table.refuse(fmt::format("the delay must be a finite number, not {}", delay_ms));
-  if (!is_valid_weight(weight)) table.refuse(describe_bad_weight(weight));
-  if (!is_valid_delay(delay)) table.refuse(describe_bad_delay(delay_ms, step_ms));
-  const SourceId source = neuron_of(row[EdgeTable::source], "source", neurons, table);
-  const SourceId target = neuron_of(row[EdgeTable::target], "target", neurons, table);
-  const bool stays = stays_double(model, projection.type, population_of(model, target), weight);
-  return {source, target, (stays ? weight : static_cast<float>(weight)) + 0.0,  // -0 is a spelling of 0.
-          static_cast<Step>(delay)};
+SourceId neuron_of(std::uint32_t id, std::string_view column, const Model& model) {
+  const Population& last = model.populations.back();
+  return last.skipped_ids == 0 && id - 1 < last.last_id() ? id - 1 : look_up(id, column, model);
+}
+
+/// In place: copying a struct whose fields were just written stalls the processor.
+void make_edge(const EdgeRow& row, const Model& model, const Projection& projection, Edge& edge) {
+  const double weight = projection.gain.times(row.weight);
+  const double delay = delay_in_steps(row.delay_ms, model.step_ms);
+  if (!std::isfinite(row.weight))
+    throw BadRow(fmt::format("the weight must be a finite number, not {}", row.weight));
+  if (!std::isfinite(row.delay_ms))
+    throw BadRow(fmt::format("the delay must be a finite number, not {}", row.delay_ms));
+  if (!is_valid_weight(weight)) throw BadRow(describe_bad_weight(weight));
+  if (!is_valid_delay(delay)) throw BadRow(describe_bad_delay(row.delay_ms, model.step_ms));
+  edge.source = neuron_of(row.source, "source", model);
+  edge.target = neuron_of(row.target, "target", model);
+  const bool stays = stays_double(model, projection.type, population_of(model, edge.target), weight);
+  edge.weight = first_weight(stays ? weight : static_cast<float>(weight));
+  edge.delay = static_cast<Step>(delay);
 }
 
 Digest digest_of(std::span<const Edge> edges, Digest seed) {
@@ -48,65 +56,50 @@ Digest digest_of(std::span<const Edge> edges, Digest seed) {
     float weight;
     Step delay;
   };
-  std::vector<Rounded> rows;
-  rows.reserve(edges.size());
-  for (const Edge& edge : edges) {
-    rows.push_back({edge.source, edge.target, static_cast<float>(edge.weight), edge.delay});
-    if (rows.back().weight != edge.weight)
-      seed = mix(mix(seed + rows.size()) ^ std::bit_cast<Digest>(edge.weight));
+  std::vector<Rounded> rows(edges.size());
+  for (std::size_t at = 0; at < edges.size(); ++at) {
+    const Edge& edge = edges[at];
+    rows[at] = {edge.source, edge.target, static_cast<float>(edge.weight), edge.delay};
+    if (rows[at].weight != edge.weight) seed = mix(mix(seed + at + 1) ^ std::bit_cast<Digest>(edge.weight));
   }
   return checksum(std::as_bytes(std::span(rows)), seed);
-}
-
-/// For rows that were checked when they were stored.
-Digest stream_stored_edges(const Model& model, const Projection& projection,
-                           const std::function<void(std::span<const Edge>)>& take) {
-  struct {
-    std::string file;
-    std::uint64_t row = 0;
-    [[noreturn]] void refuse(std::string_view cause) const {
-      throw InputError(fmt::format("{}, row {}: {}", file, row, cause));
-    }
-  } place{projection.file.path.string()};
-  std::vector<Edge> batch;
-  Digest digest = 0;
-  const auto pass_on = [&] {
-    digest = digest_of(batch, digest);
-    take(batch);
-    batch.clear();
-  };
-  read_edge_rows(projection.file.path, projection.file.part, model.read_edge_text, [&](const EdgeRow& row) {
-    ++place.row;
-    batch.push_back(
-        edge_of({1.0 * row.source, 1.0 * row.target, row.weight, row.delay_ms}, model, projection, place));
-    if (batch.size() == rows_per_batch) pass_on();
-  });
-  if (!batch.empty()) pass_on();
-  return digest;
 }
 
 /// Returns the rows' digest.
 Digest stream_edges(const Model& model, const Projection& projection,
                     const std::function<void(std::span<const Edge>)>& take) {
-  if (model.read_edge_text || has_binary_rows(projection.file.path))
-    return stream_stored_edges(model, projection, take);
-  EdgeTable table(projection.file.path, model.edition, projection.file.part);
-  RowNameCheck row_names(table, static_cast<double>(model.neurons()));
-  ColumnCheck columns(model, model.synapse_types[projection.type], table);
+  const EdgeFile& file = projection.file;
   std::vector<Edge> batch;
+  std::uint64_t passed = 0;
   Digest digest = 0;
-  for (bool more = true; more; batch.clear()) {
-    EdgeTable::Row row;
-    while (batch.size() < rows_per_batch && (more = table.next(row))) {
-      batch.push_back(edge_of(row, model, projection, table));
-      columns.check_row(batch.back().target);
-      if (model.edition >= Release::v0_5_1) row_names.note_row(row);
-    }
-    if (batch.empty()) break;
+  const auto pass_on = [&] {
     digest = digest_of(batch, digest);
     take(batch);
+    passed += batch.size();
+    batch.clear();
+  };
+  const auto add = [&](const EdgeRow& row) {
+    if (batch.size() == rows_per_batch) pass_on();
+    make_edge(row, model, projection, batch.emplace_back());
+  };
+  if (model.read_edge_text || has_binary_rows(file.path)) {
+    try {
+      read_edge_rows(file.path, file.part, model.read_edge_text, add);
+    } catch (const BadRow& error) {
+      throw InputError(
+          fmt::format("{}, row {}: {}", file.path.string(), passed + batch.size(), error.what()));
+    }
+  } else {
+    EdgeText text(file.path, file.part);
+    EdgeChecks checks(model, projection, text);
+    try {
+      for (EdgeRow row; text.next(row); checks.check_row(batch.back().target)) add(row);
+    } catch (const BadRow& error) {
+      text.lines().refuse(error.what());
+    }
+    checks.finish();
   }
-  row_names.finish();
+  if (!batch.empty()) pass_on();
   return digest;
 }
 
@@ -138,7 +131,28 @@ NeuronRange neurons_within(Extremes<SourceId> ids) {
 
 void read_edge_rows(const std::filesystem::path& file, std::optional<ByteRange> part,
                     const EdgeRowReader& read_text, const TakeRow& take) {
-  has_binary_rows(file) ? read_binary_rows(file, part, take) : read_text(file, part, take);
+  if (has_binary_rows(file)) return read_binary_rows(file, part, take);
+  if (read_text) return read_text(file, part, take);
+  EdgeText text(file, part);
+  for (EdgeRow row; text.next(row);) take(row);
+}
+
+std::vector<RowCount> count_edge_rows(const Model& model) {
+  std::vector<RowCount> counts;
+  std::set<std::tuple<std::filesystem::path, std::uint64_t, std::uint64_t>> counted;
+  for (const Projection& projection : model.projections) {
+    const EdgeFile& file = projection.file;
+    const ByteRange part = file.part.value_or(ByteRange());
+    if (projection.rule != Rule::from_file || !counted.emplace(file.path, part.first, part.size).second)
+      continue;
+    const auto count = std::ranges::find(counts, file.path, &RowCount::file);
+    (count == counts.end() ? counts.emplace_back(RowCount{file.path}) : *count).rows += file.rows;
+  }
+  return counts;
+}
+
+std::string RowCount::text() const {
+  return fmt::format("read {} {} of {}", rows, rows == 1 ? "row" : "rows", file.string());
 }
 
 void survey_edges(const Model& model, Projection& projection) {

@@ -6,7 +6,7 @@
 //   them, the same command is recognised when the origin is gone.
 // - saved-with.toml has the values under which the checkpoint of a branch's first step was saved, and the
 //   initial values that the branch sets anew.
-// - edges_N_set.csv is an edge file that --set named, and which such a branch therefore keeps.
+// - edges_N_set.rows is an edge file that --set named, and which such a branch therefore keeps.
 // - recorded-before.toml: see recordings.hpp.
 #pragma once
 

@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 #include "simulator/model/document.hpp"
-#include "simulator/model/document_difference.hpp"
 #include "simulator/model/edge_store.hpp"
-#include "simulator/model/lineage.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/model/values.hpp"
@@ -56,32 +54,6 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   return std::move(draft.model);
 }
 
-/// Copies each edge file once, under a name that no other has, and points the document at the copies.
-std::vector<std::string> copy_edge_files(toml::table& document, const Path& from, const Path& to) {
-  std::vector<std::string> names;
-  std::map<std::pair<std::string, bool>, std::string> copies;
-  toml::array* projections = document["projection"].as_array();
-  if (projections == nullptr) return names;
-  for (toml::node& projection : *projections) {
-    auto* file = toml::node_view(projection)["file"].as_string();
-    if (file == nullptr) continue;
-    const bool is_set = is_from_option(*file) || is_set_edge_file(file->get());
-    const auto [copy, is_first] =
-        copies.emplace(std::pair(file->get(), is_set),
-                       fmt::format("edges_{}{}", copies.size(), is_set ? set_edges_ending : ".csv"));
-    if (is_first) {
-      const Path target = to / copy->second;
-      if (!exists(target) || !equivalent(from / file->get(), target)) {
-        remove(target);  // An earlier copy may be read-only, like its original.
-        copy_file(from / file->get(), target);
-      }
-      names.push_back(copy->second);
-    }
-    file->get() = copy->second;
-  }
-  return names;
-}
-
 }  // namespace
 
 Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
@@ -108,9 +80,7 @@ std::vector<std::string> copy_model(const Path& file, const ModelOverrides& over
   std::vector<std::string> names;
   try {
     create_directories(folder);
-    names = overrides.read_edge_text
-                ? store_edge_files(document, file.parent_path(), folder, overrides.read_edge_text)
-                : copy_edge_files(document, file.parent_path(), folder);
+    names = store_edge_files(document, file.parent_path(), folder, overrides.read_edge_text);
   } catch (const std::filesystem::filesystem_error& error) {
     throw DiskError(error.what());
   }

@@ -5,7 +5,7 @@
 #include <charconv>
 #include <sstream>
 
-#include "simulator/model/csv.hpp"
+#include "simulator/model/cells.hpp"
 #include "simulator/model/document_difference.hpp"
 #include "simulator/model/names.hpp"
 #include "spikemux/errors.hpp"
@@ -128,7 +128,8 @@ void apply_overrides(const ModelOverrides& overrides, toml::table& document) {
     if (equals == std::string_view::npos) {
       throw InputError(option + ": write KEY=VALUE, such as population.E.params.I_e=10");
     }
-    Assignment(option, trimmed(assignment.substr(0, equals)), trimmed(assignment.substr(equals + 1)))
+    Assignment(option, without_blanks(assignment.substr(0, equals)),
+               without_blanks(assignment.substr(equals + 1)))
         .apply(document);
   }
   if (overrides.duration_ms) {

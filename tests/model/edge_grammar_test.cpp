@@ -1,0 +1,345 @@
+// An edge file has one reading, or none.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <numeric>
+#include <random>
+
+#include "model/loading.hpp"
+#include "simulator/model/edge_file.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string header = "source,target,weight,delay\n";
+const std::string tabs = "source\ttarget\tweight\tdelay";
+const std::string semicolons = "source;target;weight;delay\n";
+
+class EdgeGrammar : public testing::Test {
+ protected:
+  using Cases = std::initializer_list<std::pair<std::string, std::string>>;
+
+  /// The rows, or why they are refused. Neurons 1 to 10 take currents, 11 to 15 are parrots, 16 takes
+  /// conductances and 17 jumps.
+  std::string read(const std::string& content, const std::string& type = "tired") {
+    write_file(folder_.path() / "e.csv", content);
+    std::string rows;
+    const std::string refusal = refusal_of([&] {
+      const Model model =
+          parse_model(two_populations +
+                          "[[population]]\nname = 'C'\nsize = 1\nmodel = 'iaf_cond_exp'\n"
+                          "[[population]]\nname = 'D'\nsize = 1\nmodel = 'iaf_psc_delta'\n"
+                          "[[synapse_type]]\nname = 'tired'\nmodel = 'tsodyks2_synapse'\nparams = { U = "
+                          "0.25, tau_fac = inf }\n"
+                          "[[projection]]\nrule = 'from_file'\nfile = 'e.csv'\nsynapse_type = '" +
+                          type + "'",
+                      folder_.path() / "m.toml");
+      read_edges(model, model.projections[0], [&](std::span<const Edge> edges) {
+        for (const Edge& edge : edges)
+          rows += fmt::format("{}>{} {} {};", edge.source + 1, edge.target + 1, edge.weight, edge.delay);
+      });
+    });
+    return refusal == "accepted" ? rows : refusal;
+  }
+
+  void expect_refused(Cases cases) {
+    for (const auto& [content, cause] : cases)
+      EXPECT_THAT(read(content), HasSubstr("e.csv:" + cause)) << content;
+  }
+
+ private:
+  test::Scratch folder_;
+};
+
+TEST_F(EdgeGrammar, TakesWhatPeopleAndProgramsSave) {
+  for (const char* saved : {
+           "\ufeffsource,target,weight,delay\r\n1,12,-2.5,1.45\r\n\r\n3,4,1000,0.3",
+           "source,target,weight,delay\r1,12,-2.5,1.45\r3,4,1000,0.3\r",
+           " Delay (ms) , WEIGHT , Target , Source \n 1.45 , -2.5 , 12 , 1 \n,,,\n0.3,+1e3,4,3,,\n",
+           "Edges of 17 neurons in 4 populations at 0.1 ms;;;\n\nsource;target;weight;delay\n"
+           "1;12;\u22122,5;1,45\n\"\";\"\";\"\";\"\"\n3;4;1000,000;0,3\n",
+           "source|target|weight_pA|delay_ms||\n1|12|-2.5|1.45||\n3|4|1000|.3\n",
+           "source,target,weight,delay\n1,12,\"-2,5\",\"1,45\"\n\"3\",\"4\",\"1000\",\"0,3\"\n",
+           "source target weight / pA delay ( ms ) synapse model\n1 12\t-2.5 1.45 tired\n3 4 1000 0.3 tired",
+           "source,target,weight,delay\n1,12,-2.5,1.45\n\ufefftarget;source;weight;delay\n4;3;1000;0.3\n",
+           // pandas
+           ",source,note,target,weight,delay\n0,1,\"a, \"\"b\"\"\",12,-2.5,1.45\n1,3,5\",4,1000.0,0.3\n",
+           ",delay,receptor,source,synapse_model,target,weight,x,U,port\n0,1.45,0,1,tired,12,-2.5,1.0,,0\n"
+           "1,0.3,0.0,3,\"tsodyks2_synapse_hpc\",4,1000,1,NaN,1\n",
+           // R
+           "\"\",\"source\",\"target\",\"weight\",\"delay\"\n\"1\",1,12,-2.5,1.45\n\"2\",3,4,1e+03,0.3\n",
+           "\"\";\"source\";\"target\";\"weight\";\"delay\"\n\"1\";1;12;-2,5;1,45\n\"2\";3;4;1000;3,0e-01\n",
+           "\"kind\" \"source\" \"target\" \"weight..pA.\" \"delay\"\n\"1\" \"a b\" 1 12 -2.5 1.45\n"
+           "\"kind\" \"source\" \"target\" \"weight..pA.\" \"delay\"\n\"1\" \"#c\" 3 4 1000 0.3\n",
+           "\"source\",\"target\",\"weight\",\"delay\",\"note\"\n\"1\",1,12,-2.5,1.45,\"\"\n\"2\",3,4,1000,0."
+           "3,\n",
+           // NumPy and MATLAB
+           "# source target weight delay\n1.0e+00 1.2e+01 -2.5e+00 1.45e+00\n  3.0   4.0  1.0e+03 3.0e-01\n",
+           "# source,target,weight,delay\n1.0e+00 1.2e+01 -2.5e+00 1.45e+00\n3.0 4.0 1.0e+03 3.0e-01\n",
+           "# source target weight delay distance\n1,12,-2.5,1.45,7\n3,4,1000,0.3,7\n",
+           "% source target weight delay\n  1.0e+00 12 -2.5 1.45\n% seed = 42\n 3 4 1000 0.3\n",
+           // Sentences that name the columns
+           "From source to target with weight and delay\n# "
+           "source,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
+           "# source to target, weight, delay (axonal "
+           "delay)\nsource,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
+           "# source,target,weight,delay\n# weight and delay by source and target\n1,12,-2.5,1.45\n"
+           "# source target weight(pA) delay(ms)\n3,4,1e3,.3",
+       }) {
+    EXPECT_EQ(read(saved), "1>12 -2.5 15;3>4 1000 3;") << saved;
+  }
+}
+
+TEST_F(EdgeGrammar, NeedsAHeaderThatItCanRead) {
+  expect_refused(
+      {{"", "1: there is no header"},
+       {"1,2,3,4\n", "1: there is no header"},
+       {"title\nsource,target,wieght,delay\n1,2,3,4", "2: the header has no column weight"},
+       {"source\ttarget\tsynaptic weight\tdelay\n1\t3\t4\t5\t1", "1: the header has no column weight"},
+       {"source,target,weight,delay,Weight_pA\n", "1: the header has more than one column weight"},
+       {std::string("\xff\xfes\0o\0", 6), "1: this is not text in UTF-8"},
+       {"source target weight delay s\n1 3 4 5 1", "1: the title 'delay s' cannot be read"},
+       {"# source,target,weight,delay (s)\n", "1: the title 'delay (s)' cannot be read"},
+       {header + "1,2,1,1\n# source target weight nA delay\n3,4,1,1", "3: the title 'weight nA'"},
+       {header + "1,2,1,1\nsource,target,weight,delay_s\n3,4,1,1", "3: the title 'delay_s'"}});
+  for (const char* unit : {"nA", "\u00b5V", "\u043d\u0410", "\u3381", "\uff4e\uff21"})
+    expect_refused({{fmt::format("source,target,weight ({}),delay\n1,2,1,1", unit), "1: the title"}});
+}
+
+TEST_F(EdgeGrammar, SkipsNoRowAboveTheHeader) {
+  const std::string with_text = "source,target,weight,delay,synapse_model\n";
+  expect_refused({{"1,2,3,4\n" + header + "1,2,3,4", "1: this may be a row, but the header is in line 2"},
+                  {"title\n1,2,3,4,tired\n" + with_text, "2: this may be a row"},
+                  {"1;2;3,5;4;tired\n" + with_text + "1,2,3,4,tired", "1: this may be a row"},
+                  {"a b c d e 1 2 3 4\na b c d e source target weight delay", "1: this may be a row"},
+                  {"#1f77b4,1,2,3,4\ncolour," + header, "1: this line may be a comment or a row"}});
+}
+
+TEST_F(EdgeGrammar, SkipsNoRowThatBeginsLikeAComment) {
+  const std::string cause = "3: this line may be a comment or a row";
+  for (const char* cell : {"#N/A", "#NV", "#WERT!", "#SPILL!", "#\u041d/\u0414", "####", "# NV"}) {
+    for (const char* rest : {";3;87,5;1,5", ";#NV;#NV;#NV", ";3;;;;"})
+      expect_refused({{fmt::format("{}1;2;0,5;1\n{}{}\n", semicolons, cell, rest), cause}});
+  }
+  for (const char* label : {"#1f77b4", "#000000", "#1", "%a", "# 0"})
+    expect_refused({{fmt::format("label,{}red,1,2,1,1\n{},3,4,1,1", header, label), cause}});
+  expect_refused({{"# source target weight delay\n\n#NV 3 1 1\n1 2 1 1", cause},
+                  {tabs + "\n1\t2\t5\t1\n\t#NV\t5\t1\n", cause},
+                  {"note\tcolour\t" + tabs + "\n\n\t#f00\t3\t4\t5\t1\n", cause},
+                  {"label,source,target,weight,delay,note\n\n#1f77b4,3,4,5,1,\"see\n#12\"\n", cause}});
+  EXPECT_EQ(read("label," + header + "\"#1f77b4\",3,4,1,1"), "3>4 1 10;");
+}
+
+TEST_F(EdgeGrammar, SkipsCommentsAndRowsThatWereCommentedOut) {
+  for (const char* comment : {"#3,4,1,1", "## 3,4,1,1", "%3.0,4,1,1", "#\"3\",4,1,1", "#", "####",
+                              "\t# indented", "#inhibitory,,,", "#one, two, and, 3", "# a \"quote"})
+    EXPECT_EQ(read(fmt::format("{1}\n{0}{1}\n1,2,1,1\n{1}\n", header, comment)), "1>2 1 10;") << comment;
+}
+
+TEST_F(EdgeGrammar, RefusesACommentThatMayBeAnotherHeader) {
+  const std::string cause = ": this may be a comment, or a header that differs from the one in line 1";
+  const std::string swapped = "# target,source,weight,delay\n4,3,1,1\n";
+  expect_refused(
+      {{header + "1,2,1,1\n" + swapped, "3" + cause},
+       {header + swapped, "2" + cause},
+       {"# " + header + swapped, "2" + cause},
+       {header + "1,2,1,1\n# target source weight delay\n4,3,1,1", "3" + cause},
+       {"\t#\t" + tabs + "\tnote\n0\t5\t1\t2\t87\t1.5\t\n0\t7\t7\t8\t89\t1.5\t\n", "1: the tab before"}});
+}
+
+TEST_F(EdgeGrammar, LetsNoQuoteJoinRows) {
+  const std::string noted = "source,target,weight,delay,note\n", cause = "2: a quote is not closed";
+  expect_refused({{noted + "1,2,5,1,\"\n3,4,5,1,\"\n", cause},
+                  {noted + "1,2,5,1,\"\n3,4,5,1,\"a,b,c\"\n", cause},
+                  {noted + "1,2,5,1,\"two\nlines\"\n", cause},
+                  {"source target weight delay note\n1 2 0.5 1 \"\n5 6 0.5 1 \"\n", cause},
+                  {header + "\",\",\",\"\n", "2: the header in line 1 has 4 titles"}});
+}
+
+TEST_F(EdgeGrammar, ShiftsNoColumnBesideRowNames) {
+  const std::string width = "2: the header in line 1 has";
+  expect_refused(
+      {{"source target weight (pA) delay\n1 3 4 5 1", width},
+       {header + "1,2,1", width},
+       {header + "1,2,1,5,1", width},
+       {"source,target,weight,delay,note\n1,3,4,5,2,", "1: 'note' may be a column"},
+       {"\"source\",\"target\",\"weight\",\"delay\",\"note\"\n\"1\",3,4,5,2,",
+        "2: this row may begin with a name"},
+       {"source,target,weight,delay,\n1,3,4,5,2", width},
+       {"\"source\",\"target\",\"weight\",\"delay\"\n\"1\",\"3\",\"4\",\"5\",\"2\"", width},
+       {"source target weight delay path length\n1 3 4 5 2 7\n1 3 6 5 2 7", "1: 'path' may be a column"},
+       {"# source target weight delay path length\n1 3 4 5 2 7", "1: 'path' may be a column"},
+       {"source target synaptic weight delay\n2 3 4 5 2", "1: 'synaptic' may be a column"},
+       {"\"source\" \"target\" \"note\" \"weight\" \"delay\"\n\"1\" 3 4  5 2", "1: 'note' may be a column"}});
+  const std::string titles = "source target weight delay a b\n";
+  EXPECT_EQ(read(titles + "1 3 4 5 2 7\n" + titles + "2 4 4.5 5 2 7"), "1>3 4 50;2>4 4.5 50;");
+  for (const std::string& settled :
+       {titles + "1 3 4 5 text 7", std::string("source,target,weight,delay,note\n1,3,4,5,text,"),
+        std::string("# source target weight delay a\n1 3 4 5 2"),
+        std::string("source target weight delay \"a\" \"b\"\n1 3 4 5 2 7")})
+    EXPECT_EQ(read(settled), "1>3 4 50;") << settled;
+}
+
+TEST_F(EdgeGrammar, RefusesCommasThatMayGroupThousands) {
+  expect_refused({{semicolons + "1;2;1,234;1", "2: '1,234' is ambiguous"},
+                  {semicolons + "1;2;-1,234;1", "2: '-1,234' is ambiguous"},
+                  {semicolons + "1;2;1,5;1\n1;2;1.234;1", "2: '1,5' is ambiguous"},
+                  {semicolons + "1;2;1.234,5;1", "2: the weight '1.234,5' is not a plain number"}});
+  EXPECT_EQ(read(semicolons + "1;2;1,250;1\n1;2;1;0,5"), "1>2 1.25 10;1>2 1 5;");
+}
+
+std::string with_column(std::string_view title, std::string_view cell) {
+  return fmt::format("source,target,weight,delay,{}\n1,2,1,1,{}", title, cell);
+}
+
+TEST_F(EdgeGrammar, IgnoresNoParameterOfAnySynapseModel) {
+  std::vector<std::string_view> titles = {"Wmax", "mu_plus", "tau_psc", "receptor_type", "synapse_model"};
+  for (const SynapseModel& model : synapse_models)
+    for_each_parameter(model, [&](std::string_view name, auto...) { titles.push_back(name); });
+  for (const std::string_view title : titles) {
+    for (const char* type : {"static_synapse", "tired"}) {
+      EXPECT_THAT(read(with_column(title, "7"), type),
+                  HasSubstr(fmt::format("2: the column '{}' says '7'", title)));
+      EXPECT_EQ(read(with_column(title, ""), type), "1>2 1 10;");
+    }
+  }
+}
+
+TEST_F(EdgeGrammar, TakesAParameterThatAgreesHoweverItsTitleIsSpelt) {
+  for (const char* title : {"tau_rec (ms)", "tau_rec_ms", "TAU_REC", "Tau rec [ms]", "tauRec"}) {
+    expect_refused({{with_column(title, "800\n1,2,1,1,100"), "3: the column"}});
+    EXPECT_EQ(read(with_column(title, "800")), "1>2 1 10;");
+  }
+  for (const auto& [title, cell] : Cases{{"tau_rec (s)", "800"},
+                                         {"tau_rec", "inf"},
+                                         {"tau_fac", "1e300"},
+                                         {"X", "0.5"},
+                                         {"u", "0.25"},
+                                         {"WMAX (pA)", "100"},
+                                         {"synapse_type", "\u03b2"},
+                                         {"Synapse Model", "static_synapse"}})
+    expect_refused({{with_column(title, cell), "2: the column"}});
+  for (const auto& [title, cell] : Cases{{"U", "0.25"},
+                                         {"u", "0.5"},
+                                         {"tau_fac", "inf"},
+                                         {"x (mm)", "3"},
+                                         {"\u0394x", "3"},
+                                         {"tau_recorded", "3"},
+                                         {"TAU_REC", "\u2014"}})
+    EXPECT_EQ(read(with_column(title, cell)), "1>2 1 10;") << title;
+}
+
+TEST(EdgeReceptors, MustBeTheProjections) {
+  const test::Scratch folder;
+  const auto load_with = [&](std::string_view receptor) {
+    write_file(folder.path() / "e.csv", with_column("receptor", receptor));
+    parse_model(
+        "simulation.duration_ms = 1\n[[population]]\nname = 'M'\nsize = 2\nmodel = "
+        "'iaf_psc_exp_multisynapse'\n"
+        "[[projection]]\nrule = 'from_file'\nfile = 'e.csv'\nreceptor_type = 1",
+        folder.path() / "m.toml");
+  };
+  load_with("1");
+  EXPECT_THAT(refusal_of([&] { load_with("0"); }), HasSubstr("but the projection's receptor_type is 1"));
+}
+
+TEST_F(EdgeGrammar, TheUnitOfTheWeightsMustBeTheirTargets) {
+  const auto onto = [](int target, std::string_view title) {
+    return fmt::format("source,target,{},delay\n1,11,1,1\n1,{},2,1", title, target);
+  };
+  EXPECT_EQ(read(onto(16, "weight (nS)")), "1>11 1 10;1>16 2 10;");
+  EXPECT_EQ(read(onto(17, "weight_mV")), "1>11 1 10;1>17 2 10;");
+  expect_refused({{onto(2, "weight_nS"), "3: the header says 'weight_nS', but a weight onto neuron 2"},
+                  {onto(16, "weight_pA"), "3: the header says"},
+                  {header + "1,2,1,1\n# source,target,weight_mV,delay\n1,3,1,1", "4: the header says"},
+                  {"source,target,weight_mV,delay\n# " + header + "1,3,1,1", "3: the header says"}});
+}
+
+/// A table of random rows, saved in a random way.
+class DrawnTable {
+ public:
+  explicit DrawnTable(unsigned seed) : random_(seed), separator_(pick({",", ";", "\t", "|", " "})) {
+    std::vector<std::string> titles = {"source", "Target", pick({"weight", "weight (pA)"}),
+                                       pick({"DELAY", "delay_ms"})};
+    if (below(2) == 0) titles.emplace_back("note");
+    order_.resize(titles.size());
+    std::iota(order_.begin(), order_.end(), 0);
+    for (std::size_t at = 1; at < order_.size(); ++at) std::swap(order_[at], order_[below(at + 1)]);
+    header_ = pick({"", "", "# "}) + joined(titles);
+    const char mark = separator_ != "," && below(2) == 0 ? ',' : '.';
+    lines = {header_};
+    for (unsigned rest = 1 + below(6); rest > 0; --rest) {
+      const unsigned source = 1 + below(15), target = 1 + below(15), weight = below(100),
+                     delay = 1 + below(9);
+      std::vector<std::string> cells = {std::to_string(source), std::to_string(target),
+                                        fmt::format("{}{}5", weight, mark), std::to_string(delay),
+                                        pick({"a", "\"b, c;\"", "\"#d\"", "7"})};
+      lines.push_back(joined(cells));
+      rows.push_back(fmt::format("{}>{} {}.5 {}0;", source, target, weight, delay));
+    }
+  }
+
+  unsigned below(std::size_t end) { return random_() % end; }
+  std::string pick(std::initializer_list<std::string> choices) {
+    return choices.begin()[below(choices.size())];
+  }
+
+  /// With lines between that hold no row.
+  std::string text() {
+    std::string text = pick({"", "\ufeff", "Edges, 2024\n", "# 3 layers\n"});
+    const std::string ending = pick({"\n", "\r\n"});
+    bool is_below_header = false;
+    for (const std::string& line : lines) {
+      is_below_header = is_below_header || line == header_;
+      text += line + ending +
+              pick({"", "", ending, "# a remark" + ending, is_below_header ? header_ + ending : ""});
+    }
+    return text;
+  }
+
+  std::vector<std::string> lines;
+  std::vector<std::string> rows;
+
+ private:
+  std::string joined(const std::vector<std::string>& cells) const {
+    std::string line;
+    for (const std::size_t at : order_) line += (line.empty() ? "" : separator_) + cells[at];
+    return line;
+  }
+
+  std::mt19937 random_;
+  std::string separator_;
+  std::vector<std::size_t> order_;
+  std::string header_;
+};
+
+TEST_F(EdgeGrammar, ADrawnTableGivesItsRows) {
+  for (unsigned seed = 0; seed < 1000; ++seed) {
+    DrawnTable table(seed);
+    const std::string text = table.text(), result = read(text);
+    if (result.find("'note' may be a column") != std::string::npos && text.find('\t') == std::string::npos)
+      continue;
+    ASSERT_EQ(result, fmt::to_string(fmt::join(table.rows, ""))) << text;
+  }
+}
+
+TEST_F(EdgeGrammar, AMishapLosesNoRowOfADrawnTable) {
+  for (unsigned seed = 0; seed < 1000; ++seed) {
+    DrawnTable table(seed);
+    std::string& row = table.lines[1 + table.below(table.rows.size())];
+    if (seed % 2 == 0) {
+      std::rotate(table.lines.begin(), table.lines.begin() + 1,
+                  table.lines.begin() + (&row - table.lines.data()) + 1);
+    } else {
+      row.insert(row.starts_with('"') ? 1 : 0, table.pick({"#N/A", "\"", "%x", "x"}));
+    }
+    const std::string text = table.text(), result = read(text);
+    if (result.find("e.csv:") != std::string::npos) continue;
+    ASSERT_EQ(result, fmt::to_string(fmt::join(table.rows, ""))) << text;
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::sim
