@@ -1,6 +1,8 @@
 """Nobody else can write what decides a vote, or guess or read the secret."""
 
+import contextlib
 import os
+import sys
 import tempfile
 from pathlib import Path
 
@@ -46,7 +48,9 @@ def test_another_users_later_start_counts_only_if_they_can_write_the_folder(lab,
     # The note of a start has the digest of the list of machines, and the epoch.
     epoch = int(max((lab.path / "run/record").glob("saved*")).stem.rpartition("epoch")[2])
     for note in Path("/dev/shm").glob("spikemux-vote-*-0"):
-        if note.exists() and int.from_bytes(note.read_bytes()[8:16], "little") == epoch:
+        with contextlib.suppress(FileNotFoundError):  # another test's
+            if int.from_bytes(note.read_bytes()[8:16], sys.byteorder) != epoch:
+                continue
             theirs = note.with_name(f"{note.name[:-1]}{COLLEAGUE}")
             theirs.touch()
             lab.callback(theirs.unlink)
