@@ -42,8 +42,9 @@ def thaw(frozen):
 def test_a_script_goes_on_in_a_shared_folder_after_a_frozen_host_was_evicted(tmp_path):
     out = tmp_path / "shared"
     text = START + "nest.Simulate(20000)\nnest.Simulate(20000)\n"
-    with Hosts(tmp_path, text, 3, *QUICK, "--out", str(out)) as hosts:
+    with Hosts(tmp_path, text, 3, *QUICK, "--out", str(out), held=True) as hosts:
         wait_until(lambda: spikemux.Run(out / "run-1").status().done_step > 1000)
         freeze(hosts, 2)
+        hosts.release()
         assert hosts.ends(2) == [(0, "")] * 2
         assert spikemux.Run(max(out.iterdir())).status().done_step == 400500

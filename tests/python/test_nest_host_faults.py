@@ -110,7 +110,7 @@ nest.Connect(neuron, file)
 if HOST == 1:
     print(len(open(file.filenames[0]).readlines()) - 3 == file.n_events > 1000)
 """
-    with Hosts(tmp_path, text, 3, *EVICTING) as hosts:
+    with Hosts(tmp_path, text, 3, *EVICTING, held=True) as hosts:
         hosts.kill_in_the_long_run(0)
         assert hosts.ends()[1] == ((0, "True\n") if is_shared else (2, ""))
         if not is_shared:

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 import spikemux
 from ports import reserve_ports
+from spikemux.program import program_path
 from test_nest_scripts import environment, run_text
 
 PATIENCE_S = 280  # Below the default --timeout, which no test may wait out.
@@ -45,8 +46,15 @@ while not all(os.path.exists(f"../host-{index}/ready") for index in range(COUNT)
 
 
 class Hosts(contextlib.ExitStack):
-    def __init__(self, folder, text, count, *options):
+    def __init__(self, folder, text, count, *options, held=False):
+        """If `held`, nothing from step 150,000 on is saved before `release`, so a run awaits its fault."""
         super().__init__()
+        self._gate = folder / "sync"
+        gates = {}
+        if held:
+            self._gate.symlink_to("checkpoints/step0000@(1[5-9]|2)")
+            mocks = Path(program_path()).parents[1] / "tests/cli/mocks"
+            gates = {"LD_PRELOAD": str(mocks / "libgates.so"), "MOCK_GATES": str(folder)}
         if "--timeout" in options and float(options[options.index("--timeout") + 1]) < PATIENCE_S:
             text = START_TOGETHER.replace("COUNT", str(count)) + text  # It is too short for Python's start.
         (folder / "script.py").write_text(text)
@@ -66,7 +74,7 @@ class Hosts(contextlib.ExitStack):
             process = subprocess.Popen(
                 [sys.executable, "-m", "spikemux.nest", *words.split(), *options, "../script.py", str(index)],
                 cwd=own,
-                env=environment() | {"TMPDIR": str(own)},
+                env=environment() | gates | {"TMPDIR": str(own)},
                 stdout=subprocess.PIPE,
                 stderr=errors,
                 text=True,
@@ -91,6 +99,9 @@ class Hosts(contextlib.ExitStack):
         ]
         return [(each.returncode, text) for each, text in zip(self.processes, outputs, strict=False)]
 
+    def release(self):
+        self._gate.unlink()
+
     def runs_left(self, index):
         return sorted(self.folders[index].glob("spikemux-*/run-*"))
 
@@ -106,7 +117,7 @@ class Hosts(contextlib.ExitStack):
                         for pid in [*map(int, launchers), *status.pids, script]:
                             with contextlib.suppress(ProcessLookupError):
                                 os.kill(pid, signal.SIGKILL)
-                        return
+                        return self.release()
         pytest.fail("the long run was not seen")
 
 
@@ -171,7 +182,7 @@ AFTERWARDS = (
 @pytest.mark.parametrize("victim", [0, 2])
 def test_the_script_goes_on_without_an_evicted_host(victim, tmp_path):
     text = NETWORK + LONG + AFTERWARDS
-    with Hosts(tmp_path, text, 3, *EVICTING) as hosts:
+    with Hosts(tmp_path, text, 3, *EVICTING, held=True) as hosts:
         hosts.kill_in_the_long_run(victim)
         left = [end for index, end in enumerate(hosts.ends()) if index != victim]
         assert left == [(0, alone(text, tmp_path)), (0, "")]
@@ -185,7 +196,7 @@ def test_the_script_goes_on_without_a_host_that_died_between_two_simulates(tmp_p
 
 @pytest.mark.parametrize("reading", ["nest.Rank()", "recorder.events"])
 def test_a_host_that_has_acted_as_one_of_the_others_fails_and_keeps_the_record(reading, tmp_path):
-    with Hosts(tmp_path, NETWORK + reading + LONG, 3, *EVICTING) as hosts:
+    with Hosts(tmp_path, NETWORK + reading + LONG, 3, *EVICTING, held=True) as hosts:
         hosts.kill_in_the_long_run(0)
         assert hosts.ends()[1] == (3, "")
         kept = next(folder for folder in hosts.runs_left(1) if str(folder) in hosts.errors[1])

@@ -72,7 +72,7 @@ print(files.n_events, files[1].events["times"][:3])
 """
     (single := tmp_path / "single").mkdir()
     expected = alone(text, single)
-    with Hosts(tmp_path, text, 3, *EVICTING) as hosts:
+    with Hosts(tmp_path, text, 3, *EVICTING, held=True) as hosts:
         hosts.kill_in_the_long_run(0, beyond_step=2000)
         assert hosts.ends()[1] == (0, expected)
     written = [

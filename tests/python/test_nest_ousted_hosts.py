@@ -51,11 +51,12 @@ finally:
 @pytest.mark.parametrize("victim", [0, 2])
 def test_the_others_go_on_if_only_a_hosts_python_is_killed_in_a_simulate(victim, tmp_path):
     text = START + "nest.Simulate(20000)\nprint(recorder.n_events)\n"
-    with Hosts(tmp_path, text, 3, *EVICTING) as hosts:
+    with Hosts(tmp_path, text, 3, *EVICTING, held=True) as hosts:
         wait_until(
             lambda: any(spikemux.Run(run).status().done_step > 1000 for run in hosts.runs_left(victim))
         )
         hosts.processes[victim].kill()
+        hosts.release()
         left = [end for index, end in enumerate(hosts.ends()) if index != victim]
         assert left == [(0, alone(text, tmp_path)), (0, "0\n")]
         assert not hosts.runs_left(victim)
