@@ -5,7 +5,7 @@ import functools
 import socket
 import threading
 
-from lab import ENDLESS, MODEL, send
+from lab import ENDLESS, MODEL, send, until
 from ports import reserve_ports
 
 PORTS_PER_MACHINE = 8
@@ -13,6 +13,11 @@ PORTS_PER_MACHINE = 8
 
 def signal_all(run, number):
     send([run.pid, *run.children()], number)
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 class Cluster:
@@ -55,6 +60,11 @@ class Cluster:
         for command in commands:
             command.when_saved_again()
         return commands
+
+    def when_listening(self, machines):
+        """Their timeouts run by then, so a fault that is to outlast one is timed from here."""
+        for machine in machines:
+            until(functools.partial(is_listening, self.ports[machine]), f"machine {machine} to listen")
 
     def stop(self, commands):
         commands[-1].stop()

@@ -112,6 +112,7 @@ def test_mpi_ends_with_no_request_open_after_a_pause_at_the_start(lab, monkeypat
     with gates.closed("read", "model/edges") as reached:
         job, pids = mpirun_with(lab, 0, prelude + ":$LD_PRELOAD", "resume", "run", "--duration", 100)
         reached()
+        job.when(lambda status: len(status["pids"]) >= 2, "the other ranks")
         time.sleep(2)  # for the others to say that they are ready
         send(pids[2:], signal.SIGSTOP)
     time.sleep(7)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pty
+import select
 import shutil
 import signal
 import time
@@ -114,12 +115,12 @@ def test_a_backup_by_hard_links_costs_no_vote(lab):
 
 
 def start_with_a_terminal(lab, cluster, at, *options):
-    """Gives the commands, and the other end of the terminal of machine `at`."""
+    """Gives the commands, and the other end of the terminal of machine `at`, and what stops that terminal."""
     keyboard, terminal = pty.openpty()
     for end in (keyboard, terminal):
         lab.callback(os.close, end)
     through = ("sh", "-c", f'exec "$@" 2>{os.ttyname(terminal)}', "sh")
-    words = ("run", MODEL, "--audit", *ENDLESS, "--checkpoint-every", 30, *options)
+    words = ("run", MODEL, *lab.audit, *ENDLESS, "--checkpoint-every", 30, *options)
     runs = [
         lab.start(
             *words,
@@ -132,12 +133,17 @@ def start_with_a_terminal(lab, cluster, at, *options):
         for machine, folder in enumerate(cluster.folders)
     ]
     runs[at].when_saved_again()
-    return runs, keyboard
+
+    def press_ctrl_s():
+        os.write(keyboard, b"\x13")
+        until(lambda: not select.select([], [terminal], [], 0)[1], "the terminal to stop")
+
+    return runs, keyboard, press_ctrl_s
 
 
 def test_a_recovery_goes_on_while_the_terminal_takes_no_output(lab):
-    runs, keyboard = start_with_a_terminal(lab, Cluster(lab, 2), 0)
-    os.write(keyboard, b"\x13")  # Ctrl-S
+    runs, keyboard, press_ctrl_s = start_with_a_terminal(lab, Cluster(lab, 2), 0)
+    press_ctrl_s()
     time.sleep(0.5)
     (rank,) = runs[1].status()["pids"]
     send([rank], signal.SIGKILL)
@@ -160,8 +166,8 @@ def test_a_recovery_goes_on_while_the_terminal_takes_no_output(lab):
 
 
 def test_a_terminal_that_takes_no_output_holds_nothing_up(lab):
-    runs, keyboard = start_with_a_terminal(lab, Cluster(lab, 3), 1, *EVICT)
-    os.write(keyboard, b"\x13")  # Ctrl-S
+    runs, keyboard, press_ctrl_s = start_with_a_terminal(lab, Cluster(lab, 3), 1, *EVICT)
+    press_ctrl_s()
     time.sleep(6)
     runs[1].when_saved_again()
     runs[1].process.send_signal(signal.SIGTERM)
@@ -176,8 +182,9 @@ def test_a_machine_that_wakes_in_time_stays(lab):
     runs = cluster.start_endless(3, "--evict-after", 6)
     ranks = runs[2].status()["pids"]
     signal_all(runs[2], signal.SIGSTOP)
+    paused = time.monotonic()
     runs[0].when_waiting_for([2])
-    time.sleep(3)
+    time.sleep(max(0, paused + 4.5 - time.monotonic()))  # however long that look has taken
     send({runs[2].pid, *runs[2].children()} - {*ranks}, signal.SIGCONT)
     time.sleep(4.5)
     send(ranks, signal.SIGCONT)

@@ -112,6 +112,7 @@ def test_a_machine_that_is_slow_to_read_its_epoch_at_a_resume_is_waited_for(lab,
         runs = [cluster.resume(2, "--evict-after", 5)]
         reached()
         runs += [cluster.resume(each, "--evict-after", 5) for each in (0, 1)]
+        cluster.when_listening([0, 1])
         time.sleep(15)
     runs[1].when_saved_again()
     assert not any("without" in run.log for run in runs)

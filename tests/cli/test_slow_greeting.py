@@ -19,7 +19,9 @@ def test_a_slow_disk_is_not_evicted_when_another_machine_is_resumed(lab, monkeyp
         signal_all(runs[0], signal.SIGKILL)
         runs[0].end()
         cluster.resume(0)
+        cluster.when_listening([0])
         time.sleep(9)
+    runs[2].when_saved_again()
     assert "without" not in runs[2].log
 
 
@@ -32,6 +34,7 @@ def test_a_machine_with_a_slow_disk_takes_one_back_that_has_rebooted(lab, monkey
     reboot(lab, cluster, [1])
     with gates.closed("sync", "/run/"):
         cluster.resume(1)
+        cluster.when_listening([1])
         time.sleep(3)
     until(lambda: first.process.poll() or "going on from" in first.log, "an outcome")
     assert first.process.poll() is None

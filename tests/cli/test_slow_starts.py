@@ -1,9 +1,7 @@
 """A start that takes long: a busy machine answers, is waited for, and heeds signals."""
 
-import functools
 import shutil
 import signal
-import socket
 import time
 from pathlib import Path
 
@@ -11,11 +9,6 @@ import pytest
 from cluster import Cable, Cluster
 from gates import Gates, needs_gates
 from lab import ENDLESS, MOCKS, MODEL, send, until
-
-
-def is_listening(port):
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 def finished_cluster(lab, machines):
@@ -31,6 +24,7 @@ def test_a_machine_that_loads_for_longer_than_the_timeout_is_waited_for(lab, mon
     with Gates(lab, monkeypatch).closed("read", f"{cluster.folders[slow]}/model/edges") as reached:
         runs = [cluster.resume(machine, "--duration", 300, "--timeout", 3) for machine in cluster.all]
         reached()
+        cluster.when_listening(cluster.all)
         time.sleep(5)
         for run in runs:
             run.when(lambda status: status["state"] == "building", "the word that nobody is missing")
@@ -82,8 +76,8 @@ def test_a_machine_that_checks_its_command_is_not_evicted(lab, monkeypatch):
         runs[2] = cluster.run(2, *ENDLESS, "--resume", model=model)
         reached()
         time.sleep(6)
-    assert not any("without" in run.log for run in runs)
     runs[2].when_saved_again()
+    assert not any("without" in run.log for run in runs)
     cluster.stop(runs)
     cluster.finish()
 
@@ -109,6 +103,7 @@ def test_a_machine_that_checks_its_command_for_longer_than_the_timeout_is_waited
         runs = [cluster.run(slow, model=model_in(lab, "slow"))]
         reached()
         runs += [cluster.run(machine, "--timeout", 4) for machine in cluster.all if machine != slow]
+        cluster.when_listening(cluster.all)
         time.sleep(6)
     assert [run.end() for run in runs] == [0, 0, 0]
     lab.check()
@@ -121,8 +116,7 @@ def test_a_signal_ends_all_while_some_check_their_command(lab, monkeypatch, read
     model = model_in(lab, "slow")
     with Gates(lab, monkeypatch).closed("read", "slow/plastic_edges"):
         runs = [cluster.run(machine, model=model if machine in readers else MODEL) for machine in cluster.all]
-        for port in cluster.ports:
-            until(functools.partial(is_listening, port), "a launcher to listen")
+        cluster.when_listening(cluster.all)
         time.sleep(2)
         runs[signalled].stop(signal.SIGTERM)
         assert [run.end() for run in runs] == [3, 3, 3]
@@ -181,6 +175,7 @@ def test_a_replacement_with_a_slow_clock_and_a_slow_start_rejoins(lab, monkeypat
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(MOCKS / "libclock.so"))
         runs[2] = cluster.resume(2)
+    cluster.when_listening([2])
     time.sleep(3)
     send(answerers, signal.SIGCONT)
     until(lambda: runs[2].process.poll() or "going on from" in runs[2].log, "an outcome")
@@ -200,6 +195,7 @@ def test_a_slow_reader_that_makes_the_majority_is_waited_for_beside_a_dead_machi
         reached()
         monkeypatch.delenv("LD_PRELOAD")
         runs.append(cluster.run(1 - slow, *options))
+        cluster.when_listening([1 - slow])
         time.sleep(8.5)
         assert runs[1].process.poll() is None
     assert [run.end() for run in runs] == [0, 0]
