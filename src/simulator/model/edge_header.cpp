@@ -1,6 +1,7 @@
 #include "simulator/model/edge_header.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>
