@@ -84,6 +84,16 @@ def test_a_leaver_without_its_run_json_still_gives_its_state(lab, lost):
     goes_on_from_the_saved_step(lab)
 
 
+def test_a_subfolder_that_nothing_ties_to_the_run_is_named_and_ignored(lab):
+    lab.call("run", MODEL, "--out", "run", "--audit", "--duration", 50)
+    (lab.path / "run/unknown").mkdir()
+    for name in ("checkpoints", "record"):
+        (lab.path / "run" / name).rename(lab.path / "run/unknown" / name)
+    assert "run/unknown is ignored" in lab.call("resume", "run", "--duration", 70).stderr
+    assert lab.report()["first_step"] == 0
+    lab.check()
+
+
 def test_a_new_machine_takes_in_a_leaver_once_it_knows_the_run(lab):
     folders = warm_up(Cluster(lab, 3))
     cluster = Cluster(lab, 2)

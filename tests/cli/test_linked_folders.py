@@ -121,6 +121,19 @@ def test_a_link_that_appears_while_the_run_goes_on_ends_it(lab, name):
     assert snapshot(lab.path / "other") == before
 
 
+def test_a_link_that_appears_while_a_machine_waits_for_the_others_ends_it(lab):
+    cluster = Cluster(lab, 2)
+    assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]
+    (lab.path / "run/model/model.toml.spare").unlink()  # which the first machine would write anew
+    first = cluster.resume(0, "--duration", 210)
+    first.when_logged("waiting for")
+    move_behind_a_link(lab.path / "run/model", lab.path / "large")
+    before = snapshot(lab.path / "large")
+    cluster.resume(1, "--duration", 210)
+    assert first.end() == 3 and "has become a link" in first.log
+    assert snapshot(lab.path / "large") == before
+
+
 @pytest.mark.parametrize("name", NAMES)
 def test_a_link_to_a_wiped_disk_says_how_to_go_on(lab, name):
     cluster = Cluster(lab, 2)

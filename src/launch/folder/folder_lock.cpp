@@ -10,6 +10,8 @@
 #include <thread>
 
 #include "launch/folder/inode.hpp"
+#include "launch/folder/links.hpp"
+#include "launch/folder/own_names.hpp"
 #include "launch/status/limited_wait.hpp"
 #include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
@@ -144,6 +146,7 @@ void FolderLock::open_and_lock(const std::function<void()>& change) {
 void FolderLock::exclusively(const std::function<void()>& change) {
   with_change_lock([&] {
     check_folder();
+    for (const char* name : own_folders) require_no_link(folder_, folder_ / name);
     change();
   });
 }

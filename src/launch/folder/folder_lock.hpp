@@ -35,6 +35,7 @@ class FolderLock {
   void close();
 
   /// Runs `change` while no other member enters or changes the folder. It sees all that they did before.
+  /// Throws DiskError if one of the run's folders has become a link.
   void exclusively(const std::function<void()>& change);
   /// Meaningful inside exclusively().
   bool alone() const;

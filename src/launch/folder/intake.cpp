@@ -104,6 +104,10 @@ void take_in_one(const Path& folder, const Subfolder& subfolder) try {
     say(fmt::format("took in {} file{} of {}", taken.files, taken.files > 1 ? "s" : "",
                     subfolder.path.string()));
   }
+  if (!subfolder.manifest && !model_of_files(*disk, folder)) {
+    say(fmt::format("{} is ignored, since it has no intact run.json; if it is of this run, merge it into {}",
+                    subfolder.path.string(), folder.string()));
+  }
   if (!subfolder.manifest && taken.files == 0) return;
   if (was_ahead && read_ending(subfolder.path))
     replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""));

@@ -110,8 +110,7 @@ bool belongs_to_model_copy(std::string_view name) {
 }
 
 bool is_own_folder(std::string_view name) {
-  return name == "checkpoints" || name == "record" || name == "model" || name == "status" ||
-         name == "rendezvous";
+  return std::ranges::find(own_folders, name) != own_folders.end();
 }
 
 bool is_own_file(std::string_view name) {

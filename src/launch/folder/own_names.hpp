@@ -1,6 +1,7 @@
 // The names that a run takes in its folder. It removes and replaces nothing else.
 #pragma once
 
+#include <array>
 #include <string_view>
 
 #include "spikemux/disk.hpp"
@@ -15,6 +16,8 @@ std::string_view final_name(std::string_view name);
 
 /// Whether a run may have written a file or folder of this name into its copy of the model.
 bool belongs_to_model_copy(std::string_view name);
+
+inline constexpr std::array own_folders = {"checkpoints", "record", "model", "status", "rendezvous"};
 
 /// For a name in the run's folder itself: whether it is one of the run's folders, or of its lasting files, or
 /// of use only while processes live.
