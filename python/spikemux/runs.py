@@ -27,6 +27,7 @@ class Status:
     last_saved_step: int
     waiting_for: list[int]
     pids: list[int]
+    earlier_results: str = ""  # Why an earlier release's results in the run may be wrong.
 
 
 # True shows the program's own lines. A function is given the status twice a second.
@@ -55,8 +56,15 @@ class Run:
         return f"Run({str(self.folder)!r})"
 
     def status(self) -> Status:
+        status = self._status()
+        if status.earlier_results:
+            doubt = "holds results of an earlier release that may be wrong"
+            pass_on_notes(f"{self.folder} {doubt}: {status.earlier_results}")
+        return status
+
+    def _status(self) -> Status:
         status = json.loads(call("status", self, "--json"))
-        return Status(**{field.name: status[field.name] for field in fields(Status)})
+        return Status(**{field.name: status[field.name] for field in fields(Status) if field.name in status})
 
     def report(self) -> dict[str, Any]:
         missing = InputError(f"{self.folder} has no report of its end: one is written when a run ends")
@@ -65,8 +73,11 @@ class Run:
         except (FileNotFoundError, ValueError):
             raise missing from None
         # The program judges whether it is of this run's latest end. Other machines may still be ending.
-        if self.status().state not in (report["state"], "running", "waiting"):
+        status = self.status()
+        if status.state not in (report["state"], "running", "waiting"):
             raise missing
+        if status.earlier_results:  # That release's own report does not say so.
+            report["earlier_results"] = status.earlier_results
         return report
 
     def spikes(
@@ -158,7 +169,10 @@ def run(
 
 
 def resume(folder: PathLike, *, progress: Progress = True, **options: object) -> Run:
-    """Goes on from the last saved interval. A larger `duration` extends a finished run."""
+    """Goes on from the last saved interval. A larger `duration` extends a finished run.
+
+    An earlier release's run whose results may be wrong needs `accept_earlier_results=True`, as for a branch.
+    """
     return _simulate(["resume", Run(folder)], folder, progress, options)
 
 
@@ -273,7 +287,7 @@ def _simulate(
 
     def poll() -> None:
         try:
-            status = result.status()
+            status = result._status()
         except SpikemuxError:  # The folder holds no run yet.
             return
         if callable(progress):

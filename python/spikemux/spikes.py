@@ -34,7 +34,7 @@ class Spikes:
     populations: tuple[Population, ...]
     # Where a branch's origins recorded fewer neurons: up to which step, and how many of each population.
     recorded_earlier: tuple[tuple[int, tuple[int, ...]], ...] = ()
-    recorded_unknown_until: int = 0  # In an earlier release's branch whose origins are gone.
+    recorded_unknown_until: int = 0  # In an earlier release's branch: no file tells who was recorded.
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -52,7 +52,7 @@ class Spikes:
             from_ms = (self.recorded_unknown_until + 1) * self.step_us / 1000
             raise InputError(
                 f"only this branch's origins tell which neurons were recorded before {from_ms} ms; "
-                f"put their folders back in their place, or read the spikes from then on"
+                "read those steps from them, and this branch's spikes from then on"
             )
         import neo
 

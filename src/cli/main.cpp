@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "launch/folder/earlier_results.hpp"
 #include "launch/folder/run_files.hpp"
 #include "launch/start/task_environment.hpp"
 #include "launch/status/console.hpp"
@@ -140,6 +141,11 @@ class CommandLine {
         ->allow_extra_args(false)
         ->delimiter(',');
     branch.add_flag("--allow-no-effect", request_.allows_no_effect, "Accept changes that can have no effect");
+
+    for (CLI::App* each : {&run, &resume, &branch}) {
+      each->add_flag(launch::accept_earlier_flag, request_.accepts_earlier_results,
+                     "Build on an earlier release's results although they may be wrong");
+    }
 
     CLI::App& reference =
         add_command("reference", "Simulate a model uncompressed, on one process and one thread",

@@ -5,6 +5,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/run_reader.hpp"
+#include "launch/folder/earlier_results.hpp"
 #include "launch/folder/intake.hpp"
 #include "launch/folder/run_files.hpp"
 #include "launch/status/console.hpp"
@@ -86,6 +87,7 @@ int weights(const Arguments& arguments) {
   launch::take_in_for_reading(folder);
   const launch::Manifest manifest = manifest_for_wiring(folder);
   const launch::StoredModel stored(folder, manifest);
+  launch::mention_earlier_results(folder, stored.manifest());
   const sim::Model& model = stored.model();
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   if (sim::needs_checkpoint(model, type)) launch::require_saved_end(folder, manifest, model.last_step);

@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include "cli/synapse_finder.hpp"
+#include "launch/conversion/conversion.hpp"
+#include "launch/folder/earlier_results.hpp"
 #include "launch/folder/intake.hpp"
 #include "launch/folder/label.hpp"
 #include "launch/folder/links.hpp"
-#include "launch/folder/past_recordings.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
@@ -24,13 +25,25 @@ void require_run(const Path& folder) {
   launch::require_own_label(folder);
 }
 
+std::vector<sim::Recording> past_recordings_of(const Path& folder) {
+  const Path copy = launch::model_folder(folder);
+  // Only a branch needs its run.json for this.
+  const auto manifest =
+      sim::inheritance_of(copy) ? launch::read_manifest(folder) : launch::readable_manifest(folder);
+  if (!manifest || !manifest->origin) return {};
+  launch::require_intact(folder, manifest->files, {sim::origin_name, sim::recorded_before_name});
+  return sim::load_past_recordings(copy, manifest->origin->step,
+                                   conversion::recordings_unknown_until(folder, *manifest));
+}
+
 }  // namespace
 
 launch::Manifest manifest_for_wiring(const Path& folder) {
   require_run(folder);
   launch::Manifest manifest = launch::read_manifest(folder).value();
   // The model's digest covers the edge files.
-  launch::require_intact(folder, manifest.files, {"model.toml", sim::saved_with_name});
+  launch::require_intact(folder, manifest.files,
+                         {launch::model_name, manifest.name_of(launch::model_name), sim::saved_with_name});
   return manifest;
 }
 
@@ -48,7 +61,8 @@ Recorded::Recorded(const Path& folder) : folder_(folder) {
   // Readers take the time grid and the populations from the model file.
   launch::require_intact(folder, launch::readable_manifest(folder).value_or(launch::Manifest()).files,
                          {"model.toml"});
-  folder_.past_recordings = [folder] { return launch::past_recordings_of(folder); };
+  launch::mention_earlier_results(folder);
+  folder_.past_recordings = [folder] { return past_recordings_of(folder); };
   folder_.find_synapses = [finder = std::make_shared<SynapseFinder>(folder)](const sim::Recorder& recorder) {
     return finder->of(recorder);
   };

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
+#include "launch/folder/earlier_results.hpp"
 #include "launch/folder/intake.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
@@ -20,13 +21,15 @@ int status(const Arguments& arguments) {
       if (has_ended(theirs.state)) run = theirs;
     }
   }
+  const std::string doubt = launch::mention_earlier_results(arguments.request.folder);
   if (arguments.json) {
-    const nlohmann::ordered_json json = {{"state", name_of(run.state)},
-                                         {"done_step", run.done_step},
-                                         {"last_saved_step", run.last_saved_step},
-                                         {"waiting_for", run.waiting_for},
-                                         {"pids", run.pids}};
-    fmt::print("{}\n", json.dump());
+    nlohmann::ordered_json json = {{"state", name_of(run.state)},
+                                   {"done_step", run.done_step},
+                                   {"last_saved_step", run.last_saved_step},
+                                   {"waiting_for", run.waiting_for},
+                                   {"pids", run.pids}};
+    if (!doubt.empty()) json["earlier_results"] = doubt;
+    fmt::print("{}\n", json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
     return launch::exit_finished;
   }
   fmt::print("state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),

@@ -5,3 +5,6 @@ spikemux_add_library(
   PUBLIC spikemux::engine spikemux::checkpoint spikemux::transport spikemux::model nlohmann_json::nlohmann_json
   PRIVATE spikemux::reference spikemux::wiring spikemux::dynamics spikemux::numerics PkgConfig::hwloc $<TARGET_NAME_IF_EXISTS:spikemux::mpi>)
 target_compile_definitions(spikemux_launch PRIVATE SPIKEMUX_VERSION="${PROJECT_VERSION}")
+# The converter rewrites model files.
+target_include_directories(spikemux_launch SYSTEM PRIVATE ${TOML_INCLUDE_DIR})
+target_compile_definitions(spikemux_launch PRIVATE TOML_HEADER_ONLY=0 TOML_FLOAT_CHARCONV=1)

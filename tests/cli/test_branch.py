@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
+from earlier import ACCEPT
 from lab import ENDLESS, MODEL, ROOT
 
 LATE_STIMULI = """
@@ -207,7 +208,7 @@ def test_an_old_folder_as_of_an_evicted_machine_passes_no_option_on(lab):
 
 def test_from_a_folder_of_the_last_release(lab, stimulated):
     shutil.copytree(ROOT / "tests/data/release-0.2.1/saved", lab.path / "warm")
-    lab.call("branch", "warm", "--out", "run", "--model", stimulated)
+    lab.call("branch", "warm", "--out", "run", "--model", stimulated, ACCEPT)
     assert lab.report()["first_step"] == 602
     lab.check(model=stimulated)
 
@@ -225,6 +226,7 @@ def test_a_new_resting_potential_does_not_move_those_of_an_old_release(lab):
             150,
             "--set",
             "population.E.params.E_L=-66",
+            ACCEPT,
         )
     lab.call("compare", "old-2", "new-2")
 

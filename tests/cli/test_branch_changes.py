@@ -4,6 +4,7 @@ import json
 import shutil
 
 import pytest
+from earlier import ACCEPT
 from lab import ROOT, SANITIZED
 
 DATA = ROOT / "tests/data/branches"
@@ -153,7 +154,7 @@ def test_an_origin_that_does_not_list_its_overrides_needs_each_change_confirmed(
     shutil.copytree(lab.path / "warm/model", lab.path / "other")
     file = lab.path / "other/model.toml"
     file.write_text(file.read_text().replace("I_e = 330.0", "I_e = 0"))
-    command = ("branch", "warm", "--out", "run", "--model", file, "--duration", 70)
+    command = ("branch", "warm", "--out", "run", "--model", file, "--duration", 70, ACCEPT)
     assert "--set population.1.params.I_e=VALUE (the origin's is 330)" in lab.call(*command, expect=2).stderr
     assert "I_e: 330 -> 0" in lab.call(*command, "--set", "population.I.params.I_e=0").stderr
 

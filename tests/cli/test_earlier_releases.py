@@ -1,22 +1,17 @@
-"""Runs that releases since 0.3.0 stored: they go on as they began, unless their results were wrong."""
+"""Every folder that an earlier release stored is converted, and goes on as it began."""
 
+import errno
 import json
 import os
 import shutil
 import subprocess
+import tomllib
 
 import pytest
-from lab import MODEL, ROOT
-
-
-def stored(lab, release, name, to="run"):
-    return shutil.copytree(ROOT / f"tests/data/release-{release}" / name, lab.path / to)
-
-
-def files_of(folder):
-    """But for those that any command leaves."""
-    files = [file for file in folder.rglob("*") if file.is_file()]
-    return {file: file.read_bytes() for file in files if file.name != "lock" and file.parent.name != "status"}
+from earlier import ACCEPT, ALL, CONTINUED, DOUBT, SAFE, files_of, manifest_of, stored
+from gates import Gates, needs_gates
+from lab import MODEL
+from trees import snapshot
 
 
 def assert_equals_reference(lab, folder, model, duration, *changes):
@@ -24,35 +19,78 @@ def assert_equals_reference(lab, folder, model, duration, *changes):
     lab.call("compare", f"{folder}-reference", folder)
 
 
+def assert_equals_0_5_1(lab, folder, name):
+    assert {key: lab.report(folder)[key] for key in CONTINUED[name]} == CONTINUED[name]
+
+
+@pytest.mark.parametrize("name", ALL)
+def test_readers_open_it_whole_and_leave_no_file_anywhere(lab, name):
+    run = stored(lab, name)
+    (lab.path / "scratch").mkdir()
+    before, environment = snapshot(lab.path), os.environ | {"TMPDIR": str(lab.path / "scratch")}
+    report = lab.report() if (run / "report.json").exists() else None
+    types = tomllib.loads((run / "model/model.toml").read_text()).get("synapse_type", [])
+    spikes = lab.call("spikes", "run").stdout.splitlines()
+    assert spikes if report is None else len(spikes) == report["spikes"]
+    if name != "0.2.1/never":  # which has saved no weights
+        rows = [
+            lab.call("weights", "run", "--synapse-type", each, env=environment).stdout.count("\n") - 1
+            for each in ["static_synapse", *(each["name"] for each in types)]
+        ]
+        assert report is None or sum(rows) == report["synapses"]
+    assert snapshot(lab.path) == before
+
+
+@pytest.mark.parametrize("name", [name for name in SAFE if name in CONTINUED])
+def test_a_safe_run_and_its_branch_go_on_to_the_record_of_0_5_1(lab, name):
+    run = stored(lab, name)
+    before, saved = files_of(run), lab.report()["last_step"]
+    logs = [lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1).stderr]
+    assert files_of(run) == before
+    logs.append(lab.call("resume", "run", "--duration", 200, "--processes", 3).stderr)
+    assert lab.report()["first_step"] == saved
+    logs.append(lab.call("resume", "run", "--duration", 450).stderr)
+    for folder in "run", "branch":
+        assert_equals_0_5_1(lab, folder, name)
+        assert "earlier_results" not in lab.report(folder) | lab.status(folder)
+        assert not lab.call("spikes", folder).stderr
+    assert not any(DOUBT in log for log in logs)
+
+    assert manifest_of(run)["format"] == 5  # which earlier releases refuse
+    after = files_of(run)
+    assert all(after[file] == before[file] for file in before if file.startswith("model/"))
+    assert after[f"run.json.format{json.loads(before['run.json'])['format']}"] == before["run.json"]
+
+
 @pytest.mark.parametrize(
-    ("release", "name"),
+    "name",
     [
-        ("0.5.1", "static"),
-        ("0.5.1", "brief"),
-        ("0.5.0", "static"),
-        ("0.5.0", "brief"),
-        ("0.4.0", "static"),
-        ("0.4.0", "brief"),
-        ("0.4.0", "unused"),
-        ("0.4.0", "clipped"),
-        ("0.3.0", "template"),
+        *("0.2.1/saved", "0.2.1-jumps", "0.3.0/saved", "0.3.0-samples", "0.5.0/edges", "0.5.1/from-doubtful"),
+        *(f"0.4.0/{name}" for name in ("brief", "branch", "noise-branch", "planes", "planes-branch")),
     ],
 )
-def test_a_right_run_goes_on_to_the_references_record(lab, release, name):
-    run = stored(lab, release, name)
-    saved = lab.report()["last_step"]
-    lab.call("branch", "run", "--out", "branch", "--duration", 150, "--processes", 1)
-    lab.call("resume", "run", "--duration", 120, "--processes", 3)
-    assert lab.report()["first_step"] == saved
-    lab.call("resume", "run", "--duration", 150)
-    lab.check(model=run / "model/model.toml")
-    lab.call("compare", "run", "branch")
-    assert json.loads((run / "run.json").read_text())["format"] == 4  # which earlier releases refuse
+def test_a_doubtful_run_that_met_no_flaw_keeps_its_network_and_pending_input(lab, name):
+    stored(lab, name)
+    lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1, ACCEPT)
+    lab.call("resume", "run", "--duration", 141, "--processes", 3, ACCEPT)
+    lab.call("branch", "run", "--out", "later", "--duration", 450)
+    lab.call("resume", "run", "--duration", 450, "--processes", 2)
+    for folder in "run", "branch", "later":
+        assert_equals_0_5_1(lab, folder, name)
+
+
+@pytest.mark.parametrize("name", ["0.4.0/fallen", "0.4.0/fallen-jump", "0.4.0/conductances-early"])
+def test_a_run_that_is_about_to_meet_a_flaw_goes_on_in_todays_arithmetic(lab, name):
+    model = stored(lab, name) / "model/model.toml"
+    lab.call("resume", "run", "--duration", 50, ACCEPT)
+    assert_equals_reference(lab, "run", model, 50, "--audit")
+    if name != "0.4.0/conductances-early":  # which began without an audit
+        assert lab.report()["delivery_digest"] == lab.report("run-reference")["delivery_digest"]
 
 
 @pytest.mark.parametrize("name", ["static", "brief", "branch"])
 def test_stored_copies_make_up_for_a_lost_record(lab, name):
-    run = stored(lab, "0.5.1", name)
+    run = stored(lab, f"0.5.1/{name}")
     saved, spikes = lab.report()["last_step"], lab.call("spikes", "run").stdout
     assert len(spikes.splitlines()) == lab.report()["spikes"]
     for segment in list(run.glob("record/*.spikes")):
@@ -63,9 +101,9 @@ def test_stored_copies_make_up_for_a_lost_record(lab, name):
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.5.1"])
 def test_a_branch_goes_on_without_its_origin(lab, release):
-    stored(lab, release, "branch")
+    stored(lab, f"{release}/branch")
     change = ("--set", "population.E.params.I_e=320")
-    lab.call("resume", "run", "--duration", 200, "--processes", 3)
+    lab.call("resume", "run", "--duration", 200, "--processes", 3, ACCEPT)
     assert lab.report()["first_step"] == 1300
     lab.call("run", MODEL, "--out", "warm", "--duration", 100.1)
     lab.call("branch", "warm", "--out", "new", "--duration", 200, *change)
@@ -73,48 +111,73 @@ def test_a_branch_goes_on_without_its_origin(lab, release):
     assert lab.report()["weights_digest"] == lab.report("new")["weights_digest"]
 
 
-@pytest.mark.parametrize(
-    ("release", "name", "cause"),
-    [
-        ("0.4.0", "template", "release 0.4.0 delivered wrong weights"),
-        ("0.4.0", "template-branch", "release 0.4.0 delivered wrong weights"),
-        ("0.4.0", "template-continued", "release 0.4.0 delivered wrong weights"),
-        ("0.4.0", "conductances", "computed iaf_cond_exp inexactly near its threshold"),
-        ("0.4.0", "round-jumps", "delivers onto iaf_psc_delta to float32"),
-        ("0.4.0", "small-releases", "dropped digits of the small releases"),
-        ("0.4.0", "depleted", "a plastic weight that had fallen far"),
-        ("0.5.0", "depleted-continued", "a plastic weight that had fallen far"),
-        ("0.4.0", "depleted-in-flight", "a plastic weight that had fallen far"),
-        ("0.4.0", "frozen-branch", "rounded frozen weights"),
-        ("0.4.0", "cancelling", "where large ones cancel"),
-        ("0.5.0", "tiny-jumps", "weights below 5e-23 mV"),
-        ("0.5.0", "tiny-jumps-branch", "weights below 5e-23 mV"),
-        ("0.3.0", "conductances", "release 0.3.0 computed iaf_cond_exp inexactly"),
-    ],
-)
-def test_a_wrong_run_is_read_but_never_goes_on(lab, release, name, cause):
-    run = stored(lab, release, name)
+@pytest.mark.parametrize("name", ["0.4.0/static", "0.5.0/brief", "0.5.1/brief", "0.4.0/round-jumps"])
+def test_the_command_that_began_a_run_goes_on_with_it(lab, name):
+    model = MODEL if name.endswith("brief") else stored(lab, name, "other") / "model/given.toml"
+    stored(lab, name)
+    for duration in 120, 150:
+        saved = lab.report()["last_step"]
+        lab.call("run", model, "--out", "run", "--resume", "--duration", duration, "--seed", 99, expect=2)
+        lab.call("run", model, "--out", "run", "--resume", "--duration", duration, ACCEPT)
+        assert lab.report()["first_step"] == saved
+
+
+def test_the_command_that_began_a_branch_goes_on_with_it(lab):
+    stored(lab, "0.5.1/edges", "edges")
+    stored(lab, "0.5.1/edges-branch")
+    for duration in 50, 450:
+        command = ("branch", "edges", "--out", "run", "--resume", "--duration", duration)
+        lab.call(*command, expect=2)
+        lab.call(*command, "--set", "projection.1.gain=2")
+    assert lab.report()["first_step"] == 500
+    assert_equals_0_5_1(lab, "run", "0.5.1/edges-branch")
+
+
+@pytest.mark.parametrize("name", ["0.5.1/edges-branch", "0.2.1-jumps", "0.4.0/noise"])
+def test_a_refused_command_leaves_the_folder_as_it_was(lab, name):
+    run = stored(lab, name)
     before = files_of(run)
-    assert cause in lab.call("resume", "run", "--duration", 50, expect=2).stderr
-    assert cause in lab.call("run", "run/model/model.toml", "--out", "run", "--resume", expect=2).stderr
-    assert cause in lab.call("branch", "run", "--out", "branch", "--duration", 50, expect=2).stderr
+    assert "already saved" in lab.call("resume", "run", "--duration", 0.5, ACCEPT, expect=2).stderr
     assert files_of(run) == before
-    assert len(lab.call("spikes", "run").stdout.splitlines()) == lab.report()["spikes"]
 
 
-@pytest.mark.parametrize("name", ["conductances", "template-continued"])
-@pytest.mark.parametrize("subfolder", [".", "leaver"])
-def test_a_wrong_run_is_known_without_its_mark(lab, name, subfolder):
-    run = stored(lab, "0.4.0", name)
-    next(run.glob("record/saved*")).unlink()
-    for each in ("checkpoints", "record"):
-        os.renames(run / each, run / subfolder / each)
-    assert "results may be wrong" in lab.call("resume", "run", "--duration", 50, expect=2).stderr
+def test_a_converted_run_needs_none_of_its_texts_and_mends_its_rows_from_a_spare(lab):
+    run = stored(lab, "0.5.1/edges")
+    lab.call("resume", "run", "--duration", 50)
+    for file in run.glob("model/*.csv*"):
+        file.unlink()
+    (run / "model/edges_1.rows").write_text("")
+    advice = lab.call("resume", "run", "--duration", 450, expect=2).stderr
+    subprocess.run(["sh", "-c", advice.partition("put it back with: ")[2]], cwd=lab.path, check=True)
+    lab.call("resume", "run", "--duration", 450)
+    assert_equals_0_5_1(lab, "run", "0.5.1/edges")
+
+
+@needs_gates
+@pytest.mark.parametrize("ending", ["crash", "full disk"])
+@pytest.mark.parametrize(
+    "file",
+    ["converted-run.json", "edges_1.rows", "converted-origin.toml", "run.json.format4", "run/run.json"],
+)
+def test_a_conversion_that_is_cut_short_is_made_again(lab, monkeypatch, file, ending):
+    gates = Gates(lab, monkeypatch)
+    stored(lab, "0.5.1/edges-branch")
+    spikes = lab.call("spikes", "run").stdout
+    with gates.closed("sync", file, **({} if ending == "crash" else {"error": errno.ENOSPC})) as reached:
+        command = lab.start("resume", "run", "--duration", 450)
+        if ending == "crash":
+            reached()
+            command.process.kill()
+        assert command.end() != 0
+    assert lab.call("spikes", "run").stdout == spikes
+    lab.call("resume", "run", "--duration", 450)
+    assert lab.report()["first_step"] == 300
+    assert_equals_0_5_1(lab, "run", "0.5.1/edges-branch")
 
 
 def test_a_branch_names_the_cause_whichever_runs_mark_is_the_latest(lab):
     """Epochs have random bits, so the rerun is made until its own is the earlier one."""
-    backup = stored(lab, "0.4.0", "conductances", "backup")
+    backup = stored(lab, "0.4.0/conductances", "backup")
 
     def epoch(folder):
         return int(next((folder / "record").glob("*.ended")).stem.rpartition("epoch")[2])
@@ -129,30 +192,11 @@ def test_a_branch_names_the_cause_whichever_runs_mark_is_the_latest(lab):
 
 @pytest.mark.parametrize("copied", [["run/."], ["run/run.json", "run/model"]], ids=["all", "unsaved"])
 def test_a_rerun_that_is_copied_over_the_wrong_run_takes_nothing_of_it(lab, copied):
-    backup = stored(lab, "0.4.0", "conductances", "backup")
+    backup = stored(lab, "0.4.0/conductances", "backup")
     lab.call("run", backup / "model/given.toml", "--out", "run", "--duration", 20)
     subprocess.run(["cp", "-a", *copied, "backup"], cwd=lab.path, check=True)
     for command in (["resume", "--duration", 50], ["spikes"], ["branch", "--out", "new", "--duration", 50]):
         assert "model" in lab.call(command[0], "backup", *command[1:], expect=2).stderr
-
-
-def test_an_old_leaver_does_not_make_this_releases_steps_suspect(lab):
-    model = stored(lab, "0.4.0", "conductances-early") / "model/given.toml"
-    stored(lab, "0.4.0", "conductances-early", "run/leaver")
-    for duration in (30, 50):
-        lab.call("resume", "run", "--duration", duration)
-    assert_equals_reference(lab, "run", model, 50)
-
-
-def test_wrong_files_that_come_back_after_the_upgrade_are_judged(lab):
-    run = stored(lab, "0.4.0", "conductances")
-    for each in ("checkpoints", "record"):
-        (run / each).rename(lab.path / each)
-    for duration in (20, 25):  # The steps of this release are not held against it.
-        lab.call("resume", "run", "--duration", duration)
-    for each in ("checkpoints", "record"):
-        shutil.copytree(lab.path / each, run / each, dirs_exist_ok=True)
-    assert "results may be wrong" in lab.call("resume", "run", "--duration", 50, expect=2).stderr
 
 
 @pytest.mark.parametrize(
@@ -160,10 +204,11 @@ def test_wrong_files_that_come_back_after_the_upgrade_are_judged(lab):
     [("delay", "projection.0.delay", 0.9, 1.2), ("noise", "stimulus.0.dt", 2.5, 1)],
 )
 def test_a_run_keeps_the_defaults_that_it_began_with_and_a_new_one_gets_nests(lab, name, key, then, now):
-    model = stored(lab, "0.4.0", name) / "model/given.toml"
-    lab.call("branch", "run", "--out", "branch", "--duration", 90, "--model", model)
-    lab.call("resume", "run", "--duration", 60)
-    lab.call("run", model, "--out", "run", "--duration", 90, "--resume")
+    model = stored(lab, f"0.4.0/{name}") / "model/given.toml"
+    lab.call("branch", "run", "--out", "branch", "--duration", 90, "--model", model, ACCEPT)
+    again = ("run", model, "--out", "run", "--resume", ACCEPT)
+    assert "another model" in lab.call(*again, expect=2).stderr  # which the file means today
+    lab.call("resume", "run", "--duration", 90, ACCEPT)
     assert_equals_reference(lab, "run", model, 90, "--set", f"{key}={then}")
     lab.call("compare", "run", "branch")
     lab.call("run", model, "--out", "new", "--duration", 90)
@@ -171,36 +216,10 @@ def test_a_run_keeps_the_defaults_that_it_began_with_and_a_new_one_gets_nests(la
     lab.call("compare", "run", "new", expect=1)
 
 
-def test_a_branch_that_would_meet_a_flaw_of_its_origins_arithmetic_is_refused(lab):
-    stored(lab, "0.4.0", "trained")
-    frozen = ("--duration", 50, "--set", "synapse_type.plastic.params.lambda=0")
-    lesion = ("--set", "projection.1.gain=0")
-    assert (
-        "rounded frozen weights"
-        in lab.call("branch", "run", "--out", "test", *frozen, *lesion, expect=2).stderr
-    )
-    lab.call("branch", "run", "--out", "test", *frozen)
-
-
 def test_noise_that_a_branch_adds_gets_nests_default(lab):
-    text = (stored(lab, "0.4.0", "noise") / "model/given.toml").read_text()
+    text = (stored(lab, "0.4.0/noise") / "model/given.toml").read_text()
     text += '[[stimulus]]\nname = "more"\nmodel = "noise_generator"\ntarget = "E"\nstd = 900.0\n'
     for name, end in (("default", ""), ("given", "dt = 1.0\n")):
         (lab.path / f"{name}.toml").write_text(text + end)
-        lab.call("branch", "run", "--out", name, "--duration", 90, "--model", f"{name}.toml")
+        lab.call("branch", "run", "--out", name, "--duration", 90, "--model", f"{name}.toml", ACCEPT)
     lab.call("compare", "default", "given")
-
-
-@pytest.mark.parametrize("name", ["fallen", "fallen-jump"])
-def test_a_stored_run_stops_before_a_fallen_weight_loses_its_digits(lab, name):
-    model = stored(lab, "0.4.0", name) / "model/model.toml"
-    lab.call("resume", "run", "--duration", 14)
-    for command in ("branch", "run", "--out", "branch"), ("resume", "run", "--threads", 1):
-        assert "sums of releases up to 0.4.0" in lab.call(*command, "--duration", 20, expect=2).stderr
-    assert_equals_reference(lab, "run", model, 14)
-
-
-@pytest.mark.xfail(reason="bug 62: nothing that is stored shows an earlier delivery", strict=True)
-def test_a_stored_branch_whose_release_once_fell_far_never_goes_on(lab):
-    stored(lab, "0.4.0", "depleted-branch")
-    lab.call("resume", "run", "--duration", 50, expect=2)

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from cluster import Cluster
+from earlier import ACCEPT
 from lab import ENDLESS, MODEL, ROOT, send, until
 
 
@@ -82,7 +83,7 @@ def change_run_id(folder):
 DAMAGES = {
     "duration": lambda folder: edit(folder / "run.json", '"duration": "200"', '"duration": "600"'),
     "revision": lambda folder: edit(folder / "run.json", '"revision": 0', '"revision": 8'),
-    "format": lambda folder: edit(folder / "run.json", '"format": 4', '"format": 5'),
+    "format": lambda folder: edit(folder / "run.json", '"format": 5', '"format": 6'),
     "run id": change_run_id,
     "mark": rename_mark,
     "report": lambda folder: edit(folder / "report.json", '"last_step": 2000', '"last_step": 6000'),
@@ -174,7 +175,7 @@ def test_folders_of_the_last_release_open_whole(lab, name, first_step):
     if first_step > 0:
         old, new = (lab.call("weights", f, "--synapse-type", "learning").stdout for f in ("run", "new"))
         assert old == new
-    assert "lost" not in lab.call("resume", "run", "--duration", 200).stderr
+    assert "lost" not in lab.call("resume", "run", "--duration", 200, ACCEPT).stderr
     assert lab.report()["first_step"] == first_step
     lab.check()
 
@@ -184,4 +185,4 @@ def test_machines_go_on_from_the_last_release(lab, kept):
     cluster = Cluster(lab, 2)
     for machine in kept:
         copy_from_the_release(lab, f"host{machine}", cluster.folders[machine])
-    cluster.finish(at_least=602)
+    cluster.finish(ACCEPT, at_least=602)

@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
+from earlier import ACCEPT
 from lab import MODEL, ROOT, until
 from trees import snapshot
 
@@ -66,7 +67,7 @@ def test_resuming_takes_only_the_very_same_run(lab):
 def test_a_stored_branch_is_known_by_its_restarts_too(lab):
     for name in ("brief", "branch"):
         shutil.copytree(ROOT / "tests/data/release-0.4.0" / name, lab.path / name)
-    words = ("branch", "brief", "--out", "branch", *DRIVE, "--duration", 150, "--resume")
+    words = ("branch", "brief", "--out", "branch", *DRIVE, "--duration", 150, "--resume", ACCEPT)
     assert "restarts other" in lab.call(*words, *RESTART, expect=2).stderr
     lab.call(*words)
     assert lab.report("branch")["first_step"] == 1300
@@ -279,10 +280,10 @@ def test_an_unchecked_duration_needs_a_second_witness(lab, machines):
     manifest.write_text(manifest.read_text().replace('"60.2"', '"70.2"'))
     if machines == 1:
         for words in (("resume", "run"), ("branch", "run", "--out", "next")):
-            assert "give --duration" in lab.call(*words, expect=2).stderr
-        lab.call("resume", "run", "--duration", 60.2)
+            assert "give --duration" in lab.call(*words, ACCEPT, expect=2).stderr
+        lab.call("resume", "run", "--duration", 60.2, ACCEPT)
     else:
-        assert ends([cluster.resume(each) for each in cluster.all]) == [0, 0]
+        assert ends([cluster.resume(each, ACCEPT) for each in cluster.all]) == [0, 0]
     assert lab.report()["last_step"] == 602
 
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 
+from earlier import ACCEPT
 from lab import ENDLESS, MODEL, PROGRAM, ROOT, send
 
 RECORDERS = """
@@ -61,7 +62,7 @@ def test_a_recorder_on_a_huge_population_takes_no_memory_to_plan(lab):
 
 def test_the_samples_of_release_0_3_0_open_and_go_on(lab):
     run = shutil.copytree(ROOT / "tests/data/release-0.3.0-samples", lab.path / "run")
-    lab.call("resume", "run", "--duration", 30, "--processes", 3)
+    lab.call("resume", "run", "--duration", 30, "--processes", 3, ACCEPT)
     assert lab.report()["first_step"] == 200
     lab.call("reference", run / "model/model.toml", "--out", "whole", "--duration", 30)
     for recorder, rows in ("V", 30 * 3), ("w", 6 * 2 * 4):

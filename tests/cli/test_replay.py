@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
+from earlier import ACCEPT
 from lab import MODEL, ROOT
 
 BRIEF = ("--checkpoint-every", 30, "--weights-every")
@@ -53,7 +54,7 @@ def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
     run = shutil.copytree(ROOT / "tests/data/release-0.3.0/saved", lab.path / "run")
     lab.call("run", MODEL, "--out", "new", "--duration", 60.2)
     assert weights(lab, "run") == weights(lab, "new")
-    lab.call("resume", "run", "--duration", 200, *BRIEF, 1000)
+    lab.call("resume", "run", "--duration", 200, *BRIEF, 1000, ACCEPT)
     assert checkpoint_steps(lab, "run") == [602, 1800, 2000]
     lab.call("resume", "new", "--duration", 200)
     assert weights(lab, "run") == weights(lab, "new")

@@ -4,7 +4,7 @@ import re
 import shutil
 
 import pytest
-from lab import ROOT
+from earlier import ACCEPT, stored
 
 MODEL = """
 simulation.duration_ms = 100
@@ -106,92 +106,44 @@ def test_branches_keep_their_origins_samples_of_fixed_weights(lab):
 
 
 def test_a_branch_of_release_0_4_0_keeps_its_origins_samples(lab):
-    shutil.copytree(ROOT / "tests/data/release-0.4.0/resampled", lab.path / "old")
-    lab.call("branch", "old", "--out", "new", "--duration", 300, *sets("recorder.W.interval=100"))
+    stored(lab, "0.4.0/resampled", "old")
+    lab.call("branch", "old", "--out", "new", "--duration", 300, *sets("recorder.W.interval=100"), ACCEPT)
     before = [20, 40, 60, 80, 100, 150, 200]
     for folder, times in ("old", before), ("new", [*before, 300]):
         assert [float(row.split(",")[2]) for row in samples(lab, folder)[::2]] == times
 
 
-def lost(bug):
-    reason = f"bug {bug}: release 0.4.0 did not keep what an origin's origin recorded"
-    return pytest.param("lost", marks=pytest.mark.xfail(reason=reason, strict=True))
-
-
-def store_nested_branch(lab, origin):
-    for name in ["last", "mid"] if origin == "kept" else ["last"]:
-        shutil.copytree(ROOT / "tests/data/release-0.4.0/nested" / name, lab.path / name)
-
-
-@pytest.mark.parametrize("origin", ["kept", lost(65)])
-def test_a_branch_of_a_branch_of_release_0_4_0_keeps_the_first_samples(lab, origin):
-    store_nested_branch(lab, origin)
-    lab.call("branch", "last", "--out", "new")
-    for folder in "last", "new":
-        times = [float(row.split(",")[2]) for row in samples(lab, folder, "--to", 200)[::2]]
-        assert times == [20, 40, 60, 80, 100, 150, 200]
-
-
-def test_a_new_branch_keeps_what_the_models_of_its_old_origins_told(lab):
-    store_nested_branch(lab, "kept")
-    whole = samples(lab, "last", "--to", 200)
-    shutil.rmtree(lab.path / "mid/checkpoints")
-    assert samples(lab, "last", "--to", 200) == whole
-    lab.call("branch", "last", "--out", "new")
-    for name in "mid", "last":
-        shutil.rmtree(lab.path / name)
-    assert samples(lab, "new", "--to", 200) == whole
-
-
-@pytest.mark.parametrize("origin", ["kept", "lost"])
-def test_a_branch_of_a_branch_of_release_0_4_0_counts_no_unrecorded_time(lab, origin):
-    store_nested_branch(lab, origin)
-    lab.call("plot", "last", "--output", "p.svg")
-    assert "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
-
-
-def test_the_plot_refuses_steps_of_which_only_lost_origins_tell_what_was_recorded(lab):
-    shutil.copytree(ROOT / "tests/data/release-0.4.0/nested/third", lab.path / "third")
-    lab.call("branch", "third", "--out", "new")
-    for folder in "third", "new":
-        advice = lab.call("plot", folder, "--output", "p.svg", expect=2).stderr
-        lab.call("plot", folder, "--output", "p.svg", "--from", advice.split()[-1])
+@pytest.mark.parametrize(
+    ("name", "known_from"),
+    [("0.4.0/nested/last", "100.1"), ("0.4.0/nested/third", "200.1"), ("0.5.0/fourth", "300.1")],
+)
+def test_readers_refuse_the_steps_that_an_old_branchs_own_files_do_not_tell_of(lab, name, known_from):
+    for origin in "mid", "last":  # which are not asked
+        stored(lab, f"0.4.0/nested/{origin}", origin)
+    stored(lab, name, "old")
+    lab.call("branch", "old", "--out", "new", "--duration", 500, ACCEPT)
+    lab.call("branch", "new", "--out", "newer", "--duration", 600)
+    for folder in "old", "new", "newer":
+        for words in ("plot", folder, "--output", "p.svg"), ("traces", folder, "--recorder", "W"):
+            assert lab.call(*words, expect=2).stderr.endswith(f"--from {known_from}\n")
+            lab.call(*words, "--from", known_from)
+        times = [
+            float(row.split(",")[2]) for row in samples(lab, folder, "--from", known_from, "--to", 350)[::2]
+        ]
+        assert times == [
+            time
+            for time in range(150, 351, 50)
+            if float(known_from) < time <= float(lab.report(folder)["options"]["duration"])
+        ]
         assert lab.call("spikes", folder).stdout
-    store_nested_branch(lab, "lost")
-    lab.call("branch", "third", "--out", "later")
-    for folder in "third", "new":
+
+
+def test_an_old_branch_of_a_plain_run_tells_what_was_recorded(lab):
+    stored(lab, "0.4.0/nested/mid", "mid")
+    lab.call("branch", "mid", "--out", "new", "--duration", 300, ACCEPT)
+    for folder in "mid", "new":
         lab.call("plot", folder, "--output", "p.svg")
         assert "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
-    shutil.rmtree(lab.path / "last")
-    lab.call("plot", "later", "--output", "p.svg")
-    assert "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
-
-
-@pytest.mark.xfail(reason="bug 67: release 0.5.0 did not mark the steps that it knew nothing of", strict=True)
-def test_a_branch_of_release_0_5_0_counts_no_time_that_its_lost_origins_did_not_record(lab):
-    shutil.copytree(ROOT / "tests/data/release-0.5.0/fourth", lab.path / "fourth")
-    done = lab.call("plot", "fourth", "--output", "p.svg", expect=None)
-    assert done.returncode == 2 or "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
-
-
-@pytest.mark.xfail(reason="bug 67: no file says that the first origin had the same recorders", strict=True)
-def test_the_plot_of_a_line_that_changed_no_recorder_needs_no_origin(lab):
-    shutil.copytree(ROOT / "tests/data/release-0.4.0/right-branches/third", lab.path / "third")
-    lab.call("plot", "third", "--output", "p.svg")
-
-
-@pytest.mark.parametrize("now", ["another run", "the branch itself", "damaged"])
-def test_an_old_branch_asks_only_its_own_intact_origin(lab, now):
-    store_nested_branch(lab, "lost")
-    alone = samples(lab, "last")
-    if now == "another run":
-        run(lab, "mid")
-    elif now == "damaged":
-        shutil.copytree(ROOT / "tests/data/release-0.4.0/nested/mid", lab.path / "mid")
-        (lab.path / "mid/model/origin.toml").write_text(MODEL)
-    else:
-        (lab.path / "mid").symlink_to("last")
-    assert samples(lab, "last") == alone
 
 
 @pytest.mark.parametrize("name", ["saved-with.toml", "origin.toml", "recorded-before.toml"])

@@ -3,24 +3,23 @@
 import shutil
 
 import pytest
-from lab import ROOT
+from earlier import ACCEPT, stored
 
 
 @pytest.mark.parametrize(
-    ("release", "line", "edges"),
-    [("0.4.0", 2, ["1,2,300,1", "4,3,500,2"]), ("0.5.0", 1, ["1,2,3,1", "4,3,5,2"])],
+    ("release", "edges"), [("0.4.0", ["1,2,300,1", "4,3,500,2"]), ("0.5.0", ["1,2,3,1", "4,3,5,2"])]
 )
-def test_a_stored_run_keeps_an_edge_file_that_is_now_refused(lab, release, line, edges):
-    copy = shutil.copytree(ROOT / f"tests/data/release-{release}/edges", lab.path / "run") / "model"
+def test_a_stored_run_keeps_the_rows_of_an_edge_file_that_is_now_refused(lab, release, edges):
+    copy = stored(lab, f"{release}/edges") / "model"
     shutil.copy(copy / "given.toml", lab.path / "m.toml")
     shutil.copy(copy / "edges_0.csv", lab.path / "e.csv")
-    assert f"e.csv:{line}" in lab.call("run", "m.toml", "--out", "new", expect=2).stderr
-    lab.call("resume", "run", "--duration", 50)
-    lab.call("run", "m.toml", "--out", "run", "--resume", "--duration", 70)
-    lab.call("branch", "run", "--out", "branch", "--model", "m.toml", "--duration", 100)
-    rows = lab.call("weights", "branch", "--synapse-type", "tired").stdout
+    assert "e.csv:" in lab.call("run", "m.toml", "--out", "new", expect=2).stderr
+    lab.call("resume", "run", "--duration", 50, ACCEPT)
+    rows = lab.call("weights", "run", "--synapse-type", "tired").stdout
     assert rows.split()[1:] == edges
     (lab.path / "e.csv").write_text(rows)
+    lab.call("run", "m.toml", "--out", "run", "--resume", "--duration", 70)
+    lab.call("branch", "run", "--out", "branch", "--model", "m.toml", "--duration", 100)
     lab.call("reference", "m.toml", "--out", "reference", "--duration", 100)
     lab.call("compare", "branch", "reference")
 

@@ -1,66 +1,62 @@
-"""Runs of release 0.4.0 meet new and old disks, and the commands that began them."""
+"""Runs of earlier releases meet new and old disks, and the commands that began them."""
 
 import errno
-import json
 import shutil
-import signal
 
 import pytest
 from cluster import Cluster
+from earlier import ACCEPT, CONTINUED, DOUBT, files_of, manifest_of, stored
 from gates import Gates, needs_gates
-from lab import send, until
-from test_earlier_releases import stored
+from lab import until
 from test_identity import ends
 
 
-@pytest.mark.parametrize("kept", [0, 1])
-def test_a_wrong_run_is_refused_whichever_disk_is_lost(lab, kept):
-    cluster = Cluster(lab, 2)
-    stored(lab, "0.4.0", "conductances", cluster.folders[kept])
-    for _ in range(2):
-        runs = [cluster.resume(each, "--duration", 500) for each in cluster.all]
-        assert runs[kept].end() == 2 and "results may be wrong" in runs[kept].log
-        # The other refuses too if it had the time to fetch the model, and else waits. It says why.
-        other = runs[1 - kept]
-        other.when_logged("results may be wrong")
-        send([other.pid], signal.SIGTERM)
-        assert other.end() == (3 if "stopped on request" in other.log else 2)
-        for file in lab.path.glob("*/run.json"):  # Either way, it has not passed the run.
-            assert "0.5" not in json.loads(file.read_text()).get("simulated_by", [])
-
-
-def test_no_other_machines_verdict_covers_a_wrong_folder(lab):
-    cluster = Cluster(lab, 2)
+@pytest.mark.parametrize("shared_folder", [False, True])
+def test_machines_convert_a_run_alike_and_go_on_to_the_record_of_0_5_1(lab, shared_folder):
+    cluster = Cluster(lab, 3 if shared_folder else 2, shared_folder)
+    for each in [0] if shared_folder else cluster.all:
+        stored(lab, f"0.5.1/host{each}", cluster.folders[each])
+    assert set(ends([cluster.resume(each, "--duration", 450) for each in cluster.all])) == {0}
     for folder in cluster.folders:
-        stored(lab, "0.4.0", "conductances", folder)
-    for name in ("checkpoints", "record"):  # a disk from before the first save, which goes on alone
-        shutil.rmtree(lab.path / "run" / name)
-    lab.call("resume", "run", "--duration", 1, "--processes", 2)
-    runs = [cluster.resume(each, "--duration", 500) for each in cluster.all]
-    assert runs[1].end() == 2 and "results may be wrong" in runs[1].log
+        assert lab.report(folder)["first_step"] == 200
+        assert CONTINUED["0.5.1/host0"].items() <= lab.report(folder).items()
+        assert manifest_of(lab.path / folder) == manifest_of(lab.path / "run")
 
 
-@pytest.mark.parametrize("old", [0, 1])
-def test_what_one_disk_shows_of_a_wrong_release_counts_on_all(lab, old):
-    cluster = Cluster(lab, 2)
-    folders = [stored(lab, "0.4.0", "template-continued", each) for each in cluster.folders]
-    for path in folders[old].glob("*/*-epoch41877574*"):  # all that 0.4.0 added to the run of 0.3.0
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
-    for duration in (45, 46):  # which is right, and makes its run.json the one that counts
-        lab.call("resume", cluster.folders[old], "--duration", duration, "--processes", 2)
-    runs = [cluster.resume(each, "--duration", 50) for each in cluster.all]
-    assert ends(runs) == [2, 2]
-    assert all("release 0.4.0 delivered wrong weights" in run.log for run in runs)
+def test_a_refusal_leaves_a_shared_folder_as_it_was(lab):
+    cluster = Cluster(lab, 3, shared_folder=True)
+    before = files_of(stored(lab, "0.5.1/edges"))
+    assert ends([cluster.resume(each, "--duration", 1) for each in cluster.all]) == [2, 2, 2]
+    after = files_of(lab.path / "run")
+    assert {
+        name: after[name] for name in after if not name.startswith("generation-")
+    } == before  # but for votes
 
 
 @pytest.mark.parametrize("kept", [0, 1])
-@pytest.mark.parametrize("name", ["noise", "delay", "edges"])
+@pytest.mark.parametrize("name", ["0.4.0/planes-branch", "0.4.0/noise", "0.4.0/nested/third", "0.2.1-jumps"])
+def test_a_new_disk_gets_the_converted_run_with_its_mark(lab, name, kept):
+    cluster = Cluster(lab, 2)
+    old = stored(lab, name, cluster.folders[kept])
+    before = files_of(old)
+    new = cluster.resume(1 - kept, "--duration", 450)
+    refused = cluster.resume(kept, "--duration", 450)
+    assert refused.end() == 2 and ACCEPT in refused.log and files_of(old) == before
+    assert ends([new, cluster.resume(kept, "--duration", 450, ACCEPT)]) == [0, 0]
+    for folder in cluster.folders:
+        assert lab.report(folder)["first_step"] > 0
+        assert CONTINUED[name].items() <= lab.report(folder).items()
+        assert DOUBT in lab.call("spikes", folder).stderr
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+@pytest.mark.parametrize("name", ["0.4.0/round-jumps", "0.5.1/static"])
 def test_the_same_command_goes_on_with_a_new_disk(lab, name, kept):
     cluster = Cluster(lab, 2)
-    stored(lab, "0.4.0", name, cluster.folders[kept])
-    model = stored(lab, "0.4.0", name, "right") / "model/model.toml"
-    lab.call("resume", "right", "--duration", 90)
-    words = ("--duration", 90, "--resume", "--timeout", 20)
+    stored(lab, name, cluster.folders[kept])
+    model = stored(lab, name, "right") / "model/model.toml"
+    lab.call("resume", "right", "--duration", 90, ACCEPT)
+    words = ("--duration", 90, "--resume", "--timeout", 20, ACCEPT)
     assert ends([cluster.run(each, *words, model=model) for each in cluster.all]) == [0, 0]
     assert lab.report()["first_step"] > 0
     lab.call("compare", "right", "run")
@@ -72,10 +68,26 @@ def test_the_same_command_goes_on_with_a_new_disk(lab, name, kept):
 
 
 @needs_gates
+def test_a_crash_that_leaves_one_machine_converted_costs_nothing(lab, monkeypatch):
+    gates, cluster = Gates(lab, monkeypatch), Cluster(lab, 2)
+    folders = [stored(lab, "0.4.0/right-branches/third", folder) for folder in cluster.folders]
+    with gates.closed("sync", "/run/run.json") as reached:
+        runs = [cluster.resume(each, ACCEPT) for each in cluster.all]
+        reached()
+        until(lambda: manifest_of(folders[1])["format"] == 5)
+        for run in runs:
+            run.process.kill()
+            run.end()
+    assert manifest_of(folders[0])["format"] == 2
+    assert ends([cluster.resume(each, "--duration", 70, ACCEPT) for each in cluster.all]) == [0, 0]
+    assert lab.report()["earlier_results"] == lab.report("disk1")["earlier_results"]
+
+
+@needs_gates
 def test_a_new_disk_goes_on_after_a_failure_between_an_old_model_and_its_run_json(lab, monkeypatch):
     cluster = Cluster(lab, 2)
-    stored(lab, "0.3.0", "saved")
-    words = ("--duration", 500, "--timeout", 20)
+    stored(lab, "0.3.0/saved")
+    words = ("--duration", 500, "--timeout", 20, ACCEPT)
     first = cluster.resume(0, *words)
     with Gates(lab, monkeypatch).closed("sync", "disk1/run.json", error=errno.ENOSPC):
         assert cluster.resume(1, *words).end() == 3
@@ -85,23 +97,12 @@ def test_a_new_disk_goes_on_after_a_failure_between_an_old_model_and_its_run_jso
     assert ends([cluster.resume(each, *words) for each in cluster.all]) == [0, 0]
 
 
-def test_a_stored_branch_keeps_the_default_of_the_noise_that_it_added(lab):
-    for name in ("noise", "noise-branch"):
-        stored(lab, "0.4.0", name, name)
-    model = shutil.copy(lab.path / "noise-branch/model/given.toml", lab.path)
-    for duration in (50, 60):
-        lab.call(
-            "branch", "noise", "--out", "noise-branch", "--model", model, "--duration", duration, "--resume"
-        )
-        assert lab.report("noise-branch")["first_step"] == 4 * (duration - 10)
-
-
 @pytest.mark.parametrize(("name", "cause"), [("gains", "another origin"), ("restarts", "restarts other")])
 def test_a_branch_whose_machines_differed_does_not_go_on(lab, name, cause):
     cluster = Cluster(lab, 2)
-    stored(lab, "0.4.0", f"mixed-{name}/host0", "run")
-    stored(lab, "0.4.0", f"mixed-{name}/host1", "disk1")
-    runs = [cluster.resume(each, "--duration", 50) for each in cluster.all]
+    stored(lab, f"0.4.0/mixed-{name}/host0", "run")
+    stored(lab, f"0.4.0/mixed-{name}/host1", "disk1")
+    runs = [cluster.resume(each, "--duration", 50, ACCEPT) for each in cluster.all]
     until(lambda: any(run.process.poll() is not None for run in runs))
     assert any(run.process.returncode == 2 and cause in run.log for run in runs)
 
@@ -109,8 +110,8 @@ def test_a_branch_whose_machines_differed_does_not_go_on(lab, name, cause):
 def test_a_disk_of_an_early_release_rejoins_with_every_file_damaged(lab):
     cluster = Cluster(lab, 2)
     for each in cluster.all:
-        stored(lab, "0.2.1", f"host{each}", cluster.folders[each])
-    cluster.finish(at_least=602)
+        stored(lab, f"0.2.1/host{each}", cluster.folders[each])
+    cluster.finish(ACCEPT, at_least=602)
     for file in (lab.path / "disk1").rglob("*"):
         if file.is_file():
             file.write_bytes(bytes(file.stat().st_size))

@@ -1,12 +1,13 @@
 #include "launch/folder/identity.hpp"
 
-#include "launch/folder/model_copy.hpp"
-#include "simulator/model/restarts.hpp"
+#include "spikemux/errors.hpp"
 
 namespace spikemux::launch {
 
 std::string other_identity(const Manifest& wanted, const Manifest& held) {
   if (wanted.model != held.model) return "a run of another model or seed";
+  if (wanted.names != held.names && wanted.names != 0 && held.names != 0)
+    return "a run whose model gives its sections other names";
   if (!wanted.origin) return held.origin ? "a branch, whose record is not that of its model alone" : "";
   if (!held.origin) return "a run that is no branch";
   const auto differ = [](std::optional<Digest> a, std::optional<Digest> b) { return a && b && a != b; };
@@ -26,13 +27,6 @@ void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest
   const std::string other = other_identity(wanted, held);
   if (!other.empty())
     throw InputError(folder.string() + " is not what this command asks for: it holds " + other);
-}
-
-Manifest with_restarts(const Path& folder, Manifest manifest) {
-  if (!manifest.origin || manifest.restarts) return manifest;
-  manifest.restarts = sim::restarts_in(model_folder(folder)).digest();
-  manifest.origins_gains = sim::digest_of_origins_gains(model_folder(folder));
-  return manifest;
 }
 
 }  // namespace spikemux::launch

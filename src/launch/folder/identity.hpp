@@ -1,4 +1,4 @@
-// What makes a run the one that it is: its model, its origin and its restarts. Commands and
+// What makes a run the one that it is: its model with its names, its origin and its restarts. Commands and
 // machines are all judged here.
 #pragma once
 
@@ -12,9 +12,5 @@ std::string other_identity(const Manifest& wanted, const Manifest& held);
 
 /// Throws InputError if the run that `folder` holds is another than a command asks for.
 void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest& held);
-
-/// `manifest`, with the restarts and gains that one from before format 3 leaves to the folder's intact copy
-/// of the model.
-Manifest with_restarts(const Path& folder, Manifest manifest);
 
 }  // namespace spikemux::launch

@@ -6,7 +6,6 @@
 #include <tuple>
 
 #include "launch/folder/checked_json.hpp"
-#include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/guarded_disk.hpp"
 #include "launch/folder/links.hpp"
 #include "launch/folder/own_names.hpp"
@@ -80,14 +79,11 @@ std::tuple<std::uint64_t, Step, Step> progress_in(const Path& folder, const Mani
 
 /// Before the files, whose steps may lie beyond the earlier duration.
 void take_options(const Path& folder, const Manifest& theirs) {
-  const Manifest before = read_manifest(folder).value();
-  Manifest own = before;
-  if (theirs.revision > own.revision) {
-    own.revision = theirs.revision;
-    own.options = changed(own.options, common_part(theirs.options));
-  }
-  add_earlier_work(own, theirs);
-  if (own != before) write_manifest(folder, own);
+  Manifest own = read_manifest(folder).value();
+  if (theirs.revision <= own.revision) return;
+  own.revision = theirs.revision;
+  own.options = changed(own.options, common_part(theirs.options));
+  write_manifest(folder, own);
 }
 
 void take_in_one(const Path& folder, const Subfolder& subfolder) try {

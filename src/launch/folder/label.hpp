@@ -5,15 +5,11 @@
 
 namespace spikemux::launch {
 
-/// A model's `digest` as this run's files have it. A run that was made anew after the upgrade may give
-/// another record than the earlier release's, and must not take that one's files.
+/// A model's `digest` as this run's files have it.
 Digest as_begun(const Manifest& manifest, Digest digest);
 
 /// For RunOptions::label.
 Digest label_of(const Manifest& manifest);
-/// Empty unless the origin's folder still holds that run, be it only its record or its checkpoints. Throws
-/// InputError if it mixes two.
-std::optional<Manifest> manifest_of(const Origin& origin);
 
 /// Throws InputError if the checkpoints and the record in `folder` are known to be of another model than its
 /// run.json.

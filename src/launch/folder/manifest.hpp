@@ -2,15 +2,22 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "launch/folder/options.hpp"
-#include "simulator/model/release.hpp"
+#include "simulator/model/sum_keys.hpp"
 #include "spikemux/origin.hpp"
 
 namespace spikemux::launch {
+
+inline constexpr int manifest_format = 5;
+/// Of a run that this release begins.
+inline constexpr std::uint64_t own_salt = 60;
+
+inline constexpr const char* model_name = "model.toml";
+/// In the copy of a converted run's model, a file of this name takes the place of the earlier release's.
+inline std::string converted_name(std::string_view name) { return "converted-" + std::string(name); }
 
 struct StoredFile {
   std::string name;
@@ -27,24 +34,38 @@ struct Manifest {
   std::vector<StoredFile> files =
       {};  ///< This folder's: another machine may spell the same model differently.
   bool reference = false;
-  std::optional<Origin> origin = {};             ///< Of a branch. Its folder may differ between machines.
-  sim::Release edition = sim::Release::current;  ///< The one that began the run, or the run's first origin.
-  /// Those that have simulated steps of the run or its origins, or were about to. One from 0.5.0 on is among
-  /// them only once it has judged the earlier ones' work, up to `earlier_step`.
-  std::set<sim::Release> simulated_by = {sim::Release::current};
-  Step earlier_step = 0;  ///< The last that an earlier release is known to have simulated in this run.
-  std::optional<Digest> restarts = {};  ///< Of a branch: sim::Restarts::digest(). Empty before format 3.
-  /// Of a branch from before format 3, whose machines did not compare their origins.
-  std::optional<Digest> origins_gains = {};
-  sim::Release begun_by = sim::Release::current;  ///< In a branch, it may be later than `edition`.
-  bool has_checksum = true;                       ///< False in format 1.
-  std::uint64_t origins_run = 0;                  ///< Of a branch. 0 before format 4.
-  bool knows_origins_path = true;                 ///< False if that came with another machine's run.json.
+  Digest names = 0;  ///< sim::names_digest(). 0 if it is not known.
+  /// Mixed into the digest of the run's files, so that a rerun takes none that another release has computed.
+  std::uint64_t salt = own_salt;
+
+  // Of a branch.
+  std::optional<Origin> origin = {};    ///< Its folder may differ between machines.
+  std::optional<Digest> restarts = {};  ///< sim::Restarts::digest().
+  std::uint64_t origins_run = 0;        ///< 0 if it is not known.
+  bool knows_origins_path = true;       ///< False if that came with another machine's run.json.
+
+  // What a conversion has found out. A branch inherits the first three.
+  std::string earlier_results =
+      {};  ///< Why the results may be wrong. In run.json, the user has accepted that.
+  Step recordings_unknown_until = 0;  ///< No file tells what the origins recorded up to this step.
+  sim::SumKeys sum_keys = {};
+  std::optional<Digest> copy_digest = {};    ///< What the model's digest is today, if that is not `model`.
+  std::optional<Digest> origins_gains = {};  ///< If the machines of a branch have not compared their origins.
+
+  std::string earlier_text = {};  ///< The run.json of an earlier format, until it is converted.
+  bool has_checksum = true;       ///< False in format 1.
+  std::string other_keys = {};    ///< A JSON object with what a later release has added.
+
+  bool is_earlier() const { return !earlier_text.empty(); }
+  bool has_file(std::string_view name) const;
+  /// The name under which the model's copy has that file in today's form.
+  std::string name_of(std::string_view name) const;
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 
+/// One that is not converted keeps its format.
 std::string to_text(const Manifest& manifest);
-/// Throws FormatError. A text from before format 3 leaves `simulated_by` empty.
+/// Throws FormatError or LaterFormat.
 Manifest manifest_from(std::string_view text);
 
 Path manifest_file(const Path& folder);

@@ -7,14 +7,14 @@
 namespace spikemux::launch {
 
 Path model_folder(const Path& folder);
-/// False if it is missing, or a link: what that leads to may be another run's.
-bool owns_model_folder(const Path& folder);
-/// Nor has the user write-protected it.
+/// False if it is missing, or the user has write-protected it.
 bool can_add_to_model_folder(const Path& folder);
 
 /// Leaves what the run has not made, and whatever a link leads to.
 void remove_model_copy(const Path& folder);
 
+/// Empty if there is no such file.
+std::optional<StoredFile> describe_file(const Path& copy, const std::string& name);
 /// Says which of `files` is missing or changed in `copy`. Empty if none is.
 std::string find_damage(const Path& copy, const std::vector<StoredFile>& files);
 
@@ -24,25 +24,32 @@ struct DamagedModelCopy : Fault {
 };
 
 /// The model of the run in `folder`, with the duration in the manifest. Throws InputError if it is another.
-/// A copy from an earlier release that would now mean something else is migrated into a subfolder, once.
+/// The manifest must be converted.
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed = {});
 
-/// Whether the run's copy was made from a model file that has this digest now.
-bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model);
-
-/// load_model_copy() for a reader, which must not write to the run's folder.
+/// load_model_copy() for a reader, which must not write to the run's folder. It converts an earlier
+/// release's.
 class StoredModel {
  public:
   StoredModel(const Path& folder, const Manifest& manifest);
   StoredModel(const StoredModel&) = delete;
   StoredModel& operator=(const StoredModel&) = delete;
-  ~StoredModel();
 
   const sim::Model& model() const { return model_; }
+  /// Both in today's form.
+  const Manifest& manifest() const { return manifest_; }
+  const Path& copy() const { return copy_; }
 
  private:
-  Path scratch_;  ///< For a migrated copy.
+  struct Scratch {
+    ~Scratch();
+    Path path;
+  };
+
+  Scratch scratch_;
+  Manifest manifest_;
+  Path copy_;
   sim::Model model_;
 };
 

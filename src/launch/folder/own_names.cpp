@@ -100,6 +100,8 @@ std::string_view final_name(std::string_view name) {
 
 bool belongs_to_model_copy(std::string_view name) {
   if (name.ends_with(spare_suffix)) name.remove_suffix(spare_suffix.size());
+  if (name == converted_name("run.json")) return true;
+  if (name.starts_with(converted_name(""))) name.remove_prefix(converted_name("").size());
   constexpr std::string_view migrated = "migrated-";
   if (name.starts_with(migrated)) return name.size() == migrated.size() + hex(0).size();
   return name == "model.toml" || name == sim::given_name || name == sim::origin_name ||
@@ -115,7 +117,7 @@ bool is_own_folder(std::string_view name) {
 
 bool is_own_file(std::string_view name) {
   return name == "run.json" || name == spare_manifest_file({}).native() || name == "report.json" ||
-         name == "trace.json" || is_machine_file(name);
+         name == "trace.json" || is_machine_file(name) || is_numbered(name, "run.json.format", "");
 }
 
 bool is_transient_name(std::string_view name) {
@@ -136,7 +138,6 @@ bool has_stored_files(const Path& folder) {
 }
 
 void refuse_foreign_names(const Path& folder) try {
-  refuse_foreign_spares(folder);
   // The names first: another member may be filling the folder, and then its signs are there by now.
   const std::vector<std::string> names = make_system_disk()->list(folder);
   if (has_held_a_run(folder)) return;

@@ -57,15 +57,13 @@ void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
 } catch (const BrokenFile&) {  // No run could go on otherwise.
 }
 
-void refuse_foreign_spares(const Path& folder) {
-  const std::optional<Manifest> manifest = readable_manifest(folder);
-  if (!manifest || manifest->simulated_by.contains(sim::Release::current)) return;
-  if (const auto spare = spare_manifest(folder); !spare || spare->run != manifest->run)
+void refuse_foreign_spares(const Path& folder, const Manifest& manifest) {
+  if (const auto spare = spare_manifest(folder); !spare || spare->run != manifest.run)
     refuse_unless_empty(spare_manifest_file(folder));
   if (!can_add_to_model_folder(folder)) return;
   const Path copy = model_folder(folder);
   std::set<std::string> own;  // as when an old run.json was put back
-  for (const StoredFile& file : manifest->files) {
+  for (const StoredFile& file : manifest.files) {
     if (is_intact(copy, spare_of(file))) own.insert(spare_of(file).name);
   }
   for (const std::string& name : make_system_disk()->list(copy)) {

@@ -18,8 +18,8 @@ Path spare_manifest_file(const Path& folder);
 std::optional<Manifest> spare_manifest(const Path& folder);
 bool has_spare_manifest(const Path& folder);
 
-/// Throws InputError if the folder is an earlier release's, and a file of the user's has a spare's name.
-void refuse_foreign_spares(const Path& folder);
+/// For a run that has kept no spares yet. Throws InputError if a file of the user's has the name of one.
+void refuse_foreign_spares(const Path& folder, const Manifest& manifest);
 
 /// Copies each of the model's `files`, which are intact, unless its spare is. It may take long, so one member
 /// does it for all. The run does without a spare that the disk has no room for.

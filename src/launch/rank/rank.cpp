@@ -89,6 +89,7 @@ class RankRun {
                                   {*result_, engine_->stats(), engine_->build_time(), communicator_.traffic(),
                                    monitor_.interval_times(), workers_->size(), binding_.holds()},
                                   *engine_);
+    if (!job_.manifest.earlier_results.empty()) report["earlier_results"] = job_.manifest.earlier_results;
     report["transport"] = context_.transport.name();
     add_learning(report, communicator_, *engine_, *result_);
     if (job_.settings.traced_intervals > 0) write_trace();

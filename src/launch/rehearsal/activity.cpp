@@ -1,4 +1,6 @@
 #include "launch/rehearsal/activity.hpp"
+#include "launch/conversion/conversion.hpp"
+#include "launch/folder/earlier_results.hpp"
 #include "launch/folder/label.hpp"
 
 #include <fmt/format.h>
@@ -67,6 +69,10 @@ PartialActivity activity_in_run(const sim::Model& model, const Path& folder) {
   };
   if (!has_manifest(folder)) refuse("holds no run");
   require_own_label(folder);
+  mention_earlier_results(folder);
+  if (const auto manifest = readable_manifest(folder);
+      manifest && manifest->origin && conversion::recordings_unknown_until(folder, *manifest) > 0)
+    refuse("does not tell which neurons its origins recorded");
   const sim::Model earlier = sim::load_populations(model_folder(folder) / "model.toml");
   const auto disk = make_system_disk();
   RecordReader record(*disk, folder);

@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "launch/folder/earlier_releases.hpp"
+#include "launch/folder/earlier_results.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/report_file.hpp"
@@ -12,8 +12,8 @@
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/model/branch_limits.hpp"
 #include "simulator/model/lineage.hpp"
-#include "simulator/model/migration.hpp"
 #include "simulator/model/restarts.hpp"
+#include "simulator/model/section_names.hpp"
 #include "simulator/model/wiring_difference.hpp"
 #include "spikemux/record.hpp"
 #include "spikemux/stored_checkpoint.hpp"
@@ -61,19 +61,11 @@ bool sets_duration(const Request& request) {
   return request.model_file || std::ranges::any_of(request.overrides.assignments, is_of_duration);
 }
 
-/// `wiring` is a model with the origin's projections.
-void inherit(Request& request, const sim::Inheritance& inheritance, const sim::Model& wiring) {
+void inherit(Request& request, const sim::Inheritance& inheritance) {
   sim::ModelOverrides& overrides = request.overrides;
   overrides.inheritance = inheritance;
-  overrides.edition = wiring.edition;
   overrides.duration_ms = settings_from(request.options).duration_ms;
-  if (!request.model_file) {
-    request.model_file = inheritance.model;
-  } else if (sim::may_have_rounded_weights(wiring)) {
-    for (std::string& kept :
-         sim::keep_rounded_weights(wiring, sim::load_model(*request.model_file, overrides)))
-      overrides.assignments.push_back(std::move(kept));
-  }
+  if (!request.model_file) request.model_file = inheritance.model;
 }
 
 std::set<sim::Restart> restarts_among(const std::vector<sim::Change>& changes) {
@@ -123,14 +115,13 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members,
   }
   const auto read = [&] {
     const Manifest manifest = intact_manifest(folder);
-    auto point = std::make_unique<BranchPoint>(folder, with_earlier_work(folder, manifest));
+    auto point = std::make_unique<BranchPoint>(folder, manifest);
     point->doubt_ = doubt_about_duration(folder, manifest);
     point->find_last_step(members);
     return point;
   };
   auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
   if (const Step reached = point ? 0 : step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
-  if (point) refuse_flawed_run(folder, point->manifest_, point->stored_.model());
   return point;
 }
 
@@ -156,8 +147,7 @@ Options BranchPoint::complete(Request& request, Rank members) const {
   if (settings_from(inherited).processes < members)
     inherited = changed(inherited, {{"processes", std::to_string(members)}});
   const Step first_step = manifest_.origin.value_or(Origin()).step;
-  inherit(request, sim::inheritance_from(model_folder(folder_), stored_.model().file, first_step),
-          stored_.model());
+  inherit(request, sim::inheritance_from(stored_.copy(), stored_.model().file, first_step));
   return inherited;
 }
 
@@ -200,6 +190,18 @@ bool BranchPoint::is_behind(const sim::Model& model) const {
   });
 }
 
+void BranchPoint::pass_on(Manifest& branch, bool accepts_earlier_results) const {
+  const Manifest& converted = stored_.manifest();
+  if (manifest_.is_earlier() && !accepts_earlier_results) refuse_earlier_results(folder_, converted);
+  branch.earlier_results = converted.earlier_results;
+  branch.origin = origin_;
+  if (!origin_) return;
+  branch.recordings_unknown_until = converted.recordings_unknown_until;
+  const bool has_made_no_step = converted.origin && converted.origin->step == origin_->step;
+  const std::uint8_t bits = has_made_no_step ? converted.sum_keys.origins : converted.sum_keys.own;
+  branch.sum_keys = {bits, bits};
+}
+
 Digest BranchPoint::restarts(const Request& request) const {
   sim::Restarts restarts = {request.overrides.inheritance.value().restarts, {}};
   if (const auto& before = stored_.model().origin) restarts.of_origin = before->restarts;
@@ -208,7 +210,8 @@ Digest BranchPoint::restarts(const Request& request) const {
 
 std::optional<std::string> check_stored_branch(Request request, const Manifest& manifest) {
   const Path& folder = request.folder;
-  const Path copy = model_folder(folder);
+  const StoredModel stored(folder, manifest);
+  const Path& copy = stored.copy();
   std::optional<sim::Inheritance> inheritance = sim::inheritance_of(copy);
   if (!inheritance && manifest.origin) {
     throw InputError(fmt::format("{} holds a branch of an earlier release; go on with: {} resume {}",
@@ -218,21 +221,21 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     throw InputError(fmt::format("{} holds a run that is no branch of {}", folder.string(),
                                  request.origin.value().string()));
   }
-  inheritance->branched_by = manifest.begun_by;
+  inheritance->model = copy / stored.manifest().name_of(sim::origin_name);
   const bool has_duration = sets_duration(request);
-  const StoredModel stored(folder, manifest);
-  inherit(request, *inheritance, stored.model());
+  inherit(request, *inheritance);
   const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
-  Manifest wanted = manifest;
-  wanted.model = model.digest;
-  if (manifest.origin && model.digest == manifest.model) {
+  Manifest wanted = stored.manifest();
+  if (model.digest != wanted.copy_digest) wanted.model = model.digest;
+  wanted.names = sim::names_digest(model.file, request.overrides);
+  if (manifest.origin && wanted.model == manifest.model) {
     // At its own first step, an origin that is a branch would give the values of the origin before it.
     const auto origin = sim::load_origin_model(copy, model, max_step);
     sim::Restarts restarts = sim::restarts_in(copy);
     restarts.own = restarts_among(sim::list_changes(origin->model, model, request.overrides));
     wanted.restarts = restarts.digest();
   }
-  refuse_other_run(folder, wanted, with_restarts(folder, manifest));
+  refuse_other_run(folder, wanted, stored.manifest());
   return has_duration ? std::optional(number_text(model.last_step * model.step_ms)) : std::nullopt;
 }
 

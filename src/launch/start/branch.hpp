@@ -36,7 +36,9 @@ class BranchPoint {
   /// Empty for a run of no steps, whose branch is a plain run.
   std::optional<Origin> origin() const { return origin_; }
   std::uint64_t run() const { return manifest_.run; }
-  std::set<sim::Release> simulated_by() const { return manifest_.simulated_by; }
+  /// Gives a new branch its origin, and what a conversion has found out about that. Throws InputError if the
+  /// origin's results are doubtful, and the user has not accepted them, now or for the origin.
+  void pass_on(Manifest& branch, bool accepts_earlier_results) const;
 
  private:
   void find_last_step(Rank members);

@@ -20,6 +20,7 @@ struct Request {
   std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
   bool resume_if_started = false;
   bool allows_no_effect = false;  ///< Of a branch's changes.
+  bool accepts_earlier_results = false;
   Options options;
   HostOptions host_options;
   TransportChoice transport = TransportChoice::automatic;

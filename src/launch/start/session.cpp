@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launch/folder/earlier_releases.hpp"
+#include "launch/conversion/conversion.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/intake.hpp"
 #include "launch/folder/links.hpp"
@@ -55,6 +55,7 @@ Session::Session(Request request, Group group, bool reference)
   if (unchecked_ && !(request_.resume_if_started && has_run)) check_new_run();
   if (!wanted_) check_resumption();
   refuse_foreign_names(job_.folder);
+  conversion::refuse_files_in_the_way(job_.folder);
   made_folder_ = !is_there(job_.folder);
   lock_.emplace(
       job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); }, patience());
@@ -160,7 +161,6 @@ void Session::inspect_folder() {
   marked_here_ = found_steps_.saved;
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
-  stored_ = with_earlier_work(folder, with_restarts(folder, *stored_));
 }
 
 /// Other machines can make up for a lost run.json.
@@ -185,6 +185,7 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     if (!found_nothing_) {
       if (values(steps) != values(found_steps_)) return;
       earlier_.put_back();
+      if (lock_->alone()) conversion::take_back(folder);
       if (found_probes_ && lock_->alone()) remove_probes(folder, *found_probes_);
     } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
       status_->supersede_others();

@@ -54,6 +54,7 @@ class Session {
   bool holds_a_run() const;
   bool speaks() const;
 
+  void convert_folder();
   std::optional<Ending> own_finish() const;
   std::optional<Ending> start_with_others(Transport& transport, MemberState first);
   MemberState first_state() const;
@@ -65,7 +66,7 @@ class Session {
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
   bool has_gone_on(const Manifest& agreed) const;
-  void adopt(Manifest agreed, Step saved_elsewhere, bool are_origins_cleared);
+  void adopt(Manifest agreed, Step saved_elsewhere);
   Startup::RanksOf ranks_of_members() const;
   Settings own_settings() const;
   std::string describe_saved() const;
@@ -84,7 +85,7 @@ class Session {
   std::optional<Request> unchecked_;  ///< A `run` or `branch` that is yet to be compared with a stored run.
   Reservation cannot_begin_;          ///< See FolderState.
   std::string doubt_;                 ///< Likewise.
-  bool clears_origins_ = false;       ///< See clears_origins().
+  bool is_converted_ = false;         ///< Whether the folder was an earlier release's when this command came.
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
   Step saved_here_ = 0;               ///< Likewise.

@@ -1,7 +1,8 @@
 // Session::agree(): settles the run's manifest with the other members, and makes the job from it.
 #include <fmt/format.h>
 
-#include "launch/folder/earlier_releases.hpp"
+#include "launch/conversion/conversion.hpp"
+#include "launch/folder/earlier_results.hpp"
 #include "launch/folder/finish.hpp"
 #include "launch/folder/history_file.hpp"
 #include "launch/folder/identity.hpp"
@@ -18,15 +19,13 @@
 namespace spikemux::launch {
 namespace {
 
-bool is_upgrade(const Manifest& manifest) { return !manifest.simulated_by.contains(sim::Release::current); }
-
 Epoch own_epoch(const Path& folder) { return newest_epoch(*make_system_disk(), folder); }
 
 }  // namespace
 
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
+  convert_folder();
   if (group_.members > 1) {
-    clears_origins_ = stored_ && damage_.empty() && clears_origins(job_.folder, *stored_);
     MemberState first = first_state();  // it syncs, so the deputy must still answer for this member
     return start_with_others(*connect(), std::move(first));
   }
@@ -34,12 +33,21 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
     throw InputError(damage_ + "; a run goes on only with the model that it started with" +
                      how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
-  adopt(decide(*stored_), 0, false);
+  adopt(decide(*stored_), 0);
   deputy_.reset();
   return {};
 } catch (const InputError& error) {
   take_back_if_refused(outcome_of(error));
   throw;
+}
+
+void Session::convert_folder() {
+  if (!damage_.empty() || !stored_->is_earlier()) return;
+  lock_->exclusively([&] {
+    stored_ =
+        conversion::convert_in_place(job_.folder, *stored_, group_.member, request_.accepts_earlier_results);
+  });
+  is_converted_ = true;
 }
 
 /// The run's ending, if this launcher's folder holds all that the command asks for. Without --duration it
@@ -68,6 +76,7 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
   try {
     // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
     if (auto ending = startup.hears_from_another(timeout() / 5) ? std::nullopt : own_finish()) {
+      mention_earlier_results(job_.folder, *stored_);
       say("no other machine answers, and the run in this folder needs none");
       return ending;
     }
@@ -97,8 +106,7 @@ MemberState Session::first_state() const {
                                  saved_here_,
                                  doubt_,
                                  cannot_begin_,
-                                 record_identity(job_.folder),
-                                 clears_origins_};
+                                 record_identity(job_.folder)};
   const std::optional<Duration> age = age_of_epoch(job_.folder, request_.host_options, run);
   return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
           .run = run,
@@ -125,7 +133,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   callbacks.draft = [this, check](const auto& states) {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
     check(terms, false);
-    if (terms.manifest && is_upgrade(*terms.manifest) && share_one_record(states))
+    if (terms.manifest && is_converted_ && share_one_record(states))
       terms.refusal = RoomForCopy(job_.folder).shortage();
     if (!terms.refusal.empty()) terms.manifest.reset();
     if (terms.manifest) terms.manifest = decide(*terms.manifest);
@@ -171,7 +179,7 @@ void Session::take_terms(Startup& startup) {
     wanted_.reset();
   }
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
-  startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.are_origins_cleared); });
+  startup.while_busy([&] { adopt(*terms.manifest, terms.saved); });
   startup.start_together();
 }
 
@@ -186,11 +194,10 @@ Manifest Session::decide(Manifest newest) const {
   return newest;
 }
 
-/// A new disk has read its command by today's defaults. With --resume, it takes a run that an earlier release
-/// began, and then reads the command as that one did.
+/// With --resume, a new disk gives up the copy that it has made of the model for that of a converted run.
 bool Session::yields_to(const Manifest& theirs) const {
   return wanted_ && request_.resume_if_started && stored_ && stored_->run == 0 &&
-         theirs.begun_by != sim::Release::current;
+         theirs.salt != stored_->salt;
 }
 
 void Session::check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const {
@@ -220,11 +227,13 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   manifest.files = startup.fetch_model(agreed.model, draft);
   const auto install = [&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
-    if (shared && shared->begun_by == agreed.begun_by && other_identity(agreed, *shared).empty() &&
+    if (shared && !shared->is_earlier() && shared->salt == agreed.salt &&
+        other_identity(agreed, *shared).empty() &&
         find_damage(model_folder(job_.folder), shared->files).empty()) {
       manifest.files = shared->files;
       return;
     }
+    conversion::keep_earlier_manifest(job_.folder, earlier_);
     earlier_.keep(manifest_file(job_.folder));
     draft.install();
     write_manifest(job_.folder, manifest);
@@ -242,10 +251,10 @@ bool Session::has_gone_on(const Manifest& agreed) const {
   const std::optional<Manifest> held = readable_manifest(job_.folder);
   if (!held || held->run != agreed.run || held->revision < agreed.revision) return false;
   return held->revision > agreed.revision ||
-         (held->simulated_by.contains(sim::Release::current) && own_epoch(job_.folder) > *epoch_at_terms_);
+         (!held->is_earlier() && own_epoch(job_.folder) > *epoch_at_terms_);
 }
 
-void Session::adopt(Manifest agreed, Step saved_elsewhere, bool are_origins_cleared) {
+void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   const Options own = changed(stored_->options, request_.options);
   agreed.options = changed(own, common_part(agreed.options));
   agreed.files = stored_->files;
@@ -264,12 +273,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, bool are_origins_clea
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   has_model_ = true;
-  // A folder with a damaged model has brought nothing to the agreement, and one that rejoins has come too
-  // late.
-  add_earlier_work(agreed, *stored_);
-  agreed = with_earlier_work(job_.folder, agreed);
-  refuse_flawed_run(job_.folder, agreed, job_.model, are_origins_cleared);
-  agreed.simulated_by.insert(sim::Release::current);
+  if (speaks()) mention_earlier_results(job_.folder, agreed);
   job_.manifest = agreed;
   job_.note_start = std::bind_front(note_start, job_.folder, request_.host_options, agreed.run);
   job_.witness = make_save_witness(request_.host_options, agreed.run);
@@ -281,10 +285,11 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, bool are_origins_clea
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }
   std::optional<RoomForCopy> room;  // which the spares must not take
-  if (group_.member == 0 && is_upgrade(*stored_)) room.emplace(job_.folder);
+  if (group_.member == 0 && is_converted_) room.emplace(job_.folder);
   if (room && group_.members == 1 && !room->shortage().empty()) throw InputError(room->shortage());
   lock_->exclusively([&] {
     if (has_gone_on(agreed)) return;
+    conversion::keep_earlier_manifest(job_.folder, earlier_);
     // Of the members that share a folder, only the first sees it as it was.
     if (read_file(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
     if (read_file(manifest_file(job_.folder)) == found_manifest_) {

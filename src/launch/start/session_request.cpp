@@ -1,7 +1,7 @@
 // What a command asks for, as far as one member can check that alone, and without changing the folder.
 #include <fmt/format.h>
 
-#include "launch/folder/earlier_releases.hpp"
+#include "launch/conversion/conversion.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/intake.hpp"
 #include "launch/folder/spares.hpp"
@@ -9,29 +9,9 @@
 #include "launch/start/session.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/model/edge_file.hpp"
+#include "simulator/model/section_names.hpp"
 
 namespace spikemux::launch {
-namespace {
-
-/// The latest by whose rules the model of a `run` can be read, or the current one if there is none.
-sim::Release latest_reader(const Request& request) {
-  sim::ModelOverrides overrides = request.overrides;
-  for (const sim::Release edition : {sim::Release::current, sim::Release::v0_5, sim::Release::v0_4}) {
-    overrides.edition = edition;
-    try {
-      sim::load_model(request.model_file.value(), overrides);
-      return edition;
-    } catch (const InputError&) {  // An edge file may have come to be refused.
-    }
-  }
-  return sim::Release::current;
-}
-
-bool only_earlier_releases_read(const Request& request) {
-  return !request.origin && latest_reader(request) != sim::Release::current;
-}
-
-}  // namespace
 
 sim::Model Session::load_requested_model(Request& request, const Options& defaults) {
   request.overrides.duration_ms = settings_from(changed(defaults, request.options)).duration_ms;
@@ -70,11 +50,10 @@ void Session::check_new_run() try {
   Manifest wanted{.model = model.digest,
                   .options = changed(defaults, request.options),
                   .reference = reference_,
-                  .origin = branch_point_ ? branch_point_->origin() : std::nullopt,
-                  .edition = model.edition};
+                  .names = sim::names_digest(*request.model_file, request.overrides)};
   check_memory(model, *request.model_file, settings_from(wanted.options), group_);
   sim::check_neurons(model);
-  if (branch_point_) wanted.simulated_by.merge(branch_point_->simulated_by());
+  if (branch_point_) branch_point_->pass_on(wanted, request.accepts_earlier_results);
   if (wanted.origin) {
     // The highest revision wins, and with it the latest step that any machine knows to be saved.
     wanted.revision = wanted.origin->step;
@@ -85,9 +64,8 @@ void Session::check_new_run() try {
   if (branch_point_ && speaks()) say(changes);
   wanted_ = std::move(wanted);
   request_ = std::move(request);
-} catch (const InputError& error) {
+} catch (const OriginOutOfStep& error) {
   if (group_.members == 1 || !request_.resume_if_started) throw;
-  if (dynamic_cast<const OriginOutOfStep*>(&error) == nullptr && !only_earlier_releases_read(request_)) throw;
   cannot_begin_ = {error.what()};
   if (speaks()) say(cannot_begin_.reason + "; asking the other machines whether the run has begun");
 }
@@ -108,7 +86,6 @@ void Session::check_resumption() {
     duration = check_request(*manifest);
   } else if (!request_.origin) {  // The check waits for the other machines' copy of the model.
     Request request = request_;
-    request.overrides.edition = manifest ? manifest->edition : latest_reader(request);
     load_requested_model(request, {});
     duration = request.options.at("duration");
   }
@@ -120,14 +97,11 @@ void Session::check_resumption() {
 std::optional<std::string> Session::check_request(const Manifest& held) {
   Request request = std::exchange(unchecked_, {}).value();
   if (request.origin) return check_stored_branch(std::move(request), held);
-  request.overrides.edition = held.edition;
-  Manifest wanted{.model = load_requested_model(request, {}).digest};
-  if (was_copied_from(job_.folder, held, wanted.model)) wanted.model = held.model;
-  // Lest the user turn to `branch --resume` in vain.
-  if (held.origin)
-    refuse_flawed_run(job_.folder, with_earlier_work(job_.folder, held),
-                      StoredModel(job_.folder, held).model());
-  refuse_other_run(job_.folder, wanted, held);
+  const Manifest converted = conversion::judged(job_.folder, held);
+  Manifest wanted{.model = load_requested_model(request, {}).digest,
+                  .names = sim::names_digest(*request.model_file, request.overrides)};
+  if (wanted.model == converted.copy_digest) wanted.model = held.model;
+  refuse_other_run(job_.folder, wanted, converted);
   return request.options.at("duration");
 }
 

@@ -1,6 +1,7 @@
 #include "launch/start/terms.hpp"
 
-#include "launch/folder/earlier_releases.hpp"
+#include <set>
+
 #include "launch/folder/identity.hpp"
 
 namespace spikemux::launch {
@@ -48,16 +49,13 @@ Bytes FolderState::encode() const {
   writer.array(cannot_begin.reason);
   writer.put(cannot_begin.through);
   writer.put(record);
-  writer.put<std::uint8_t>(clears_origins ? 1 : 0);
   return bytes;
 }
 
 FolderState FolderState::of(const MemberState& state) {
   ByteReader reader(state.folder_state);
-  return {get_manifest(reader), reader.get<std::uint64_t>(),
-          reader.get<Epoch>(),  reader.get<Step>(),
-          reader.text(),        {reader.text(), reader.get<Step>()},
-          reader.get<Digest>(), reader.get<std::uint8_t>() != 0};
+  return {get_manifest(reader), reader.get<std::uint64_t>(),         reader.get<Epoch>(), reader.get<Step>(),
+          reader.text(),        {reader.text(), reader.get<Step>()}, reader.get<Digest>()};
 }
 
 bool share_one_record(const std::map<Machine, const MemberState*>& states) {
@@ -92,8 +90,6 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
     if (manifest.run == 0 || (folder.manifest && folder.manifest->run != manifest.run)) continue;
     terms.saved = std::max(terms.saved, folder.saved);  // also beside a damaged copy of the model
     if (!folder.manifest) continue;
-    add_earlier_work(manifest, *folder.manifest);
-    terms.are_origins_cleared |= folder.clears_origins;
     witnesses += folder.manifest->options.at("duration") == manifest.options.at("duration") ? 1 : 0;
   }
   if (newest == nullptr) return terms;
@@ -114,14 +110,13 @@ Terms RunTerms::encode() const {
   writer.put(newest_epoch);
   writer.put(saved);
   writer.array(refusal);
-  writer.put<std::uint8_t>(are_origins_cleared ? 1 : 0);
   return terms;
 }
 
 RunTerms RunTerms::of(const Terms& terms) {
   ByteReader reader(terms.body);
-  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(),  reader.get<Epoch>(),
-          reader.get<Step>(),   reader.text(),         reader.get<std::uint8_t>() != 0};
+  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(),
+          reader.get<Epoch>(),  reader.get<Step>(),    reader.text()};
 }
 
 }  // namespace spikemux::launch

@@ -21,7 +21,6 @@ struct FolderState {
   std::string doubt = {};  ///< Why the manifest's duration needs a second witness, if it does.
   Reservation cannot_begin = {};  ///< Why the member joins only a run that has already begun, if so.
   Digest record = 0;              ///< See record_identity().
-  bool clears_origins = false;    ///< See clears_origins().
 
   Bytes encode() const;
   static FolderState of(const MemberState& state);
@@ -36,7 +35,6 @@ struct RunTerms {
   Epoch newest_epoch = 0;            ///< On any disk.
   Step saved = 0;                    ///< Likewise.
   std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
-  bool are_origins_cleared = false;  ///< By any member, so that the others need not have them.
 
   /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
   /// machines, the first counts.

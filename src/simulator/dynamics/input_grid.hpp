@@ -26,6 +26,7 @@ class InputGrid {
   explicit InputGrid(const Model& model);
 
   std::size_t planes() const { return sums_.planes(); }
+  std::span<const double> quanta() const { return sums_.quanta(); }  ///< By plane.
   /// Whether sums have digits below the smallest normal float32.
   bool has_tiny_planes() const { return std::ilogb(sums_.quanta().back()) < SumGrid::finest_quantum; }
   double limit() const { return sums_.limit(); }

@@ -8,15 +8,15 @@ Step steps_in_a_millisecond(double step_ms) {
   return static_cast<Step>(std::ceil(1000 / in_microseconds(step_ms)));
 }
 
-double default_delay_ms(double step_ms, Release edition) {
+double default_delay_ms(double step_ms) {
   const Step steps = steps_in_a_millisecond(step_ms);
   // Where the nearest step is the same one, the number stays 1, and with it the model's digest.
-  return edition < Release::v0_5 || delay_in_steps(1, step_ms) == steps ? 1 : steps * step_ms;
+  return delay_in_steps(1, step_ms) == steps ? 1 : steps * step_ms;
 }
 
-Step default_period(double step_ms, Release edition) {
+Step default_period(double step_ms) {
   const Step steps = steps_in_a_millisecond(step_ms);
-  return edition >= Release::v0_5 && steps * in_microseconds(step_ms) == 1000 ? steps : 10;
+  return steps * in_microseconds(step_ms) == 1000 ? steps : 10;
 }
 
 }  // namespace spikemux::sim

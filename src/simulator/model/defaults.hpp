@@ -1,7 +1,6 @@
-// The defaults that depend on the step. They are NEST's, but a stored run keeps those that it began with.
+// The defaults that depend on the step. They are NEST's.
 #pragma once
 
-#include "simulator/model/release.hpp"
 #include "spikemux/types.hpp"
 
 namespace spikemux::sim {
@@ -10,9 +9,9 @@ namespace spikemux::sim {
 Step steps_in_a_millisecond(double step_ms);
 
 /// A projection's: 1 ms, rounded up.
-double default_delay_ms(double step_ms, Release edition);
+double default_delay_ms(double step_ms);
 
 /// A noise generator's `dt`: 1 ms if that lies on the grid, and else 10 steps.
-Step default_period(double step_ms, Release edition);
+Step default_period(double step_ms);
 
 }  // namespace spikemux::sim

@@ -22,7 +22,7 @@ toml::table parse(Input&& input, const Path& file, const ModelOverrides& overrid
                                  error.source().begin.column, error.description()));
   }
   const bool inherits = overrides.inheritance && overrides.inheritance->model != file;
-  const bool is_in_doubt = inherits && !inherit(*overrides.inheritance, overrides.edition, document);
+  const bool is_in_doubt = inherits && !inherit(*overrides.inheritance, document);
   apply_overrides(overrides, document);
   if (is_in_doubt) refuse_unconfirmed(*overrides.inheritance, document);
   return document;

@@ -16,7 +16,7 @@ bool stays_double(const Model& model, SynapseType type, const Population& target
   if (target.model->counts_spikes) return false;
   // What a plastic synapse makes of a float32 is none.
   if (weight == static_cast<float>(weight))
-    return model.edition >= Release::v0_5 && jumps(target) && (weight == 0 ? learns(spec) : has_trace(spec));
+    return jumps(target) && (weight == 0 ? learns(spec) : has_trace(spec));
   if (std::abs(weight) < FLT_MIN) return learns(spec);
   return jumps(target);
 }

@@ -4,11 +4,9 @@
 
 #include <set>
 
-#include "simulator/model/defaults.hpp"
 #include "simulator/model/document.hpp"
 #include "simulator/model/document_difference.hpp"
 #include "simulator/model/lineage.hpp"
-#include "simulator/stimuli/noise_generator.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 
@@ -83,14 +81,6 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
   }
 }
 
-/// A branch is read with its origin's defaults. A stimulus that it adds has no past, and gets those of the
-/// release that adds it.
-void give_newer_defaults(toml::table& stimulus, double step_ms, Release edition, Release branched_by) {
-  const Step period = default_period(step_ms, branched_by);
-  if (stimulus["model"] == NoiseGenerator::name && period != default_period(step_ms, edition))
-    stimulus.insert(NoiseGenerator::dt.name, period * step_ms);
-}
-
 /// The origin's file, if each of its sections stands for the one at the same position in `ran`.
 std::optional<toml::table> load_given(const Inheritance& inheritance, toml::table& ran) {
   if (!inheritance.given) return {};
@@ -103,9 +93,8 @@ std::optional<toml::table> load_given(const Inheritance& inheritance, toml::tabl
 
 }  // namespace
 
-bool inherit(const Inheritance& inheritance, Release edition, toml::table& document) {
+bool inherit(const Inheritance& inheritance, toml::table& document) {
   toml::table ran = load_document(inheritance.model, {});
-  const double step_ms = ran["simulation"]["step_ms"].value_or(Model().step_ms);
   std::optional<toml::table> known = load_given(inheritance, ran);
   const bool is_known = known.has_value();
   toml::table given = is_known ? *std::move(known) : ran;
@@ -122,7 +111,6 @@ bool inherit(const Inheritance& inheritance, Release edition, toml::table& docum
       if (before && at) keep_overrides(*as_run[*before], *as_given[*before], *now[*at]);
       if (before && at)
         keep_edge_file(*as_run[*before], *as_given[*before], inheritance.model.parent_path(), *now[*at]);
-      if (!before && at) give_newer_defaults(*now[*at], step_ms, edition, inheritance.branched_by);
     }
     if (kind == "stimulus") keep_streams(pairs, as_given, now);
   }

@@ -9,9 +9,9 @@
 namespace spikemux::sim {
 
 /// Inheriting comes before the branch's own overrides. A value that the file itself has changed since the
-/// origin's stays. Returns whether the origin says which of its values came from --set, which a run of
-/// release 0.3 or earlier does not.
-[[nodiscard]] bool inherit(const Inheritance& inheritance, Release edition, toml::table& document);
+/// origin's stays. Returns whether the origin says which of its values came from --set, which one without
+/// given.toml does not.
+[[nodiscard]] bool inherit(const Inheritance& inheritance, toml::table& document);
 
 /// For an origin that does not say it, and after the overrides: refuses any value that is not the origin's,
 /// unless an option confirms it.

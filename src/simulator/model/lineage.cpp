@@ -153,7 +153,7 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   ModelDraft draft;
   Model& model = draft.model;
   model.file = copy / saved_with_name;
-  model.edition = branch.edition;
+  model.read_edge_text = branch.read_edge_text;
   model.seed = branch.seed;
   model.step_ms = branch.step_ms;
   model.last_step = step;
@@ -169,14 +169,8 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   model.projections = with_gains(branch, gains_until.at(step));
   std::set<Restart> restarts = read_restarts(document);
   return std::make_shared<OriginModel>(OriginModel{step, std::move(model), std::move(restarts),
-                                                   std::move(gains_until), values.contains("earlier_step"),
+                                                   std::move(gains_until),
                                                    read_scalings(document, branch, step)});
-}
-
-std::shared_ptr<const OriginModel> load_earlier_model(const Path& copy, const Model& branch) {
-  if (!if_there(copy / saved_with_name)) return nullptr;
-  const Step step = load_document(copy / saved_with_name, {})["earlier_step"].value_or(Step());
-  return step == 0 ? nullptr : load_origin_model(copy, branch, step);
 }
 
 std::optional<Model> with_gains_of(Step step, const Model& model) {

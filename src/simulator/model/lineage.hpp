@@ -30,16 +30,15 @@ struct OriginModel {
   std::set<Restart> restarts;
   /// Each projection's gain, in this run and all that it descends from, by the last step in which it held.
   std::map<Step, std::vector<Gain>> gains_until;
-  bool is_branch = false;                        ///< Whether that checkpoint was saved by a branch.
   std::vector<std::vector<Gain>> scalings = {};  ///< Each projection's learned_scalings().
 };
 
-/// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's model file, or a
-/// migrated one, and `first_step` is the step at which that run began.
+/// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's model file, and
+/// `first_step` is the step at which that run began.
 Inheritance inheritance_from(const std::filesystem::path& copy, const std::filesystem::path& model,
                              Step first_step);
 
-/// What the branch whose copy is in that folder inherited. Empty if it is no branch, or one of release 0.3.
+/// What the branch whose copy is in that folder inherited. Empty if it has no origin.toml.
 std::optional<Inheritance> inheritance_of(const std::filesystem::path& copy);
 
 /// Writes these files, but for the last, into the folder that copy_model() has filled, and returns their
@@ -47,12 +46,9 @@ std::optional<Inheritance> inheritance_of(const std::filesystem::path& copy);
 std::vector<std::string> copy_lineage(const std::filesystem::path& file, const ModelOverrides& overrides,
                                       const std::filesystem::path& folder);
 
-/// For a branch that began after `step`, and whose copy is in that folder. Null for a branch of release 0.3.
+/// For a branch that began after `step`, and whose copy is in that folder. Null without saved-with.toml.
 std::shared_ptr<const OriginModel> load_origin_model(const std::filesystem::path& copy, const Model& branch,
                                                      Step step);
-
-/// The same for the origin's origin, if the origin was a branch that began after step 0.
-std::shared_ptr<const OriginModel> load_earlier_model(const std::filesystem::path& copy, const Model& branch);
 
 /// The model with the gains that held in `step`, and with the last step in which they did. Empty for one of
 /// its own steps.

@@ -19,7 +19,7 @@
 #include "simulator/model/edge_rows.hpp"
 #include "simulator/model/neuron_range.hpp"
 #include "simulator/model/recorder.hpp"
-#include "simulator/model/release.hpp"
+#include "simulator/model/sum_keys.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
 #include "simulator/stimuli/stimulus_model.hpp"
@@ -174,8 +174,7 @@ struct Stimulus {
 struct OriginModel;
 
 struct Model {
-  std::filesystem::path file;          ///< That it was read from.
-  Release edition = Release::current;  ///< The one by whose rules and defaults it was read.
+  std::filesystem::path file;  ///< That it was read from.
   std::uint64_t seed = 0;
   double step_ms = 0.1;
   Step last_step = 0;
@@ -188,6 +187,7 @@ struct Model {
   std::vector<Recorder> recorders;
   bool is_branch = false;                     ///< Then its state may come from steps with other parameters.
   std::shared_ptr<const OriginModel> origin;  ///< Those of a branch's first checkpoint: see lineage.hpp.
+  SumKeys sum_keys;
   Digest digest = 0;  ///< Of all that a result depends on but the duration: not of spelling or paths.
   /// If set, read_edges() calls it before it fails. Whoever keeps the files can tell damage from bad input.
   std::function<void()> on_unreadable_edges;

@@ -41,7 +41,6 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder"});
   ModelDraft draft;
   draft.folder = file.parent_path();
-  draft.model.edition = overrides.edition;
   draft.model.read_edge_text = overrides.read_edge_text;
   read_simulation(document, draft.model);
   read_synapse_types(document, draft);

@@ -17,15 +17,14 @@ struct Restart {
   friend auto operator<=>(const Restart&, const Restart&) = default;
 };
 
-/// The files of a branch's origin, which lineage.hpp describes. A run of release 0.3 has only the first.
+/// The files of a branch's origin, which lineage.hpp describes. A converted run may have only the first.
 struct Inheritance {
   std::filesystem::path model;
   std::optional<std::filesystem::path> given = {};
   std::optional<std::filesystem::path> saved_with = {};
-  std::filesystem::path copy = {};         ///< The folder of the origin's copy.
-  Step first_step = 0;                     ///< Of the origin, if it is a branch too.
-  std::set<Restart> restarts = {};         ///< What the branch does not take from the origin's state.
-  Release branched_by = Release::current;  ///< Whose defaults a stimulus gets that the branch adds.
+  std::filesystem::path copy = {};  ///< The folder of the origin's copy.
+  Step first_step = 0;              ///< Of the origin, if it is a branch too.
+  std::set<Restart> restarts = {};  ///< What the branch does not take from the origin's state.
 };
 
 struct ModelOverrides {
@@ -34,8 +33,6 @@ struct ModelOverrides {
   std::vector<std::string> assignments = {};    ///< KEY=VALUE, such as population.E.params.I_e=10.
   std::optional<Inheritance> inheritance = {};  ///< For a branch. The other overrides go on top.
   std::vector<std::string> restart_keys = {};   ///< For a branch: initial values that set the state again.
-  /// A stored run, and a branch from it, is read as by the release that began it.
-  Release edition = Release::current;
   /// If set, it takes the place of today's grammar for edge files that are text, as an earlier release's are.
   EdgeRowReader read_edge_text = {};
 };

@@ -140,8 +140,8 @@ void read_drawn(const Table& table, const ModelDraft& draft, Projection& project
     if (!is_valid_weight(weight)) table.get("gain").refuse("with this gain, " + describe_bad_weight(weight));
   }
   const auto delay = table.find("delay");
-  projection.delay_ms = delay ? read_delay(*delay, step_ms)
-                              : Distribution::constant(default_delay_ms(step_ms, draft.model.edition));
+  projection.delay_ms =
+      delay ? read_delay(*delay, step_ms) : Distribution::constant(default_delay_ms(step_ms));
 }
 
 std::filesystem::path find_edge_file(const Field& file, const std::filesystem::path& folder) {

@@ -46,19 +46,18 @@ Recorder read_sampler(const Table& table) {
   return sampler;
 }
 
+}  // namespace
+
 std::vector<Recording> read_recordings(const Path& file) {
   std::vector<Recording> recordings;
   const toml::table document = load_document(file, {});
   for (const Table& table : Table(document, "the recordings").tables("recording")) {
     recordings.push_back({read_count(table.get("until")), read_counts(table.get("recorded")), {}});
-    recordings.back().is_known = !table.find("unknown");
     for (const Field& sampler : table.get("samplers").elements())
       recordings.back().samplers.push_back(read_sampler(sampler.table()));
   }
   return recordings;
 }
-
-}  // namespace
 
 bool samples_fixed_weights(const Model& model, const Recorder& recorder) {
   const auto* sampler = std::get_if<WeightSampler>(&recorder.model);
@@ -73,7 +72,7 @@ Recording recording_of(const Model& model, Step until) {
   return recording;
 }
 
-std::vector<Recording> load_past_recordings(const Path& copy, Step first_step) {
+std::vector<Recording> load_past_recordings(const Path& copy, Step first_step, Step unknown_until) {
   if (first_step == 0) return {};
   const auto has = [&](const char* name) {
     std::error_code ignored;
@@ -81,19 +80,13 @@ std::vector<Recording> load_past_recordings(const Path& copy, Step first_step) {
   };
   std::vector<Recording> past;
   if (has(recorded_before_name)) past = read_recordings(copy / recorded_before_name);
-  const auto is_whole = [&] { return !past.empty() && past.back().until >= first_step; };
-  if (is_whole()) return past;  // The origin has made no step.
-  const Model origin = load_populations(copy / (has(origin_name) ? origin_name : "model.toml"));
-  // Release 0.4.0 kept the populations of the origin's origin, but not its recorders.
-  if (const auto earlier = past.empty() ? load_earlier_model(copy, origin) : nullptr) {
-    past.push_back(recording_of(origin, earlier->step));
-    past.back().recorded = recording_of(earlier->model, earlier->step).recorded;
-    past.back().is_known = !earlier->is_branch;
-  }
-  if (!is_whole()) {
-    past.push_back(recording_of(origin, first_step));
-    past.back().is_known = has(origin_name);
-  }
+  if (past.empty() || past.back().until < first_step)  // or else the origin has made no step
+    past.push_back(
+        recording_of(load_populations(copy / (has(origin_name) ? origin_name : "model.toml")), first_step));
+  if (unknown_until == 0) return past;
+  Recording unknown = {unknown_until, past.back().recorded, {}, false};
+  std::erase_if(past, [&](const Recording& each) { return each.until <= unknown_until; });
+  past.insert(past.begin(), std::move(unknown));
   return past;
 }
 
@@ -105,7 +98,6 @@ void write_recordings(std::span<const Recording> recordings, const Path& file) {
     toml::table table{{"until", recording.until},
                       {"recorded", array_of(recording.recorded)},
                       {"samplers", std::move(samplers)}};
-    if (!recording.is_known) table.insert("unknown", true);
     if (!tables.empty()) {
       toml::table before = *tables.back().as_table();
       before.insert_or_assign("until", recording.until);

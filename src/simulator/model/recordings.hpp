@@ -16,15 +16,18 @@ struct Recording {
   Step until = 0;
   std::vector<std::uint32_t> recorded;  ///< By population.
   std::vector<Recorder> samplers;       ///< Those of weights that do not learn, which leave no samples.
-  bool is_known = true;                 ///< False if `recorded` is that of later steps, and may be too high.
+  bool is_known = true;  ///< If not, `recorded` is that of later steps, and `samplers` is empty.
 };
 
 bool samples_fixed_weights(const Model& model, const Recorder& recorder);
 Recording recording_of(const Model& model, Step until);
 
-/// In order, up to `first_step`, for the run whose copy is in the folder `copy`. Where an earlier release has
-/// not kept them, the oldest known one stands for those before it.
-std::vector<Recording> load_past_recordings(const std::filesystem::path& copy, Step first_step);
+/// In order, up to `first_step`, for the run whose copy is in the folder `copy`. Its files do not count for
+/// the steps up to `unknown_until`.
+std::vector<Recording> load_past_recordings(const std::filesystem::path& copy, Step first_step,
+                                            Step unknown_until = 0);
+
+std::vector<Recording> read_recordings(const std::filesystem::path& file);
 
 /// For a branch from that run. Joins those that are equal, so a long chain of branches makes no long file.
 void write_recordings(std::span<const Recording> recordings, const std::filesystem::path& file);

@@ -40,17 +40,4 @@ Restarts restarts_in(const std::filesystem::path& copy) {
   return {read_restarts(values), earlier ? read_restarts(earlier->table()) : std::set<Restart>()};
 }
 
-Digest digest_of_origins_gains(const std::filesystem::path& copy) {
-  if (!exists(copy / saved_with_name)) return 0;
-  const toml::table document = load_document(copy / saved_with_name, {});
-  std::vector<double> gains;
-  for (const Field& field : Table(document, "the model").get("gains").elements()) {
-    const Gain gain = read_gain(field);
-    gains.push_back(gain.factor());
-    for (const Gain::Pair& each : gain.steps) gains.insert(gains.end(), {each.from, each.to});
-    for (const Gain::Pair& each : gain.exact) gains.insert(gains.end(), {each.from, each.to});
-  }
-  return checksum(std::as_bytes(std::span(gains)));
-}
-
 }  // namespace spikemux::sim

@@ -10,7 +10,7 @@ class Table;
 
 struct Restarts {
   std::set<Restart> own;
-  std::set<Restart> of_origin;  ///< The digest of a stored origin from before format 3 leaves them out.
+  std::set<Restart> of_origin;
 
   /// 0 if there are none.
   Digest digest() const;
@@ -21,8 +21,5 @@ std::set<Restart> read_restarts(const Table& values);
 
 /// Of the branch whose copy of the model is in that folder.
 Restarts restarts_in(const std::filesystem::path& copy);
-
-/// Of the origin's gains in that branch's copy, by which it has scaled the learned weights.
-Digest digest_of_origins_gains(const std::filesystem::path& copy);
 
 }  // namespace spikemux::sim

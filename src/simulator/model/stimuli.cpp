@@ -54,7 +54,7 @@ std::vector<double> read_list(const Field& field, Form form, double step_ms) {
   return values;
 }
 
-void read_parameters(const Table& table, Stimulus& stimulus, double step_ms, Release edition) {
+void read_parameters(const Table& table, Stimulus& stimulus, double step_ms) {
   StimulusSettings& settings = stimulus.settings;
   const StimulusParameter* times = nullptr;
   for (const StimulusParameter& parameter : stimulus.model->parameters) {
@@ -63,8 +63,7 @@ void read_parameters(const Table& table, Stimulus& stimulus, double step_ms, Rel
       if (auto list = read_list(*field, parameter.form, step_ms); !list.empty())
         settings.values[parameter.name] = std::move(list);
     } else if (field || parameter.form == Form::period) {
-      const double value =
-          field ? read_number(*field, parameter.form, step_ms) : default_period(step_ms, edition);
+      const double value = field ? read_number(*field, parameter.form, step_ms) : default_period(step_ms);
       if (value != parameter.default_value) settings.values[parameter.name] = {value};
     }
     if (parameter.form == Form::change_times) times = &parameter;
@@ -136,7 +135,7 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   stimulus.model = read_model(table);
   const Population& population = draft.model.populations[draft.populations.position_of(table.get("target"))];
   stimulus.targets = read_neuron_set(table.find("neurons"), population);
-  read_parameters(table, stimulus, step_ms, draft.model.edition);
+  read_parameters(table, stimulus, step_ms);
   read_synapses(table, stimulus, step_ms);
   std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, step_ms);
   stimulus.draws = read_draws(table, step_ms);

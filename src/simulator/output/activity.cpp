@@ -96,13 +96,7 @@ double round_number_above(double value) {
 PlottedActivity measure_activity(Selection& selection) {
   const Interval window = selection.steps();
   const TimeScale time = selection.time();
-  if (const Step unknown = selection.unknown_until(); unknown > 0) {
-    throw InputError(
-        fmt::format("{} is an earlier release's branch, and only its origins tell which neurons were "
-                    "recorded up to {} ms; "
-                    "put their folders back in their place, or give --from {}",
-                    selection.folder().string(), time.milliseconds(unknown), time.milliseconds(unknown + 1)));
-  }
+  selection.require_known_recordings("which neurons were recorded");
   const Step bin_steps = steps_per_bin(window.steps(), selection.model().step_ms);
   PlottedActivity activity;
   activity.from_ms = time.milliseconds(window.first - 1);

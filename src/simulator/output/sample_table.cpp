@@ -18,6 +18,7 @@ SampleTable::SampleTable(const Selection& selection, const Recorder& recorder)
       names_(value_names(recorder)),
       is_constant_(samples_fixed_weights(selection.model(), recorder)),
       steps_left_(selection.steps()) {
+  if (is_constant_) selection.require_known_recordings("when fixed weights were sampled");
   if (is_constant_ && find_next_given() != nullptr) weights_.first = steps_left_.first;
 }
 

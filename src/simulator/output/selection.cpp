@@ -98,6 +98,15 @@ Step Selection::unknown_until() const {
   return last;
 }
 
+void Selection::require_known_recordings(std::string_view what) const {
+  const Step unknown = unknown_until();
+  if (unknown == 0) return;
+  throw InputError(
+      fmt::format("{} goes back to an earlier release's branch, and no file in it tells {} up to {} ms; "
+                  "read those steps from its origins, and the rest with --from {}",
+                  folder().string(), what, time().milliseconds(unknown), time().milliseconds(unknown + 1)));
+}
+
 std::unique_ptr<RecordReader> Selection::new_reader() const {
   auto reader = std::make_unique<RecordReader>(*disk_, folder());
   struct stat first {};

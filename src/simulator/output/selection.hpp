@@ -43,6 +43,8 @@ class Selection {
   bool had_fewer(const Recording& recording) const;
   /// If it is not known which neurons were recorded in the first selected step, the last such step. Else 0.
   Step unknown_until() const;
+  /// Throws InputError if there is such a step. `what` is what the reader lacks.
+  void require_known_recordings(std::string_view what) const;
   FindSynapses synapses_of(const Recorder& sampler) const { return run_.find_synapses(sampler); }
 
   /// The next spikes, sorted by step and neuron, valid until the next call. Empty at the end.

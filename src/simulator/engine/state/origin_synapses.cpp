@@ -87,8 +87,9 @@ void OriginSynapses::add_input(SourceId neuron, ByteReader& saved,
                                std::vector<std::vector<StepInput>>& inputs) const {
   std::vector<Sums> sums(population_of(origin_, neuron).ports);
   for (Sums& own : sums) {
-    while (const auto sum = read_stored_sum(grid_.planes(), max_delay_steps, saved))
-      planes_of(step_ + sum->ahead, sum->inhibitory, own)[sum->plane] += sum->value;
+    read_stored_sums(grid_, branch_.sum_keys.origins, max_delay_steps, saved, [&](const StoredSum& sum) {
+      planes_of(step_ + sum.ahead, sum.inhibitory, own)[sum.plane] += sum.value;
+    });
   }
   if (!in_flight_.empty()) pass_spikes(neuron, sums);
   inputs.resize(sums.size());

@@ -9,7 +9,9 @@ namespace {
 /// Key 0 ends a neuron's sums.
 constexpr std::uint64_t inhibitory_bit = 1;
 
-unsigned ahead_shift_for(std::size_t planes) { return 1 + std::bit_width((planes - 1) | 1); }
+unsigned ahead_shift_for(const InputGrid& grid, std::uint8_t fixed_bits) {
+  return 1 + (fixed_bits > 0 ? fixed_bits : plane_bits_for(grid.planes()));
+}
 
 /// A row of a block's sums, with the key that is stored before each.
 struct KeyedRow {
@@ -44,18 +46,33 @@ void save_rows(std::span<const KeyedRow> rows, std::span<Bytes> neurons) {
 
 }  // namespace
 
-std::optional<StoredSum> read_stored_sum(std::size_t planes, Step max_delay, ByteReader& in) {
-  const std::uint64_t key = in.varint();
-  if (key == 0) return {};
-  const std::uint64_t ahead = key >> ahead_shift_for(planes);
-  const std::size_t plane = (key - (ahead << ahead_shift_for(planes))) >> 1;
-  if (ahead == 0 || ahead > max_delay || plane >= planes)
-    throw FormatError("a neuron's pending input does not fit the model");
-  return StoredSum{static_cast<Step>(ahead), (key & inhibitory_bit) != 0, plane, in.get<double>()};
+std::uint8_t plane_bits_for(std::size_t planes) { return std::bit_width((planes - 1) | 1); }
+
+void read_stored_sums(const InputGrid& grid, std::uint8_t fixed_bits, Step max_delay, ByteReader& in,
+                      const std::function<void(const StoredSum&)>& take) {
+  const unsigned shift = ahead_shift_for(grid, fixed_bits);
+  std::vector<double> parts;
+  while (const std::uint64_t key = in.varint()) {
+    const std::uint64_t ahead = key >> shift;
+    const std::size_t plane = fixed_bits > 0 ? 0 : (key - (ahead << shift)) >> 1;
+    if (ahead == 0 || ahead > max_delay || plane >= grid.planes())
+      throw FormatError("a neuron's pending input does not fit the model");
+    const StoredSum sum{static_cast<Step>(ahead), (key & inhibitory_bit) != 0, plane, in.get<double>()};
+    if (fixed_bits == 0) {
+      take(sum);
+      continue;
+    }
+    parts.assign(grid.planes(), 0);
+    grid.add(sum.value, parts.data(), 1);
+    for (std::size_t each = 0; each < parts.size(); ++each) {
+      if (parts[each] != 0) take({sum.ahead, sum.inhibitory, each, parts[each]});
+    }
+  }
 }
 
-StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, PendingInput& input)
-    : geometry_(geometry), input_(input), planes_(grid.planes()), ahead_shift_(ahead_shift_for(planes_)) {}
+StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, std::uint8_t fixed_bits,
+                         PendingInput& input)
+    : geometry_(geometry), input_(input), grid_(grid), fixed_bits_(fixed_bits) {}
 
 void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
   const Step now = input_.now();
@@ -68,9 +85,11 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
       rows.clear();
       for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
         for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
-          const std::uint64_t key = std::uint64_t{arrival - now} << ahead_shift_ | sign;
-          for (std::size_t plane = 0; plane < planes_; ++plane)
-            rows.emplace_back(key | plane << 1, block.sums_of(arrival, sign != 0, plane), key_scratch);
+          const std::uint64_t key =
+              std::uint64_t{arrival - now} << ahead_shift_for(grid_, fixed_bits_) | sign;
+          for (std::size_t plane = 0; plane < grid_.planes(); ++plane)
+            rows.emplace_back(fixed_bits_ > 0 ? key : key | plane << 1,
+                              block.sums_of(arrival, sign != 0, plane), key_scratch);
         }
       }
       save_rows(rows, neurons);
@@ -80,8 +99,9 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
 }
 
 void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {
-  while (const auto sum = read_stored_sum(planes_, geometry_.max_delay, in))
-    input_.add_sum(worker, position, input_.now() + sum->ahead, sum->inhibitory, sum->plane, sum->value);
+  read_stored_sums(grid_, fixed_bits_, geometry_.max_delay, in, [&](const StoredSum& sum) {
+    input_.add_sum(worker, position, input_.now() + sum.ahead, sum.inhibitory, sum.plane, sum.value);
+  });
 }
 
 }  // namespace spikemux::sim

@@ -2,7 +2,7 @@
 // layout's terms.
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <vector>
 
 #include "simulator/engine/input/pending_input.hpp"
@@ -17,13 +17,18 @@ struct StoredSum {
   double value = 0;
 };
 
-/// The next of a neuron's sums on a grid of so many planes. Empty after the last.
-std::optional<StoredSum> read_stored_sum(std::size_t planes, Step max_delay, ByteReader& in);
+/// The bits that a stored sum's key has for the plane, on a grid of so many.
+std::uint8_t plane_bits_for(std::size_t planes);
+
+/// Passes on each of a neuron's sums, as one of the grid's. `fixed_bits` is from SumKeys.
+void read_stored_sums(const InputGrid& grid, std::uint8_t fixed_bits, Step max_delay, ByteReader& in,
+                      const std::function<void(const StoredSum&)>& take);
 
 /// Of one port.
 class StoredInput {
  public:
-  StoredInput(const InputGeometry& geometry, const InputGrid& grid, PendingInput& input);
+  StoredInput(const InputGeometry& geometry, const InputGrid& grid, std::uint8_t fixed_bits,
+              PendingInput& input);
 
   /// Fills `neurons`, which has an element for each of the tile's.
   void save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const;
@@ -37,8 +42,8 @@ class StoredInput {
  private:
   const InputGeometry& geometry_;
   PendingInput& input_;
-  std::size_t planes_;
-  unsigned ahead_shift_;  // in a stored key
+  const InputGrid& grid_;
+  std::uint8_t fixed_bits_;
 };
 
 }  // namespace spikemux::sim

@@ -1,0 +1,43 @@
+#include "launch/folder/earlier_results.hpp"
+
+#include <fmt/format.h>
+
+#include "launch/conversion/conversion.hpp"
+#include "launch/folder/spares.hpp"
+#include "launch/status/console.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+std::string describe(const Path& folder, const Manifest& manifest) {
+  return fmt::format("{} holds results of an earlier release that may be wrong: {}", folder.string(),
+                     manifest.earlier_results);
+}
+
+}  // namespace
+
+void mention_earlier_results(const Path& folder, const Manifest& manifest) {
+  if (!manifest.earlier_results.empty()) say(describe(folder, manifest));
+}
+
+std::string mention_earlier_results(const Path& folder) {
+  Manifest manifest;
+  try {
+    std::optional<Manifest> found = readable_manifest(folder);
+    if (!found) found = spare_manifest(folder);
+    if (!found) return {};
+    manifest.earlier_results = conversion::earlier_results(folder, *found);
+  } catch (const Error& error) {  // Most readers can do without the file at fault.
+    manifest.earlier_results = fmt::format("that cannot be checked, since {}", error.what());
+  }
+  mention_earlier_results(folder, manifest);
+  return manifest.earlier_results;
+}
+
+void refuse_earlier_results(const Path& folder, const Manifest& manifest) {
+  if (manifest.earlier_results.empty()) return;
+  throw InputError(fmt::format("{}; run its model anew in another folder, or give {} to build on them",
+                               describe(folder, manifest), accept_earlier_flag));
+}
+
+}  // namespace spikemux::launch

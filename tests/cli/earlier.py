@@ -1,0 +1,35 @@
+"""The folders that earlier releases wrote, and what the converter must make of each."""
+
+import json
+import shutil
+
+from lab import ROOT
+from trees import snapshot
+
+DATA = ROOT / "tests/data"
+ACCEPT = "--accept-earlier-results"
+DOUBT = "results of an earlier release that may be wrong"
+
+ALL = sorted(
+    str(file.parent.relative_to(DATA)).removeprefix("release-") for file in DATA.glob("release-*/**/run.json")
+)
+SAFE = [
+    *(f"0.4.0/{name}" for name in ("static", "clipped", "unused")),
+    *(f"0.5.0/{name}" for name in ("static", "brief", "branch", "overfull")),
+    *(name for name in ALL if name.startswith("0.5.1/") and name != "0.5.1/from-doubtful"),
+]
+DOUBTFUL = [name for name in ALL if name not in SAFE]
+CONTINUED = json.loads((DATA / "release-0.5.1/continued.json").read_text())
+
+
+def stored(lab, name, to="run"):
+    return shutil.copytree(DATA / f"release-{name}", lab.path / to)
+
+
+def files_of(folder):
+    """But for those that any command leaves."""
+    return snapshot(folder, leave_out=("lock", "status"))
+
+
+def manifest_of(folder):
+    return json.loads((folder / "run.json").read_text())
