@@ -5,10 +5,11 @@ import shutil
 
 import pytest
 from cluster import Cluster
+from earlier import ACCEPT, stored
 from gates import Gates, needs_gates
 from lab import MODEL
 from seeds import seeds
-from test_identity import ends, warm_up
+from test_identity import ends, spikes, warm_up
 from trees import snapshot
 
 ALONE = ("--hosts", "localhost")
@@ -92,6 +93,19 @@ def test_a_subfolder_that_nothing_ties_to_the_run_is_named_and_ignored(lab):
     assert "run/unknown is ignored" in lab.call("resume", "run", "--duration", 70).stderr
     assert lab.report()["first_step"] == 0
     lab.check()
+
+
+@pytest.mark.parametrize("release, options", [("0.2.1", [ACCEPT]), ("0.5.1", [])])
+def test_the_folder_of_an_earlier_release_is_taken_in(lab, release, options):
+    stored(lab, f"{release}/host0", "first")
+    run = stored(lab, f"{release}/host1")
+    left = stored(lab, f"{release}/host0", "run/left")
+    saved, record, before = lab.status()["last_saved_step"], spikes(lab, "first"), snapshot(left)
+    for name in ("checkpoints", "record"):  # so that only the subfolder has the state
+        shutil.rmtree(run / name)
+    lab.call("resume", "run", "--duration", 100, *ALONE, *options)
+    assert lab.report()["first_step"] == saved > 0
+    assert spikes(lab, "run").startswith(record) and snapshot(left) == before
 
 
 def test_a_new_machine_takes_in_a_leaver_once_it_knows_the_run(lab):
