@@ -1,7 +1,6 @@
 #include "simulator/neurons/neuron_model.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <string>
 
 #include "simulator/neurons/list-inl.hpp"
@@ -28,7 +27,8 @@ constexpr auto initialized = [] {
 template <class EachPort>
 constexpr auto numbered_names = [] {
   std::array<std::array<char, 24>, most_ports * EachPort::recordables.size()> names{};
-  for (auto name = names.begin(); const Receptor receptor : std::views::iota(Receptor{1}, most_ports + 1)) {
+  auto name = names.begin();
+  for (Receptor receptor = 1; receptor <= most_ports; ++receptor) {
     for (const Recordable& what : EachPort::recordables) {
       auto end = std::ranges::copy(what.name, (name++)->begin()).out;
       *end++ = '_';

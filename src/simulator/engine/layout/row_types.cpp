@@ -68,12 +68,13 @@ RowTypes::RowTypes(const Model& model, const EngineOptions& options, bool waits,
   std::vector<std::set<Port>> ports(owners_.size());
   for (const Projection& each : model.projections) ports[owners_[each.type]].insert(port_of(each.receptor));
   for (SynapseType type = 0; type < owners_.size(); ++type) {
-    firsts_.push_back(size());
     if (ports[type].empty()) ports[type].insert(0);
-    for (const Port port : ports[type])
+    owned_.emplace_back();
+    for (const Port port : ports[type]) {
+      owned_.back().push_back(size());
       kinds_.push_back({.model_type = type, .port = port, .is_mixed = mixed[type]});
+    }
   }
-  firsts_.push_back(size());
   if (size() > max_synapse_types) {
     throw InputError(
         fmt::format("the model has {} pairs of a synapse type and a receptor_type, and the limit is {}",

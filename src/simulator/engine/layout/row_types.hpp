@@ -11,7 +11,7 @@
 
 #include <algorithm>
 #include <optional>
-#include <ranges>
+#include <span>
 
 #include "simulator/engine/engine.hpp"
 
@@ -28,14 +28,10 @@ class RowTypes {
   /// The model's types, each by ascending port, and then the late parts.
   SynapseType size() const { return static_cast<SynapseType>(kinds_.size()); }
   /// For one of the model's types: its own, or those of an earlier one that is equal. Without late parts.
-  std::ranges::iota_view<SynapseType, SynapseType> all_of(SynapseType type) const {
-    return std::views::iota(firsts_[owners_[type]], firsts_[owners_[type] + 1]);
-  }
+  std::span<const SynapseType> all_of(SynapseType type) const { return owned_[owners_[type]]; }
   /// The one among those for a port that the type reaches.
   SynapseType of(SynapseType type, Port port = 0) const {
-    SynapseType row_type = firsts_[owners_[type]];
-    while (kinds_[row_type].port != port) ++row_type;
-    return row_type;
+    return *std::ranges::find(all_of(type), port, [&](SynapseType each) { return kinds_[each].port; });
   }
   SynapseType of(const Projection& projection) const {
     return of(projection.type, port_of(projection.receptor));
@@ -64,8 +60,8 @@ class RowTypes {
   void set_late_synapses_apart(const Model& model, Rank processes, Worker workers,
                                const DeliveryLimits& limits);
 
-  std::vector<SynapseType> owners_;  // by type: the one in whose rows it is
-  std::vector<SynapseType> firsts_;  // by type, and one more: its first row type
+  std::vector<SynapseType> owners_;              // by type: the one in whose rows it is
+  std::vector<std::vector<SynapseType>> owned_;  // by type: its row types
   std::vector<Kind> kinds_;
   bool has_late_rows_ = false;
 };
