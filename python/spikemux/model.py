@@ -112,7 +112,7 @@ class Model:
     def add_edges(
         self, source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike, **keys: Any
     ) -> Table:
-        """Connections between neuron ids, which start at 1. The arrays are broadcast against each other."""
+        """Connections between neuron ids. The arrays are broadcast against each other."""
         given = [own_copy(values) for values in (source, target, weight, delay)]
         try:
             columns = [column.ravel() for column in np.broadcast_arrays(*given)]

@@ -24,7 +24,7 @@ class Population:
 
 @dataclass(frozen=True, eq=False)
 class Spikes:
-    """Sorted by step, then by neuron id. Ids start at 1."""
+    """Sorted by step, then by neuron id."""
 
     ids: NDArray[np.int64]
     steps: NDArray[np.int64]

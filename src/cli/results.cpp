@@ -92,16 +92,15 @@ int weights(const Arguments& arguments) {
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   if (sim::needs_checkpoint(model, type)) launch::require_saved_end(folder, manifest, model.last_step);
   Step step = 0;
-  sim::export_weights(model.step_ms, arguments.weight_format, arguments.output,
-                      [&](const sim::WeightRow& row) {
-                        bool is_checked = false;
-                        step = sim::read_weights(model, folder, type, [&](auto... connection) {
-                          // By now the checkpoint and the edge files have been opened, by the folder's name.
-                          if (!std::exchange(is_checked, true)) require_same_run(folder, manifest);
-                          row(connection...);
-                        });
-                        if (!is_checked) require_same_run(folder, manifest);
-                      });
+  sim::export_weights(model, arguments.weight_format, arguments.output, [&](const sim::WeightRow& row) {
+    bool is_checked = false;
+    step = sim::read_weights(model, folder, type, [&](auto... connection) {
+      // By now the checkpoint and the edge files have been opened, by the folder's name.
+      if (!std::exchange(is_checked, true)) require_same_run(folder, manifest);
+      row(connection...);
+    });
+    if (!is_checked) require_same_run(folder, manifest);
+  });
   if (step > 0 && step < model.last_step) {
     launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));
   }

@@ -26,7 +26,8 @@ def nest_spikes(recorder, duration_ms):
 
 def own_spikes(model, folder):
     spikes = spikemux.run(model, folder, processes=2, threads=2).spikes()
-    return list(zip(spikes.steps, model.nest_ids[spikes.ids - 1], strict=True))
+    assert np.array_equal(model.nest_ids[spikes.ids - 1], spikes.ids)
+    return list(zip(spikes.steps, spikes.ids, strict=True))
 
 
 def test_a_weight_that_just_reaches_the_threshold_fires_as_in_nest(tmp_path):
@@ -262,7 +263,7 @@ def test_one_waveform_with_many_weights_is_one_stimulus(tmp_path):
 
 def test_recorders_can_be_left_out_but_not_the_past():
     nest.Connect(nest.Create("voltmeter"), nest.Create("iaf_psc_exp", 3))
-    assert spikemux.from_nest(ignore_recorders=True).nest_ids.tolist() == [2, 3, 4]
+    assert spikemux.from_nest(ignore_recorders=True).document["population"][0]["first_id"] == 2
     nest.Simulate(1)
     with pytest.raises(spikemux.UnsupportedError, match="simulated already"):
         spikemux.from_nest(ignore_recorders=True)
@@ -330,7 +331,7 @@ def test_multimeters_give_the_samples_that_nest_gives(tmp_path):
         own = np.sort(np.concatenate([run.traces(name) for name in names]), order=["time_ms", "id"])
         events = {key: np.asarray(values) for key, values in device.events.items()}
         order = np.lexsort([events["senders"], events["times"]])[: np.sum(events["times"] < 90.01)]
-        assert np.array_equal(model.nest_ids[own["id"] - 1], events["senders"][order])
+        assert np.array_equal(own["id"], events["senders"][order])
         assert own["time_ms"] == pytest.approx(events["times"][order], abs=1e-9)
         for key in device.record_from:
             assert own[key] == pytest.approx(events[key][order], abs=1e-9, rel=0)

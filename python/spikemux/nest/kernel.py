@@ -40,7 +40,9 @@ class Kernel:
         self.listing = Listing(self.nodes, self.settings)
         self.recorders = Recorders(self.nodes, self.connector.links, self.settings)
         self.delays = DelayRange(self.connector, self.nodes, self.listing, self.settings)
-        self.writer = ModelWriter(options.write_model, self.settings) if options.write_model else None
+        self.writer = (
+            ModelWriter(options.write_model, self.nodes, self.settings) if options.write_model else None
+        )
         self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
         self.preparation: Preparation | None = None  # Between Prepare and Cleanup.
         self.simulate_s = 0.0

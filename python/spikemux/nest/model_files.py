@@ -3,7 +3,7 @@
 import hashlib
 import json
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -21,7 +21,8 @@ MOST_EDGE_FILES = 32  # Each run copies and syncs every one, so more lists share
 class ModelFiles:
     """Writes each list of edges once, however many models have it."""
 
-    def __init__(self) -> None:
+    def __init__(self, as_saved: Callable[[EdgeArrays], EdgeArrays] = lambda edges: edges) -> None:
+        self._as_saved = as_saved
         self._saved: dict[int, tuple[EdgeArrays, Table]] = {}  # With the keys that name it.
         self._files = 0
 
@@ -37,7 +38,7 @@ class ModelFiles:
         return saved.save(file)
 
     def _save_edges(self, lists: list[EdgeArrays], beside: Path) -> None:
-        file, parts = save_edges(lists, beside, self._files)
+        file, parts = save_edges(map(self._as_saved, lists), beside, self._files)
         self._files += 1
         file = file.resolve()
         for edges, part in zip(lists, parts, strict=True):

@@ -7,8 +7,10 @@ from pathlib import Path
 from ..model import Model
 from ..runs import plan
 from .model_files import NETWORK, ModelFiles, refusals_at_script_lines
+from .nodes import Nodes
 from .settings import Settings
 from .stages import Stage, carried_back, differ, keeping_spikes_like, keeps_other_spikes
+from .written_ids import edges_with_nest_ids, with_nest_ids
 
 NEURONS_PER_PROCESS = 15_000  # For the check alone: some limits hold for each process.
 
@@ -16,10 +18,11 @@ NEURONS_PER_PROCESS = 15_000  # For the check alone: some limits hold for each p
 class ModelWriter:
     """One file serves all Simulates between which only devices change. Any other change needs a branch."""
 
-    def __init__(self, file: Path, settings: Settings) -> None:
+    def __init__(self, file: Path, nodes: Nodes, settings: Settings) -> None:
         self._first_file = file
         self._settings = settings
-        self._files = ModelFiles()
+        self._nodes = nodes
+        self._files = ModelFiles(lambda edges: edges_with_nest_ids(edges, nodes))
         self._stages: list[Stage] = []
 
     def first_open_step(self, passed_step: int) -> int:
@@ -48,7 +51,8 @@ class ModelWriter:
     def _write(self, stage: Stage, file: Path) -> None:
         model = Model()
         duration = {"duration_ms": self._settings.file_ms(stage.last_step)}
-        model.document = stage.document | {"simulation": stage.document["simulation"] | duration}
+        document = with_nest_ids(stage.document, self._nodes)
+        model.document = document | {"simulation": stage.document["simulation"] | duration}
         file = self._files.save(model, file)
         neurons = sum(population["size"] for population in model.document["population"])
         with refusals_at_script_lines(file):

@@ -19,7 +19,7 @@ from .refusals import Refusals
 
 
 class NestModel(Model):
-    """In NEST devices have ids too, so neuron i here is node `nest_ids[i - 1]` there."""
+    """Its neurons have NEST's ids, so `nest_ids[i - 1]`, the node that neuron i is there, is i."""
 
     nest_ids: NDArray[np.int64]
 
@@ -50,7 +50,7 @@ def from_nest(
     refusals.raise_if_any()
 
     model = NestModel(duration_ms, step_ms=nest.resolution, seed=nest.rng_seed)
-    model.nest_ids = np.array(list(nodes.neurons), dtype=np.int64)
+    model.nest_ids = np.arange(1, max(nodes.neurons, default=0) + 1, dtype=np.int64)
     _add_populations(model, nodes, connections, _names_by_node(populations or {}))
     _add_synapses(model, connections)
     if not ignore_recorders:
@@ -95,33 +95,46 @@ def _names_by_node(populations: Mapping[str, Any]) -> dict[int, str]:
 
 
 def _add_populations(model: NestModel, nodes: Nodes, connections: Connections, names: dict[int, str]) -> None:
-    """A population records its first neurons, so one without a name ends where recording begins or ends."""
+    """A population records its first neurons, so one without a name ends where recording begins or ends.
+
+    Its ids are consecutive, so any ends at a device.
+    """
 
     def is_recorded(node: int) -> bool:
         return node in connections.recorded or not nodes.spike_recorders
 
-    def traits(node: int) -> tuple[str, bool, str, bool]:
-        neuron = nodes.neurons[node]
-        return names.get(node, neuron.name), node in names, neuron.model, node in names or is_recorded(node)
+    skipped_ids = {node: node - nth for nth, node in enumerate(nodes.neurons, 1)}
+
+    def traits(node: int) -> tuple[str, bool, str, bool, int]:
+        neuron, is_named = nodes.neurons[node], node in names
+        return (
+            names.get(node, neuron.name),
+            is_named,
+            neuron.model,
+            is_named or is_recorded(node),
+            skipped_ids[node],
+        )
 
     groups = [(key, list(members)) for key, members in groupby(nodes.neurons, traits)]
     uses = Counter(key[:2] for key, _ in groups)
     drives = np.concatenate([np.empty((0, 4)), *connections.drives])
-    first_id = 1
-    for (label, is_named, neuron_model, _), members in groups:
+    next_id = 1
+    for (label, is_named, neuron_model, *_), members in groups:
         is_alone = uses[label, True] + (0 if is_named else uses[label, False]) == 1
         name = label if is_alone else f"{label} {members[0]}-{members[-1]}"
         params = _merged([nodes.neurons[node].params for node in members])
         recorded = max((nth for nth, node in enumerate(members, 1) if is_recorded(node)), default=0)
         record = {0: False, len(members): True}.get(recorded, recorded)
-        model.add_population(name, len(members), neuron_model, record=record, params=params)
+        first_id = members[0] if members[0] != next_id else None
+        model.add_population(
+            name, len(members), neuron_model, first_id=first_id, record=record, params=params
+        )
         onto = drives[(drives[:, 1] >= members[0]) & (drives[:, 1] <= members[-1])]
         for generator in np.unique(onto[:, 0]):
             _, targets, weights, delays = onto[onto[:, 0] == generator].T
-            ids = np.searchsorted(model.nest_ids, targets) + 1
-            for keys in stimulus_targets(ids, weights, delays, first_id, len(members)):
+            for keys in stimulus_targets(targets.astype(np.int64), weights, delays, members[0], len(members)):
                 model.add_stimulus(target=name, **keys, **nodes.generators[int(generator)])
-        first_id += len(members)
+        next_id = members[-1] + 1
 
 
 def _merged(neurons: list[Table]) -> Table:
@@ -133,13 +146,10 @@ def _merged(neurons: list[Table]) -> Table:
 def _add_multimeters(model: NestModel, nodes: Nodes, connections: Connections) -> None:
     """A recorder has one population as its target."""
     populations = model.document.get("population", [])
-    last_ids = np.cumsum([population["size"] for population in populations])
+    last_ids = np.array(list(nodes.neurons))[np.cumsum([each["size"] for each in populations], dtype=int) - 1]
     uses = Counter(keys["name"] for keys in nodes.multimeters.values())
     for node, keys in nodes.multimeters.items():
-        ids = (
-            np.searchsorted(model.nest_ids, sorted(connections.sampled[node] if keys["record_from"] else []))
-            + 1
-        )
+        ids = np.array(sorted(connections.sampled[node] if keys["record_from"] else []), dtype=np.int64)
         places = np.searchsorted(last_ids, ids)
         name = keys["name"] if uses[keys["name"]] == 1 else f"{keys['name']} {node}"
         for place in np.unique(places):
@@ -154,5 +164,4 @@ def _add_synapses(model: NestModel, connections: Connections) -> None:
         if name != "static_synapse":
             model.add_synapse_type(name, kind.model, params=dict(kind.params) or None)
         source, target, weight, delay = np.concatenate(parts).T
-        source, target = (np.searchsorted(model.nest_ids, ids) + 1 for ids in (source, target))
-        model.add_edges(source, target, weight, delay, synapse_type=name)
+        model.add_edges(source.astype(np.int64), target.astype(np.int64), weight, delay, synapse_type=name)

@@ -43,7 +43,7 @@ void check_population(const Model& model, std::size_t position) {
           fmt::format("{}: neuron {} of population '{}' has a V_th {}; input is not summed finely enough for "
                       "that, so keep "
                       "the two at least {} mV apart",
-                      population.origin, neurons[i] + 1, population.name, cause, finest_mv));
+                      population.origin, population.id_of(neurons[i]), population.name, cause, finest_mv));
     }
   });
 }

@@ -225,7 +225,7 @@ std::string overflow_message(const Model& model, Spike where) {
   const Population& population = population_of(model, where.source);
   const std::string place =
       fmt::format("{}: at {:.13g} ms (step {}), neuron {} of population '{}'", population.origin,
-                  where.step * model.step_ms, where.step, where.source + 1, population.name);
+                  where.step * model.step_ms, where.step, population.id_of(where.source), population.name);
   if (population.model->counts_spikes) {
     return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
                        place, max_multiplicity);

@@ -49,10 +49,10 @@ std::string_view broken_condition(const NeuronParameter& parameter, double value
 
 [[noreturn]] void refuse(const Population& population, SourceId neuron, const NeuronParameter& parameter,
                          double value, std::string_view condition) {
-  throw InputError(
-      fmt::format("{}: neuron {} of population '{}' drew {} = {:.6g}, which must be {}; "
-                  "limit the distribution with min or max",
-                  population.origin, neuron + 1, population.name, parameter.name, value, condition));
+  throw InputError(fmt::format(
+      "{}: neuron {} of population '{}' drew {} = {:.6g}, which must be {}; "
+      "limit the distribution with min or max",
+      population.origin, population.id_of(neuron), population.name, parameter.name, value, condition));
 }
 
 double in_whole_steps(double ms, double step_ms) {

@@ -14,15 +14,16 @@ NeuronSet read_neuron_set(const std::optional<Field>& neurons, const Population&
   std::vector<SourceId> listed;
   for (const Field& element : neurons->elements()) {
     const std::uint64_t id = element.whole_number(0, max_sources);
-    if (id == 0 || !all.contains(id - 1)) {
+    if (id < population.first_id() || id > population.last_id()) {
       element.refuse(fmt::format("neuron {} is not in the population {}, whose ids are {} to {}", id,
-                                 in_quotes(population.name), all.first + 1, all.first + all.size));
+                                 in_quotes(population.name), population.first_id(), population.last_id()));
     }
-    listed.push_back(id - 1);
+    listed.push_back(id - 1 - population.skipped_ids);
   }
   std::ranges::sort(listed);
   if (const auto twice = std::ranges::adjacent_find(listed); twice != listed.end())
-    neurons->refuse(fmt::format("{} lists neuron {} more than once", neurons->key(), *twice + 1));
+    neurons->refuse(
+        fmt::format("{} lists neuron {} more than once", neurons->key(), population.id_of(*twice)));
   if (listed.empty()) return {{all.first, 0}};
   const NeuronRange range = {listed.front(), listed.back() - listed.front() + 1};
   return range.size == listed.size() ? NeuronSet{range} : NeuronSet{range, std::move(listed)};

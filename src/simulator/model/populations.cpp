@@ -137,18 +137,33 @@ NeuronRange read_range(const Field& size, std::uint64_t first) {
   return {static_cast<SourceId>(first), static_cast<std::uint32_t>(neurons)};
 }
 
+/// Ids ascend, so that whatever is sorted by neuron is sorted by id. `model` has the earlier populations.
+std::uint32_t read_skipped_ids(const Table& table, NeuronRange neurons, const Model& model) {
+  const std::uint64_t taken = model.populations.empty() ? 0 : model.populations.back().last_id();
+  const auto given = table.find("first_id");
+  const std::uint64_t first_id = given ? given->whole_number(1, max_sources) : taken + 1;
+  if (first_id <= taken)
+    given.value().must_be(fmt::format("above {}, the last id of the population before", taken));
+  if (const std::uint64_t last_id = first_id + neurons.size - 1; last_id > max_sources)
+    table.get("size").refuse(
+        fmt::format("this makes ids up to {}, and the limit is {}", last_id, max_sources));
+  return static_cast<std::uint32_t>(first_id - 1 - neurons.first);
+}
+
 }  // namespace
 
 void read_populations(const Table& document, ModelDraft& draft) {
   StreamNumbers streams;
   for (const Table& table : document.tables("population")) {
-    table.allow_only({"name", "size", "model", "record", "params", "stream", "tau_minus_at_spikes"});
+    table.allow_only(
+        {"name", "size", "first_id", "model", "record", "params", "stream", "tau_minus_at_spikes"});
     draft.populations.declare(table.get("name"));
     Population population;
     population.name = table.get("name").text();
     population.origin = table.origin();
     population.stream = streams.read(table);
     population.neurons = read_range(table.get("size"), draft.model.neurons());
+    population.skipped_ids = read_skipped_ids(table, population.neurons, draft.model);
     population.model = read_neuron_model(table.get("model"));
     population.recorded = read_recorded(table.find("record"), population.neurons.size);
     read_parameters(table, population, draft.model.step_ms);

@@ -6,6 +6,7 @@
 #include "simulator/model/edge_file.hpp"
 #include "simulator/model/gain.hpp"
 #include "simulator/model/limits.hpp"
+#include "simulator/model/neuron_set.hpp"
 #include "simulator/model/receptors.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/values.hpp"
@@ -65,9 +66,14 @@ NeuronRange read_neurons(const Field& field, const ModelDraft& draft) {
   if (!field.node().is_table()) return draft.neurons_of(field);
   const Table ids = field.table();
   ids.allow_only({"first", "last"});
-  const std::uint64_t first = ids.get("first").whole_number(1, draft.model.neurons());
-  const std::uint64_t last = ids.get("last").whole_number(first, draft.model.neurons());
-  return {static_cast<SourceId>(first - 1), static_cast<std::uint32_t>(last - first + 1)};
+  const Model& model = draft.model;
+  const auto neuron_at = [&](std::string_view key, std::uint64_t least) {
+    const std::uint64_t id = ids.get(key).whole_number(least, model.populations.back().last_id());
+    if (const std::optional<SourceId> neuron = neuron_with_id(model, id)) return *neuron;
+    ids.get(key).refuse(fmt::format("{} is {}, but {}", key, id, describe_ids_near(id, model)));
+  };
+  const SourceId first = neuron_at("first", 1);
+  return {first, neuron_at("last", id_of(model, first)) - first + 1};
 }
 
 /// With one neuron model, a weight has one precision for all targets.

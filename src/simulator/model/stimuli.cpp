@@ -105,11 +105,13 @@ Distribution read_for_targets(const Field& field, const std::optional<Field>& ne
   if (elements.empty()) return Distribution::constant(1);
   const std::vector<Field> ids =
       neurons && neurons->node().is_array() ? neurons->elements() : std::vector<Field>();
+  const auto id_in = [](const Field& id) { return id.whole_number(1, max_sources); };
+  const std::uint64_t first_id = ids.empty() ? 0 : id_in(*std::ranges::min_element(ids, {}, id_in));
   listed.resize(elements.size());
   for (std::size_t i = 0; i < elements.size(); ++i) {
     if (!elements[i].node().is_number()) elements[i].must_be("a number, as it stands in an array");
     const std::size_t position =
-        ids.empty() ? i : targets.position_of(ids[i].whole_number(1, max_sources) - 1);
+        ids.empty() ? i : targets.position_of(targets.range.first + (id_in(ids[i]) - first_id));
     listed[position] = read(elements[i]).mean;
   }
   const auto [least, most] = std::ranges::minmax(listed);

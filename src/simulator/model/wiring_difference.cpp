@@ -55,6 +55,7 @@ void require_same_order(std::string_view kind, const std::vector<Section>& befor
 void compare(const Population& before, const Population& now, Differences& differences) {
   differences.turn_to(fmt::format("{}: the population {}", now.origin, in_quotes(now.name)));
   differences.compare("the size", before.neurons.size, now.neurons.size);
+  differences.compare("the first_id", before.first_id(), now.first_id());
   differences.compare("the model", before.model->name, now.model->name);
   differences.compare("a number of ports of", before.ports, now.ports);
   differences.compare("stream", before.stream, now.stream);

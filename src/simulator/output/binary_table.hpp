@@ -26,8 +26,7 @@ class BinaryTable {
   /// Writes the first line.
   BinaryTable(OutputStream& out, const Columns& columns);
 
-  /// Takes a neuron as it is numbered inside, from 0.
-  BinaryTable& id(SourceId neuron) { return put(std::uint32_t{neuron + 1}); }
+  BinaryTable& id(std::uint32_t id) { return put(id); }
   BinaryTable& real(double value) { return put(value); }
 
  private:

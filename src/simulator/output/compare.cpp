@@ -31,7 +31,8 @@ std::string describe_surplus(Spike spike, std::uint64_t line, const ComparedReco
                              const ComparedRecord& without) {
   return fmt::format(
       "the records differ at spike {}: neuron {} fires at step {} ({} ms) in {}, but not in {}", line,
-      spike.source + 1, spike.step, with.selection.time().milliseconds(spike.step), with.name, without.name);
+      id_of(with.selection.model(), spike.source), spike.step, with.selection.time().milliseconds(spike.step),
+      with.name, without.name);
 }
 
 }  // namespace
@@ -74,8 +75,8 @@ Comparison compare_runs(const RunFolder& first, const RunFolder& second) {
       "equal",
       longer.name, longer.selection.last_step(), (a_is_longer ? b : a).name, shared, equal);
   if (const auto more = longer.peek(max_step); !more.empty()) {
-    summary +=
-        fmt::format(", and then neuron {} fires at step {}", more.front().source + 1, more.front().step);
+    summary += fmt::format(", and then neuron {} fires at step {}",
+                           id_of(longer.selection.model(), more.front().source), more.front().step);
   }
   return {false, summary};
 }

@@ -76,10 +76,10 @@ std::optional<Difference> differing_neuron(const Selection& a, const Selection& 
       while (first != in_b.end() && first->key < one.key) ++first;
       for (auto other = first; other != in_b.end() && other->key == one.key; ++other) {
         if (have_equal_bits(one.value, other->value)) continue;
-        return Difference{
-            step, fmt::format("recorder {} has {} for neuron {}'s {} in {}, and {} in {}",
-                              name_both(*one.recorder, *other->recorder), one.value, one.key.first + 1,
-                              one.key.second, a.folder().string(), other->value, b.folder().string())};
+        return Difference{step, fmt::format("recorder {} has {} for neuron {}'s {} in {}, and {} in {}",
+                                            name_both(*one.recorder, *other->recorder), one.value,
+                                            id_of(a.model(), one.key.first), one.key.second,
+                                            a.folder().string(), other->value, b.folder().string())};
       }
     }
   }
@@ -140,13 +140,15 @@ std::optional<Difference> differing_weight(const Selection& a, const Recorder& i
       return x.source == y.source && have_equal_bits(x.weight, y.weight);
     });
     if (one == ones->end() && other == others->end()) continue;
-    const auto describe = [](auto at, auto end) {
-      return at == end ? "no further synapse" : fmt::format("{} from neuron {}", at->weight, at->source + 1);
+    const auto describe = [](auto at, auto end, const Selection& run) {
+      return at == end ? "no further synapse"
+                       : fmt::format("{} from neuron {}", at->weight, id_of(run.model(), at->source));
     };
-    return Difference{static_cast<Step>(step),
-                      fmt::format("recorder {} has {} onto neuron {} in {}, and {} in {}",
-                                  name_both(in_a, in_b), describe(one, ones->end()), target + 1,
-                                  a.folder().string(), describe(other, others->end()), b.folder().string())};
+    return Difference{
+        static_cast<Step>(step),
+        fmt::format("recorder {} has {} onto neuron {} in {}, and {} in {}", name_both(in_a, in_b),
+                    describe(one, ones->end(), a), id_of(a.model(), target), a.folder().string(),
+                    describe(other, others->end(), b), b.folder().string())};
   }
 }
 

@@ -43,12 +43,13 @@ class PanelMaker {
 
   bool empty() const { return count_ == 0; }
 
-  CurvePanel finish(const std::string& title) && {
+  CurvePanel finish(const std::string& title, const Population& population) && {
     end_step();
     CurvePanel panel{title, {}};
     for (auto& [key, curve] : singles_) {
-      curve.name = has_synapses_ ? fmt::format("synapse {} onto {}", key.second + 1, key.first + 1)
-                                 : fmt::format("neuron {}", key.first + 1);
+      const std::uint32_t id = population.id_of(key.first);
+      curve.name = has_synapses_ ? fmt::format("synapse {} onto {}", key.second + 1, id)
+                                 : fmt::format("neuron {}", id);
       panel.curves.push_back(std::move(curve));
     }
     mean_.name = fmt::format("mean of {}", count_);
@@ -96,8 +97,9 @@ std::vector<CurvePanel> measure_curves(const Selection& selection, const Plotted
     }
     for (std::size_t value = 0; value < names.size() && !makers[value].empty(); ++value) {
       const std::string unit = meter == nullptr ? "" : fmt::format(" ({})", meter->recordables[value]->unit);
-      panels.push_back(std::move(makers[value])
-                           .finish(fmt::format("{}{} of recorder {}", names[value], unit, recorder.name)));
+      panels.push_back(
+          std::move(makers[value])
+              .finish(fmt::format("{}{} of recorder {}", names[value], unit, recorder.name), population));
     }
   }
   return panels;

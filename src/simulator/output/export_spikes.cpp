@@ -7,6 +7,7 @@
 #include "simulator/output/binary_table.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/nest_header.hpp"
+#include "simulator/output/neuron_ids.hpp"
 #include "simulator/output/optional/sonata.hpp"
 #include "simulator/output/selection.hpp"
 
@@ -20,6 +21,7 @@ void write_lines(Selection& selection, OutputStream& out, FormatEnding format_en
   std::array<char, 32> ending{};
   std::size_t ending_size = 0;
   Step step = 0;
+  const NeuronIds id(selection.model());
   for (auto spikes = selection.next(); !spikes.empty(); spikes = selection.next()) {
     for (const Spike spike : spikes) {
       if (spike.step != step) {
@@ -27,7 +29,7 @@ void write_lines(Selection& selection, OutputStream& out, FormatEnding format_en
         ending_size = format_ending(ending.data(), step) - ending.data();
       }
       char* at = out.room(longest_id + ending.size());
-      at = std::to_chars(at, at + longest_id, spike.source + 1).ptr;
+      at = std::to_chars(at, at + longest_id, id(spike.source)).ptr;
       std::memcpy(at, ending.data(), ending.size());  // A copy of fixed size needs no call.
       out.filled_to(at + ending_size);
     }
@@ -50,7 +52,7 @@ nlohmann::json describe(const Selection& selection) {
   auto populations = nlohmann::json::array();
   for (const Population& population : selection.populations()) {
     populations.push_back({{"name", population.name},
-                           {"first_id", population.neurons.first + 1},
+                           {"first_id", population.first_id()},
                            {"size", population.neurons.size},
                            {"recorded", population.recorded}});
   }
@@ -74,9 +76,10 @@ nlohmann::json describe(const Selection& selection) {
 
 void write_binary(Selection& selection, OutputStream& out) {
   out.write(describe(selection).dump() + '\n');
+  const NeuronIds id(selection.model());
   for (auto spikes = selection.next(); !spikes.empty(); spikes = selection.next()) {
     for (const Spike spike : spikes) {
-      const std::uint32_t pair[] = {spike.step, spike.source + 1};
+      const std::uint32_t pair[] = {spike.step, id(spike.source)};
       char* at = out.room(sizeof pair);
       std::memcpy(at, pair, sizeof pair);
       out.filled_to(at + sizeof pair);

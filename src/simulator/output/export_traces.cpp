@@ -4,6 +4,7 @@
 
 #include "simulator/output/binary_table.hpp"
 #include "simulator/output/nest_header.hpp"
+#include "simulator/output/neuron_ids.hpp"
 #include "simulator/output/optional/sonata.hpp"
 #include "simulator/output/sample_table.hpp"
 #include "simulator/output/source_order.hpp"
@@ -33,21 +34,20 @@ class TextRows {
 
   void set_time(double ms) { when_ = is_csv_ ? fmt::format(",{}", ms) : fmt::format("\t{:.3f}", ms); }
 
-  void add(std::span<const Sample> neuron) {
+  void add(std::uint32_t id, std::span<const Sample> neuron) {
     char* at = out_.room((2 + neuron.size()) * longest_number);
-    at = fmt::format_to(at, FMT_COMPILE("{}{}"), neuron.front().source + 1, when_);
+    at = fmt::format_to(at, FMT_COMPILE("{}{}"), id, when_);
     for (const Sample& sample : neuron)
       at = fmt::format_to(at, FMT_COMPILE("{}{}"), is_csv_ ? ',' : '\t', sample.value);
     *at++ = '\n';
     out_.filled_to(at);
   }
 
-  void add(const SourceOrder::Weight& synapse) {
-    const auto& [source, target, weight] = synapse;
+  void add(std::uint32_t source, std::uint32_t target, double weight) {
     char* at = out_.room(4 * longest_number);
-    out_.filled_to(
-        is_csv_ ? fmt::format_to(at, FMT_COMPILE("{},{}{},{}\n"), source + 1, target + 1, when_, weight)
-                : fmt::format_to(at, FMT_COMPILE("{}{}\t{}\t{}\n"), source + 1, when_, weight, target + 1));
+    out_.filled_to(is_csv_
+                       ? fmt::format_to(at, FMT_COMPILE("{},{}{},{}\n"), source, target, when_, weight)
+                       : fmt::format_to(at, FMT_COMPILE("{}{}\t{}\t{}\n"), source, when_, weight, target));
   }
 
  private:
@@ -64,13 +64,13 @@ class BinaryRows {
 
   void set_time(double ms) { ms_ = ms; }
 
-  void add(std::span<const Sample> neuron) {
-    out_.id(neuron.front().source).real(ms_);
+  void add(std::uint32_t id, std::span<const Sample> neuron) {
+    out_.id(id).real(ms_);
     for (const Sample& sample : neuron) out_.real(sample.value);
   }
 
-  void add(const SourceOrder::Weight& synapse) {
-    out_.id(synapse.source).id(synapse.target).real(ms_).real(synapse.weight);
+  void add(std::uint32_t source, std::uint32_t target, double weight) {
+    out_.id(source).id(target).real(ms_).real(weight);
   }
 
  private:
@@ -79,17 +79,18 @@ class BinaryRows {
 };
 
 template <class Rows>
-void write_neurons(SampleTable& table, TimeScale time, Rows& rows) {
+void write_neurons(SampleTable& table, TimeScale time, NeuronIds id, Rows& rows) {
   const std::size_t values = table.names().size();
   for (auto portion = table.next(); !portion.empty(); portion = table.next()) {
     rows.set_time(time.milliseconds(portion.front().step));
-    for (; !portion.empty(); portion = portion.subspan(values)) rows.add(portion.first(values));
+    for (; !portion.empty(); portion = portion.subspan(values))
+      rows.add(id(portion.front().source), portion.first(values));
   }
 }
 
 /// The record has a step's weights by target, and the export has them by source.
 template <class Rows>
-void write_synapses(SampleTable& table, TimeScale time, Rows& rows) {
+void write_synapses(SampleTable& table, TimeScale time, NeuronIds id, Rows& rows) {
   SourceOrder order;
   for (auto portion = table.next(); !portion.empty();) {
     const Step step = portion.front().step;
@@ -100,14 +101,15 @@ void write_synapses(SampleTable& table, TimeScale time, Rows& rows) {
     }
     rows.set_time(time.milliseconds(step));
     order.drain([&](std::span<const SourceOrder::Weight> synapses) {
-      for (const SourceOrder::Weight& synapse : synapses) rows.add(synapse);
+      for (const auto& [source, target, weight] : synapses) rows.add(id(source), id(target), weight);
     });
   }
 }
 
 template <class Rows>
-void write_rows(SampleTable& table, TimeScale time, Rows rows) {
-  table.has_synapses() ? write_synapses(table, time, rows) : write_neurons(table, time, rows);
+void write_rows(SampleTable& table, const Selection& selection, Rows rows) {
+  const NeuronIds id(selection.model());
+  (table.has_synapses() ? write_synapses<Rows> : write_neurons<Rows>)(table, selection.time(), id, rows);
 }
 
 }  // namespace
@@ -120,8 +122,8 @@ Step export_traces(const RunFolder& run, const std::string& recorder, TraceForma
     export_sonata(output, [&](const auto& file) { write_sonata_report(selection, table, file); });
   } else {
     OutputStream out(output);
-    format == TraceFormat::binary ? write_rows(table, selection.time(), BinaryRows(out, table))
-                                  : write_rows(table, selection.time(), TextRows(out, table, format));
+    format == TraceFormat::binary ? write_rows(table, selection, BinaryRows(out, table))
+                                  : write_rows(table, selection, TextRows(out, table, format));
     out.finish();
   }
   return selection.last_step();

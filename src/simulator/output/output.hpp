@@ -88,7 +88,7 @@ enum class WeightFormat {
 };
 
 /// Writes the rows that `produce` gives.
-void export_weights(double step_ms, WeightFormat format, const std::filesystem::path& output,
+void export_weights(const Model& model, WeightFormat format, const std::filesystem::path& output,
                     const std::function<void(const WeightRow&)>& produce);
 
 /// A raster, the populations' rates, the recorders' samples and where the time went, as .svg, .png or .pdf.

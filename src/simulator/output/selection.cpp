@@ -153,7 +153,7 @@ std::size_t Selection::recorded_population_of(SourceId neuron) const {
   const Population& population = populations_[position];
   if (neuron - population.neurons.first >= population.recorded) {
     throw FormatError(fmt::format("the record of {} has neuron {}, which its model does not record",
-                                  folder().string(), neuron + 1));
+                                  folder().string(), population.id_of(neuron)));
   }
   return position;
 }

@@ -68,7 +68,7 @@ void RuleDrawer::draw_sampled(const TargetSlice& slice) {
     const std::uint32_t pool = pool_size(*projection_, target);
     if (indegrees_[i] > (repeats && pool > 0 ? std::numeric_limits<std::uint32_t>::max() : pool)) {
       throw InputError(fmt::format("{}: neuron {} cannot have {} connections from {} sources",
-                                   projection_->origin, target + 1, indegrees_[i], pool));
+                                   projection_->origin, id_of(model_, target), indegrees_[i], pool));
     }
     const auto count = static_cast<std::uint32_t>(indegrees_[i]);
     add({slice.first_position + i, target, 0, count, repeats ? pool : pool - count + 1});

@@ -113,28 +113,29 @@ struct Columns {
   std::vector<std::uint64_t> starts = {0};  ///< Each neuron's first column, and then the end.
 };
 
-void write_element_ids(hid_t mapping, SampleTable& table, const Columns& columns) {
+void write_element_ids(hid_t mapping, SampleTable& table, const Columns& columns, const Model& model) {
   const Handle dataset = create_dataset(mapping, "element_ids", H5T_NATIVE_UINT32, columns.count());
   CellWriter<std::uint32_t> ids(dataset, H5T_NATIVE_UINT32, columns.count());
   if (table.has_synapses()) {
     table.for_each_target(columns.sampled,
                           [&](SourceId /*target*/, std::span<const SampledSynapse> synapses) {
-                            for (const SampledSynapse& synapse : synapses) ids.add(synapse.source);
+                            for (const SampledSynapse& synapse : synapses)
+                              ids.add(id_of(model, synapse.source) - 1);
                           });
   } else {
     while (ids.size() < columns.count()) ids.add(ids.size() % table.names().size());
   }
 }
 
-void write_mapping(hid_t report, SampleTable& table, const Columns& columns, SourceId first_neuron,
-                   const std::array<double, 3>& times_ms) {
+void write_mapping(hid_t report, SampleTable& table, const Columns& columns, const Model& model,
+                   SourceId first_neuron, const std::array<double, 3>& times_ms) {
   const Handle mapping = create_group(report, "mapping");
   std::vector<std::uint64_t> node_ids(columns.neurons.begin(), columns.neurons.end());
   for (std::uint64_t& id : node_ids) id -= first_neuron;
   const std::uint8_t yes = 1;
   set_attribute(write_vector(mapping, "node_ids", H5T_NATIVE_UINT64, node_ids), "sorted", H5T_STD_U8LE, &yes);
   write_vector(mapping, "index_pointers", H5T_NATIVE_UINT64, columns.starts);
-  write_element_ids(mapping, table, columns);
+  write_element_ids(mapping, table, columns, model);
   const std::vector<double> times(times_ms.begin(), times_ms.end());
   set_text_attribute(write_vector(mapping, "time", H5T_NATIVE_DOUBLE, times), "units", "ms");
   // BMTK's name for libsonata's pointers, and its positions on a section. Unwritten, those are 0 and take no
@@ -196,7 +197,7 @@ void write_sonata_report(const Selection& selection, SampleTable& table, const P
     set_text_attribute(report, "name", population.name.c_str());
     const double first_ms = selection.time().milliseconds(first);
     const double interval_ms = selection.time().milliseconds(recorder.interval);
-    write_mapping(report, table, columns, population.neurons.first,
+    write_mapping(report, table, columns, selection.model(), population.neurons.first,
                   report_times(first_ms, interval_ms, size[0]));
     const Handle in_file(H5Screate_simple(2, size.data(), nullptr));
     const Handle data(
