@@ -68,10 +68,11 @@ def test_each_rule_keeps_its_degrees_and_bans(step):
     found = {}
     for rule, keys in rules.items():
         nest.CopyModel("static_synapse", rule)
-        bans = {"allow_autapses": False, "allow_multapses": False}
+        bans = {"allow_autapses": False, "allow_multapses": rule == "fixed_total_number"}
         nest.Connect(sources, targets, {"rule": rule, **keys, **bans}, rule)
         own = found[rule] = pairs(nest.GetConnections(synapse_model=rule))
-        assert len(own) == len(set(own)) == nest.GetDefaults(rule, "num_connections")
+        assert len(own) == nest.GetDefaults(rule, "num_connections")
+        assert (len(set(own)) < len(own)) == bans["allow_multapses"]
         assert all(source != target and source in sources and target in targets for source, target in own)
     assert sorted(target for _, target in found["fixed_indegree"]) == sorted(targets.tolist() * 19)
     assert sorted(source for source, _ in found["fixed_outdegree"]) == sorted(sources.tolist() * 39)
@@ -144,7 +145,7 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
             "allow_autapses",
         ),
         ("nest.SetDefaults('noise_generator', {'std_mod': 1})", "std_mod of noise_generator"),
-        ("nest.Create('spike_generator', {'precise_times': True})", "precise_times"),
+        ("nest.Create('spike_generator', {'precise_times': True, 'spike_times': [1.0001]})", "precise_times"),
         ("nest.Create('voltmeter', {'offset': 1})", "offset of voltmeter"),
         ("nest.Create('spike_recorder', {'record_to': 'sionlib'})", "sionlib"),
         ("nest.Create('iaf_psc_exp', positions=[])", "positions"),
@@ -216,7 +217,7 @@ class Column:
 @pytest.mark.parametrize("container", [Column, collections.deque])
 def test_any_container_gives_each_member_the_value_at_its_position(container):
     neurons = nest.Create("iaf_psc_exp", 2) + nest.Create("iaf_psc_exp", 2)
-    nest.Connect(neurons[:2], neurons[2:], syn_spec={"weight": np.ones((2, 2))})
+    nest.Connect(neurons, neurons, "one_to_one", {"weight": np.ones(4)})
     currents = nest.Create("dc_generator", 2) + nest.Create("dc_generator", 2)
     for members, key in ((nest.GetConnections(), "weight"), (neurons, "I_e"), (currents, "amplitude")):
         members.set({key: container([1.0, 2.0, 3.0, 4.0])})
@@ -290,7 +291,8 @@ def test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them():
     for factor in (0.3, 0.7):
         nest.Simulate(2)
         weights = weights * factor
-        nest.GetConnections(source).weight = weights.tolist()
+        synapses = nest.GetConnections(source)
+        synapses.weight = weights[np.array(synapses.target) - 2].tolist()
     nest.Simulate(6)
     assert targets.V_m == pytest.approx(weights, rel=1e-12)
     assert list(targets.V_m) == weights.tolist()

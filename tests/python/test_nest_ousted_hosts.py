@@ -48,6 +48,32 @@ finally:
         assert ends == [(3, ""), (0, "0\n"), (0, "2\n")]
 
 
+def test_an_evicted_first_host_that_catches_the_error_is_not_rank_0(tmp_path):
+    text = """
+import os, sys, time
+import nest, spikemux
+
+def stop_when_evicted(*_, **__):
+    while not os.path.exists("../wake"):
+        time.sleep(0.05)
+    raise spikemux.RunStopped("evicted")
+
+if sys.argv[1] == "0":
+    nest.runner.resume = stop_when_evicted
+nest.Create("iaf_psc_exp")
+nest.Simulate(1)
+try:
+    nest.Simulate(49)
+except Exception:
+    pass
+print(nest.Rank())
+"""
+    with Hosts(tmp_path, text, 3, "--evict-after", "4", "--timeout", "12") as hosts:
+        wait_until(lambda: all(each.poll() is not None for each in hosts.processes[1:]))
+        (tmp_path / "wake").touch()
+        assert hosts.ends() == [(3, ""), (0, "0\n"), (0, "2\n")]
+
+
 @pytest.mark.parametrize("victim", [0, 2])
 def test_the_others_go_on_if_only_a_hosts_python_is_killed_in_a_simulate(victim, tmp_path):
     text = START + "nest.Simulate(20000)\nprint(recorder.n_events)\n"

@@ -113,41 +113,6 @@ def test_no_unit_is_dropped_in_a_list_or_a_random_value(use):
         use(nest.Create("iaf_psc_exp", 2), Millivolts(3))
 
 
-def set_one_by_one(synapses):
-    for weight, each in enumerate(synapses):
-        each.weight = float(weight)
-
-
-@pytest.mark.parametrize(("threads", "size"), [(1, 6), (2, 2)])
-@pytest.mark.parametrize(
-    "by_position",
-    [
-        lambda synapses: synapses.set(weight=list(range(len(synapses)))),
-        lambda synapses: synapses.set([{"weight": 1.0 * at} for at in range(len(synapses))]),
-        lambda synapses: synapses[:1].set(weight=0.0),
-        set_one_by_one,
-    ],
-)
-def test_positions_that_nest_leaves_open_can_be_set_too(threads, size, by_position):
-    nest.local_num_threads = threads
-    neurons = nest.Create("iaf_psc_exp", size)
-    nest.Connect(neurons, neurons)
-    by_position(nest.GetConnections())
-    assert nest.GetConnections().weight[0] == 0
-
-
-def test_a_list_is_set_in_the_order_in_which_it_is_read():
-    first, second = nest.Create("iaf_psc_exp", 6), nest.Create("iaf_psc_exp", 6)
-    nest.Connect(first, first)
-    nest.Connect(second, second, {"rule": "fixed_indegree", "indegree": 6})
-    nest.GetConnections(first).weight = [source for source in range(6) for _ in range(6)]
-    nest.GetConnections(first, first[0]).weight = list(range(6))
-    nest.GetConnections(first)[6:].delay = 2.0
-    nest.GetConnections(second).weight = list(range(36))
-    assert nest.GetConnections(first[2]).weight == [2.0] * 6
-    assert nest.GetConnections(second).weight == list(range(36))
-
-
 def test_a_learning_delay_stays_within_what_connect_gave_its_target():
     source, targets = nest.Create("parrot_neuron"), nest.Create("iaf_psc_exp", 2)
     learning = {"synapse_model": "stdp_pl_synapse_hom"}

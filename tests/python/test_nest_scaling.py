@@ -16,7 +16,7 @@ STILL = {"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "V_th": 1e9}
 
 @pytest.fixture(autouse=True)
 def fresh_kernel():
-    kernel.start(Options())
+    kernel.start(Options(accepts_any_order=True))
 
 
 def firing_at(times):
@@ -52,7 +52,7 @@ def test_equal_weights_cannot_come_to_differ_by_a_bit():
 
 
 def test_many_lists_share_one_file_and_each_can_still_be_scaled(tmp_path):
-    kernel.start(Options(out=tmp_path))
+    kernel.start(Options(out=tmp_path, accepts_any_order=True))
     source, targets = firing_at([7.0]), nest.Create("iaf_psc_delta", 200, STILL)
     weights = np.arange(1.0, 201.0)
     for first in range(0, 200, 2):
@@ -64,7 +64,7 @@ def test_many_lists_share_one_file_and_each_can_still_be_scaled(tmp_path):
     nest.GetConnections(source, targets[40:42]).weight = weights[40:42]
     nest.Simulate(6)
     assert list(targets.V_m) == weights.tolist()
-    assert [len(list(run.glob("model/*.csv"))) for run in tmp_path.iterdir()] == [1] * len(
+    assert [len(list(run.glob("model/*.rows"))) for run in tmp_path.iterdir()] == [1] * len(
         list(tmp_path.iterdir())
     )
 
@@ -92,7 +92,7 @@ def test_the_written_models_provide_for_a_longer_tau_plus(tmp_path, monkeypatch)
 
 
 def test_weights_that_are_only_multiplied_and_divided_are_not_listed_in_the_model(tmp_path):
-    kernel.start(Options(out=tmp_path))
+    kernel.start(Options(out=tmp_path, accepts_any_order=True))
     weights = np.linspace(0.11, 9.7, 60)
     source, targets = firing_at([7.0]), nest.Create("iaf_psc_delta", 60, STILL)
     nest.Connect(source, targets, syn_spec={"weight": weights[:, None]})

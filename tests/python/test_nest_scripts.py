@@ -86,6 +86,67 @@ def test_an_import_of_what_is_lacking_is_refused_by_name(line, named, tmp_path):
     assert result.stderr.endswith(f"    {line}\nUnsupportedError: spikemux.nest does not support {named}\n")
 
 
+def swallowing(call, then=""):
+    return f"import nest\ntry:\n    {call}\nexcept Exception:\n    print('caught')\n{then}"
+
+
+@pytest.mark.parametrize(
+    "call, then, named",
+    [
+        ("nest.Create('hh_psc_alpha')", "", "the model hh_psc_alpha"),
+        ("nest.Create('iaf_psc_exp').t_spike", "raise SystemExit(0)", "reading t_spike of iaf_psc_exp"),
+        ("import nest.visualization", "raise SystemExit(7)", "nest.visualization"),
+        ("assert hasattr(nest, 'Disconnect')", "1 / 0", "nest.Disconnect"),
+        ("nest.Install('script.py')", "nest.ResetKernel()", "the extension module script.py"),
+    ],
+)
+def test_a_swallowed_refusal_is_listed_at_the_end(call, then, named, tmp_path):
+    result = run_text(swallowing(call, then), folder=tmp_path)
+    assert (result.returncode, result.stdout) == (2, "caught\n")
+    assert result.stderr.endswith(f"\n  script.py:3: spikemux.nest does not support {named}\n")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "nest.Create('no_model')",
+        "nest.Create('iaf_psc_exp').set(I_syn_ex=0.0)",
+        "nest.Create('iaf_psc_exp').no_key",
+        "nest.Install('no_module')",
+        "nest.ll_api.sr('clear')",
+        "import nest.topology",
+        "nest.Simulate(0.05)",
+    ],
+)
+def test_a_script_may_catch_what_nest_raises_too(call, tmp_path):
+    result = run_text(swallowing(call), folder=tmp_path)
+    assert (result.returncode, result.stdout, result.stderr) == (0, "caught\n", "")
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_refusal_that_a_worker_swallows_is_listed_too(method, tmp_path):
+    text = f"""
+import multiprocessing, nest
+def has(name):
+    return hasattr(nest, name)
+if __name__ == "__main__":
+    with multiprocessing.get_context("{method}").Pool(1) as pool:
+        print(pool.map(has, ["Disconnect"]))
+"""
+    result = run_text(text, folder=tmp_path)
+    assert (result.returncode, result.stdout) == (2, "[False]\n")
+    assert "script.py:4: spikemux.nest does not support nest.Disconnect" in result.stderr
+
+
+def test_an_option_accepts_any_order_of_connections(tmp_path):
+    text = "import nest\na = nest.Create('iaf_psc_exp', 2)\nnest.Connect(a, a)\n"
+    text += "nest.GetConnections().weight = [1, 2, 3, 4]\nprint(nest.GetConnections(a[0]).weight)"
+    refused = run_text(text, folder=tmp_path)
+    assert (refused.returncode, refused.stdout) == (2, "")
+    assert "--any-connection-order" in refused.stderr
+    assert run_text(text, "--any-connection-order", folder=tmp_path).stdout == "[1.0, 2.0]\n"
+
+
 def test_what_only_the_program_refuses_leads_to_the_line_that_asked_for_it(tmp_path):
     text = "import nest\na = nest.Create('iaf_psc_exp')\nnest.Connect(a, a, syn_spec={'weight': 1e60})"
     result = run_text(text + "\nnest.Simulate(1)", folder=tmp_path)

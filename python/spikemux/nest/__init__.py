@@ -2,6 +2,7 @@
 
 From the script to the program:
 
+- boundary: every call of a script passes it. conversion: takes the values of that call.
 - functions, collection, synapse_collection, random, math, logic: what a script calls.
 - kernel: holds all that follows. attributes, node_status and link_status get and set its values.
 - settings, catalog, nodes (neurons, devices), connect (conn_spec, links, pieces, pairs): what was asked for.
@@ -15,14 +16,16 @@ import sys
 from types import ModuleType
 from typing import Any
 
-from ..errors import UnsupportedError
-from . import logic, math, random, raster_plot, voltage_trace
+from . import errors, logic, math, random, raster_plot, voltage_trace
+from .boundary import entries
 from .collection import NodeCollection
-from .errors import NESTError, unknown_name
+from .conversion import serialize_data, to_json
+from .errors import NESTError
 from .functions import (
     Cleanup,
     CollocatedSynapses,
     Connect,
+    ConnectionRules,
     CopyModel,
     Create,
     CreateParameter,
@@ -30,8 +33,10 @@ from .functions import (
     GetDefaults,
     GetKernelStatus,
     GetLocalNodeCollection,
+    GetLocalVPs,
     GetNodes,
     GetStatus,
+    Install,
     Models,
     NumProcesses,
     Prepare,
@@ -49,16 +54,17 @@ from .functions import (
     message,
     set_verbosity,
 )
-from .other_names import refuse_other_names
+from .other_names import made_module, open_to_scripts
 from .parameters import Parameter
-from .settings import VerbosityLevel
+from .settings import NEST_VERSION, VerbosityLevel
 from .synapse_collection import SynapseCollection
 
-__version__ = "3.10.0"  # Of the NEST whose interface this is.
+__version__ = NEST_VERSION
 __all__ = [
     "Cleanup",
     "CollocatedSynapses",
     "Connect",
+    "ConnectionRules",
     "CopyModel",
     "Create",
     "CreateParameter",
@@ -66,10 +72,13 @@ __all__ = [
     "GetDefaults",
     "GetKernelStatus",
     "GetLocalNodeCollection",
+    "GetLocalVPs",
     "GetNodes",
     "GetStatus",
+    "Install",
     "Models",
     "NESTError",
+    "NESTErrors",
     "NodeCollection",
     "NumProcesses",
     "Parameter",
@@ -92,19 +101,31 @@ __all__ = [
     "message",
     "random",
     "raster_plot",
+    "serialize_data",
     "set_verbosity",
+    "to_json",
+    "userdict",
     "voltage_trace",
 ]
 
+userdict: dict[Any, Any] = {}  # The script's own.
+ll_api = made_module("ll_api")
+# Only the classes that are raised in the same cases as in NEST.
+NESTErrors = made_module(
+    "NESTErrors",
+    KernelException=NESTError,
+    DynamicModuleManagementError=errors.DynamicModuleManagementError,
+    UnaccessedDictionaryEntry=errors.UnaccessedDictionaryEntry,
+    UnknownModelName=errors.UnknownModelName,
+)
 
+
+@entries
 class _NestModule(ModuleType):
     """Makes the kernel's attributes those of the module, as in `nest.resolution = 0.1`."""
 
     def __getattr__(self, name: str) -> Any:
-        try:
-            return GetKernelStatus(None if name == "kernel_status" else name)
-        except UnsupportedError:
-            raise unknown_name(f"nest.{name}") from None
+        return GetKernelStatus(None if name == "kernel_status" else name)
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name in vars(self) or name.startswith("__") or isinstance(value, ModuleType):
@@ -120,4 +141,4 @@ class _NestModule(ModuleType):
 
 
 sys.modules[__name__].__class__ = _NestModule
-refuse_other_names(logic, math, random, raster_plot, voltage_trace)
+open_to_scripts(sys.modules[__name__], logic, math, random, raster_plot, voltage_trace)

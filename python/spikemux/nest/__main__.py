@@ -11,6 +11,7 @@ from pathlib import Path
 
 from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from ..program import call
+from .boundary import noting_refusals
 from .errors import PACKAGE, ResultsNeeded, say
 from .kernel import current, start
 from .options import Options
@@ -46,6 +47,11 @@ def parse_arguments() -> tuple[Options, list[str]]:
     parser.add_argument(
         "--progress", action="store_true", help="show the program's lines, as nest.print_time does"
     )
+    parser.add_argument(
+        "--any-connection-order",
+        action="store_true",
+        help="let the script set connections by position where NEST has no one order",
+    )
     layout = parser.add_argument_group("as for `spikemux run`")
     for name in RUN_OPTIONS:
         layout.add_argument(f"--{name}", metavar="VALUE")
@@ -59,7 +65,10 @@ def parse_arguments() -> tuple[Options, list[str]]:
         parser.error("start it once, not by mpirun or srun: use --processes, --hosts or --write-model")
     paths = {key: given[key] and Path(given[key]).absolute() for key in ("out", "write_model", "secret_file")}
     given |= paths  # The script may change the working folder.
-    return Options(given.pop("out"), given.pop("write_model"), given.pop("progress"), given), command
+    out, model, progress, any_order = map(
+        given.pop, ("out", "write_model", "progress", "any_connection_order")
+    )
+    return Options(out, model, progress, given, any_order), command
 
 
 def run_script(command: list[str]) -> None:
@@ -126,8 +135,8 @@ def simulate(command: list[str]) -> None:
     hosts.leave(has_failed=False)
 
 
-def main() -> int:
-    options, command = parse_arguments()
+def carry_out(options: Options, command: list[str]) -> tuple[int, str]:
+    """Returns the exit status, and the message of an error of spikemux's that has ended the script."""
     try:
         if options.write_model:
             refuse_to_replace(options.write_model, Path(command[0]))
@@ -139,8 +148,28 @@ def main() -> int:
             sys.stderr.writelines(["Traceback (most recent call last):\n", *traceback.format_list(frames)])
         kind = "UnsupportedError" if isinstance(error, UnsupportedError) else type(error).__name__
         print(f"{kind}: {error}", file=sys.stderr)
-        return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1
-    return 0
+        return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1, str(error)
+    except SystemExit as end:
+        if isinstance(end.code, int):
+            return end.code, ""
+        print(end.code, file=sys.stderr)
+    except Exception:
+        sys.excepthook(*sys.exc_info())
+    else:
+        return 0, ""
+    return 1, ""
+
+
+def main() -> int:
+    options, command = parse_arguments()
+    with noting_refusals() as refusals:
+        status, last_words = carry_out(options, command)
+    refusals.pop(last_words, None)
+    if not refusals:
+        return status
+    lines = "".join(f"\n  {line}: {message}" for message, line in refusals.items())
+    say(f"the script went on after these refusals, so its results may not be NEST's:{lines}")
+    return 3 if status == 3 else 2
 
 
 if __name__ == "__main__":

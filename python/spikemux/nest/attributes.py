@@ -4,13 +4,23 @@ import resource
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from ..nest_rules.names import KERNEL_ATTRIBUTES
 from .delays import LONGEST
 from .devices import BACKENDS
-from .errors import NESTError, unsupported
+from .errors import Mistake, NESTError, WrongType, missing_name
 from .kernel import Kernel
+from .other_names import is_in_nest
 from .pairs import RULES
-from .parameters import Parameter
-from .settings import MS_PER_TIC
+from .settings import MS_PER_TIC, NEST_VERSION, RNG_TYPES
+
+# What a script asks before it uses a part of NEST. `have_gsl` stands for the conductance-based neurons.
+BUILD_INFO: dict[str, Any] = {
+    "version": NEST_VERSION,
+    "threads_model": "openmp",
+    **{f"have_{part}": True for part in ("gsl", "threads")},
+    **{f"have_{part}": False for part in ("boost", "hdf5", "mpi", "music", "sionlib")},
+}
+_SETTABLE = ("biological_time", "min_delay", "max_delay", "total_num_virtual_procs")
 
 # The attributes that follow from the kernel's state.
 _DERIVED: dict[str, Callable[[Kernel], Any]] = {
@@ -19,6 +29,11 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
     "max_delay": lambda kernel: kernel.settings.nest_ms(kernel.delays.extreme(LONGEST)),
     "ms_per_tic": lambda _: MS_PER_TIC,
     "tics_per_step": lambda kernel: kernel.settings.step_us,
+    "build_info": lambda _: dict(BUILD_INFO),
+    "modules": lambda _: [],
+    "rng_types": lambda _: list(RNG_TYPES),
+    "off_grid_spiking": lambda _: False,
+    "prepared": lambda kernel: kernel.preparation is not None,
     "to_do": lambda _: 0,
     "network_size": lambda kernel: kernel.nodes.size,
     "num_connections": lambda kernel: sum(map(kernel.listing.count, kernel.connector.links)),
@@ -45,16 +60,21 @@ def get_attribute(kernel: Kernel, key: str) -> Any:
     if key in _DERIVED:
         return _DERIVED[key](kernel)
     if key not in kernel.settings.values:
-        raise unsupported(f"the kernel attribute {key}")
+        raise missing_name(f"nest.{key}", is_in_nest(f"nest.{key}"))
     return kernel.settings.values[key]
 
 
 def set_attributes(kernel: Kernel, values: Mapping[str, Any]) -> None:
     settings = kernel.settings
+    if not isinstance(values, Mapping):
+        raise WrongType("the kernel's attributes must be given as a dict")
+    for key in values:
+        if key not in KERNEL_ATTRIBUTES:
+            raise missing_name(f"setting the kernel attribute {key}", is_in_nest=False)
+        if key in _DERIVED and key not in _SETTABLE:
+            raise Mistake(f"the kernel attribute {key} can only be read")
     if values.keys() & {"min_delay", "max_delay"} and kernel.connector.links:
         raise NESTError("min_delay and max_delay cannot be set once there are connections")
-    for key in (key for key, value in values.items() if isinstance(value, Parameter)):
-        raise unsupported(f"a Parameter as the kernel attribute {key}")
-    settings.set(values, has_nodes=kernel.nodes.size > 0)
+    settings.set(values, is_begun=kernel.nodes.size > 0 or kernel.catalog.is_changed)
     if "resolution" in values:
         kernel.catalog.move_to_grid(settings)

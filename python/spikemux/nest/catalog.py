@@ -1,21 +1,21 @@
 """The models that a script can name, with their defaults. Checks the values that it gives them."""
 
 import copy
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
-from numbers import Real
 from typing import Any
 
-import numpy as np
-
 from ..model import Table
+from ..nest_rules.names import RECORDING_BACKENDS, is_nest_model
 from ..nest_rules.nodes import node_rules
 from ..nest_rules.synapses import synapse_rules
 from ..nest_rules.values import ValueRules
-from ..plain_values import refuse_units
-from .errors import NESTError, unsupported
-from .parameters import Parameter
+from .conversion import by_position, converted
+from .errors import NESTError, UnknownModelName, unaccessed, unsupported
 from .settings import MS_PER_TIC, Settings
+
+# A syn_spec of NEST takes these besides the values of its model.
+OTHER_SYNAPSE_KEYS = ("dendritic_delay", "axonal_delay", "pre_synaptic_element", "post_synaptic_element")
 
 
 @dataclass(eq=False)
@@ -29,61 +29,12 @@ class NestModel:
         """In the types of the defaults. A number may also be a Parameter, or an array of numbers."""
         for key in values:
             if key not in self.defaults:
-                raise unsupported(
-                    f"setting {key} of {self.name}, which takes {', '.join(self.rules.carried)}"
-                )
+                what = f"setting {key} of {self.name}, which takes {', '.join(self.rules.carried)}"
+                is_in_nest = self.rules.knows(key) or key in OTHER_SYNAPSE_KEYS
+                raise unsupported(what) if is_in_nest else unaccessed(what)
         for key in self.rules.obstacles(values):
             raise unsupported(f"{key} of {self.name}, other than its default")
-        return {key: _converted(key, by_position(value), self.defaults[key]) for key, value in values.items()}
-
-
-def is_sequence(value: Any) -> bool:
-    return isinstance(value, list | tuple | range) or (isinstance(value, np.ndarray) and value.ndim > 0)
-
-
-def _refuse_any_units(value: Any) -> None:
-    refuse_units(value)
-    for each in value if isinstance(value, list | tuple) else ():
-        if type(each) not in (int, float):
-            _refuse_any_units(each)
-
-
-def by_position(value: Any) -> Any:
-    """Any other container of values, such as a DataFrame's column, as an array or a list."""
-    _refuse_any_units(value)
-    if (
-        is_sequence(value)
-        or isinstance(value, str | Mapping | np.ndarray)
-        or not isinstance(value, Collection)
-    ):
-        return value
-    return np.asarray(value) if hasattr(value, "__array__") else list(value)
-
-
-def _converted(key: str, value: Any, default: Any) -> Any:
-    if isinstance(default, str):
-        if not isinstance(value, str):
-            raise NESTError(f"{key} must be a string, not {value!r}")
-        return value
-    if key == "record_from":
-        if not is_sequence(value):
-            raise NESTError(f"record_from must be a list of names, not {value!r}")
-        return [str(name) for name in value]
-    if isinstance(value, Parameter) and isinstance(default, float):
-        return value
-    if isinstance(value, Parameter):
-        raise unsupported(f"a Parameter as {key}")
-    if isinstance(default, dict | tuple):  # These are fixed, and were found empty.
-        return default
-    if isinstance(value, Real | np.bool_) and not is_sequence(default):
-        return type(default)(value)
-    numbers = np.array(value)
-    if numbers.dtype.kind not in "biuf" or (is_sequence(default) and numbers.ndim != 1):
-        raise NESTError(
-            f"{key} must be {'a list of numbers' if is_sequence(default) else 'a number'}, not {value!r}"
-        )
-    numbers = numbers.astype(bool if isinstance(default, bool) else float)
-    return numbers if numbers.ndim > 0 else numbers.item()
+        return {key: converted(key, by_position(value), self.defaults[key]) for key, value in values.items()}
 
 
 class Catalog:
@@ -91,11 +42,19 @@ class Catalog:
         rules = node_rules() | {name: each.values for name, each in synapse_rules().items()}
         names = sorted(rules, key=lambda name: (name.removesuffix("_hpc").removesuffix("_lbl"), name))
         self._models = {name: NestModel(name, name, rules[name], rules[name].defaults()) for name in names}
+        self.is_changed = False  # By SetDefaults or CopyModel.
 
     def __getitem__(self, name: str) -> NestModel:
-        if name not in self._models:
+        if name in self._models:
+            return self._models[name]
+        if isinstance(name, str) and (is_nest_model(name) or name in RECORDING_BACKENDS):
             raise unsupported(f"the model {name}")
-        return self._models[name]
+        raise UnknownModelName(f"spikemux.nest does not support the model {name}, nor is it one of NEST's")
+
+    def synapse(self, name: str) -> NestModel:
+        if self[name].rules.role != "synapse":
+            raise NESTError(f"{name} is no synapse model")
+        return self[name]
 
     def position(self, model: NestModel) -> int:
         """In NEST's order: by name, each with its variants, and then the copies as they were made."""
@@ -109,7 +68,7 @@ class Catalog:
     def copy(self, existing: str, name: str) -> NestModel:
         """The copy is not listed until it is added, so that one with wrong defaults leaves no trace."""
         model = self[existing]
-        if name in self._models:
+        if name in self._models or is_nest_model(name):
             raise NESTError(f"there is already a model {name}")
         return NestModel(name, model.original, model.rules, copy.copy(model.defaults))
 

@@ -2,20 +2,24 @@
 
 from __future__ import annotations
 
-import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from numbers import Integral
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ..errors import UnsupportedError
-from .errors import NESTError, UnsupportedName, unsupported
+from .boundary import entries
+from .conversion import key_list, to_json
+from .errors import Mistake, NESTError, WrongIndex, WrongType, missing_name, unsupported
 from .kernel import Kernel, current
 from .node_status import get_values, keys_of, set_values
 from .nodes import Ids
 
+OUTPUTS = ("json", "pandas")
 
+
+@entries
 class NodeCollection:
     """Distinct nodes, by ascending id. Their values are also attributes."""
 
@@ -36,16 +40,36 @@ class NodeCollection:
 
     def __getitem__(self, key: Any) -> NodeCollection:
         if isinstance(key, slice):
-            if (key.step or 1) < 1 or any(abs(end or 0) > len(self) for end in (key.start, key.stop)):
-                raise IndexError("a slice must lie within the NodeCollection, and have a positive step")
-            return self._of(self._ids[key])
-        return NodeCollection(np.atleast_1d(self._ids[np.asarray(key) if np.size(key) else []]))
+            return self._sliced(key)
+        if not isinstance(key, Integral | list | tuple | np.ndarray):
+            raise WrongIndex(f"a NodeCollection takes an integer, a slice, a list or an array, not {key!r}")
+        chosen = np.array([int(key)]) if isinstance(key, Integral) else np.asarray(key)
+        if chosen.size == 0:
+            return NodeCollection()
+        if chosen.ndim != 1 or chosen.dtype.kind not in "biu":
+            raise WrongType("indices must be a flat list of integers or of bools")
+        is_mask, size = chosen.dtype == bool, len(self)
+        if len(chosen) != size if is_mask else not -size <= chosen.min() <= chosen.max() < size:
+            raise WrongIndex(f"the index does not fit a NodeCollection of {size} nodes")
+        if not is_mask and len(chosen) > 1 and len(np.unique(chosen)) < len(chosen):
+            raise Mistake("All node IDs in a NodeCollection have to be unique")  # PyNN looks for these words.
+        return NodeCollection(self._ids[chosen])
+
+    def _sliced(self, key: slice) -> NodeCollection:
+        size, step = len(self), 1 if key.step is None else key.step
+        if step < 1 or not (-size <= (key.start or 0) < max(size, 1) and -size < (key.stop or 0) <= size):
+            raise WrongIndex("a slice must lie within the NodeCollection, and have a positive step")
+        if key.stop == 0:
+            raise unsupported("a slice that ends at 0, for which NEST gives the nodes up to the last")
+        if len(ids := self._ids[key]) == 0:
+            raise NESTError("a slice of a NodeCollection cannot be empty")
+        return self._of(ids)
 
     def __add__(self, other: Any) -> NodeCollection:
-        if isinstance(other, int) and other == 0:  # The start of a sum().
+        if isinstance(other, int | float | np.number) and other == 0:  # The start of a sum().
             return self
         if not isinstance(other, NodeCollection):
-            raise TypeError(f"a {type(other).__name__} cannot be added to a NodeCollection")
+            raise WrongType(f"a {type(other).__name__} cannot be added to a NodeCollection")
         return NodeCollection(np.sort(np.concatenate([ids_of(self), ids_of(other)]), kind="stable"))
 
     __radd__ = __add__
@@ -69,13 +93,8 @@ class NodeCollection:
 
     def __getattr__(self, key: str) -> Any:
         if key.startswith("_") or len(self) == 0:
-            raise AttributeError(key)
-        if key == "spatial":
-            return None
-        try:
-            return self.get(key)
-        except UnsupportedError as error:
-            raise UnsupportedName(str(error)) from None
+            raise missing_name(f"{key} of these nodes", is_in_nest=key in ("_datum", "_to_array"))
+        return None if key == "spatial" else self.get(key)
 
     def __setattr__(self, key: str, value: Any) -> None:
         self.set({key: value})
@@ -85,22 +104,24 @@ class NodeCollection:
 
     def index(self, node: int) -> int:
         if node not in self:
-            raise ValueError(f"{node} is not in the NodeCollection")
+            raise Mistake(f"{node} is not in the NodeCollection")
         return int(self._ids.searchsorted(node))
 
     def get(self, *path: Any, output: str = "") -> Any:
         """Takes nothing, one or more keys, or a key such as `events` and then one or more within it."""
         if len(self) == 0:
-            raise ValueError("an empty NodeCollection has no values")
+            raise Mistake("an empty NodeCollection has no values")
         ids, kernel = ids_of(self), self._kernel
         if len(path) > 2:
             raise unsupported(f"get with {len(path)} levels of keys")
         if not path:
             firsts = (int(ids[part][0]) for _, part in kernel.nodes.split(ids))
             path = (sorted({key for node in firsts for key in keys_of(kernel, node)}),)
-        keys = [path[-1]] if isinstance(path[-1], str) else list(path[-1])
+        keys = key_list(path[-1])
         if len(path) == 2:
             tables = get_values(kernel, ids, path[0])
+            for key in (key for key in keys if not isinstance(tables[0], Mapping) or key not in tables[0]):
+                raise missing_name(f"reading {key} within {path[0]}", is_in_nest=False)
             columns = {key: [table[key] for table in tables] for key in keys}
         else:
             columns = {key: get_values(kernel, ids, key) for key in keys}
@@ -110,15 +131,14 @@ class NodeCollection:
 
     def set(self, params: Any = None, **kwargs: Any) -> None:
         """Takes a dict, keywords, or a dict for each node."""
-        if params and kwargs:
-            raise TypeError("set takes params or keywords, not both")
-        if isinstance(params or kwargs, Mapping):
-            set_values(self._kernel, ids_of(self), params or kwargs)
+        if len(self) == 0:
             return
-        if len(params) not in (1, len(self)):
-            raise TypeError(f"set needs a dict for each of the {len(self)} nodes, not {len(params)}")
-        for nodes, values in zip([self] if len(params) == 1 else list(self), params, strict=True):
-            nodes.set(values)
+        given = one_of(params, kwargs)
+        tables = [given] if isinstance(given, Mapping) else given
+        if len(tables) not in (1, len(self)):
+            raise NESTError(f"set needs a dict for each of the {len(self)} nodes, not {len(tables)}")
+        for nodes, values in zip([self] if len(tables) == 1 else list(self), tables, strict=True):
+            set_values(self._kernel, ids_of(nodes), values)
 
     def _of(self, ids: Ids) -> NodeCollection:
         return collection_of(ids, self._kernel)
@@ -137,10 +157,25 @@ def ids_of(nodes: NodeCollection) -> Ids:
     return nodes._ids
 
 
+def one_of(params: Any, keywords: Mapping[str, Any]) -> Mapping[str, Any] | list[Mapping[str, Any]]:
+    """The arguments of a `set`."""
+    if params is not None and keywords:
+        raise WrongType("set takes params or keywords, not both")
+    given = keywords or params
+    if isinstance(given, Mapping):
+        return given
+    tables = list(given) if isinstance(given, Iterable) else [given]
+    if not all(isinstance(each, Mapping) for each in tables):
+        raise WrongType("set takes a dict, keywords, or a list of dicts")
+    return tables
+
+
 def existing_ids(data: Any) -> Ids:
-    ids = np.asarray(data)
-    if ids.ndim != 1 or (ids.dtype.kind not in "iu" and len(ids) > 0):
-        raise TypeError("node ids must be a flat list of integers")
+    ids = np.asarray(list(data) if isinstance(data, Iterable) and not hasattr(data, "__array__") else data)
+    if ids.ndim != 1 or ids.dtype.kind not in "biuf":
+        raise WrongType("node ids must be a flat list of integers")
+    if ids.dtype.kind == "f" and (ids != np.floor(ids)).any():
+        raise unsupported("node ids that are not whole numbers")
     if len(ids) > 0 and not 1 <= ids.min() <= ids.max() <= current().nodes.size:
         raise NESTError(f"node ids must be from 1 to {current().nodes.size}")
     return ids.astype(np.int32)
@@ -156,4 +191,4 @@ def as_output(
         return pandas.DataFrame(columns, index=index())
     values = {key: column[0] if len(column) == 1 else sequence(column) for key, column in columns.items()}
     result = next(iter(values.values())) if is_one_key else values
-    return json.dumps(result, default=lambda array: array.tolist()) if output == "json" else result
+    return to_json(result) if output == "json" else result

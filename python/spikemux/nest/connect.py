@@ -1,6 +1,6 @@
 """Makes links of each `Connect`: a rule where a model file can say it, and else a list."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import product
 from typing import Any
@@ -12,9 +12,9 @@ from ..model import Table
 from ..nest_rules.sections import rounds_of
 from ..nest_rules.synapses import connection_obstacle, synapse_rules
 from .catalog import Catalog, NestModel
-from .conn_spec import check_sizes, connects_nothing, read_rule
+from .conn_spec import check_sizes, connects_nothing
 from .devices import Devices, recordables
-from .errors import NESTError, script_line, unsupported
+from .errors import NESTError, WrongType, script_line, unaccessed, unsupported
 from .links import Link, Piece
 from .neurons import MOST_DRAWN_AT_ONCE
 from .nodes import Ids, Nodes
@@ -35,20 +35,22 @@ class Connector:
         self.links: list[Link] = []
         self._calls = 0
         self._metered: set[int] = set()  # Each pair of a multimeter and a neuron, as one number.
+        self._synapse_of: dict[int, NestModel] = {}  # By generator.
         self._catalog = catalog
         self._nodes = nodes
         self._settings = settings
 
-    def connect(self, sources: Ids, targets: Ids, conn_spec: Any, syn_specs: Iterable[Any]) -> None:
+    def connect(self, sources: Ids, targets: Ids, rule: Table, syn_specs: Iterable[Any]) -> None:
         """The ids ascend, but for one_to_one."""
         self._calls += 1
         for syn_spec in syn_specs:
-            self._connect(sources, targets, conn_spec, syn_spec)
+            self._connect(sources, targets, dict(rule), syn_spec)
 
-    def _connect(self, sources: Ids, targets: Ids, conn_spec: Any, syn_spec: Any) -> None:
-        rule = read_rule(conn_spec)
+    def _connect(self, sources: Ids, targets: Ids, rule: Table, syn_spec: Any) -> None:
         check_sizes(rule, len(sources), len(targets))
         synapse, values = self._read_synapse(syn_spec)
+        if RULES[rule["rule"]] and list(self._by_role(targets)) != ["neuron"]:
+            raise NESTError(f"the targets of {rule['rule']} must be neurons")
         if connects_nothing(rule, sources, targets):  # Its delay must not shorten the interval.
             return
         roles, line = ("neuron", "neuron"), script_line()
@@ -56,12 +58,15 @@ class Connector:
         links = [link] if self._cut_into_projections(link) else list(self._listed(link))
         for each in links:
             self._check(each)
+        self._note_driving([each for each in links if each.roles[0] == "generator"])
         self._note_metered([each for each in links if each.roles[0] == "multimeter"])
         self.links += links
 
-    def as_law(self, key: str, value: Any) -> Any:
+    def as_law(self, key: str, value: Any, targets: Ids) -> Any:
         """The Parameter as the program can draw it for a weight or a delay, or else None."""
         law = value.law if key in ("weight", "delay") else None
+        if law and key == "weight" and not law.survives_float32() and self._nodes.take_jumps(targets):
+            return None
         if law and key == "delay":
             least, most = self._delay_limits()
             shortest, longest = self._settings.delay_steps(law.extremes())
@@ -75,6 +80,8 @@ class Connector:
         for delay_ms in (shortest_ms, longest_ms):
             if not least <= settings.delay_steps(delay_ms) <= most:
                 allowed = f"from {settings.file_ms(least)} to {settings.file_ms(most)} ms"
+                if delay_ms > settings.file_ms(most) and settings.delay_limits()[1] is None:
+                    raise unsupported(f"a delay of {delay_ms} ms: a delay must be {allowed}")
                 raise NESTError(f"a delay must be {allowed}, not {delay_ms}")
 
     def _delay_limits(self) -> tuple[int, int]:
@@ -82,10 +89,12 @@ class Connector:
         return low or 1, high or MOST_DELAY_STEPS
 
     def _read_synapse(self, syn_spec: Any) -> tuple[NestModel, Table]:
+        if not (syn_spec is None or isinstance(syn_spec, str | Mapping)):
+            raise WrongType("syn_spec must be a string, a dict or CollocatedSynapses")
         given = {"synapse_model": syn_spec} if isinstance(syn_spec, str) else dict(syn_spec or {})
-        synapse = self._catalog[given.pop("synapse_model", "static_synapse")]
-        if synapse.rules.role != "synapse":
-            raise NESTError(f"{synapse.name} is no synapse model")
+        synapse = self._catalog.synapse(given.pop("synapse_model", "static_synapse"))
+        for key in given.keys() & {"receptor", "rport"}:
+            raise unaccessed(f"{key} in a syn_spec, which calls it receptor_type")
         common = synapse_rules()[synapse.original].common
         for key in given.keys() & common:
             raise NESTError(f"all connections of {synapse.name} share {key}; use SetDefaults or CopyModel")
@@ -100,7 +109,9 @@ class Connector:
         if any(not _ascends(ids) or list(self._by_role(ids)) != ["neuron"] for ids in sides):
             return False
         laws = {
-            key: self.as_law(key, value) for key, value in link.values.items() if isinstance(value, Parameter)
+            key: self.as_law(key, value, link.targets)
+            for key, value in link.values.items()
+            if isinstance(value, Parameter)
         }
         if not all(laws.values()) or any(isinstance(value, np.ndarray) for value in link.values.values()):
             return False
@@ -131,7 +142,8 @@ class Connector:
         is_large_drive = len(sources) > MOST_DRAWN_AT_ONCE and list(self._by_role(sides[0])) == ["generator"]
         for key, value in values.items():
             if isinstance(value, Parameter):
-                values[key] = (is_large_drive and self.as_law(key, value)) or value.draw(rng, len(sources))
+                law = is_large_drive and self.as_law(key, value, link.targets)
+                values[key] = law or value.draw(rng, len(sources))
             elif isinstance(value, np.ndarray):
                 if value.shape != shape_of(rule, *sizes):
                     wanted = f"the shape {shape}" if (shape := shape_of(rule, *sizes)) else "no array"
@@ -174,6 +186,10 @@ class Connector:
     def _check(self, link: Link) -> None:
         if obstacle := connection_obstacle(*link.roles, link.rules.model):
             raise unsupported(obstacle)
+        if link.rules.model != "static_synapse" and (
+            link.roles[0] == "multimeter" or (link.learns and link.roles[1] != "neuron")
+        ):
+            raise NESTError(f"a recorder cannot be connected by a {link.synapse.name}")
         if link.joins_neurons and self._settings.step > 0:
             raise unsupported("new connections between neurons after Simulate")
         self.check_delays(*link.delay_extremes())
@@ -185,6 +201,12 @@ class Connector:
                 assert isinstance(meters, Devices)
                 for name in set(meters.values_of(node)["record_from"]) - set(recordables(creation.model)):
                     raise unsupported(f"recording {name} from {creation.model.name}")
+
+    def _note_driving(self, links: list[Link]) -> None:
+        for link in links:
+            for node in self._nodes.present(link.sources).tolist():
+                if self._synapse_of.setdefault(node, link.synapse) is not link.synapse:
+                    raise NESTError(f"all connections of generator {node} must have the same synapse model")
 
     def _note_metered(self, links: list[Link]) -> None:
         for link in links:

@@ -7,10 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from ..nest_rules.names import RECORDING_BACKENDS
 from ..nest_rules.nodes import UNLIMITED
-from ..nest_rules.sections import stimulus_keys
+from ..nest_rules.sections import require_on_grid, stimulus_keys
 from ..program import known_models
-from .catalog import NestModel, is_sequence
+from .catalog import NestModel
+from .conversion import is_sequence
 from .errors import NESTError, script_line, unsupported
 from .parameters import Parameter
 from .settings import Settings, in_tics
@@ -73,8 +75,11 @@ def changed(model: NestModel, before: Table, changes: Table, settings: Settings)
             values[key] = settings.nest_ms(settings.steps_in(values[key], key))
     if values["stop"] < values["start"]:
         raise NESTError("stop must not be before start")
+    if values.get("record_to", "memory") not in RECORDING_BACKENDS:
+        raise NESTError(f"record_to must be one of {', '.join(BACKENDS)}, not {values['record_to']!r}")
     if values.get("record_to", "memory") not in BACKENDS:
         raise unsupported(f"record_to {values['record_to']!r}; it has {', '.join(BACKENDS)}")
+    _check_options(before, changes)
     if "spike_times" in changes:
         values["spike_times"] = _spike_times(values, settings)
     for times, levels in SCHEDULES.items():
@@ -85,6 +90,17 @@ def changed(model: NestModel, before: Table, changes: Table, settings: Settings)
     if model.rules.role == "generator":
         stimulus_keys(model.original, values)  # It refuses now what it would refuse in Simulate.
     return values
+
+
+def _check_options(before: Table, changes: Table) -> None:
+    """They say how times are read, so they would have no effect on those that are set already."""
+    values = before | changes
+    if values.get("precise_times") and (values["allow_offgrid_times"] or values["shift_now_spikes"]):
+        raise NESTError("precise_times excludes allow_offgrid_times and shift_now_spikes")
+    for times in before.keys() & {"spike_times", *SCHEDULES} - changes.keys():
+        for key in changes.keys() & {"precise_times", "allow_offgrid_times", "shift_now_spikes"}:
+            if len(before[times]) > 0 and changes[key] != before[key]:
+                raise NESTError(f"{key} can only change together with {times}, or while there are none")
 
 
 def stimulus_of(model: NestModel, values: Table) -> Table:
@@ -105,6 +121,8 @@ def _steps(times_ms: NDArray[Any], key: str, values: Table, settings: Settings) 
 
 
 def _spike_times(values: Table, settings: Settings) -> NDArray[Any]:
+    if values["precise_times"]:
+        require_on_grid(values["spike_times"], settings.file_ms(1))
     steps = _steps(values["spike_times"], "spike_times", values, settings)
     if values["shift_now_spikes"] and math.isfinite(values["origin"]):
         steps[steps + settings.steps_in(values["origin"], "origin") == settings.step] += 1
@@ -121,6 +139,8 @@ def _schedule(before: Table, changes: Table, times: str, settings: Settings) -> 
     steps = _steps(np.asarray(changes[times], float), times, changes, settings)
     if (np.diff(steps, prepend=0) <= 0).any():
         raise NESTError(f"{times} must be above 0 and increase")
+    if times == "rate_times" and (steps <= settings.step).any():
+        raise NESTError("rate_times must lie in the future")
     old = before.get("in_force", before)
     past = np.rint(np.asarray(old[times]) / settings.file_ms(1)) <= settings.step
     to_come = steps > settings.step

@@ -1,4 +1,4 @@
-"""What goes wrong in a script, and where."""
+"""What goes wrong in a script, and where. Each error is of the class that NEST raises, if NEST raises one."""
 
 import inspect
 import sys
@@ -9,28 +9,75 @@ from ..errors import InputError, UnsupportedError
 PACKAGE = str(Path(__file__).parent.parent)
 
 
-class NESTError(InputError):
-    """A mistake that NEST refuses too. A script that catches it does not catch an UnsupportedError."""
+class Mistake(InputError):
+    """NEST raises here too, so a script that catches it goes on as it does there. This is its ValueError."""
+
+    __str__ = BaseException.__str__  # Also for a KeyError, which would quote its message.
+
+
+class WrongType(Mistake, TypeError):
+    pass
+
+
+class WrongIndex(Mistake, IndexError):
+    pass
+
+
+class NESTError(Mistake):
+    """The errors of NEST's kernel. A script that catches them does not catch what only NEST can do."""
+
+
+class DynamicModuleManagementError(NESTError):
+    pass
+
+
+class UnknownModelName(NESTError, UnsupportedError):
+    pass
+
+
+class UnaccessedDictionaryEntry(NESTError, UnsupportedError):
+    pass
 
 
 class UnsupportedName(UnsupportedError, AttributeError):
     """Also an AttributeError, so that `hasattr` says no."""
 
 
+class UnknownName(Mistake, UnsupportedName, KeyError):
+    """NEST has no such attribute or key either."""
+
+
 class UnsupportedImport(UnsupportedError, ImportError):
-    """Also an ImportError, so that a script can do without."""
+    """Also an ImportError, so that a script can go on to show what else it lacks."""
+
+
+class UnknownImport(Mistake, UnsupportedImport):
+    pass
 
 
 class ResultsNeeded(BaseException):
     """Ends a script that asks for results while only its model is written. No `except Exception` stops it."""
 
 
+def _lacks(what: str) -> str:
+    return f"spikemux.nest does not support {what}"
+
+
 def unsupported(what: str) -> UnsupportedError:
-    return UnsupportedError(f"spikemux.nest does not support {what}")
+    return UnsupportedError(_lacks(what))
 
 
-def unknown_name(name: str) -> UnsupportedName:
-    return UnsupportedName(str(unsupported(name)))
+def missing_name(what: str, is_in_nest: bool) -> UnsupportedName:
+    return (UnsupportedName if is_in_nest else UnknownName)(_lacks(what))
+
+
+def missing_module(what: str, is_in_nest: bool) -> UnsupportedImport:
+    return (UnsupportedImport if is_in_nest else UnknownImport)(_lacks(what))
+
+
+def unaccessed(what: str) -> UnaccessedDictionaryEntry:
+    """For a key that NEST does not take either. Libraries look for the first word in NEST's message."""
+    return UnaccessedDictionaryEntry(f"Unaccessed key: neither NEST nor spikemux.nest supports {what}")
 
 
 def say(text: str) -> None:
@@ -41,6 +88,6 @@ def say(text: str) -> None:
 def script_line() -> str:
     """FILE:LINE of the call that led into this package."""
     frame = inspect.currentframe()
-    while frame is not None and frame.f_code.co_filename.startswith(PACKAGE):
+    while frame is not None and frame.f_code.co_filename.startswith((PACKAGE, "<frozen")):
         frame = frame.f_back
     return "?" if frame is None else f"{Path(frame.f_code.co_filename).name}:{frame.f_lineno}"

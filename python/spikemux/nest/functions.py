@@ -1,23 +1,36 @@
 """PyNEST's functions. NEST's manual describes them; docs/pynest.md says where they differ here."""
 
 import copy
-import json
+import os
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from inspect import signature
 from typing import Any
 
 import numpy as np
 
 from ..model import Table
+from ..nest_rules.names import SPATIAL_PARAMETERS
 from . import random
 from .attributes import attribute_names, get_attribute, set_attributes
-from .catalog import NestModel, is_sequence
+from .catalog import NestModel
 from .collection import NodeCollection, collection_of, existing_ids, ids_of
+from .conn_spec import read_rule
+from .conversion import is_sequence, key_list, single, to_json
 from .devices import Devices, changed
-from .errors import NESTError, ResultsNeeded, unsupported
+from .errors import (
+    DynamicModuleManagementError,
+    Mistake,
+    NESTError,
+    ResultsNeeded,
+    WrongType,
+    missing_name,
+    unaccessed,
+    unsupported,
+)
 from .kernel import current, start
-from .node_status import facts_of
+from .node_status import facts_of, get_values
 from .nodes import Ids
 from .parameters import Parameter, as_parameter
 from .settings import VerbosityLevel
@@ -46,23 +59,38 @@ def SetKernelStatus(params: Mapping[str, Any]) -> None:
 def GetKernelStatus(keys: Any = None) -> Any:
     if keys is None:
         return {key: get_attribute(current(), key) for key in attribute_names(current())}
-    return get_attribute(current(), keys) if isinstance(keys, str) else tuple(map(GetKernelStatus, keys))
+    values = tuple(get_attribute(current(), key) for key in key_list(keys))
+    return values[0] if isinstance(keys, str) else values
+
+
+def Install(module_name: str) -> None:
+    """A module that is nowhere to be found is an error in NEST too, which libraries such as PyNN catch."""
+    folders = ["", *os.environ.get("LD_LIBRARY_PATH", "").split(os.pathsep)]
+    files = (os.path.join(folder, module_name + ending) for folder in folders for ending in ("", ".so"))
+    if any(map(os.path.isfile, files)):
+        raise unsupported(f"the extension module {module_name}")
+    raise DynamicModuleManagementError(f"the module {module_name} cannot be loaded: spikemux.nest has none")
 
 
 def CopyModel(existing: str, new: str, params: Mapping[str, Any] | None = None) -> None:
     model = current().catalog.copy(existing, new)
-    _set_defaults(model, params or {})
+    _set_defaults(model, {} if params is None else params)
     current().catalog.add(model)
 
 
 def SetDefaults(model: str, params: Any, val: Any = None) -> None:
-    _set_defaults(current().catalog[model], params if val is None else {params: val})
+    if val is not None and not isinstance(params, str):
+        raise WrongType("with val, params must be the name of one value")
+    if val is not None or params != {}:
+        _set_defaults(current().catalog[model], params if val is None else {params: val})
 
 
 def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
+    if not isinstance(params, Mapping):
+        raise WrongType("a model's defaults must be given as a dict")
     kernel, values = current(), model.checked(params)
     for key, value in values.items():
-        if isinstance(value, Parameter) or is_sequence(value) != is_sequence(model.defaults[key]):
+        if isinstance(params[key], Parameter) or is_sequence(value) != is_sequence(model.defaults[key]):
             raise NESTError(f"a default must be a single value, which that of {key} is not")
     if "weight" in values and kernel.settings.step > 0:
         for link in kernel.connector.links:
@@ -82,13 +110,14 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
     model.defaults = (
         changed(model, model.defaults, values, kernel.settings) if is_device else model.defaults | values
     )
+    kernel.catalog.is_changed = True
 
 
 def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     kernel = current()
     found = kernel.catalog[model]
     values = {key: copy.copy(found.defaults[key]) for key in found.rules.defaults()}
-    names = [keys] if isinstance(keys, str) else keys
+    names = None if keys is None else key_list(keys)
     if found.rules.role != "synapse":
         values |= facts_of(found) | {"type_id": found.original}
     else:
@@ -97,27 +126,36 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
             links = [link for link in kernel.connector.links if link.synapse is found]
             values["num_connections"] = sum(map(kernel.listing.count, links))
     for key in set(names or ()) - values.keys():
-        raise unsupported(f"reading the default {key} of {model}")
+        raise missing_name(f"reading the default {key} of {model}", found.rules.knows(key))
     result = (
-        values if keys is None else values[keys] if isinstance(keys, str) else [values[key] for key in keys]
+        values if names is None else values[keys] if isinstance(keys, str) else [values[key] for key in names]
     )
-    return json.dumps(result, default=lambda array: array.tolist()) if output == "json" else result
+    return to_json(result) if output == "json" else result
 
 
 def Models(mtype: str = "all", sel: str | None = None) -> tuple[str, ...]:
-    kinds = {"all": (False, True), "nodes": (False,), "synapses": (True,)}[mtype]
-    return tuple(
-        sorted(name for kind in kinds for name in current().catalog.names(kind) if (sel or "") in name)
-    )
+    kinds = {"all": (False, True), "nodes": (False,), "synapses": (True,)}
+    if mtype not in kinds:
+        raise Mistake(f"mtype must be one of {', '.join(kinds)}, not {mtype!r}")
+    names = (name for kind in kinds[mtype] for name in current().catalog.names(kind))
+    return tuple(sorted(name for name in names if (sel or "") in name))
+
+
+def ConnectionRules() -> tuple[str, ...]:
+    return tuple(GetKernelStatus("connection_rules"))
 
 
 def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) -> NodeCollection:
     if isinstance(n, Mapping):
+        if params is not None:
+            raise Mistake("Create takes its params only once")
         n, params = 1, n
     if positions is not None:
         raise unsupported("positions")
     if int(n) != n:
-        raise TypeError(f"n must be a whole number, not {n}")
+        raise WrongType(f"n must be a whole number, not {n}")
+    if not (params is None or isinstance(params, Mapping) or (is_sequence(params) and len(params) == n)):
+        raise WrongType("params must be a dict, or a list with one for each node")
     kernel = current()
     found = kernel.catalog[model]
     if found.rules.role == "synapse":
@@ -128,29 +166,47 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
     nodes = collection_of(kernel.nodes.create(found, int(n), kernel.settings), kernel)
     if isinstance(creation := kernel.nodes.creations[-1], Devices) and found.rules.role != "generator":
         kernel.recorders.add(creation)
-    if params:
+    if params is not None and len(params) > 0:
         nodes.set(params)
     return nodes
 
 
 def CreateParameter(parametertype: str, specs: Mapping[str, float]) -> Parameter:
-    if parametertype == "constant":
-        return as_parameter(specs["value"])
-    if parametertype not in ("uniform", "uniform_int", "normal", "lognormal", "exponential"):
+    makers: dict[str, Callable[..., Parameter]] = {name: getattr(random, name) for name in random.__all__}
+    makers |= {
+        "constant": lambda value: as_parameter(value),
+        "uniform_int": lambda max=1: random.uniform_int(max),
+    }
+    if parametertype in SPATIAL_PARAMETERS:
         raise unsupported(f"a Parameter of the type {parametertype}")
-    parameter: Parameter = getattr(random, parametertype)(**specs)
-    return parameter
+    if parametertype not in makers:
+        raise NESTError(f"there is no Parameter of the type {parametertype}")
+    for key in specs.keys() - signature(makers[parametertype]).parameters.keys():
+        raise unaccessed(f"{key} for a {parametertype} Parameter")
+    return makers[parametertype](**specs)
 
 
 def GetNodes(properties: Mapping[str, Any] | None = None, local_only: bool = False) -> NodeCollection:
-    nodes = NodeCollection(np.arange(1, current().nodes.size + 1))
+    """All nodes are local."""
+    kernel = current()
+    ids = np.arange(1, kernel.nodes.size + 1, dtype=np.int32)
     for key, wanted in (properties or {}).items():
-        nodes = nodes[[bool(np.all(value == wanted)) for value in GetStatus(nodes, key)]]
-    return nodes
+        if not any(creation.model.rules.knows(key) for creation, _ in kernel.nodes.split(ids)):
+            return NodeCollection()
+        ids = ids[
+            [value is not None and np.array_equal(value, wanted) for value in get_values(kernel, ids, key)]
+        ]
+    return collection_of(ids, kernel)
 
 
 def GetLocalNodeCollection(nc: NodeCollection) -> NodeCollection:
+    if not isinstance(nc, NodeCollection):
+        raise WrongType("GetLocalNodeCollection takes a NodeCollection")
     return nc
+
+
+def GetLocalVPs() -> range:
+    return range(GetKernelStatus("total_num_virtual_procs"))
 
 
 def PrintNodes() -> None:
@@ -159,37 +215,46 @@ def PrintNodes() -> None:
         print(f"{creation.first_node}{last} {creation.model.name}")
 
 
-def GetStatus(nodes: Any, keys: Any = None) -> tuple[Any, ...]:
-    if len(nodes) == 0:
-        return ()
-    names = [keys] if isinstance(keys, str) else keys
-    columns = nodes.get(names) if names else nodes.get()
-    rows = [tuple(columns.values())] if len(nodes) == 1 else list(zip(*columns.values(), strict=True))
+def GetStatus(nodes_or_conns: Any, keys: Any = None, output: str = "") -> Any:
+    size = len(nodes_or_conns)
+    names = [] if keys is None else key_list(keys)
+    columns = {} if size == 0 else nodes_or_conns.get(names) if names else nodes_or_conns.get()
+    rows: list[Any] = [tuple(columns.values())] if size == 1 else list(zip(*columns.values(), strict=True))
     if isinstance(keys, str):
-        return tuple(row[0] for row in rows)
-    return tuple(rows) if keys else tuple(dict(zip(columns, row, strict=True)) for row in rows)
+        rows = [row[0] for row in rows]
+    elif not names:
+        rows = [dict(zip(columns, row, strict=True)) for row in rows]
+    return to_json(rows) if output == "json" else tuple(rows)
 
 
-def SetStatus(nodes: Any, params: Any, val: Any = None) -> None:
-    nodes.set(params if val is None else {params: val})
+def SetStatus(nodes_or_conns: Any, params: Any, val: Any = None) -> None:
+    nodes_or_conns.set(params if val is None else {params: val})
 
 
 def Connect(
     pre: Any, post: Any, conn_spec: Any = None, syn_spec: Any = None, return_synapsecollection: bool = False
 ) -> SynapseCollection | None:
-    rule = conn_spec.get("rule") if isinstance(conn_spec, Mapping) else conn_spec
+    rule = read_rule(conn_spec)
+    are_arrays = rule["rule"] == "one_to_one" and not all(
+        isinstance(each, NodeCollection) for each in (pre, post)
+    )
 
     def ids(nodes: Any) -> Ids:
         if isinstance(nodes, NodeCollection):
             return ids_of(nodes)
-        return existing_ids(nodes) if rule == "one_to_one" else ids_of(NodeCollection(nodes))
+        return existing_ids(nodes) if are_arrays else ids_of(NodeCollection(nodes))
 
+    sources, targets = ids(pre), ids(post)
+    if are_arrays and return_synapsecollection:
+        raise Mistake("Connect cannot return the connections of arrays of ids")
+    if are_arrays and not rule["allow_autapses"] and np.any(sources == targets):
+        raise unsupported("allow_autapses=False for arrays of ids, which NEST ignores; leave those pairs out")
     syn_specs = syn_spec.syn_specs if isinstance(syn_spec, CollocatedSynapses) else [syn_spec]
-    if len(syn_specs) > 1 and rule not in (None, "all_to_all", "one_to_one"):
-        raise unsupported(f"CollocatedSynapses with the rule {rule}")
+    if len(syn_specs) > 1 and rule["rule"] not in ("all_to_all", "one_to_one"):
+        raise unsupported(f"CollocatedSynapses with the rule {rule['rule']}")
     current().note_addition("Connect")
-    current().connector.connect(ids(pre), ids(post), conn_spec, syn_specs)
-    return GetConnections(pre, post) if return_synapsecollection else None
+    current().connector.connect(sources, targets, rule, syn_specs)
+    return find_connections(current(), sources, targets, None, None) if return_synapsecollection else None
 
 
 def GetConnections(
@@ -199,9 +264,12 @@ def GetConnections(
     synapse_label: int | None = None,
 ) -> SynapseCollection:
     if not all(nodes is None or isinstance(nodes, NodeCollection) for nodes in (source, target)):
-        raise TypeError("source and target must be NodeCollections")
+        raise WrongType("source and target must be NodeCollections")
     sources, targets = (None if nodes is None else ids_of(nodes) for nodes in (source, target))
-    return find_connections(current(), sources, targets, synapse_model, synapse_label)
+    if current().settings.step > 0 and not current().settings.values["keep_source_table"]:
+        raise NESTError("after Simulate, GetConnections needs keep_source_table")
+    label = None if synapse_label in (None, -1) else single("synapse_label", synapse_label, 0)
+    return find_connections(current(), sources, targets, synapse_model, label)
 
 
 def Prepare() -> None:
@@ -209,10 +277,12 @@ def Prepare() -> None:
 
 
 def Run(t: float) -> None:
-    current().run(t)
+    current().run(single("the time to simulate", t, 0.0))
 
 
 def Cleanup() -> None:
+    if current().preparation is None:
+        raise NESTError("Cleanup needs a Prepare before it")
     current().preparation = None
 
 
@@ -242,9 +312,17 @@ def SyncProcesses() -> None:
     """There is one process to a script."""
 
 
-def message(message: str, severity: int = VerbosityLevel.INFO, **_where: Any) -> None:
+def message(
+    message: str,
+    severity: int = VerbosityLevel.INFO,
+    *,
+    function: str | None = None,
+    filename: str | None = None,
+    lineno: int | None = None,
+) -> None:
     if severity >= get_verbosity():
-        print(message, file=sys.stderr)
+        place = [str(each) for each in (filename, lineno, function) if each is not None]
+        print(*place, message, sep=": ", file=sys.stderr)
 
 
 def get_verbosity() -> int:
@@ -252,4 +330,6 @@ def get_verbosity() -> int:
 
 
 def set_verbosity(level: str) -> None:
-    SetKernelStatus({"verbosity": VerbosityLevel[level.removeprefix("M_")]})
+    if (name := level.removeprefix("M_")) not in VerbosityLevel.__members__:
+        raise missing_name(f"the verbosity {level}", is_in_nest=False)
+    SetKernelStatus({"verbosity": VerbosityLevel[name]})

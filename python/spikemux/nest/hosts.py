@@ -94,6 +94,8 @@ class Hosts:
         return any(each and lost[at - 1] for at, each in enumerate(lost))
 
     def rank(self) -> int:
+        """A script that goes on after its run has failed must not take itself for the first unasked."""
+        self.confirm_first()
         self.note_reading("rank")
         return 0 if self.is_first else self._index
 

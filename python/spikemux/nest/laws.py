@@ -6,11 +6,14 @@ import math
 from dataclasses import dataclass, replace
 from statistics import NormalDist
 
+import numpy as np
+
 from ..model import Table
 from .seeding import Draws
 
 LARGEST_DEVIATE = 6.34  # No normal draw of the program lies further out.
 LEAST_KEPT_SHARE = 1e-4  # The program refuses bounds that keep less.
+NARROWEST_SPREAD = 1e-4  # Relative. It holds about a thousand values of a float32.
 
 
 @dataclass(frozen=True)
@@ -27,8 +30,10 @@ class Law:
     draws: Draws | None = None  # Without them, its section's count.
 
     def times(self, factor: float) -> Law | None:
-        if factor == 0 or not math.isfinite(factor):
+        if not math.isfinite(factor):
             return None
+        if factor == 0:
+            return Law("normal")
         if self.kind == "lognormal":
             return replace(self, scale=self.scale * factor)
         low, high = sorted((self.low * factor, self.high * factor))
@@ -75,6 +80,18 @@ class Law:
             ends = [math.exp(min(end, 700)) for end in ends]
         first, second = (min(max(end, self.low), self.high) * self.scale for end in ends)
         return min(first, second), max(first, second)
+
+    def is_one_value(self) -> bool:
+        least, most = self.extremes()
+        return least == most
+
+    def survives_float32(self) -> bool:
+        """Whether rounding moves no value that is likely to be drawn, and so could equal a threshold."""
+        least, most = self.extremes()
+        bounds = [end * self.scale for end in (self.low, self.high) if self.clips]
+        piles = [end for end in bounds if least <= end <= most]
+        is_wide = most - least > NARROWEST_SPREAD * max(abs(least), abs(most))
+        return is_wide and all(float(np.float32(end)) == end for end in piles)
 
     def as_delay(self) -> Law:
         """With the `min` that a delay needs."""

@@ -9,10 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
-from .errors import NESTError, unsupported
+from .errors import NESTError, unaccessed, unsupported
 from .kernel import Kernel
 from .links import Link, Scaling
-from .neurons import Neurons
 from .parameters import Parameter
 from .ratio import Ratio, ratio_between
 
@@ -61,6 +60,8 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     if key in link.rules.common:
         raise NESTError(f"all connections of {link.synapse.name} share {key}; use SetDefaults")
     value = link.synapse.checked({key: value})[key]
+    if key == "receptor":
+        raise unaccessed("setting receptor of a connection")
     if key not in link.values:  # It is fixed, and was given its default.
         return
     if link.joins_neurons and kernel.settings.step > 0:
@@ -71,7 +72,7 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     if key == "delay":
         kernel.delays.keep(link)
     if rows is None and isinstance(value, Parameter) and link.rule is not None:
-        if law := kernel.connector.as_law(key, value):
+        if law := kernel.connector.as_law(key, value, link.targets):
             value = law.with_draws(kernel.settings.draws("value", 1, streams=len(link.pieces)))
         else:
             value = value.draw(kernel.settings.rng, kernel.listing.count(link))
@@ -119,10 +120,7 @@ def _precision(kernel: Kernel, link: Link) -> type | None:
     """In which its weights are delivered. None if the program scales them before it has rounded its draws."""
     if isinstance(link.value("weight"), Parameter):
         return np.float32 if _has_learned(kernel, link) else None
-    models = {
-        each.model.original for each, _ in kernel.nodes.group(link.targets) if isinstance(each, Neurons)
-    }
-    return np.float64 if "iaf_psc_delta" in models else np.float32
+    return np.float64 if kernel.nodes.take_jumps(link.targets) else np.float32
 
 
 def _scale(kernel: Kernel, link: Link, rows: Rows, value: Any) -> None:

@@ -4,9 +4,14 @@ from typing import Any
 
 import numpy as np
 
-from .parameters import Parameter, as_parameter
+from .parameters import Parameter, as_parameter, require_parameter
+
+__all__ = ["conditional"]
 
 
 def conditional(condition: Parameter, param_if_true: Any, param_if_false: Any) -> Parameter:
-    yes, no = as_parameter(param_if_true).draw, as_parameter(param_if_false).draw
-    return Parameter(lambda rng, size: np.where(condition.draw(rng, size), yes(rng, size), no(rng, size)))
+    test, yes, no = require_parameter(condition), as_parameter(param_if_true), as_parameter(param_if_false)
+    return Parameter(
+        lambda rng, size: np.where(test.draw(rng, size), yes.draw(rng, size), no.draw(rng, size)),
+        varies=test.varies or yes.varies or no.varies,
+    )

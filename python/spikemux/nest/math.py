@@ -6,21 +6,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .errors import NESTError
-from .parameters import Parameter
+from .parameters import Parameter, require_parameter
+
+__all__ = ["cos", "exp", "max", "min", "redraw", "sin"]
 
 MOST_REDRAWS = 1000  # As in NEST.
 
 
 def exp(parameter: Parameter) -> Parameter:
-    return parameter.mapped(np.exp, parameter.law and parameter.law.exp())
+    return require_parameter(parameter).mapped(np.exp, parameter.law and parameter.law.exp())
 
 
 def sin(parameter: Parameter) -> Parameter:
-    return parameter.mapped(np.sin)
+    return require_parameter(parameter).mapped(np.sin)
 
 
 def cos(parameter: Parameter) -> Parameter:
-    return parameter.mapped(np.cos)
+    return require_parameter(parameter).mapped(np.cos)
 
 
 def min(parameter: Parameter, value: float) -> Parameter:
@@ -45,9 +47,11 @@ def redraw(parameter: Parameter, min: float, max: float) -> Parameter:
                 return values
         raise NESTError(f"redraw found no value from {min} to {max} in {MOST_REDRAWS} draws")
 
-    return Parameter(draw, parameter.law and parameter.law.bounded(float(min), float(max), clips=False))
+    law = require_parameter(parameter).law
+    return Parameter(draw, law and law.bounded(float(min), float(max), clips=False), parameter.varies)
 
 
 def _clipped(parameter: Parameter, low: float, high: float) -> Parameter:
-    law = parameter.law and parameter.law.bounded(low, high, clips=True)
+    law = require_parameter(parameter).law
+    law = law and law.bounded(low, high, clips=True)
     return parameter.mapped(lambda values: np.clip(values, low, high), law)

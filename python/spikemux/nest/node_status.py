@@ -7,15 +7,17 @@ import numpy as np
 
 from ..interrupts import uninterrupted
 from ..model import Table
-from .catalog import NestModel, by_position, is_sequence
+from .catalog import NestModel
+from .conversion import by_position, is_sequence
 from .devices import Devices, recordables
-from .errors import NESTError, script_line, unsupported
+from .errors import NESTError, missing_name, script_line, unaccessed
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
 FILE_KEYS = ("file_extension", "precision", "filenames")
+UNKNOWN_TO_BACKEND = {"memory": ("file_extension", "precision"), "screen": ("file_extension",)}
 
 
 def facts_of(model: NestModel) -> Table:
@@ -25,7 +27,7 @@ def facts_of(model: NestModel) -> Table:
         "element_type": ELEMENT_TYPES.get(model.rules.role, "recorder"),
         "local": True,
     }
-    return facts | ({"recordables": names} if (names := recordables(model)) else {})
+    return facts | ({"recordables": names} if (names := sorted(recordables(model))) else {})
 
 
 def keys_of(kernel: Kernel, node: int) -> list[str]:
@@ -48,7 +50,9 @@ def get_values(kernel: Kernel, ids: Ids, key: str) -> list[Any]:
         is_known = is_known or own is not None
         values += [None] * len(ids[part]) if own is None else own
     if not is_known:
-        raise unsupported(f"reading {key} of {kernel.nodes.creation_of(int(ids[0])).model.name}")
+        models = [creation.model for creation, _ in kernel.nodes.split(ids)]
+        is_in_nest = any(model.rules.knows(key) for model in models)
+        raise missing_name(f"reading {key} of {models[0].name}", is_in_nest)
     return values
 
 
@@ -132,6 +136,15 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
         kernel.new_state |= {(population, key) for key in restarted}
 
 
+def _check_backend(kernel: Kernel, before: Table, values: Table) -> None:
+    backend = values.get("record_to", before["record_to"])
+    for key in values.keys() & UNKNOWN_TO_BACKEND.get(backend, ()):
+        raise unaccessed(f"{key} for a recorder whose record_to is {backend!r}")
+    is_switched = values.get("time_in_steps", before["time_in_steps"]) != before["time_in_steps"]
+    if is_switched and kernel.settings.step > 0:
+        raise NESTError("time_in_steps cannot change after Simulate")
+
+
 def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> None:
     is_recorder = devices.first_node in kernel.recorders.of_node
     clears = is_recorder and "n_events" in values
@@ -147,6 +160,8 @@ def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> N
     meters = (link.sources for link in kernel.connector.links if link.roles[0] == "multimeter")
     if values.keys() & {"interval", "record_from"} and any(np.isin(ids, each).any() for each in meters):
         raise NESTError("a multimeter's interval and record_from cannot change once it is connected")
+    for node in ids.tolist() if is_recorder else ():
+        _check_backend(kernel, devices.values_of(node), values)
     if values:
         devices.set(ids - devices.first_node, values, kernel.settings)
     for node in ids.tolist() if is_recorder else ():

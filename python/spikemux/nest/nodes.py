@@ -70,6 +70,10 @@ class Nodes:
         for creation, part in self.split(ids[order]):
             yield creation, order[part]
 
+    def take_jumps(self, ids: Ids) -> bool:
+        """Whether some add a weight to their potential as it is, so that its last bit can decide a spike."""
+        return any(each.model.original == "iaf_psc_delta" for each, _ in self.group(ids))
+
     def present(self, ids: Ids) -> Ids:
         """Those that occur, ascending. Many ids are marked in a table, which is faster than sorting them."""
         if len(ids) < self.size:

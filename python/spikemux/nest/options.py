@@ -23,10 +23,12 @@ class Options:
         write_model: Path | None = None,
         progress: bool = False,
         run_options: dict[str, Any] | None = None,
+        accepts_any_order: bool = False,
     ) -> None:
         self.out = out  # Keeps the runs. Without it, they are in a temporary folder.
         self.write_model = write_model  # Then nothing is simulated.
         self.progress = progress
+        self.accepts_any_order = accepts_any_order  # Of connections that a script sets by position.
         given = run_options or {}  # The keywords of `spikemux.run`.
         self.hosts = Hosts({} if write_model else given)
         self.avoids_checkpoints = given.get("checkpoint_every") == "never"
@@ -47,15 +49,17 @@ class Options:
         is_plain = not (self.write_model or self.hosts.are_several)
         tally = self.out and f"/proc/{os.getpid()}/fd/{self._tally}"
         given = {"out": self.out, "progress": self.progress, "run_options": self._run_options, "tally": tally}
-        return json.dumps(given if is_plain else None, default=str)
+        return json.dumps([self.accepts_any_order, given if is_plain else None], default=str)
 
     @classmethod
     def of_worker(cls, text: str) -> "Options":
-        if (given := json.loads(text)) is None:
-            options = cls()
+        accepts_any_order, given = json.loads(text)
+        if given is None:
+            options = cls(accepts_any_order=accepts_any_order)
             options.may_simulate = False
             return options
-        options = cls(given["out"] and Path(given["out"]), None, given["progress"], given["run_options"])
+        out = given["out"] and Path(given["out"])
+        options = cls(out, None, given["progress"], given["run_options"], accepts_any_order)
         if options._tally is not None:
             os.close(options._tally)
             options._tally = os.open(given["tally"], os.O_WRONLY)

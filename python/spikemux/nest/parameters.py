@@ -10,24 +10,34 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from .errors import unknown_name, unsupported
+from .boundary import entries
+from .errors import WrongType, missing_name, unsupported
 from .laws import Law
 from .seeding import Draws
 
 Draw = Callable[[np.random.Generator, int], NDArray[Any]]
 
 
+@entries
 class Parameter:
-    """The program draws one that has a `law`, at any size. NumPy draws any other, into a list."""
+    """The program draws one that has a `law`, at any size. NumPy draws any other, into a list.
+
+    One that has only one value is not drawn at all, but taken as that number, with all its digits.
+    """
 
     __array_ufunc__ = None  # A NumPy number on the left leaves the operator to this class.
 
-    def __init__(self, draw: Draw, law: Law | None = None) -> None:
+    def __init__(self, draw: Draw, law: Law | None = None, varies: bool = True) -> None:
         self.draw = draw
-        self.law = law
+        self.varies = varies and not (law and law.is_one_value())
+        self.law = law if self.varies else None
+
+    def only_value(self) -> float:
+        """Of one that does not vary."""
+        return float(self.draw(np.random.default_rng(0), 1)[0])
 
     def mapped(self, function: Callable[[NDArray[Any]], Any], law: Law | None = None) -> Parameter:
-        return Parameter(lambda rng, size: function(self.draw(rng, size)), law)
+        return Parameter(lambda rng, size: function(self.draw(rng, size)), law, self.varies)
 
     def with_draws(self, draws: Draws) -> Parameter:
         """For one that has a law. Its values are then settled, though the program has yet to draw them."""
@@ -35,20 +45,27 @@ class Parameter:
         return Parameter(self.draw, replace(self.law, draws=draws))
 
     def __getattr__(self, name: str) -> Any:
-        raise unknown_name(f"Parameter.{name}")
+        raise missing_name(f"Parameter.{name}", is_in_nest=name in ("apply", "_datum"))
 
     def _combined(self, function: Callable[[Any, Any], Any], other: Any, law: Law | None = None) -> Parameter:
         """Both sides are drawn on their own, as in NEST, even if they are the same object."""
-        draw = as_parameter(other).draw
-        return Parameter(lambda rng, size: function(self.draw(rng, size), draw(rng, size)).astype(float), law)
+        second = as_parameter(other)
+
+        def draw(rng: np.random.Generator, size: int) -> NDArray[Any]:
+            return np.asarray(function(self.draw(rng, size), second.draw(rng, size)), float)
+
+        return Parameter(draw, law, self.varies or second.varies)
+
+    def _law_with(self, other: Any, combine: Callable[[Law, float], Law | None]) -> Law | None:
+        """For an operation whose sides may be swapped, if one has a law and the other one value."""
+        first, second = sorted([self, as_parameter(other)], key=lambda each: not each.varies)
+        return combine(first.law, second.only_value()) if first.law and not second.varies else None
 
     def __add__(self, other: Any) -> Parameter:
-        law = self.law.plus(float(other)) if self.law and isinstance(other, Real) else None
-        return self._combined(np.add, other, law)
+        return self._combined(np.add, other, self._law_with(other, Law.plus))
 
     def __mul__(self, other: Any) -> Parameter:
-        law = self.law.times(float(other)) if self.law and isinstance(other, Real) else None
-        return self._combined(np.multiply, other, law)
+        return self._combined(np.multiply, other, self._law_with(other, Law.times))
 
     __radd__ = __add__
     __rmul__ = __mul__
@@ -66,7 +83,9 @@ class Parameter:
         return -self + other
 
     def __truediv__(self, other: Any) -> Parameter:
-        law = self.law.times(1 / float(other)) if self.law and isinstance(other, Real) and other else None
+        divisor = as_parameter(other)
+        number = 0.0 if divisor.varies else divisor.only_value()
+        law = self.law.times(1 / number) if self.law and number else None
         return self._combined(np.divide, other, law)
 
     def __rtruediv__(self, other: Any) -> Parameter:
@@ -107,4 +126,10 @@ def as_parameter(value: Any) -> Parameter:
         return value
     if not isinstance(value, Real):
         raise unsupported(f"arithmetic of a Parameter with {type(value).__name__}")
-    return Parameter(lambda _, size: np.full(size, float(value)))
+    return Parameter(lambda _, size: np.full(size, float(value)), varies=False)
+
+
+def require_parameter(value: Any) -> Parameter:
+    if not isinstance(value, Parameter):
+        raise WrongType(f"this function takes a Parameter, not {value!r}")
+    return value

@@ -1,45 +1,50 @@
 """`nest.random`."""
 
+from numbers import Integral
+from typing import Any
+
 from ..plain_values import refuse_units
 from .errors import NESTError
 from .laws import Law
 from .parameters import Parameter
 
+__all__ = ["exponential", "lognormal", "normal", "uniform", "uniform_int"]
+
 
 def uniform(min: float = 0.0, max: float = 1.0) -> Parameter:
-    _require_plain(min, max)
-    if min >= max:
+    low, high = _number(min), _number(max)
+    if low >= high:
         raise NESTError(f"a uniform Parameter needs min < max, not {min} and {max}")
-    law = Law("uniform", low=float(min), high=float(max))
-    return Parameter(lambda rng, size: rng.uniform(min, max, size), law)
+    return Parameter(lambda rng, size: rng.uniform(low, high, size), Law("uniform", low=low, high=high))
 
 
 def uniform_int(max: int) -> Parameter:
-    if max <= 0:
-        raise NESTError(f"a uniform_int Parameter needs max > 0, not {max}")
-    return Parameter(lambda rng, size: rng.integers(max, size=size).astype(float))
+    if not isinstance(max, Integral) or max <= 0:
+        raise NESTError(f"a uniform_int Parameter needs an integer max > 0, not {max}")
+    return Parameter(lambda rng, size: rng.integers(max, size=size).astype(float), varies=max > 1)
 
 
 def normal(mean: float = 0.0, std: float = 1.0) -> Parameter:
-    return Parameter(lambda rng, size: rng.normal(mean, std, size), _law("normal", mean, std))
+    law = _law("normal", mean, std)
+    return Parameter(lambda rng, size: rng.normal(law.mean, law.std, size), law)
 
 
 def lognormal(mean: float = 0.0, std: float = 1.0) -> Parameter:
-    return Parameter(lambda rng, size: rng.lognormal(mean, std, size), _law("lognormal", mean, std))
+    law = _law("lognormal", mean, std)
+    return Parameter(lambda rng, size: rng.lognormal(law.mean, law.std, size), law)
 
 
 def exponential(beta: float = 1.0) -> Parameter:
-    _require_plain(beta)
-    return Parameter(lambda rng, size: beta * rng.exponential(size=size))
+    scale = _number(beta)
+    return Parameter(lambda rng, size: scale * rng.exponential(size=size), varies=scale != 0)
 
 
-def _require_plain(*values: float) -> None:
-    for value in values:
-        refuse_units(value)
+def _number(value: Any) -> float:
+    refuse_units(value)
+    return float(value)
 
 
 def _law(kind: str, mean: float, std: float) -> Law:
-    _require_plain(mean, std)
-    if std < 0:
+    if _number(std) < 0:
         raise NESTError(f"a {kind} Parameter needs std >= 0, not {std}")
-    return Law(kind, float(mean), float(std))
+    return Law(kind, _number(mean), _number(std))

@@ -6,7 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .collection import NodeCollection
+from .errors import Mistake
 from .recording import read_files
+
+__all__ = ["extract_events", "from_data", "from_device", "from_file", "from_file_numpy", "from_file_pandas"]
 
 
 def from_device(detec: NodeCollection, **kwargs: Any) -> Any:
@@ -45,7 +48,7 @@ def from_data(
     import matplotlib.pyplot as plt
 
     if len(data) == 0:
-        raise ValueError("there are no spikes to plot")
+        raise Mistake("there are no spikes to plot")
     colour = "black" if grayscale else "tab:blue"
     heights = [3, 1] if hist else [1]
     _, panels = plt.subplots(len(heights), sharex=True, squeeze=False, gridspec_kw={"height_ratios": heights})

@@ -12,7 +12,7 @@ from ..model import Table
 from .devices import Devices
 from .event_files import EventFiles
 from .nodes import Nodes
-from .settings import Settings
+from .settings import NEST_VERSION, Settings
 
 Events = dict[str, NDArray[Any]]  # senders, steps, and a multimeter's names.
 
@@ -94,7 +94,7 @@ class Recording:
     def _head(self) -> str:
         times = ["time_step", "time_offset"] if self.values["time_in_steps"] else ["time_ms"]
         titles = "\t".join(["sender", *times, *self.values.get("record_from", [])])
-        return f"# NEST version: 3.10.0\n# RecordingBackendASCII version: 2\n{titles}\n"
+        return f"# NEST version: {NEST_VERSION}\n# RecordingBackendASCII version: 2\n{titles}\n"
 
     def add(self, events: Events, last_step: int, outlet: Outlet) -> None:
         """Those of the Run that ended with this step."""

@@ -1,6 +1,7 @@
 """The kernel attributes that a script can set, and the clock."""
 
 import enum
+import os
 from collections.abc import Mapping
 from copy import copy
 from typing import Any
@@ -8,9 +9,11 @@ from typing import Any
 import numpy as np
 
 from ..model import Table
-from .errors import NESTError, unsupported
+from .conversion import single
+from .errors import NESTError, say, unsupported
 from .seeding import Draws, Seeding
 
+NEST_VERSION = "3.10.0"  # Of the NEST whose interface this is.
 MS_PER_TIC = 0.001
 
 
@@ -67,52 +70,67 @@ _HARMLESS = {
     "eprop_learning_window": 1000.0,
     "eprop_reset_neurons_on_update": True,
 }
-_FIXED = {"tics_per_ms": 1000, "dict_miss_is_error": True, "off_grid_spiking": False}
+_FIXED = {"tics_per_ms": 1000.0, "dict_miss_is_error": True, "update_time_limit": float("inf")}
+RNG_TYPES = ("Philox_32", "Philox_64", "Threefry_32", "Threefry_64", "mt19937", "mt19937_64")
+_ALL = _USED | _HARMLESS | _FIXED
 
 
 class Settings:
     def __init__(self) -> None:
-        self.values: Table = _USED | _HARMLESS | _FIXED
+        self.values: Table = dict(_ALL)
         self.step = 0  # The last one that was simulated.
         self.seeding = Seeding(_USED["rng_seed"])
         self._model_seed: int | None = None
 
-    def set(self, values: Mapping[str, Any], has_nodes: bool) -> None:
-        """All of them, or none."""
+    def set(self, values: Mapping[str, Any], is_begun: bool) -> None:
+        """All of them, or none. Nodes and changed models begin a network."""
         checked: Table = {}
         for key, value in values.items():
-            checked |= self._checked(key, value, has_nodes)
+            own = self._checked(key, value, is_begun)
+            if any(checked.get(name, each) != each for name, each in own.items()):
+                raise NESTError("local_num_threads and total_num_virtual_procs must agree")
+            checked |= own
+        if len(checked.keys() & {"min_delay", "max_delay"}) == 1:
+            raise NESTError("min_delay and max_delay must be set together")
         trial = copy(self)
         trial.values = self.values | checked
         least, most = trial.delay_limits()
         if least is not None and not 1 <= least <= (least if most is None else most):
             raise NESTError("min_delay must be at least the resolution, and at most max_delay")
         self.values |= checked
-        if "rng_seed" in checked:
-            self.seeding = Seeding(checked["rng_seed"])
+        if checked.keys() & {"rng_seed", "rng_type"}:
+            self.seeding = Seeding(self.values["rng_seed"])
 
-    def _checked(self, key: str, value: Any, has_nodes: bool) -> Table:
+    def _checked(self, key: str, given: Any, is_begun: bool) -> Table:
         if key == "total_num_virtual_procs":
             key = "local_num_threads"
-        if key == "biological_time" and value == self.step == 0:
+        if key == "biological_time" and single(key, given, 0.0) == self.step == 0:
             return {}
-        if key not in self.values or (key in _FIXED and value != _FIXED[key]):
+        if key == "verbosity":
+            if not isinstance(given, VerbosityLevel):
+                raise NESTError(f"verbosity must be one of nest.VerbosityLevel, not {given!r}")
+            return {key: given}
+        value = single(key, given, 0.0 if _ALL[key] is None else _ALL[key]) if key in _ALL else given
+        if key not in _ALL or (key in _FIXED and value != _FIXED[key]):
             raise unsupported(f"setting the kernel attribute {key} to {value!r}")
-        if (
-            key in ("resolution", "local_num_threads")
-            and value != self.values[key]
-            and (has_nodes or self.step)
-        ):
-            raise NESTError(f"{key} cannot change once there are nodes or time has passed")
+        has_limits = key == "local_num_threads" and self.values["min_delay"] is not None
+        is_fixed = is_begun or self.step > 0 or has_limits
+        if key in ("resolution", "local_num_threads") and value != self.values[key] and is_fixed:
+            raise NESTError(f"set {key} first: before nodes, changes of models, delay limits and Simulate")
         if key == "resolution":
             tics = value / MS_PER_TIC
-            if tics < 0.5 or abs(tics - round(tics)) > 1e-6:
+            if not 0.5 <= tics < 2**62 or abs(tics - round(tics)) > 1e-6:
                 raise NESTError(f"the resolution must be a multiple of {MS_PER_TIC} ms, not {value}")
             value = round(tics) * MS_PER_TIC
-        elif key in ("rng_seed", "local_num_threads"):
-            if value != int(value) or not 0 < value < 1 << 32:
-                raise NESTError(f"{key} must be a whole number from 1 to 2^32 - 1, not {value}")
-            value = int(value)
+        elif key in ("rng_seed", "local_num_threads") and not 0 < value < 1 << 32:
+            raise NESTError(f"{key} must be a whole number from 1 to 2^32 - 1, not {value}")
+        elif key == "rng_type" and value not in RNG_TYPES:
+            raise NESTError(f"rng_type must be one of {', '.join(RNG_TYPES)}, not {value!r}")
+        elif (key == "data_path" and value and not os.path.isdir(value)) or (
+            key == "data_prefix" and "/" in value
+        ):
+            say(f"{key} stays {self.values[key]!r}, as in NEST, since files cannot be written with {value!r}")
+            return {}
         return {key: value}
 
     @property

@@ -10,44 +10,96 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import link_status
-from .catalog import by_position, is_sequence
-from .collection import as_output
-from .connection_order import Filters, Members, in_nests_order
-from .errors import NESTError, unknown_name, unsupported
-from .kernel import Kernel
+from .boundary import entries
+from .collection import OUTPUTS, as_output, one_of
+from .connection_order import Order, Query
+from .conversion import by_position, is_sequence, key_list
+from .errors import NESTError, WrongIndex, WrongType, missing_name, unsupported
+from .kernel import Kernel, current
 from .link_status import Rows
 from .links import Link
 from .nodes import Ids
 
+MOST_PRINTED = 34
 
-class SynapseCollection:
-    """Some connections, in NEST's order. A rule's connections are listed only when something needs them."""
 
-    _kernel: Kernel
-    _parts: list[tuple[Link, Rows]]
-    _filters: Filters
+class Found:
+    """The answer of one GetConnections. A rule's connections are listed only when something needs them."""
 
-    def __init__(self, kernel: Kernel, parts: list[tuple[Link, Rows]], filters: Filters) -> None:
-        self.__dict__.update(_kernel=kernel, _parts=parts, _filters=filters)
+    def __init__(self, kernel: Kernel, parts: list[tuple[Link, Rows]], query: Query) -> None:
+        self.kernel = kernel
+        self.parts = parts
+        self._query = query
 
     @cached_property
-    def _members(self) -> Members:
-        listed = [(self._kernel.listing.listed(link), rows) for link, rows in self._parts]
+    def order(self) -> Order:
+        listed = [(self.kernel.listing.listed(link), rows) for link, rows in self.parts]
         parts = [(link, np.arange(len(link.sources)) if rows is None else rows) for link, rows in listed]
-        return in_nests_order(self._kernel, parts, self._filters)
+        return Order(self.kernel, parts, self._query)
+
+    @cached_property
+    def is_read(self) -> NDArray[np.bool_]:
+        """The positions of which the script knows what stands there."""
+        return np.zeros(len(self.order.rows), bool)
+
+    def require_known(self, positions: NDArray[Any], labels: NDArray[Any]) -> None:
+        """Before these positions get values, which are equal where their labels are."""
+        if self.kernel.options.accepts_any_order or self.is_read[positions].all():
+            return
+        groups, order = self.order.groups, np.argsort(positions)
+        own = groups[positions[order]]
+        sizes = groups.searchsorted(own, "right") - groups.searchsorted(own)
+        is_partial = sizes > own.searchsorted(own, "right") - own.searchsorted(own)
+        is_mixed = np.isin(own, own[1:][(np.diff(own) == 0) & (np.diff(labels[order]) != 0)])
+        if ((is_partial | is_mixed) & ~self.is_read[positions[order]]).any():
+            raise unsupported(
+                "setting these connections by their position, since their order differs between NEST 3.10 "
+                "and 3.11, or with NEST's threads or build. Make the values from the `source` and `target` "
+                "of this same collection, or give them to Connect. If any order will do, as for random "
+                "values, use the option --any-connection-order"
+            )
+
+
+@entries
+class SynapseCollection:
+    """All connections that a GetConnections found, in NEST's order, or those at some of its positions."""
+
+    _found: Found
+    _chosen: NDArray[Any] | None
+    print_full: bool
+
+    def __init__(self, found: Found, chosen: NDArray[Any] | None = None) -> None:
+        self.__dict__.update(_found=found, _chosen=chosen, print_full=False)
+
+    @property
+    def _kernel(self) -> Kernel:
+        if self._found.kernel is not current():
+            raise NESTError("this SynapseCollection is from before ResetKernel")
+        return self._found.kernel
+
+    @property
+    def _positions(self) -> NDArray[Any]:
+        return np.arange(len(self._found.order.rows)) if self._chosen is None else self._chosen
+
+    @cached_property
+    def _parts(self) -> list[tuple[Link, Rows]]:
+        return (
+            self._found.parts if self._chosen is None else [(own, rows) for own, _, rows in self._by_part()]
+        )
 
     def _by_part(self) -> Iterator[tuple[Link, NDArray[Any], NDArray[Any]]]:
         """Each link, with its connections' positions here and their rows."""
-        parts, rows = self._members.parts, self._members.rows
+        parts, rows = self._found.order.parts[self._positions], self._found.order.rows[self._positions]
         order = np.argsort(parts, kind="stable")
-        ends = parts[order].searchsorted(np.arange(1, len(self._parts)))
-        for (link, _), positions in zip(self._parts, np.split(order, ends), strict=False):
-            yield link, positions, rows[positions]
+        numbers, firsts = np.unique(parts[order], return_index=True)
+        for number, positions in zip(numbers, np.split(order, firsts[1:]), strict=False):
+            yield self._found.parts[number][0], positions, rows[positions]
 
     def __len__(self) -> int:
-        return sum(
-            self._kernel.listing.count(link) if rows is None else len(rows) for link, rows in self._parts
-        )
+        if self._chosen is not None:
+            return len(self._chosen)
+        count = self._found.kernel.listing.count
+        return sum(count(link) if rows is None else len(rows) for link, rows in self._parts)
 
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, SynapseCollection):
@@ -55,86 +107,116 @@ class SynapseCollection:
         return len(self) == len(other) and self._identities() == other._identities()
 
     def _identities(self) -> list[tuple[Link, int]]:
-        parts, rows = self._members.parts, self._members.rows
-        return [(self._parts[part][0], row) for part, row in zip(parts.tolist(), rows.tolist(), strict=True)]
+        order = self._found.order
+        parts, rows = order.parts[self._positions].tolist(), order.rows[self._positions].tolist()
+        return [(self._found.parts[part][0], row) for part, row in zip(parts, rows, strict=True)]
 
     def __iter__(self) -> Iterator[SynapseCollection]:
-        return (self[i] for i in range(len(self._members.rows)))
+        return (SynapseCollection(self._found, position) for position in self._positions[:, None])
 
-    def __getitem__(self, key: int | slice | list[int]) -> SynapseCollection:
-        members = self._members
-        parts, rows = np.atleast_1d(members.parts[key]), np.atleast_1d(members.rows[key])
-        numbers, own_parts = np.unique(parts, return_inverse=True)
-        own = [(self._parts[n][0], rows[parts == n]) for n in numbers]
-        chosen = SynapseCollection(self._kernel, own, self._filters)
-        chosen.__dict__.update(_members=Members(own_parts, rows))
-        return chosen
+    def __getitem__(self, key: int | slice) -> SynapseCollection:
+        size = len(self._found.order.rows if self._chosen is None else self._chosen)
+        try:
+            own = range(size)[key]
+        except IndexError:
+            raise WrongIndex(f"there is no connection {key} among {size}") from None
+        except TypeError:
+            raise WrongType(f"a SynapseCollection takes an integer or a slice, not {key!r}") from None
+        chosen = np.arange(own.start, own.stop, own.step) if isinstance(own, range) else np.array([own])
+        return SynapseCollection(self._found, chosen if self._chosen is None else self._chosen[chosen])
 
     def __getattr__(self, key: str) -> Any:
-        if key.startswith("_") or (self._parts and key not in self._keys()):
-            raise unknown_name(f"{key} of these connections")
+        if key.startswith("_"):
+            raise missing_name(f"{key} of these connections", is_in_nest=key == "_datum")
         return self.get(key)
 
     def __setattr__(self, key: str, value: Any) -> None:
-        if key != "print_full":
+        if key == "print_full":
+            self.__dict__[key] = value
+        else:
             self.set({key: value})
 
     def __str__(self) -> str:
+        """Printing tells the script nothing, so it does not count as reading."""
         if len(self) == 0:
             return "The synapse collection does not contain any connections."
-        columns = {key: self._column(key) for key in ("source", "target", "synapse_model", "weight", "delay")}
-        return "\n".join("\t".join(map(str, row)) for row in [columns, *zip(*columns.values(), strict=True)])
+        keys = ("source", "target", "synapse_model", "weight", "delay")
+        return _table({key.replace("_", " "): self._column(key) for key in keys}, self.print_full)
 
     def sources(self) -> Iterator[int]:
-        return iter(self._column("source"))
+        return iter(self._read(["source"])["source"])
 
     def targets(self) -> Iterator[int]:
-        return iter(self._column("target"))
+        return iter(self._read(["target"])["target"])
 
     def get(self, keys: Any = None, output: str = "") -> Any:
-        if len(self) == 0 and not output:
-            return {} if keys is None else ()
-        names = sorted(self._keys()) if keys is None else [keys] if isinstance(keys, str) else list(keys)
-        for key in set(names) - self._keys() if self._parts else ():
-            raise unsupported(f"reading {key} of these connections")
-        columns = {key: self._column(key) for key in names}
+        if len(self) == 0:
+            return as_output({}, False, output, list, list) if keys is None or output in OUTPUTS else ()
+        columns = self._read(sorted(self._keys()) if keys is None else key_list(keys))
         return as_output(columns, isinstance(keys, str), output, lambda: self._column("source"), list)
+
+    def _read(self, keys: list[str]) -> dict[str, list[Any]]:
+        for key in set(keys) - self._keys() if self._parts else ():
+            is_in_nest = any(link.synapse.rules.knows(key) for link, _ in self._parts)
+            raise missing_name(f"reading {key} of these connections", is_in_nest)
+        columns = {key: self._column(key) for key in keys}
+        self._found.is_read[self._positions] = True
+        return columns
 
     def set(self, params: Any = None, **kwargs: Any) -> None:
         """Takes a dict, keywords, or a dict for each connection."""
-        if params and kwargs:
-            raise TypeError("set takes params or keywords, not both")
+        given = one_of(params, kwargs)
         with link_status.all_or_nothing(self._kernel, [link for link, _ in self._parts]):
-            self._set(params or kwargs)
+            if isinstance(given, Mapping):
+                for key, value in given.items() if self._parts else ():
+                    self._set(key, by_position(value))
+            else:
+                self._set_each(given)
 
-    def _set(self, values: Any) -> None:
-        if not isinstance(values, Mapping):
-            if len(values) != len(self):
-                raise NESTError(f"there are {len(values)} dicts for {len(self)} connections")
-            for key in dict.fromkeys(key for each in values for key in each):
-                chosen = [at for at, each in enumerate(values) if key in each]
-                self[chosen]._set({key: [values[at][key] for at in chosen]})
+    def _set_each(self, tables: list[Mapping[str, Any]]) -> None:
+        if len(tables) != len(self):
+            raise WrongType(f"there are {len(tables)} dicts for {len(self)} connections")
+        for key in dict.fromkeys(key for each in tables for key in each):
+            own = [at for at, each in enumerate(tables) if key in each]
+            values = by_position([tables[at][key] for at in own])
+            SynapseCollection(self._found, self._positions[own])._set(key, values)
+
+    def _set(self, key: str, value: Any) -> None:
+        if not is_sequence(value):
+            if self._chosen is not None:
+                self._found.require_known(self._chosen, np.zeros(len(self._chosen)))
+            for link, rows in self._parts:
+                link_status.set_values(self._kernel, link, rows, key, value)
             return
-        for key, given in values.items():
-            value = by_position(given)
-            if not is_sequence(value):
-                for link, rows in self._parts:
-                    link_status.set_values(self._kernel, link, rows, key, value)
-                continue
-            if len(value) != len(self):
-                raise NESTError(f"{key} has {len(value)} values for {len(self)} connections")
-            for link, positions, rows in self._by_part():
-                link_status.set_values(self._kernel, link, rows, key, np.asarray(value)[positions])
+        if len(value) != len(self):
+            problem = f"{len(value)} values of {key} for {len(self)} connections"
+            raise NESTError(f"there are {problem}") if len(value) < len(self) else unsupported(problem)
+        values = np.asarray(value)
+        for link, positions, rows in self._by_part():
+            link_status.set_values(self._kernel, link, rows, key, values[positions])
+        self._found.require_known(self._positions, np.unique(values, return_inverse=True)[1])
 
     def _keys(self) -> frozenset[str]:
         return frozenset(key for link, _ in self._parts for key in link_status.keys_of(self._kernel, link))
 
     def _column(self, key: str) -> list[Any]:
-        values = np.full(len(self._members.rows), None, object)
+        values = np.full(len(self._positions), None, object)
         for link, positions, rows in self._by_part():
             if key in link_status.keys_of(self._kernel, link):
                 values[positions] = link_status.get_values(self._kernel, link, rows, key).tolist()
         return list(values.tolist())
+
+
+def _table(columns: Mapping[str, list[Any]], is_full: bool) -> str:
+    """In NEST's layout."""
+    lines: list[list[str]] = []
+    for title, values in columns.items():
+        width = max([len(title) + 2, *(len(each) for each in set(values) if isinstance(each, str))])
+        if len(values) > MOST_PRINTED and not is_full:
+            values = [*values[:15], "⋮ ", *values[-15:]]
+        cells = [f"{each:#.4g}" if isinstance(each, float) else str(each) for each in values]
+        lines.append([f"{title:^{width}}", "-" * width, *(each.rjust(width - (not lines)) for each in cells)])
+    return "\n".join(map(" ".join, zip(*lines, strict=True)))
 
 
 def find_connections(
@@ -145,10 +227,10 @@ def find_connections(
         mask[slice(None) if ids is None else ids] = True
 
     def inside(link: Link) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        has_label = label in (None, -1) or link.values.get("synapse_label", -1) == label
+        has_label = label is None or link.values.get("synapse_label", -1) == label
         return is_source[link.sources] & has_label, is_target[link.targets]
 
-    synapse = model and kernel.catalog[model]
+    synapse = None if model is None else kernel.catalog.synapse(model)
     parts: list[tuple[Link, Rows]] = []
     for link in kernel.connector.links:
         if synapse not in (None, link.synapse):
@@ -159,4 +241,7 @@ def find_connections(
         elif all(mask.any() for mask in masks):
             rows = np.flatnonzero(np.logical_and(*inside(kernel.listing.listed(link))))
             parts += [(link, rows)] if len(rows) > 0 else []
-    return SynapseCollection(kernel, parts, Filters(sources is not None, targets is not None))
+    settings, links = kernel.settings, len(kernel.connector.links)
+    filters = sources is not None, targets is not None
+    query = Query(*filters, settings.values["use_compressed_spikes"], settings.step > 0, links)
+    return SynapseCollection(Found(kernel, parts, query))

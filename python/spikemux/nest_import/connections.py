@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import product
+from itertools import groupby, product
 from typing import Any
 
 import numpy as np
@@ -57,7 +57,7 @@ def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections
         defaults = nest.GetDefaults(name)
         rules = originals.get(_fingerprint(defaults))
         unread = defaults["num_connections"]
-        for count, values in _query(nest, name, unread):
+        for count, values in _query(nest, name, unread, nodes):
             # cont_delay_synapse_hpc has the fingerprint of static_synapse_hom_w, but weights of its own.
             if rules is None or ("weight" in values and "weight" in rules.common):
                 refusals.add(f"the synapse model {name}")
@@ -80,14 +80,15 @@ def _fingerprint(defaults: Table) -> tuple[frozenset[str], int | None]:
     return frozenset(defaults), defaults.get("sizeof")
 
 
-def _query(nest: Any, name: str, total: int) -> Iterator[tuple[int, Table]]:
+def _query(nest: Any, name: str, total: int, nodes: Nodes) -> Iterator[tuple[int, Table]]:
     """Numbers of connections and their values. In parts, since PyNEST makes a dict of each connection."""
     if total == 0:
         return
     size = nest.network_size
-    sources = max(1, size * CONNECTIONS_PER_QUERY // total)
-    for first in range(1, size + 1, sources):
-        ids = list(range(first, min(first + sources, size + 1)))
+    most = max(1, size * CONNECTIONS_PER_QUERY // total)
+    # NEST 3.11 takes neurons or devices as sources, but not both.
+    runs = [list(run) for _, run in groupby(range(1, size + 1), nodes.kind_of)]
+    for ids in (run[first : first + most] for run in runs for first in range(0, len(run), most)):
         found = nest.GetConnections(source=nest.NodeCollection(ids), synapse_model=name)
         if len(found) > 0:
             yield len(found), found.get()

@@ -7,7 +7,7 @@ from typing import Any
 from ..errors import UnsupportedError
 from ..model import Table
 from ..nest_rules.nodes import node_rules
-from ..nest_rules.sections import multimeter_keys, neuron_params, stimulus_keys, window
+from ..nest_rules.sections import multimeter_keys, neuron_params, require_on_grid, stimulus_keys, window
 from .refusals import Refusals
 
 
@@ -26,6 +26,13 @@ class Nodes:
     generators: dict[int, Table] = field(default_factory=dict)
     multimeters: dict[int, Table] = field(default_factory=dict)
     spike_recorders: list[int] = field(default_factory=list)
+    models: dict[int, str] = field(default_factory=dict)  # Of all nodes, also the refused ones.
+
+    def kind_of(self, node: int) -> str:
+        """Nodes of one kind are all neurons or all devices to NEST."""
+        if node in self.neurons:
+            return "neuron"
+        return "device" if self.models[node] in node_rules() else self.models[node]
 
     def by_role(self) -> dict[str, list[int]]:
         return {
@@ -41,7 +48,7 @@ def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
     original_of = cache(lambda name: str(nest.GetDefaults(name)["type_id"]))
     for node in range(1, nest.network_size + 1):
         status = nest.NodeCollection([node]).get()
-        model = original_of(status["model"])
+        model = nodes.models[node] = original_of(status["model"])
         refuse = refusals.add_recording if status["element_type"] == "recorder" else refusals.add
         if model not in node_rules():
             refuse(f"the {status['element_type']} model {model}", node)
@@ -60,6 +67,8 @@ def _add_node(nodes: Nodes, node: int, model: str, status: Table, step_ms: float
     if role == "neuron":
         nodes.neurons[node] = Neuron(status["model"], model, neuron_params(model, status))
     elif role == "generator":
+        if status.get("precise_times"):
+            require_on_grid(status["spike_times"], step_ms)
         nodes.generators[node] = stimulus_keys(model, status)
     elif role == "multimeter":
         name = status["label"] or f"{model} {node}"

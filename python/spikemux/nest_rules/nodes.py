@@ -12,8 +12,12 @@ UNLIMITED = sys.float_info.max  # How NEST spells an infinite time.
 
 _REPORTED = frozenset(
     [
+        "available",
+        "capacity",
         "element_type",
+        "elementsize",
         "global_id",
+        "instantiations",
         "local",
         "model",
         "model_id",
@@ -21,6 +25,7 @@ _REPORTED = frozenset(
         "recordables",
         "thread",
         "thread_local_id",
+        "type_id",
         "vp",
     ]
 )
@@ -88,8 +93,8 @@ def node_rules() -> dict[str, ValueRules]:
         "inhomogeneous_poisson_generator": _generator({"rate_times": [], "rate_values": []}, _OFF_GRID, {}),
         "spike_generator": _generator(
             {"spike_times": [], "spike_multiplicities": []},
-            _OFF_GRID | {"shift_now_spikes": False},
-            {"precise_times": False, "spike_weights": []},
+            _OFF_GRID | {"shift_now_spikes": False, "precise_times": False},
+            {"spike_weights": []},
         ),
         "dc_generator": _generator({"amplitude": 0.0}, {}, {}),
         "step_current_generator": _generator({"amplitude_times": [], "amplitude_values": []}, _OFF_GRID, {}),

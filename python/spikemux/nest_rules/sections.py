@@ -56,6 +56,16 @@ def stimulus_keys(model: str, values: Mapping[str, Any]) -> Table:
     return {"model": model, **keys, **window(values)}
 
 
+def require_on_grid(times_ms: Any, step_ms: float) -> None:
+    """Only then has `precise_times` no effect. NEST drops an offset that is within a few roundings."""
+    times = np.atleast_1d(times_ms)
+    nearest = np.rint(times / step_ms) * round(step_ms * 1000) * 0.001
+    if (is_off := np.abs(times - nearest) > 4 * np.spacing(np.abs(times))).any():
+        raise UnsupportedError(
+            f"precise_times with a spike time between two steps, such as {times[is_off][0]}"
+        )
+
+
 def _repeated(times: NDArray[Any], repeats: NDArray[Any]) -> NDArray[Any]:
     if len(repeats) == 0:
         return times

@@ -29,6 +29,7 @@ _REPORTED = frozenset(
         "min_delay",
         "max_delay",
         "element_type",
+        "distance",
     ]
 )
 _FIXED = {"receptor": 0, "receptor_type": 0, "rport": 0, "weight_recorder": ()}

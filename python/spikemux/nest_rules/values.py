@@ -1,6 +1,6 @@
 """Judges the values of one NEST model."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from numbers import Real
 from typing import Any
@@ -8,6 +8,29 @@ from typing import Any
 import numpy as np
 
 from ..model import Table
+
+
+@dataclass(frozen=True)
+class Range:
+    text: str
+    holds: Callable[[Any], Any]
+
+
+_POSITIVE = Range("above 0", lambda value: value > 0)
+_NOT_NEGATIVE = Range("at least 0", lambda value: value >= 0)
+# What NEST demands of the values that the program may never see: the harmless ones, and an idle device's.
+RANGES = {
+    **dict.fromkeys(["tau_Ca", "beta_Ca", "tau_minus_triplet"], _POSITIVE),
+    **dict.fromkeys(["dt", "interval"], Range("above 0 and finite", lambda ms: (ms > 0) & (ms < np.inf))),
+    **dict.fromkeys(["ignore_and_spike_interval", "ignore_and_spike_offset"], _POSITIVE),
+    **dict.fromkeys(["Ca", "rho", "rate", "std", "origin", "start", "stop", "precision"], _NOT_NEGATIVE),
+    **dict.fromkeys(["spike_buffer_grow_extra", "spike_buffer_shrink_limit", "wfr_tol"], _NOT_NEGATIVE),
+    **dict.fromkeys(["wfr_max_iterations", "wfr_comm_interval", "buffer_size_target_data"], _POSITIVE),
+    **dict.fromkeys(["eprop_update_interval", "eprop_learning_window"], _POSITIVE),
+    "synapse_label": _NOT_NEGATIVE,
+    "spike_buffer_shrink_spare": Range("from 0 to 1", lambda value: 0 <= value <= 1),
+    "wfr_interpolation_order": Range("0, 1 or 3", lambda value: value in (0, 1, 3)),
+}
 
 
 @dataclass(frozen=True)
@@ -23,19 +46,25 @@ class ValueRules:
     def defaults(self) -> Table:
         return self.carried | self.harmless | self.fixed
 
+    def knows(self, key: str) -> bool:
+        """Whether NEST has the key for this model."""
+        return key in self.defaults() or key in self.reported
+
     def obstacles(self, values: Mapping[str, Any]) -> Iterator[str]:
         """The keys whose values a model cannot express."""
         for key, value in values.items():
             if key in self.fixed:
                 if not is_default(value, self.fixed[key]):
                     yield key
-            elif key not in self.carried and key not in self.harmless and key not in self.reported:
+            elif not self.knows(key):
                 yield key
 
 
 def is_default(value: Any, default: Any) -> bool:
     if hasattr(default, "__len__"):  # Each such default is empty.
         return hasattr(value, "__len__") and len(value) == 0
-    values = value if hasattr(value, "__len__") else [value]
+    values = (
+        np.ravel(value) if isinstance(value, np.ndarray) else value if hasattr(value, "__len__") else [value]
+    )
     # Only a number is compared: a Parameter's `==` gives a Parameter, which is true.
     return all(isinstance(each, Real | np.bool_) and each == default for each in values)

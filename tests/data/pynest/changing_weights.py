@@ -102,6 +102,7 @@ neurons = nest.Create("iaf_psc_exp", 40, {"I_e": 500.0 + np.arange(40)})
 for source in neurons:
     nest.Connect(source, neurons[:2], syn_spec={"weight": [[4.0], [8.0]]})
 nest.Simulate(20)
-nest.GetConnections(neurons[3]).set([{"weight": 40.0}, {"weight": 80.0}])
+synapses = nest.GetConnections(neurons[3])
+synapses.set([{"weight": 40.0 * target} for target in synapses.target])
 nest.Simulate(20)
 print(np.round(neurons[:2].V_m, 6))

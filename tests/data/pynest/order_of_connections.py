@@ -29,6 +29,6 @@ for is_sorted in (True, False):
         synapses = nest.GetConnections(**filters)
         print(*zip(synapses.source, synapses.target, synapses.delay, strict=True))
     synapses = nest.GetConnections(target=neurons)
-    synapses.weight = np.linspace(0.5, 6.0, len(synapses)).round(2).tolist()
+    synapses.weight = np.linspace(0.5, 6.0, len(synapses.source)).round(2).tolist()
     nest.Simulate(60)
     print(recorders[1].events["senders"], recorders[1].events["times"].round(1))

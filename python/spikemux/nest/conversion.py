@@ -1,0 +1,108 @@
+"""Takes a script's values in the types of their defaults. None is bent to fit, and none is out of range."""
+
+import json
+from collections.abc import Collection, Iterable, Mapping, Set
+from numbers import Integral, Real
+from typing import Any
+
+import numpy as np
+
+from ..nest_rules.values import RANGES
+from ..plain_values import refuse_units
+from .errors import NESTError, WrongType, unsupported
+from .parameters import Parameter
+
+
+def is_sequence(value: Any) -> bool:
+    return isinstance(value, list | tuple | range) or (isinstance(value, np.ndarray) and value.ndim > 0)
+
+
+def _refuse_any_units(value: Any) -> None:
+    refuse_units(value)
+    for each in value if isinstance(value, list | tuple) else ():
+        if type(each) not in (int, float):
+            _refuse_any_units(each)
+
+
+def by_position(value: Any) -> Any:
+    """Any other container of values, such as a DataFrame's column, as an array or a list."""
+    _refuse_any_units(value)
+    if is_sequence(value) or isinstance(value, str | np.ndarray) or not isinstance(value, Collection):
+        return value
+    if isinstance(value, Mapping) and 0 not in value:
+        return value
+    labels = np.asarray(value.index if hasattr(value, "iloc") else [])  # type: ignore[attr-defined]
+    has_other_labels = labels.dtype.kind in "iuf" and not np.array_equal(labels, np.arange(len(labels)))
+    if has_other_labels or isinstance(value, Mapping | Set):  # NEST asks for `value[0]`, and so on.
+        raise unsupported(f"a {type(value).__name__} whose values go by label or have no order; give a list")
+    return np.asarray(value) if hasattr(value, "__array__") else list(value)
+
+
+def converted(key: str, value: Any, default: Any) -> Any:
+    """A flag or a number may also be an array of them, and a float a Parameter that varies."""
+    if isinstance(default, str):
+        if not isinstance(value, str):
+            raise NESTError(f"{key} must be a string, not {value!r}")
+        return value
+    if key == "record_from":
+        if not is_sequence(value) or not all(isinstance(name, str) for name in value):
+            raise NESTError(f"record_from must be a list of names, not {value!r}")
+        return [str(name) for name in value]
+    if isinstance(value, Parameter):
+        if not isinstance(default, float):
+            raise unsupported(f"a Parameter as {key}")
+        if value.varies:
+            return value
+        value = value.only_value()
+    if isinstance(default, dict | tuple):  # These are fixed, and were found empty.
+        return default
+    result = _numbers(key, value, default)
+    if key in RANGES and not np.all(RANGES[key].holds(result)):
+        if np.isnan(result).any():  # It passes NEST's checks.
+            raise unsupported(f"nan as {key}")
+        raise NESTError(f"{key} must be {RANGES[key].text}, not {value}")
+    return result
+
+
+def single(key: str, value: Any, default: Any) -> Any:
+    """The same where neither an array nor a Parameter that varies has a meaning."""
+    if isinstance(value, Parameter) and value.varies:
+        raise unsupported(f"a Parameter as {key}")
+    if is_sequence(value):
+        raise NESTError(f"{key} must be a single value, not {value!r}")
+    return converted(key, value, default)
+
+
+def _numbers(key: str, value: Any, default: Any) -> Any:
+    is_list = is_sequence(default)
+    if type(value) is type(default) and not is_list:
+        return value
+    kind: Any = int if key == "spike_multiplicities" else float if is_list else type(default)
+    codes, name = {bool: ("b", "True or False"), int: ("iu", "an integer"), float: ("biuf", "a number")}[kind]
+    is_other_real = isinstance(value, Real) and not isinstance(value, Integral)
+    numbers = np.array(float(value) if is_other_real else value)
+    if (numbers.dtype.kind not in codes and numbers.size > 0) or (is_list and numbers.ndim != 1):
+        raise NESTError(f"{key} must be {'a list, each ' if is_list else ''}{name}, not {value!r}")
+    return numbers.astype(kind) if numbers.ndim > 0 else kind(numbers)
+
+
+def key_list(keys: Any) -> list[str]:
+    """Of a `get` that takes one key or several."""
+    if not isinstance(keys, Iterable):
+        raise WrongType(f"keys must be a string or several, not {keys!r}")
+    return [keys] if isinstance(keys, str) else list(keys)
+
+
+def serialize_data(data: Any) -> Any:
+    """In the types that JSON has."""
+    if hasattr(type(data), "tolist"):  # NumPy's, and a NodeCollection
+        return data.tolist()
+    if hasattr(type(data), "sources"):  # A SynapseCollection
+        return data.get()
+    if isinstance(data, Mapping):
+        return {serialize_data(key): serialize_data(value) for key, value in data.items()}
+    return [serialize_data(each) for each in data] if isinstance(data, list | tuple) else data
+
+
+def to_json(data: Any, **kwargs: Any) -> str:
+    return json.dumps(serialize_data(data), **kwargs)

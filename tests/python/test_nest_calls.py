@@ -1,0 +1,99 @@
+"""Single calls, with odd types and wrong keys among them. calls.txt has what NEST 3.11 makes of each."""
+
+import inspect
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+import spikemux
+import spikemux.nest
+from spikemux.nest import kernel
+from spikemux.nest.boundary import noting_refusals
+from spikemux.nest.errors import Mistake
+from spikemux.nest.options import Options
+from spikemux.nest_rules import names
+
+LINES = (Path(__file__).parents[1] / "data" / "pynest" / "calls.txt").read_text().splitlines()
+CALLS = dict(line.split("  -> ") for line in LINES)
+ERRORS = (TypeError, KeyError, IndexError, ValueError)
+
+
+@pytest.fixture(autouse=True)
+def fresh_kernel():
+    kernel.start(Options(run_options={"threads": 1}))
+
+
+def result_of(call, nest):
+    """The last statement's value, as JSON."""
+    nest.ResetKernel()
+    scope = {"nest": nest, "np": np, "json": json}
+    scope |= {"a": nest.Create("iaf_psc_exp", 3), "b": nest.Create("iaf_psc_delta", 3)}
+    *statements, last = call.split("; ")
+    exec("\n".join(statements), scope)
+    return json.dumps(eval(last, scope), default=lambda value: value.tolist(), sort_keys=True)
+
+
+def outcome_of(call, nest):
+    try:
+        return result_of(call, nest)
+    except (nest.NESTError, *ERRORS) as error:
+        assert nest is not spikemux.nest or isinstance(error, Mistake), error
+        if isinstance(error, nest.NESTError):
+            return "NESTError"
+        return next(kind.__name__ for kind in ERRORS if isinstance(error, kind))
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_call_gives_nests_value_or_nests_error(call):
+    with noting_refusals() as refusals:
+        assert outcome_of(call, spikemux.nest) == CALLS[call]
+    assert not refusals
+
+
+@pytest.mark.parametrize(
+    "call, named",
+    [
+        ("a[:0]", "a slice that ends at 0"),
+        ("a[1.0:]", r"this call of NodeCollection.__getitem__ \(TypeError"),
+        ("a.set(I_e={0: 1.0, 1: 2.0, 2: 3.0})", "go by label"),
+        ("nest.Connect(a, b, syn_spec={'delay': 7000.0})", "a delay of 7000"),
+        ("nest.Connect([1], [1], {'rule': 'one_to_one', 'allow_autapses': False})", "which NEST ignores"),
+        ("nest.NESTErrors.BadDelay", "BadDelay"),
+    ],
+)
+def test_what_only_nest_takes_is_a_refusal_that_cannot_be_swallowed(call, named):
+    with noting_refusals() as refusals, pytest.raises(spikemux.UnsupportedError, match=named) as caught:
+        result_of(call, spikemux.nest)
+    assert not isinstance(caught.value, spikemux.nest.NESTError)
+    assert list(refusals) == [str(caught.value)]
+
+
+def test_the_stored_outcomes_are_those_of_nest():
+    nest = pytest.importorskip("nest", minversion="3.11")
+    assert {call: outcome_of(call, nest) for call in CALLS} == CALLS
+
+
+def test_the_names_and_signatures_are_those_of_nest():
+    nest, own = pytest.importorskip("nest"), spikemux.nest
+    nest.ResetKernel()
+    assert all(map(names.is_nest_model, [*nest.node_models, *nest.synapse_models]))
+    known = {
+        *own.__all__,
+        *names.OTHER_NAMES,
+        *names.KERNEL_ATTRIBUTES,
+        "get",
+        "set",
+        "ll_api",
+        "kernel_status",
+    }
+    assert {name for name in dir(nest) if name[0] != "_"} <= known
+    for real, mine in [
+        (nest, own),
+        (nest.random, own.random),
+        (nest.math, own.math),
+        (nest.logic, own.logic),
+    ]:
+        for name in (name for name in mine.__all__ if inspect.isfunction(getattr(mine, name))):
+            keywords = [list(inspect.signature(getattr(each, name)).parameters) for each in (real, mine)]
+            assert keywords[0] == keywords[1], name
