@@ -201,3 +201,9 @@ def test_a_host_that_has_acted_as_one_of_the_others_fails_and_keeps_the_record(r
         assert hosts.ends()[1] == (3, "")
         kept = next(folder for folder in hosts.runs_left(1) if str(folder) in hosts.errors[1])
         assert spikemux.Run(kept).spikes().steps[[0, -1]] // 1000 == pytest.approx([0, 200], abs=1)
+
+
+def test_any_host_may_count_the_spikes_of_unrecorded_neurons(tmp_path):
+    text = "import nest\nnest.Create('iaf_psc_exp', 3, {'I_e': 900.0})\nnest.Simulate(30)\n"
+    with Hosts(tmp_path, text + "print(nest.Rank() and nest.local_spike_counter)", 2) as hosts:
+        assert hosts.ends() == [(0, "0\n"), (0, "12\n")]

@@ -2,16 +2,17 @@
 
 import resource
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, NoReturn
 
 from ..nest_rules.names import KERNEL_ATTRIBUTES
 from .delays import LONGEST
 from .devices import BACKENDS
-from .errors import Mistake, NESTError, WrongType, missing_name
-from .kernel import Kernel
+from .errors import Mistake, NESTError, WrongType, missing_name, unsupported
+from .kernel import Kernel, current
 from .other_names import is_in_nest
 from .pairs import RULES
 from .settings import MS_PER_TIC, NEST_VERSION, RNG_TYPES
+from .status import Status
 
 # What a script asks before it uses a part of NEST. `have_gsl` stands for the conductance-based neurons.
 BUILD_INFO: dict[str, Any] = {
@@ -29,7 +30,8 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
     "max_delay": lambda kernel: kernel.settings.nest_ms(kernel.delays.extreme(LONGEST)),
     "ms_per_tic": lambda _: MS_PER_TIC,
     "tics_per_step": lambda kernel: kernel.settings.step_us,
-    "build_info": lambda _: dict(BUILD_INFO),
+    "build_info": lambda _: Status(BUILD_INFO, _refuse_build_info),
+    "local_spike_counter": lambda kernel: kernel.spikes_of_last_run(),
     "modules": lambda _: [],
     "rng_types": lambda _: list(RNG_TYPES),
     "off_grid_spiking": lambda _: False,
@@ -52,8 +54,21 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
 }
 
 
-def attribute_names(kernel: Kernel) -> list[str]:
-    return sorted(kernel.settings.values | _DERIVED)
+def all_attributes(kernel: Kernel) -> Status:
+    """The spikes are counted only if the script asks for them, since that may repeat a simulation."""
+    step = kernel.settings.step
+
+    def other(key: str) -> Any:
+        if key == "local_spike_counter" and (kernel is not current() or kernel.settings.step != step):
+            raise unsupported("local_spike_counter from the status of an earlier time")
+        return get_attribute(kernel, key)
+
+    keys = sorted((kernel.settings.values | _DERIVED).keys() - {"local_spike_counter"})
+    return Status({key: get_attribute(kernel, key) for key in keys}, other)
+
+
+def _refuse_build_info(key: str) -> NoReturn:
+    raise missing_name(f"{key} of nest.build_info", is_in_nest=True)
 
 
 def get_attribute(kernel: Kernel, key: str) -> Any:

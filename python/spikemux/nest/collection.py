@@ -13,7 +13,7 @@ from .boundary import entries
 from .conversion import key_list, to_json
 from .errors import Mistake, NESTError, WrongIndex, WrongType, missing_name, unsupported
 from .kernel import Kernel, current
-from .node_status import get_values, keys_of, set_values
+from .node_status import get_values, keys_of, set_values, status_of
 from .nodes import Ids
 
 OUTPUTS = ("json", "pandas")
@@ -117,6 +117,8 @@ class NodeCollection:
         if not path:
             firsts = (int(ids[part][0]) for _, part in kernel.nodes.split(ids))
             path = (sorted({key for node in firsts for key in keys_of(kernel, node)}),)
+            if output not in OUTPUTS:
+                return status_of(kernel, ids, path[0])
         keys = key_list(path[-1])
         if len(path) == 2:
             tables = get_values(kernel, ids, path[0])

@@ -26,6 +26,7 @@ class Description:
     def __init__(self, nodes: Nodes, connector: Connector, settings: Settings) -> None:
         self.wiring: Wiring | None = None
         self.meters = Meters(settings)
+        self.records_all = False  # Once the script has asked for the number of all spikes.
         self._stimuli = Stimuli(settings)
         self._connected: dict[Link, int] = {}  # The step at which each multimeter's link was made.
         self._tau_plus: dict[str, float] = {}  # By synapse type, in the last model.
@@ -77,6 +78,7 @@ class Description:
 
     def _populations(self) -> list[Table]:
         recorded: dict[Neurons, int] = defaultdict(int)  # A population records its first so many neurons.
+        recorded |= {each: each.size for each in self._nodes.populations if self.records_all}
         for link in self._links("neuron", "spike_recorder"):
             for population, _, ids in self._by_population(link.sources):
                 recorded[population] = max(recorded[population], int(ids.max()) - population.first_id + 1)

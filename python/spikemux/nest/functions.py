@@ -6,14 +6,14 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from inspect import signature
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 
 from ..model import Table
 from ..nest_rules.names import SPATIAL_PARAMETERS
 from . import random
-from .attributes import attribute_names, get_attribute, set_attributes
+from .attributes import all_attributes, get_attribute, set_attributes
 from .catalog import NestModel
 from .collection import NodeCollection, collection_of, existing_ids, ids_of
 from .conn_spec import read_rule
@@ -34,6 +34,7 @@ from .node_status import facts_of, get_values
 from .nodes import Ids
 from .parameters import Parameter, as_parameter
 from .settings import VerbosityLevel
+from .status import Status
 from .synapse_collection import SynapseCollection, find_connections
 
 
@@ -58,7 +59,7 @@ def SetKernelStatus(params: Mapping[str, Any]) -> None:
 
 def GetKernelStatus(keys: Any = None) -> Any:
     if keys is None:
-        return {key: get_attribute(current(), key) for key in attribute_names(current())}
+        return all_attributes(current())
     values = tuple(get_attribute(current(), key) for key in key_list(keys))
     return values[0] if isinstance(keys, str) else values
 
@@ -125,10 +126,13 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
         if names is None or "num_connections" in names:
             links = [link for link in kernel.connector.links if link.synapse is found]
             values["num_connections"] = sum(map(kernel.listing.count, links))
-    for key in set(names or ()) - values.keys():
+
+    def refuse(key: str) -> NoReturn:
         raise missing_name(f"reading the default {key} of {model}", found.rules.knows(key))
+
+    status = Status(values, refuse)
     result = (
-        values if names is None else values[keys] if isinstance(keys, str) else [values[key] for key in names]
+        status if names is None else status[keys] if isinstance(keys, str) else [status[key] for key in names]
     )
     return to_json(result) if output == "json" else result
 

@@ -96,7 +96,7 @@ class Kernel:
             if steps:
                 settings.step = steps.stop
                 self.new_state.clear()
-                self._readings.forget()
+                self._readings.note_run(steps)
             self.simulate_s += time.monotonic() - began
             self._owed += owed
             self._hand_out(fetched)
@@ -145,6 +145,11 @@ class Kernel:
         """Those at the `passed_step`, which is above 0."""
         self.require_results()
         return self._readings.learned(link)
+
+    def spikes_of_last_run(self) -> int:
+        """Of all neurons, also the unrecorded ones."""
+        self.require_results()
+        return self._readings.spike_count() if self.settings.step > 0 and self.nodes.populations else 0
 
     def _passed_at(self, step: int) -> int:
         """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""

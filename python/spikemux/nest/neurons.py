@@ -1,5 +1,7 @@
 """The neurons of one `Create`, which become one population."""
 
+from collections.abc import Callable
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -29,9 +31,7 @@ class Neurons:
         self.name = name
         self.values = dict(model.defaults)
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
-        self._drawn: dict[
-            str, tuple[Parameter, NDArray[Any]]
-        ] = {}  # What the script has read of the program's draws.
+        self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
 
     def changed(self, offsets: NDArray[Any], values: Table, state: Table, settings: Settings) -> Table:
         """The values of all, with these for some. `state` has those that a Simulate has changed."""
@@ -53,17 +53,23 @@ class Neurons:
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
         value = self.values[key]
-        if isinstance(value, Parameter | np.ndarray):
-            return list(self._listed(key, settings)[offsets].tolist())
-        return [value] * len(offsets)
+        if draws := self.draws(key, settings):
+            value = draws()
+        return list(value[offsets].tolist()) if isinstance(value, np.ndarray) else [value] * len(offsets)
+
+    def draws(self, key: str, settings: Settings) -> Callable[[], NDArray[Any]] | None:
+        """If the program draws this value: what asks it once for them, also after the value has changed."""
+        if not isinstance(value := self.values.get(key), Parameter):
+            return None
+        if self._draws.get(key, [None])[0] is not value:
+            self._draws[key] = value, cache(partial(drawn_values, value, self.size, settings))
+        return self._draws[key][1]
 
     def _listed(self, key: str, settings: Settings) -> NDArray[Any]:
         value = self.values[key]
-        if not isinstance(value, Parameter):
-            return value if isinstance(value, np.ndarray) else np.full(self.size, value)
-        if self._drawn.get(key, [None])[0] is not value:
-            self._drawn[key] = value, drawn_values(value, self.size, settings)
-        return self._drawn[key][1]
+        if draws := self.draws(key, settings):
+            return draws().copy()
+        return value if isinstance(value, np.ndarray) else np.full(self.size, value)
 
     def params(self) -> Table:
         """For the model file: the initial state, and all else that differs from the built-in defaults."""

@@ -1,9 +1,11 @@
 """Gets and sets the values of nodes."""
 
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import Any, NoReturn
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
 from ..model import Table
@@ -14,6 +16,7 @@ from .errors import NESTError, missing_name, script_line, unaccessed
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
+from .status import Later, Status
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
 FILE_KEYS = ("file_extension", "precision", "filenames")
@@ -50,10 +53,31 @@ def get_values(kernel: Kernel, ids: Ids, key: str) -> list[Any]:
         is_known = is_known or own is not None
         values += [None] * len(ids[part]) if own is None else own
     if not is_known:
-        models = [creation.model for creation, _ in kernel.nodes.split(ids)]
-        is_in_nest = any(model.rules.knows(key) for model in models)
-        raise missing_name(f"reading {key} of {models[0].name}", is_in_nest)
+        refuse_key(kernel, ids, key)
     return values
+
+
+def refuse_key(kernel: Kernel, ids: Ids, key: str) -> NoReturn:
+    models = [creation.model for creation, _ in kernel.nodes.split(ids)]
+    raise missing_name(f"reading {key} of {models[0].name}", any(each.rules.knows(key) for each in models))
+
+
+def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
+    def bare(values: list[Any]) -> Any:
+        return values[0] if len(values) == 1 else tuple(values)
+
+    def fetch(draws: Callable[[], NDArray[Any]], offsets: Ids) -> Any:
+        return bare(draws()[offsets].tolist())
+
+    def value(key: str) -> Any:
+        own = kernel.nodes.creation_of(int(ids[0]))
+        if isinstance(own, Neurons) and ids[-1] < own.first_node + own.size:
+            draws = own.draws(key, kernel.settings)
+            if draws and not _is_in_run(kernel, own, key):
+                return Later(partial(fetch, draws, ids - own.first_node))
+        return bare(get_values(kernel, ids, key))
+
+    return Status({key: value(key) for key in keys}, partial(refuse_key, kernel, ids))
 
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:

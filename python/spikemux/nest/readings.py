@@ -1,4 +1,4 @@
-"""What a script reads of a simulation besides its events: the neurons' state, and learned weights."""
+"""What a script reads of a simulation besides its events: the neurons' state, learned weights and counts."""
 
 from collections.abc import Callable
 from typing import Any
@@ -14,6 +14,7 @@ from .listing import Listing
 from .neurons import Neurons
 from .nodes import Nodes
 from .runner import Runner
+from .windows import Window
 from .wiring import Part
 
 
@@ -35,10 +36,13 @@ class Readings:
         self._passed_step = passed_step
         self._states: dict[Neurons, NDArray[Any]] = {}
         self._weights: dict[Link, NDArray[Any]] = {}
+        self._last_run = Window(0, 0)
 
-    def forget(self) -> None:
-        """When the clock has moved."""
-        self._states, self._weights = {}, {}
+    def note_run(self, steps: Window) -> None:
+        self._states, self._weights, self._last_run = {}, {}, steps
+
+    def spike_count(self) -> int:
+        return int(self._hosts.ask("spikes", "", self)[0])
 
     def state(self, population: Neurons) -> NDArray[Any]:
         if population not in self._states:
@@ -63,15 +67,21 @@ class Readings:
     def _provide(self, kind: str) -> None:
         if kind == "state":
             self._runner.record_state(self._nodes.populations)
-        elif (
-            self._hosts.are_several
-        ):  # None has all parts of a checkpoint, so the weights go into the record.
+        elif kind == "spikes":
+            self._runner.record_all_spikes(self._last_run.start)
+            self._description.records_all = True
+        elif self._hosts.are_several:
+            # None has all parts of a checkpoint, so the weights go into the record.
             samplers = [each for name in self._learning_parts() for each in self._samplers(name)]
             self._runner.sample_at(self._passed_step(), samplers)
 
     def answer(self, kind: str, name: str) -> NDArray[Any]:
         if kind == "state":
             return self._runner.state(name)
+        if kind == "spikes":
+            record = self._runner.record()
+            assert record is not None
+            return np.array([len(record.spikes(self._last_run.start + 1, self._last_run.stop)[0])])
         if self._hosts.are_several:
             return np.concatenate([self._runner.samples(each["name"]) for each in self._samplers(name)])
         return self._runner.run_until(self._passed_step()).weights(name)

@@ -28,7 +28,16 @@ from .past_stages import PastStages
 from .record import Record
 from .scratch import Scratch
 from .settings import Settings
-from .stages import Stage, carried_back, differ, keeping_spikes_like, keeps_other_spikes, learns, reaches_back
+from .stages import (
+    Stage,
+    carried_back,
+    differ,
+    keeping_spikes_like,
+    keeps_other_spikes,
+    learns,
+    reaches_back,
+    recording_all,
+)
 from .state_samples import StateSamples, recorder_name
 from .windows import MOST_STEPS
 
@@ -145,6 +154,14 @@ class Runner:
         self._state_samples = self._state_samples or StateSamples(populations, self._settings)
         if self._stages[-1].last_step not in self._stages[-1].sampled:
             self._repeat_last()
+
+    def record_all_spikes(self, after_step: int) -> None:
+        """Of the last Simulate, which is repeated if it has not recorded every neuron."""
+        if all(each["record"] is True for each in self._stages[-1].document["population"]):
+            return
+        self._require_checkpoints()
+        first = self._position_of(after_step + 1)
+        self._replace(first, list(map(recording_all, self._stages[first:])))
 
     def state(self, population: str) -> NDArray[Any]:
         """After `record_state`."""

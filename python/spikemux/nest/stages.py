@@ -38,6 +38,11 @@ def keeping_spikes_like(new: Table, old: Stage) -> Stage:
     return Stage(old.document | {"simulation": simulation}, old.restarts, old.last_step)
 
 
+def recording_all(old: Stage) -> Stage:
+    populations = [each | {"record": True} for each in old.document["population"]]
+    return Stage(old.document | {"population": populations}, old.restarts, old.last_step)
+
+
 def carried_back(new: Table, old: Table) -> Table:
     """The document for those last steps."""
     document = old | {kind: new[kind] for kind in (*SYNAPSES, "recorder")}

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
 from functools import cached_property
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,7 @@ from .kernel import Kernel, current
 from .link_status import Rows
 from .links import Link
 from .nodes import Ids
+from .status import Status
 
 MOST_PRINTED = 34
 
@@ -153,12 +154,16 @@ class SynapseCollection:
         if len(self) == 0:
             return as_output({}, False, output, list, list) if keys is None or output in OUTPUTS else ()
         columns = self._read(sorted(self._keys()) if keys is None else key_list(keys))
-        return as_output(columns, isinstance(keys, str), output, lambda: self._column("source"), list)
+        result = as_output(columns, isinstance(keys, str), output, lambda: self._column("source"), list)
+        return Status(result, self._refuse_key) if keys is None and output not in OUTPUTS else result
+
+    def _refuse_key(self, key: str) -> NoReturn:
+        is_in_nest = any(link.synapse.rules.knows(key) for link, _ in self._parts)
+        raise missing_name(f"reading {key} of these connections", is_in_nest)
 
     def _read(self, keys: list[str]) -> dict[str, list[Any]]:
         for key in set(keys) - self._keys() if self._parts else ():
-            is_in_nest = any(link.synapse.rules.knows(key) for link, _ in self._parts)
-            raise missing_name(f"reading {key} of these connections", is_in_nest)
+            self._refuse_key(key)
         columns = {key: self._column(key) for key in keys}
         self._found.is_read[self._positions] = True
         return columns

@@ -1,0 +1,89 @@
+"""The dict that a `get` without keys returns."""
+
+import copy
+import json
+import pickle
+
+import pytest
+import spikemux
+import spikemux.nest as nest
+from spikemux.nest import kernel, neurons
+from spikemux.nest.options import Options
+
+
+@pytest.fixture(autouse=True)
+def fresh_kernel():
+    kernel.start(Options(run_options={"threads": 1}))
+
+
+def drawn(size=3):
+    return nest.Create("iaf_psc_exp", size, {"V_m": nest.random.normal(-60, 3)})
+
+
+def test_the_program_is_asked_for_drawn_values_once_and_only_if_they_are_looked_at(monkeypatch):
+    calls, ask = [], neurons.drawn_values
+    monkeypatch.setattr(neurons, "drawn_values", lambda *given: calls.append(given) or ask(*given))
+    nodes = drawn()
+    assert [each.get()["global_id"] for each in nodes] == [1, 2, 3]
+    assert "V_m" in nodes.get() and not calls
+    assert tuple(each.get()["V_m"] for each in nodes) == nodes.V_m
+    assert len(calls) == 1
+
+
+@pytest.mark.parametrize(
+    "as_dict",
+    [
+        dict,
+        lambda status: {**status},
+        lambda status: status | {},
+        lambda status: {} | status,
+        lambda status: status.copy(),
+        lambda status: dict(status.items()),
+        lambda status: dict(zip(status, status.values(), strict=True)),
+        lambda status: {"V_m": status.pop("V_m")},
+        lambda status: {"V_m": status.get("V_m")},
+        lambda status: json.loads(json.dumps(status)),
+        lambda status: pickle.loads(pickle.dumps(status)),
+        lambda status: eval(repr(status)),
+        copy.deepcopy,
+    ],
+)
+def test_a_status_has_the_values_of_its_time_however_it_is_read(as_dict):
+    nest.rng_seed = 5
+    expected = drawn()[1].V_m
+    nest.rng_seed = 5
+    twins = drawn()
+    status = twins[1].get()
+    twins[1].V_m = -1.0
+    assert as_dict(status)["V_m"] == expected
+
+
+def test_statuses_are_compared_by_their_values():
+    nodes = drawn()
+    assert nodes.get() == nodes.get() == dict(nodes.get())
+    assert nodes[0].get() != nodes[0].get() | {"V_m": 0.0}
+
+
+@pytest.mark.parametrize(
+    "status, key",
+    [
+        (lambda: drawn().get(), "t_spike"),
+        (lambda: nest.GetDefaults("static_synapse"), "sizeof"),
+        (lambda: nest.Connect(drawn(), drawn(), return_synapsecollection=True).get(), "port"),
+        (nest.GetKernelStatus, "time_communicate_prepare"),
+    ],
+)
+def test_a_key_that_only_nest_has_is_refused_by_name(status, key):
+    with pytest.raises(spikemux.UnsupportedError, match=key):
+        status().get(key)
+    assert status().get("no_key", 3) == 3
+    with pytest.raises(KeyError):
+        status()["no_key"]
+
+
+def test_an_old_status_does_not_give_a_later_count_of_spikes():
+    drawn()
+    status = nest.GetKernelStatus()
+    nest.Simulate(1)
+    with pytest.raises(spikemux.UnsupportedError, match="earlier time"):
+        status["local_spike_counter"]
