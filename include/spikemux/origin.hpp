@@ -8,7 +8,8 @@
 
 namespace spikemux {
 
-/// If only the folder is set, and perhaps `changes`, run() finds the rest on whichever machine has it.
+/// If `model` is left at 0, run() finds it on whichever machine has it. If `step` is 0 too, it takes the last
+/// saved one.
 struct Origin {
   Path folder;  ///< The other run's, on this machine. It is only read, and may be missing on some machines.
   Step step = 0;
@@ -17,6 +18,9 @@ struct Origin {
   /// Where that run has finished without a checkpoint, if it has. Then no branch begins, unless you clear
   /// this to say that you do mean the earlier `step`.
   Step unsaved_end = 0;
+  /// A later step that another disk of that run may have reported as saved before a crash. Then no branch
+  /// begins either, unless you clear this, and set `step` to the one that you mean.
+  Step doubtful_step = 0;
   friend bool operator==(const Origin&, const Origin&) = default;
 };
 
@@ -30,6 +34,14 @@ inline Digest stored_digest(Digest model, const std::optional<Origin>& origin) {
   const Digest digest = mix(model + mix(origin->model + origin->step));
   return origin->changes == 0 ? digest : mix(digest + mix(origin->changes));
 }
+
+/// How a stored file names its run.
+struct StoredRun {
+  std::uint64_t id = 0;               ///< From RunOptions.
+  Digest digest = 0;                  ///< See stored_digest().
+  std::optional<Origin> origin = {};  ///< Of a branch: its step, model and changes.
+  bool is_named = true;  ///< False before version 5 of the format, which stored the digest alone.
+};
 
 /// The last saved step of the run in `folder`. Throws InputError if the folder has no intact file of it.
 Origin origin_in(Disk& disk, const Path& folder);

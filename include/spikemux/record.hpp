@@ -39,9 +39,9 @@ class RecordReader {
 /// Writes a whole record from one process, for a simulation that does not go through run().
 class RecordWriter {
  public:
-  /// By `model`, readers tell this record's files from another's that are copied over them. It is the label
-  /// too.
-  RecordWriter(Disk& disk, const Path& folder, Digest model = 0);
+  /// By `model` and `id`, readers tell this record's files from another's that are copied over them. `model`
+  /// is the label too.
+  RecordWriter(Disk& disk, const Path& folder, Digest model = 0, std::uint64_t id = 0);
   ~RecordWriter();
 
   /// Sorted, and none before those added earlier. No sample may be of a step before an earlier call's spikes.
@@ -72,8 +72,9 @@ Step last_saved_step(Disk& disk, const Path& folder);
 /// one.
 std::uint32_t format_of_mark(Disk& disk, const Path& folder);
 
-/// What the run's files are written under, as in Origin::model. Empty if no segment and no part is left to
-/// tell it. Throws InputError for a mixture.
+/// The run that the folder's files name. Empty if none is left to tell it. Throws InputError for a mixture.
+std::optional<StoredRun> stored_run(Disk& disk, const Path& folder);
+/// Short for its digest, which is what Origin::model takes.
 std::optional<Digest> model_of_files(Disk& disk, const Path& folder);
 /// For each version of the stored formats, the last step of any file that a recovery might use. It may
 /// lie beyond the mark.

@@ -174,6 +174,9 @@ struct RunOptions {
   /// is.
   bool needs_final_state = true;
   SaveWitness* witness = nullptr;  ///< On all processes or on none.
+  /// Tells this run's files from those of another run of the same model, which are then refused. It is the
+  /// same in every call. With 0, any run's files of this model and origin will do.
+  std::uint64_t id = 0;
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.
@@ -185,6 +188,7 @@ struct RunResult {
   std::uint64_t recoveries = 0;
   std::uint64_t recorded_spikes = 0;
   Digest record_digest = 0;  ///< The sum of digest_of(spike).
+  Digest sample_digest = 0;  ///< The sum of digest_of(sample).
   Totals totals;             ///< Empty after a run of no steps.
   Duration start{};          ///< Until the first interval: joining, connecting and loading.
   Duration simulate{};       ///< From there to the end of the closing round.

@@ -19,5 +19,7 @@ struct StoredCheckpoint {
 /// all its parts, and those that a replay needs, and no other model's files. It
 /// keeps the parts open, as far as the process's limit allows, so that the run may go on.
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder);
+/// Likewise that of `step`, whether or not the folder's mark has reported it as saved.
+StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, Step step);
 
 }  // namespace spikemux

@@ -187,7 +187,8 @@ def branch(
 ) -> Run:
     """A new run from the origin's last saved step, with other stimuli or parameters but the same wiring.
 
-    With `resume=True` it goes on with `out` if that holds this branch already.
+    With `resume=True` it goes on with `out` if that holds this branch already. `from_step` names the origin's
+    last saved step, if a crash has left that open.
     """
     command: list[PathLike] = ["branch", Run(origin), "--out", Run(out), *_assignments(set)]
     if model is None:

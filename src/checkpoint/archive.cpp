@@ -33,18 +33,22 @@ Bytes SegmentPieceReader::next(std::size_t bytes) {
   return blocks;
 }
 
-void SeriesArchive::prune(Step through) {
-  remove_needless(list_segments(), through);
-  remove_damaged(through);
+void SeriesArchive::remove_needless(Step through) {
+  const std::vector<SegmentId> segments = list_segments();
+  remove_others(segments, list_.cover(segments, {0, through}));
 }
 
-void SeriesArchive::compact(Step through) {
+void SeriesArchive::prune(Step through) {
+  const std::vector<SegmentId> segments = list_segments();
+  remove_others(segments, whole_cover(segments, through));
+}
+
+bool SeriesArchive::merge_small(Step through, Epoch earliest) {
   const std::vector<SegmentId> segments = list_segments();
   const std::vector<SegmentPiece> pieces = whole_cover(segments, through);
-  const std::span<const SegmentPiece> small = worth_merging(segments, pieces);
-  if (small.empty()) return;
-  merge(segments, small);
-  remove_needless(list_segments(), through);
+  const std::span<const SegmentPiece> small = worth_merging(segments, pieces, earliest);
+  if (!small.empty()) merge(segments, small);
+  return !small.empty();
 }
 
 void SeriesArchive::verify(Step through) const {
@@ -80,7 +84,7 @@ std::vector<SegmentId> SeriesArchive::list_segments() const {
 
 std::vector<SegmentPiece> SeriesArchive::whole_cover(std::span<const SegmentId> segments,
                                                      Step through) const {
-  std::vector<SegmentPiece> pieces = epochs_.cover(segments, {0, through});
+  std::vector<SegmentPiece> pieces = list_.cover(segments, {0, through});
   const Step end = pieces.empty() ? 0 : pieces.back().range.last;
   if (end < through) {
     throw Damage(folder_, fmt::format("the {} after step {} are missing",
@@ -90,10 +94,11 @@ std::vector<SegmentPiece> SeriesArchive::whole_cover(std::span<const SegmentId> 
 }
 
 std::span<const SegmentPiece> SeriesArchive::worth_merging(std::span<const SegmentId> segments,
-                                                           std::span<const SegmentPiece> pieces) {
+                                                           std::span<const SegmentPiece> pieces,
+                                                           Epoch earliest) {
   std::span<const SegmentPiece> worth;
   std::uint64_t total = 0;
-  for (std::size_t first = pieces.size(); first-- > 0;) {
+  for (std::size_t first = pieces.size(); first-- > 0 && segments[pieces[first].segment].epoch >= earliest;) {
     const std::uint64_t bytes = std::max(bytes_of(segments[pieces[first].segment]), least_counted_bytes);
     if (bytes >= final_segment_bytes) break;
     total += bytes;
@@ -127,14 +132,16 @@ void SeriesArchive::merge(std::span<const SegmentId> segments, std::span<const S
   merged.finish();
 }
 
-void SeriesArchive::remove_needless(std::span<const SegmentId> segments, Step through) {
+void SeriesArchive::remove_others(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) {
+  const Step through = pieces.empty() ? 0 : pieces.back().range.last;
   std::vector<bool> needed(segments.size());
-  for (const SegmentPiece& piece : whole_cover(segments, through)) needed[piece.segment] = true;
+  for (const SegmentPiece& piece : pieces) needed[piece.segment] = true;
   for (std::size_t i = 0; i < segments.size(); ++i) {
     if (needed[i] || segments[i].range.last > through) continue;
     discard(context_.disk, folder_ / segments[i].name(series_));
     sizes_.erase(segments[i]);
   }
+  remove_damaged(through);
 }
 
 void SeriesArchive::remove_damaged(Step through) const {
@@ -145,9 +152,9 @@ void SeriesArchive::remove_damaged(Step through) const {
   }
 }
 
-Archive::Archive(const Context& context, const SeriesEpochs& epochs, StepRange own) : context_(context) {
+Archive::Archive(const Context& context, const SegmentLists& lists, StepRange own) : context_(context) {
   for (const Series series : context.kept_series()) {
-    RecordEpochs counted = epochs.at(series_.size());
+    SegmentList counted = lists.at(series_.size());
     counted.set(own, context.epoch);
     series_.emplace_back(context, series, std::move(counted));
   }
@@ -157,7 +164,7 @@ SegmentWriter Archive::begin_segment(StepRange range) const {
   return {context_.disk,
           record_in(context_.folder),
           {range, context_.epoch},
-          context_.model,
+          context_.run(),
           context_.kept_series()};
 }
 
@@ -165,8 +172,18 @@ void Archive::prune(Step through) {
   for (SeriesArchive& each : series_) each.prune(through);
 }
 
+void Archive::remove_needless(Step through) {
+  for (SeriesArchive& each : series_) each.remove_needless(through);
+}
+
+void Archive::merge_small(Step through) {
+  for (SeriesArchive& each : series_) each.merge_small(through, 0);
+}
+
 void Archive::compact(Step through) {
-  for (SeriesArchive& each : series_) each.compact(through);
+  for (SeriesArchive& each : series_) {
+    if (each.merge_small(through, context_.epoch)) each.prune(through);
+  }
 }
 
 void Archive::verify(Step through) const {

@@ -4,20 +4,17 @@
 #include <map>
 
 #include "checkpoint/context.hpp"
-#include "checkpoint/record_epochs.hpp"
+#include "checkpoint/segment_list.hpp"
 
 namespace spikemux::checkpoint {
 
 inline constexpr std::string_view damaged_suffix = ".damaged";
 
-/// For each series that the epoch keeps.
-using SeriesEpochs = std::vector<RecordEpochs>;
-
 /// One series of it.
 class SeriesArchive {
  public:
-  SeriesArchive(const Context& context, Series series, RecordEpochs epochs = {})
-      : context_(context), folder_(record_in(context.folder)), series_(series), epochs_(std::move(epochs)) {}
+  SeriesArchive(const Context& context, Series series, SegmentList list = SegmentList())
+      : context_(context), folder_(record_in(context.folder)), series_(series), list_(std::move(list)) {}
 
   /// For steps that an earlier epoch has computed. It ranks just below this epoch's own segments, since the
   /// host may compute the steps again, and otherwise. Epochs lie far apart.
@@ -26,10 +23,13 @@ class SeriesArchive {
     return begin_segment({range, epoch_of_copies(context_)});
   }
 
-  /// Removes needless segments among the steps up to `through`. Throws Damage if it lacks one of those steps.
+  /// Removes the segments up to `through` that do not count, as far as it has others for their steps.
+  void remove_needless(Step through);
+  /// The same, but throws Damage if it lacks one of those steps.
   void prune(Step through);
-  /// Merges small segments among those steps, which this epoch must not compute later.
-  void compact(Step through);
+  /// Merges small segments of `earliest` or later among those steps, which this epoch must not compute later.
+  /// It removes none. False if there were too few.
+  bool merge_small(Step through, Epoch earliest);
   /// Reads the steps up to `through`. Throws Damage if one has no segment, or one that is not intact.
   void verify(Step through) const;
   /// For a series that is no longer kept. Removes its segments up to that step.
@@ -37,21 +37,21 @@ class SeriesArchive {
 
  private:
   SegmentWriter begin_segment(SegmentId id) const {
-    return {context_.disk, folder_, id, context_.model, std::array{series_}};
+    return {context_.disk, folder_, id, context_.run(), std::array{series_}};
   }
   std::vector<SegmentId> list_segments() const;
   std::vector<SegmentPiece> whole_cover(std::span<const SegmentId> segments, Step through) const;
   std::span<const SegmentPiece> worth_merging(std::span<const SegmentId> segments,
-                                              std::span<const SegmentPiece> pieces);
+                                              std::span<const SegmentPiece> pieces, Epoch earliest);
   std::uint64_t bytes_of(const SegmentId& segment);
   void merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const;
-  void remove_needless(std::span<const SegmentId> segments, Step through);
+  void remove_others(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces);
   void remove_damaged(Step through) const;
 
   const Context& context_;
   Path folder_;
   Series series_;
-  RecordEpochs epochs_;
+  SegmentList list_;
   std::map<SegmentId, std::uint64_t> sizes_;
 };
 
@@ -59,10 +59,16 @@ class SeriesArchive {
 class Archive {
  public:
   /// For the steps of `own`, only this epoch's segments count.
-  Archive(const Context& context, const SeriesEpochs& epochs, StepRange own = {});
+  Archive(const Context& context, const SegmentLists& lists, StepRange own = {});
 
   SegmentWriter begin_segment(StepRange range) const;
+  void remove_needless(Step through);
   void prune(Step through);
+  /// For a recovery, before its mark: merges small segments of any epochs, and leaves those to the mark that
+  /// lists them.
+  void merge_small(Step through);
+  /// Replaces small segments of this epoch by a large one. Other epochs' stay, since this process may have
+  /// been paused and replaced, and its successor may have listed them.
   void compact(Step through);
   void verify(Step through) const;
 

@@ -1,4 +1,4 @@
-// Finds the step at which a stored branch left its origin, which may have gone on since.
+// A branch that has begun keeps the first step that its files name, though its origin may have gone on since.
 #pragma once
 
 #include "checkpoint/context.hpp"
@@ -6,19 +6,17 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective. The latest that any machine knows of the origin, if the host has given only its folder.
-Origin find_origin(Communicator& communicator, Disk& disk, Origin given);
+/// Collective. The origin that was `found` for the options' one, as the folders name it if they hold a branch
+/// of `model` from that. Throws InputError if they hold none, and none can begin.
+Origin origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options, Origin found,
+                       Digest model);
 
-/// Collective. The origin that was `found` for the options' one, with another step if the folder holds a
-/// branch of `model` from that. Throws InputError if a branch would begin before the origin's unsaved end.
-std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options,
-                                      const std::optional<Origin>& found, Digest model);
+/// For the files that a recovery would not look at, and then remove: a mark, and checkpoints before a
+/// branch's first step.
+void refuse_other_runs(const Context& context, Digest model);
 
 /// A start that died before its first save has left copies of the origin's files. If they are of this branch
-/// but for its first step, the leader removes them.
-void remove_unsaved_start(const Context& context, const RunOptions& options, Digest model);
-
-/// The recovery looks at no checkpoint before a branch's first step, and would remove those of another run.
-void refuse_earlier_checkpoints(const Context& context, Digest model);
+/// but for its first step, the leader removes them. `origins_step` is how far that is saved by now.
+void remove_unsaved_start(const Context& context, Digest model, Step origins_step);
 
 }  // namespace spikemux::checkpoint

@@ -38,6 +38,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"periods of bases", policy.base_period},
           {"needs for the final state", options.needs_final_state ? 1U : 0U},
           {"witnesses", options.witness != nullptr ? 1U : 0U},
+          {"ids", options.id},
           {"origins", stored_digest(0, origin)}};
 }
 

@@ -42,7 +42,7 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
     } else if (parts.needs_record_through > record_end) {
       loss = fmt::format("no disk holds the intact record after step {}", record_end);
     } else if (!fits_checkpoint(context, record, id, parts)) {
-      loss = "what is left of the record has other spikes than led to it";
+      loss = "what is left of the record has other spikes or samples than led to it";
       choice.doubts_later_record = true;
     } else if (!parts.anchor) {
       choose(id, std::move(parts), {});

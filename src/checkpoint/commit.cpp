@@ -81,7 +81,7 @@ PartHeader header_of(const Context& context, StepRange tail_range) {
 }
 
 void store_base(const Context& context, PartWriter& part, Step step) {
-  part.seal(header_of(context, {step, step}), {}, {});
+  part.seal(header_of(context, {step, step}), context.run(), {}, {});
   part.output().publish();
   const Path folder = context.folder_of(context.id_at(step), StateKind::base);
   for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
@@ -92,7 +92,7 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
                                        StepRange tail_range, ByteView tail, const Counts& counts,
                                        const Copying& copying) {
   const CheckpointId id = context.id_at(tail_range.last);
-  part->seal(header_of(context, tail_range), counts, tail);
+  part->seal(header_of(context, tail_range), context.run(), counts, tail);
   if (!publish_with_copies(context, id, part->output(), copying)) {
     part.reset();
     remove_own_files(context, id);
@@ -112,8 +112,9 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
   return Counts::from_bytes(context.communicator.all_reduce(checkpoint_channel, own.to_bytes(), add));
 }
 
-void declare_saved(const Context& context, Mark mark, RecordEpochs epochs) {
-  epochs.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
+void declare_saved(const Context& context, Mark mark, SegmentLists lists) {
+  for (SegmentList& list : lists)
+    list.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
   if (!context.keeps_record()) mark.held = 0;
   if (context.witness != nullptr && context.sites.count() > 1) {
     if (is_first_on_machine(context.communicator)) context.witness->note({mark.epoch, mark.saved});
@@ -122,8 +123,8 @@ void declare_saved(const Context& context, Mark mark, RecordEpochs epochs) {
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
     put_mark(context.disk, context.folder, mark,
-             {is_alone ? Bytes() : context.communicator.attendance(), context.label, bridges_of(context),
-              std::move(epochs)});
+             {context.run(), context.label, context.sites.count(),
+              is_alone ? Bytes() : context.communicator.attendance(), bridges_of(context), std::move(lists)});
   }
   context.communicator.barrier(checkpoint_channel);
 }

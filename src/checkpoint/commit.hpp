@@ -4,7 +4,7 @@
 
 #include "checkpoint/context.hpp"
 #include "checkpoint/part.hpp"
-#include "checkpoint/record_epochs.hpp"
+#include "checkpoint/segment_list.hpp"
 #include "checkpoint/streaming.hpp"
 
 namespace spikemux::checkpoint {
@@ -36,7 +36,7 @@ Counts sum_over_processes(const Context& context, const Counts& own);
 
 /// Only after a collective that every process entered with its part stored. Returns when every site has the
 /// mark. `mark.held` is what the keepers of the record hold.
-void declare_saved(const Context& context, Mark mark, RecordEpochs epochs);
+void declare_saved(const Context& context, Mark mark, SegmentLists lists);
 
 /// Removes this process's files of a checkpoint of this epoch.
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind = StateKind::checkpoint);

@@ -25,6 +25,10 @@ struct Context {
   Digest label = 0;
   std::vector<Machine> before_gaps = {};
   SaveWitness* witness = nullptr;
+  std::uint64_t id = 0;
+
+  /// What the epoch writes into every file.
+  StoredRun run() const { return {id, model, origin}; }
 
   Rank rank() const { return communicator.rank(); }
   Machine site() const { return sites.of(rank()); }

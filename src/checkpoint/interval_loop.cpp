@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "checkpoint/commit.hpp"
-#include "checkpoint/entry_digest.hpp"
 #include "checkpoint/mark.hpp"
+#include "checkpoint/record_fit.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
@@ -141,23 +141,23 @@ Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
   log_.reset();
   forms_.reset();
   step_ = cut_step_ = start_.saved;
-  Digest entries = 0;
+  const Digest before = own.digest_of_both();
   for (bool is_over = false; !is_over;) {
     is_over = is_last(simulate_interval());
     const SaveJob cut = cut_record();
-    own.add_spikes(cut.spikes);
-    entries += digest_of_entries<Spike>(cut.spikes) + digest_of_samples(cut.samples);
+    own.add_entries(cut.spikes);
+    own.add_sample_digest(cut.samples.sample_digest);
   }
   const TimePoint closed = close(true);
   if (so_far_.result.finished) {
     own.add({.totals = simulation_.totals()});
     Counts counts = sum_over_processes(context_, own);
-    require_repeated(counts.record_digest == finished.record_digest);
+    require_repeated(counts.digest_of_both() == finished.digest_of_both());
     return counts;
   }
-  if (context_.keeps_record() && context_.site() == 0)
-    entries -= digest_of_record(context_.disk, context_.folder, {start_.saved, step_});
-  require_repeated(all_reduce(context_.communicator, Channel::main, {entries}, Reduction::sum)[0] == 0);
+  const Digest difference =
+      own.digest_of_both() - before - count_record_once(context_, {start_.saved, step_}).digest_of_both();
+  require_repeated(all_reduce(context_.communicator, Channel::main, {difference}, Reduction::sum)[0] == 0);
 
   StartingPoint stop = start_;
   stop.step = step_;

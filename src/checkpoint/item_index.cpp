@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "checkpoint/earlier_formats.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -27,15 +29,6 @@ std::vector<ItemEntry> read_entries(ByteReader& input) {
   return entries;
 }
 
-std::vector<ItemEntry> read_entries_of_version_one(ByteReader& input) {
-  std::vector<ItemEntry> entries(input.count(24));
-  for (ItemEntry& entry : entries) {
-    entry = {input.get<SourceId>(), input.get<std::uint32_t>(), input.get<std::uint64_t>(),
-             static_cast<std::uint32_t>(input.get<Digest>())};
-  }
-  return entries;
-}
-
 }  // namespace
 
 void sort_by_offset(std::vector<ItemEntry>& entries) {
@@ -55,7 +48,7 @@ void write_index(std::vector<ItemEntry> entries, ByteWriter& output) {
 
 std::vector<ItemEntry> read_index(ByteReader& input, const SealedFile& file, std::uint64_t sources) {
   std::vector<ItemEntry> entries =
-      file.version() == 1 ? read_entries_of_version_one(input) : read_entries(input);
+      file.version() == 1 ? earlier::read_index_of_version_one(input) : read_entries(input);
   std::ranges::sort(entries, {}, &ItemEntry::id);
   std::uint64_t least_id = 0;
   std::uint64_t bytes = body_offset;

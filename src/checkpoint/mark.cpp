@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "checkpoint/earlier_formats.hpp"
 #include "checkpoint/sealed_file.hpp"
 #include "checkpoint/segment.hpp"
 #include "spikemux/record.hpp"
@@ -11,93 +12,63 @@
 namespace spikemux::checkpoint {
 namespace {
 
-struct MarkFile {
-  Path path;
-  Mark mark;
-  bool is_intact = false;
-  MarkContent content = {};
-  std::uint32_t format = 0;
-};
-
-void write_content(const MarkContent& content, ByteWriter output) {
-  output.array(content.attendance);
+Bytes describe(const Mark& mark, const MarkContent& content) {
+  Bytes fixed;
+  ByteWriter output(fixed);
+  output.array(mark.name());
+  output.put(content.run.digest);
   output.put(content.label);
+  output.put(content.disks);
+  output.array(content.attendance);
+  output.varint(content.bridges.size());
   for (const Bridge& bridge : content.bridges) {
     output.array(bridge.parts);
     for (const std::string& site : bridge.sites) output.array(site);
   }
+  output.varint(content.lists.size());
+  for (const SegmentList& list : content.lists) list.write(output);
+  return encode_description(fixed, content.run);
 }
 
-MarkContent read_content(ByteReader& input) {
-  MarkContent content{input.array<std::byte>()};
-  if (!input.empty()) content.label = input.get<Digest>();
-  while (!input.empty()) content.bridges.push_back({input.array<Rank>(), {input.text(), input.text()}});
+/// `input` has passed the name.
+MarkContent read_content(ByteReader& input, const Mark& mark, StoredRun run) {
+  run.digest = input.get<Digest>();
+  MarkContent content{std::move(run), input.get<Digest>(), input.get<Machine>(), input.array<std::byte>()};
+  for (std::size_t left = input.count(); left > 0; --left) content.bridges.push_back(Bridge::read(input));
+  for (std::size_t left = input.count(); left > 0; --left)
+    content.lists.push_back(SegmentList::read(input, mark.epoch));
+  if (content.lists.empty()) content.lists.emplace_back(mark.epoch);
   return content;
 }
 
-Bytes body_of(const RecordEpochs& epochs) {
-  Bytes body;
-  for (const auto& [last, epoch] : epochs.stretches()) {
-    ByteWriter(body).put(last);
-    ByteWriter(body).put(epoch);
-  }
-  if (!body.empty()) ByteWriter(body).put(checksum(body));
-  return body;
-}
-
-RecordEpochs read_body(const SealedFile& file) {
-  Bytes body;
-  file.read(body_offset, file.body_end() - body_offset, body);
-  if (body.empty()) return {};
-  const ByteView entries = ByteView(body).first(body.size() - std::min(body.size(), sizeof(Digest)));
-  if (ByteReader(ByteView(body).subspan(entries.size())).get<Digest>() != checksum(entries))
-    throw Damage(file.path(), "its body is damaged");
-  RecordEpochs epochs;
-  Step after = 0;
-  for (ByteReader input(entries); !input.empty();) {
-    const auto last = input.get<Step>();
-    epochs.set({std::exchange(after, last), last}, input.get<Epoch>());
-  }
-  return epochs;
-}
-
 /// Another machine may just be removing the file.
-MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
+MarkFile read_mark(Disk& disk, const Path& run_folder, const Mark& named,
+                   const std::vector<std::string>& names) {
+  const Path path = record_in(run_folder) / named.name();
   try {
     const SealedFile file(disk, path, FileKind::mark);
-    const Bytes description = file.read_description();
-    ByteReader input(description);
+    const Description description = file.read_description();
+    ByteReader input(description.fixed);
     if (const auto mark = Mark::parse(input.text())) {
-      MarkContent content = read_content(input);
-      content.epochs = read_body(file);
-      return {path, *mark, true, std::move(content), file.version()};
+      return {path, *mark, file.version(),
+              description.run.is_named ? read_content(input, *mark, description.run)
+                                       : earlier::read_mark(file, input, *mark, parse_all<SegmentId>(names))};
     }
   } catch (const FormatError&) {
   } catch (const DiskError&) {
   }
-  return {path, named};
+  return {path, named, 0, earlier::content_of_bare_mark(named, parse_all<SegmentId>(names))};
 }
 
 std::vector<MarkFile> read_marks(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
   std::vector<MarkFile> files;
-  for (const Mark& named : parse_all<Mark>(names)) {
-    files.push_back(read_mark(disk, record_in(run_folder) / named.name(), named));
-  }
+  for (const Mark& named : parse_all<Mark>(names)) files.push_back(read_mark(disk, run_folder, named, names));
   return files;
 }
 
 bool is_credible(Disk& disk, const Path& run_folder, const std::vector<std::string>& names,
                  const MarkFile& file) {
-  return file.is_intact || file.mark.reached() <= last_step_with_a_file(disk, run_folder, names);
-}
-
-std::optional<MarkFile> newest_file(Disk& disk, const Path& run_folder,
-                                    const std::vector<std::string>& names) {
-  std::optional<MarkFile> newest;
-  for (const MarkFile& file : read_marks(disk, run_folder, names)) {
-    if ((!newest || file.mark > newest->mark) && is_credible(disk, run_folder, names, file)) newest = file;
-  }
-  return newest;
+  return file.format != 0 || file.mark.reached() <= last_step_with_a_file(disk, run_folder, names);
 }
 
 /// Empty if it cannot be read.
@@ -136,37 +107,34 @@ Step last_step_with_a_file(Disk& disk, const Path& run_folder, const std::vector
   return last;
 }
 
-std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
-  return newest_mark(disk, run_folder, list_record(disk, run_folder));
+std::optional<MarkFile> newest_mark_file(Disk& disk, const Path& run_folder,
+                                         const std::vector<std::string>& names) {
+  std::optional<MarkFile> newest;
+  for (MarkFile& file : read_marks(disk, run_folder, names)) {
+    if ((!newest || file.mark > newest->mark) && is_credible(disk, run_folder, names, file))
+      newest = std::move(file);
+  }
+  return newest;
 }
 
-std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
-  const std::optional<MarkFile> file = newest_file(disk, run_folder, names);
+std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
+  const std::optional<MarkFile> file = newest_mark_file(disk, run_folder, list_record(disk, run_folder));
   return file ? std::optional(file->mark) : std::nullopt;
 }
 
-RecordEpochs record_epochs(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
-  return newest_file(disk, run_folder, names).value_or(MarkFile()).content.epochs;
-}
-
 std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch) {
-  const std::optional<MarkFile> file = newest_file(disk, run_folder, list_record(disk, run_folder));
+  const std::optional<MarkFile> file = newest_mark_file(disk, run_folder, list_record(disk, run_folder));
   return file && file->mark.epoch == epoch ? file->content.bridges : std::vector<Bridge>();
 }
 
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
   const Path folder = record_in(run_folder);
-  const std::vector<std::string> earlier = disk.list(folder);
-  Bytes description;
-  ByteWriter(description).array(mark.name());
-  write_content(content, ByteWriter(description));
+  const std::vector<std::string> before = disk.list(folder);
   NewFile file(disk, folder / mark.name());
-  const Bytes body = body_of(content.epochs);
-  if (!body.empty()) file.file().write(body_offset, body);
-  seal(file.file(), FileKind::mark, body_offset + body.size(), description);
+  seal(file.file(), FileKind::mark, body_offset, describe(mark, content));
   file.publish();
   disk.sync_folder(folder);
-  for (const MarkFile& old : read_marks(disk, run_folder, earlier)) {
+  for (const MarkFile& old : read_marks(disk, run_folder, before)) {
     if (old.mark < mark) discard(disk, old.path);
   }
 }
@@ -185,10 +153,11 @@ Bytes last_attendance_in(Disk& disk, const Path& run_folder) {
   return found.empty() ? Bytes() : found.begin()->second;
 }
 
-void ensure_mark(Disk& disk, const Path& run_folder) {
+void ensure_mark(Disk& disk, const Path& run_folder, const StoredRun& run) {
   const std::vector<std::string> names = list_record(disk, run_folder);
-  if (newest_mark(disk, run_folder, names)) return;
-  put_mark(disk, run_folder, last_step_with_a_file(disk, run_folder, names) > 0 ? mark_after_loss : Mark());
+  if (newest_mark_file(disk, run_folder, names)) return;
+  put_mark(disk, run_folder, last_step_with_a_file(disk, run_folder, names) > 0 ? mark_after_loss : Mark(),
+           {run});
 }
 
 }  // namespace spikemux::checkpoint
@@ -198,7 +167,7 @@ namespace spikemux {
 StoredSteps stored_steps(Disk& disk, const Path& folder) {
   using namespace checkpoint;
   const std::vector<std::string> names = list_record(disk, folder);
-  const MarkFile file = newest_file(disk, folder, names).value_or(MarkFile());
+  const MarkFile file = newest_mark_file(disk, folder, names).value_or(MarkFile());
   try {
     // A new mark shows before its writer has synced its name, and until then a power loss could take it back.
     if (parse_all<Mark>(names).size() > 1) disk.sync_folder(record_in(folder));
@@ -211,7 +180,7 @@ Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk,
 
 std::uint32_t format_of_mark(Disk& disk, const Path& folder) {
   using namespace checkpoint;
-  return newest_file(disk, folder, list_record(disk, folder)).value_or(MarkFile()).format;
+  return newest_mark_file(disk, folder, list_record(disk, folder)).value_or(MarkFile()).format;
 }
 
 Epoch newest_epoch(Disk& disk, const Path& folder) {

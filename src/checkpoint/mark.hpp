@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "checkpoint/record_epochs.hpp"
+#include "checkpoint/segment_list.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -14,14 +14,25 @@ namespace spikemux::checkpoint {
 struct Bridge {
   std::vector<Rank> parts;  ///< That are on these two alone.
   std::array<std::string, 2> sites;
+
+  static Bridge read(ByteReader& input) { return {input.array<Rank>(), {input.text(), input.text()}}; }
 };
 
-/// What an intact mark holds beside its name.
+/// What a mark holds beside its name.
 struct MarkContent {
-  Bytes attendance = {};
+  StoredRun run = {};
   Digest label = 0;
+  Machine disks = 1;  ///< Of its epoch. 0 if that is not known.
+  Bytes attendance = {};
   std::vector<Bridge> bridges = {};
-  RecordEpochs epochs = {};
+  SegmentLists lists = {};  ///< As it is read, there is at least that of the original series.
+};
+
+struct MarkFile {
+  Path path;
+  Mark mark;
+  std::uint32_t format = 0;  ///< 0 unless it is intact.
+  MarkContent content = {};
 };
 
 /// The names in the record's folder. A long listing can miss a mark that is replaced meanwhile; this does
@@ -31,13 +42,11 @@ std::vector<std::string> list_record(Disk& disk, const Path& run_folder);
 /// The last step of any checkpoint, or segment among `names`.
 Step last_step_with_a_file(Disk& disk, const Path& run_folder, const std::vector<std::string>& names);
 
-/// The mark that counts, if there is any.
+/// The mark that counts, if there is any, among the `names` in the record's folder.
+std::optional<MarkFile> newest_mark_file(Disk& disk, const Path& run_folder,
+                                         const std::vector<std::string>& names);
+/// The same, for a caller that has not listed that folder and needs only the name.
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
-/// The same for a caller that has listed the record's folder, and needs a mark that fits those `names`.
-std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::vector<std::string>& names);
-
-/// Of that mark. Empty if it is damaged, or of 0.5.0 or earlier.
-RecordEpochs record_epochs(Disk& disk, const Path& run_folder, const std::vector<std::string>& names);
 
 /// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});
@@ -54,6 +63,6 @@ constexpr Mark mark_after_loss{.recoveries = 1};
 
 /// Comes before a folder's first segment or checkpoint, so that a reader can take those without a mark for
 /// damage. It also means that a mark which stands alone is durable, or says that nothing is saved.
-void ensure_mark(Disk& disk, const Path& run_folder);
+void ensure_mark(Disk& disk, const Path& run_folder, const StoredRun& run);
 
 }  // namespace spikemux::checkpoint

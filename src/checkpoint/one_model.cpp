@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "checkpoint/mark.hpp"
 #include "checkpoint/part.hpp"
 #include "checkpoint/segment.hpp"
 #include "spikemux/record.hpp"
@@ -9,33 +10,37 @@
 namespace spikemux::checkpoint {
 namespace {
 
-class OneDigest {
+class OneRun {
  public:
-  /// False if the file is damaged or gone, which is for the reader that needs it to tell.
-  template <class ReadDigest>
-  bool add(const Path& file, const ReadDigest& read) try {
-    const Digest digest = read();
-    if (!digest_) first_ = file;
-    if (digest != digest_.value_or(digest)) {
+  void add(const Path& file, const StoredRun& run) {
+    if (run_ && !is_same_run(*run_, run)) {
       throw InputError(
-          fmt::format("{} and {} were saved for different models, as when one run is copied over another",
-                      first_.string(), file.string()));
+          fmt::format("{} and {} were saved for different {}, as when one run is copied over another",
+                      first_.string(), file.string(), run_->digest == run.digest ? "runs" : "models"));
     }
-    digest_ = digest;
-    return true;
-  } catch (const Damage&) {
-    return false;
+    if (run_ && (run_->id != 0 || !run.is_named)) return;  // It tells nothing more.
+    run_ = run;
+    first_ = file;
   }
 
-  void add_segments(Disk& disk, const Path& folder, const std::vector<std::string>& names) {
-    for (const SegmentId& id : parse_all<SegmentId>(names))
-      add(folder / id.name(), [&] { return SegmentReader(disk, folder, id).model(); });
+  /// A file that is damaged or gone is for the reader that needs it to tell.
+  void add_record(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
+    const Path folder = record_in(run_folder);
+    for (const SegmentId& id : parse_all<SegmentId>(names)) {
+      try {
+        add(folder / id.name(), SegmentReader(disk, folder, id).run());
+      } catch (const Damage&) {
+      }
+    }
+    // One of step 0 may be left of a branch's start from another step.
+    const std::optional<MarkFile> mark = newest_mark_file(disk, run_folder, names);
+    if (mark && mark->content.run.is_named && mark->mark.reached() > 0) add(mark->path, mark->content.run);
   }
 
-  std::optional<Digest> digest() const { return digest_; }
+  const std::optional<StoredRun>& run() const { return run_; }
 
  private:
-  std::optional<Digest> digest_;
+  std::optional<StoredRun> run_;
   Path first_;
 };
 
@@ -53,29 +58,55 @@ void refuse_overlaps(const Path& folder, std::vector<SegmentId> segments) {
 
 }  // namespace
 
-std::optional<Digest> require_one_record(Disk& disk, const Path& run_folder,
-                                         const std::vector<std::string>& names) {
-  OneDigest files;
-  files.add_segments(disk, record_in(run_folder), names);
-  if (files.digest() == 0) refuse_overlaps(record_in(run_folder), parse_all<SegmentId>(names));
-  return files.digest();
+bool is_same_run(const StoredRun& one, const StoredRun& other) {
+  return one.digest == other.digest && (one.id == other.id || one.id == 0 || other.id == 0);
 }
 
-std::optional<Digest> digest_of_files(Disk& disk, const Path& run_folder) {
-  OneDigest files;
-  files.add_segments(disk, record_in(run_folder), disk.list(record_in(run_folder)));
-  for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(run_folder)))) {
-    const Path folder = checkpoints_in(run_folder) / id.name();
-    for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, folder))) {
-      const Path part = folder / name.name();
-      if (files.add(part, [&] { return PartReader(disk, part).header().model; })) break;
+void require_own_run(const StoredRun& own, const StoredRun& stored, const Path& file) {
+  if (own.digest != stored.digest) refuse_other_model(file);
+  if (is_same_run(own, stored)) return;
+  throw InputError(
+      fmt::format("{} was saved by another run of this model, with the id {:016x} in place of {:016x}",
+                  file.string(), stored.id, own.id));
+}
+
+std::optional<StoredRun> require_one_record(Disk& disk, const Path& run_folder,
+                                            const std::vector<std::string>& names) {
+  OneRun files;
+  files.add_record(disk, run_folder, names);
+  if (files.run() && files.run()->digest == 0)
+    refuse_overlaps(record_in(run_folder), parse_all<SegmentId>(names));
+  return files.run();
+}
+
+std::optional<StoredRun> run_of_checkpoint(Disk& disk, const Path& parts) {
+  for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
+    try {
+      return PartReader(disk, parts / name.name()).run();
+    } catch (const Damage&) {  // another part will do
     }
   }
-  return files.digest();
+  return std::nullopt;
 }
 
 }  // namespace spikemux::checkpoint
 
-std::optional<spikemux::Digest> spikemux::model_of_files(Disk& disk, const Path& folder) {
-  return checkpoint::digest_of_files(disk, folder);
+namespace spikemux {
+
+std::optional<StoredRun> stored_run(Disk& disk, const Path& folder) {
+  using namespace checkpoint;
+  OneRun files;
+  files.add_record(disk, folder, disk.list(record_in(folder)));
+  for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(folder)))) {
+    const Path parts = checkpoints_in(folder) / id.name();
+    if (const std::optional<StoredRun> run = run_of_checkpoint(disk, parts)) files.add(parts, *run);
+  }
+  return files.run();
 }
+
+std::optional<Digest> model_of_files(Disk& disk, const Path& folder) {
+  const std::optional<StoredRun> run = stored_run(disk, folder);
+  return run ? std::optional(run->digest) : std::nullopt;
+}
+
+}  // namespace spikemux

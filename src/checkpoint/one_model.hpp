@@ -1,17 +1,23 @@
-// A backup that is copied over another run's folder mixes two models' files, of which each is intact. A run
-// knows its digest and refuses the others. A reader may not, so it refuses the mixture.
+// A backup that is copied over another run's folder mixes two runs' files, of which each is intact. A run
+// knows its own and refuses the others. A reader may not, so it refuses the mixture.
 #pragma once
 
 #include "checkpoint/names.hpp"
 
 namespace spikemux::checkpoint {
 
-/// Throws InputError unless all intact segments among the record's `names` have one digest, and gives that.
-std::optional<Digest> require_one_record(Disk& disk, const Path& run_folder,
-                                         const std::vector<std::string>& names);
+/// The two may be one run's. One without an id fits any.
+bool is_same_run(const StoredRun& one, const StoredRun& other);
 
-/// The digest of the folder's own segments and checkpoints, if any is intact. Throws InputError if they
-/// differ.
-std::optional<Digest> digest_of_files(Disk& disk, const Path& run_folder);
+/// Throws InputError for a file that is not of the `own` run.
+void require_own_run(const StoredRun& own, const StoredRun& stored, const Path& file);
+
+/// Throws InputError unless the mark and all intact segments among the record's `names` are of one run, and
+/// gives that.
+std::optional<StoredRun> require_one_record(Disk& disk, const Path& run_folder,
+                                            const std::vector<std::string>& names);
+
+/// That of any intact part in a checkpoint's folder.
+std::optional<StoredRun> run_of_checkpoint(Disk& disk, const Path& parts);
 
 }  // namespace spikemux::checkpoint

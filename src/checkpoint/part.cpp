@@ -88,7 +88,7 @@ std::uint64_t PartWriter::append(ByteView bytes) {
   return offset;
 }
 
-void PartWriter::seal(const PartHeader& header, const Counts& counts, ByteView tail) {
+void PartWriter::seal(const PartHeader& header, const StoredRun& run, const Counts& counts, ByteView tail) {
   for (std::uint32_t i = 0; i < index_.size(); ++i) {
     if (index_[i].id != no_source) continue;
     throw UsageError(fmt::format("no item was saved for source {}", placement_.source_at(rank_, i)));
@@ -104,14 +104,16 @@ void PartWriter::seal(const PartHeader& header, const Counts& counts, ByteView t
   write_index(std::move(index_), output);
   output.array(tail);
   if (anchor_) output.put(*anchor_);
-  checkpoint::seal(output_.file(), FileKind::part, end_, description);
+  checkpoint::seal(output_.file(), FileKind::part, end_, encode_description(description, run));
 }
 
 PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKind::part) {
   naming_damage(path, [&] {
-    const Bytes description = file_.read_description();
-    ByteReader input(description);
+    const Description description = file_.read_description();
+    ByteReader input(description.fixed);
     header_ = input.get<PartHeader>();
+    run_ = description.run;
+    run_.digest = header_.model;
     counts_ = Counts::from_bytes(input.view());
     index_ = read_index(input, file_, header_.sources);
     tail_ = input.array<std::byte>();

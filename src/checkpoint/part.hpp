@@ -32,7 +32,7 @@ class PartWriter final : public ItemWriter {
 
   void add(SourceId id, ByteView item) override;
   /// After the last add(). `tail` holds blocks of spikes.
-  void seal(const PartHeader& header, const Counts& counts, ByteView tail);
+  void seal(const PartHeader& header, const StoredRun& run, const Counts& counts, ByteView tail);
 
   std::optional<Step> anchor() const { return anchor_; }
   NewFile& output() { return output_; }
@@ -64,6 +64,7 @@ class PartReader final : public ItemReader {
   PartReader(Disk& disk, const Path& path);
 
   const PartHeader& header() const { return header_; }
+  const StoredRun& run() const { return run_; }
   const Counts& counts() const { return counts_; }
   const std::vector<ItemEntry>& index() const { return index_; }
   const Bytes& tail() const { return tail_; }
@@ -95,6 +96,7 @@ class PartReader final : public ItemReader {
  private:
   SealedFile file_;
   PartHeader header_;
+  StoredRun run_;
   Counts counts_;
   std::vector<ItemEntry> index_;  // by ascending id
   Bytes tail_;

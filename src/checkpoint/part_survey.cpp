@@ -5,6 +5,7 @@
 #include <map>
 
 #include "checkpoint/collectives.hpp"
+#include "checkpoint/one_model.hpp"
 #include "checkpoint/part.hpp"
 
 namespace spikemux::checkpoint {
@@ -87,6 +88,7 @@ bool read_header(const Context& context, const CheckpointId& id, PartFile& file)
   if (file.header.checkpoint != id || file.header.part != file.part) {
     throw Damage(file.path, "it holds another part than its name says");
   }
+  if (!file.folder.of_origin) require_own_run(context.run(), part.run(), file.path);
   const bool fits =
       file.header.model == file.folder.model(context) && file.header.sources == context.placement.sources();
   if (!fits && !file.folder.of_origin) refuse_other_model(file.path);

@@ -19,15 +19,14 @@ class RecordReader::Impl {
       : disk_(disk),
         folder_(record_in(folder)),
         names_(list_record(disk, folder)),
-        model_(require_one_record(disk, folder, names_)) {
+        run_(require_one_record(disk, folder, names_)) {
     despite_compaction([&] {
       const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
       const bool has_checkpoints = !parse_all<CheckpointId>(disk.list(checkpoints_in(folder))).empty();
-      const std::optional<Mark> mark = newest_mark(disk, folder, names_);
+      const std::optional<Mark> mark = read_list();
       if (!mark && segments.empty() && !has_checkpoints) return;
       if (!mark) throw Damage(folder_, "the file that says how far it is saved is missing");
-      epochs_ = record_epochs(disk, folder, names_);
-      const std::vector<SegmentPiece> pieces = epochs_.cover(segments, {0, mark->reached()});
+      const std::vector<SegmentPiece> pieces = list_.cover(segments, {0, mark->reached()});
       const Step covered = pieces.empty() ? 0 : pieces.back().range.last;
       if (covered < mark->held) throw_gap(covered);
       last_step_ = covered;
@@ -80,12 +79,22 @@ class RecordReader::Impl {
     return last.step - 1;
   }
 
+  /// Takes the list from the mark among the names, if there is one.
+  std::optional<Mark> read_list() {
+    const std::optional<MarkFile> file = newest_mark_file(disk_, folder_.parent_path(), names_);
+    if (!file) return std::nullopt;
+    if (file->format == 0 && has_vanished(disk_, file->path)) throw Damage(file->path, "it is missing");
+    list_ = file->content.lists.front();
+    return file->mark;
+  }
+
   /// A running simulation replaces files by larger ones. So a failure is damage only if nothing has changed.
   template <class Read>
   void despite_compaction(const Read& read) {
     constexpr int max_attempts = 100;
     for (int attempt = 1;; ++attempt) {
       try {
+        if (attempt > 1) read_list();
         return read();
       } catch (const Damage&) {
         std::vector<std::string> names = list_record(disk_, folder_.parent_path());
@@ -106,12 +115,12 @@ class RecordReader::Impl {
 
   SegmentReader open_piece(ReadPosition& position) {
     const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
-    const std::vector<SegmentPiece> pieces = epochs_.cover(segments, {position.given, last_step_});
+    const std::vector<SegmentPiece> pieces = list_.cover(segments, {position.given, last_step_});
     if (pieces.empty()) throw_gap(position.given);
     position.piece_end = pieces.front().range.last;
     SegmentReader segment(disk_, folder_, segments[pieces.front().segment]);
-    if (!model_) model_ = segment.model();
-    if (segment.model() != model_)
+    if (!run_) run_ = segment.run();
+    if (!is_same_run(segment.run(), *run_))
       throw FormatError(
           fmt::format("{} has become another run's record while it was read", folder_.string()));
     return segment;
@@ -124,8 +133,8 @@ class RecordReader::Impl {
   Disk& disk_;
   Path folder_;
   std::vector<std::string> names_;
-  std::optional<Digest> model_;
-  RecordEpochs epochs_;
+  std::optional<StoredRun> run_;
+  SegmentList list_;
   Step last_step_ = 0;
   std::array<ReadPosition, 2> positions_;
   Sample last_sample_;

@@ -5,7 +5,8 @@
 #include <utility>
 
 #include "checkpoint/collectives.hpp"
-#include "checkpoint/entry_digest.hpp"
+#include "checkpoint/mark.hpp"
+#include "checkpoint/one_model.hpp"
 #include "checkpoint/streaming.hpp"
 
 namespace spikemux::checkpoint {
@@ -25,19 +26,37 @@ std::vector<StepRange> united(std::vector<StepRange> ranges) {
 
 RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, RunObserver& observer)
     : context_(context), folders_(std::move(folders)) {
+  read_lists();
   for (std::uint32_t i = 0; i < folders_.size(); ++i) {
     for (const Series series : both_series) examine_folder(i, series, observer);
   }
   found_ = concatenate_all(context.communicator, found_);
   damaged_ = concatenate_all(context.communicator, damaged_);
   std::sort(found_.begin(), found_.end());
-  for (const Found& found : found_) ids_.push_back({{found.id.range.after, found.last_step}, found.id.epoch});
+  // What is listed yields only to what that mark's epoch, or a later one, has written since.
+  for (const Found& found : found_)
+    ids_.push_back(
+        {found.steps, found.is_listed != 0 ? std::max(found.id.epoch, newest_mark_ - 1) : found.id.epoch});
+}
+
+/// Collective.
+void RecordSurvey::read_lists() {
+  Disk& disk = context_.disk;
+  std::optional<MarkFile> file;
+  if (context_.leads()) file = newest_mark_file(disk, context_.folder, list_record(disk, context_.folder));
+  const Epoch own = file && file->content.run.is_named ? file->mark.epoch : 0;
+  const auto highest = [&](std::uint64_t value) {
+    return all_reduce(context_.communicator, Channel::main, {value}, Reduction::max)[0];
+  };
+  newest_mark_ = highest(own);
+  if (file && own != 0 && own == newest_mark_) lists_ = std::move(file->content.lists);
+  proven_ = static_cast<Step>(highest(lists_.empty() ? 0 : lists_.front().proven()));
 }
 
 void RecordSurvey::examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer) {
   const Path folder = record_folder(run_folder);
   const bool of_origin = folders_[run_folder].of_origin;
-  const std::uint32_t is_adopted = of_origin ? 1 : 0;
+
   std::set<SegmentId> seen;
   // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
   for (bool vanished = true; std::exchange(vanished, false);) {
@@ -45,56 +64,74 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, Series series, RunOb
       const bool counts = of_origin ? id.range.after < context_.origin_step() : id.epoch < context_.epoch;
       if (!counts || !seen.insert(id).second) continue;
       try {
-        examine({id, is_adopted, context_.rank(), run_folder,
-                 std::min(id.range.last, of_origin ? context_.origin_step() : max_step), series});
+        examine({.id = id,
+                 .steps = {id.range.after,
+                           std::min(id.range.last, of_origin ? context_.origin_step() : max_step)},
+                 .of_origin = of_origin ? std::uint16_t{1} : std::uint16_t{0},
+                 .lister = context_.rank(),
+                 .run_folder = run_folder,
+                 .series = series});
       } catch (const Damage& damage) {
         if (has_vanished(context_.disk, damage.file)) {
           vanished = true;
           continue;
         }
         observer.on_notice(damage.what());
-        if (is_adopted == 0) damaged_.push_back({.id = id, .lister = context_.rank(), .series = series});
+        if (!of_origin) damaged_.push_back({.id = id, .lister = context_.rank(), .series = series});
       }
     }
   }
 }
 
 void RecordSurvey::examine(const Found& segment) {
-  const bool own = segment.is_adopted == 0;
   SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id, segment.series);
-  if (reader.model() != folders_[segment.run_folder].model(context_)) {
-    if (own) refuse_other_model(reader.file().path());
-    return;
+  if (segment.of_origin != 0) {
+    if (reader.run().digest != context_.origin.value().model) return;
+    reader.verify();
+    return found_.push_back(segment);
   }
+  require_own_run(context_.run(), reader.run(), reader.file().path());
   reader.verify();
-  if (own) reader.file().sync();
-  found_.push_back(segment);
+  reader.file().sync();
+  add_own(segment);
+}
+
+void RecordSurvey::add_own(const Found& segment) {
+  const auto series = static_cast<std::size_t>(segment.series);
+  const std::vector<StepRange> listed =
+      series < lists_.size() ? lists_[series].steps_of(segment.id) : std::vector<StepRange>();
+  if (listed != std::vector{segment.steps}) found_.push_back(segment);
+  for (const StepRange steps : listed) {
+    Found& found = found_.emplace_back(segment);
+    found.steps = steps;
+    found.is_listed = 1;
+  }
 }
 
 Step RecordSurvey::stored_since(Epoch epoch, StepRange range) const {
-  std::vector<SegmentId> ids = ids_;
-  std::erase_if(ids, [&](const SegmentId& id) { return id.epoch < epoch; });
+  std::vector<SegmentId> ids;
+  for (const Found& found : found_) {
+    if (found.id.epoch >= epoch) ids.push_back({found.steps, found.id.epoch});
+  }
   return covered_through(ids, range);
 }
 
-bool RecordSurvey::is_all_of(Epoch epoch, Step through) const {
-  return std::ranges::all_of(cover(ids_, {0, through}),
-                             [&](const SegmentPiece& piece) { return ids_[piece.segment].epoch == epoch; });
+bool RecordSurvey::is_vouched_for_by(Epoch epoch, Step through) const {
+  return std::ranges::all_of(cover(ids_, {0, through}), [&](const SegmentPiece& piece) {
+    const Found& found = found_[piece.segment];
+    return found.id.epoch == epoch ||
+           (found.is_listed != 0 && newest_mark_ == epoch && piece.range.last <= proven_);
+  });
 }
 
-Counts RecordSurvey::count_spikes_here(Step through) const {
+Counts RecordSurvey::count_here(Step through) const {
   Counts counts;
-  for (const SegmentPiece& piece : cover(ids_, {0, through})) {
-    const Found& segment = found_[piece.segment];
-    if (segment.lister != context_.rank()) continue;
-    SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id, segment.series);
-    for (std::span<const Spike> spikes; spikes = reader.next<Spike>(piece.range), !spikes.empty();)
-      counts.add_spikes(spikes);
-  }
+  for (const SegmentPiece& piece : cover(ids_, {0, through}))
+    counts.add(count_if_here(found_[piece.segment], piece.range));
   return counts;
 }
 
-SeriesEpochs RecordSurvey::restore(Step through) const {
+SegmentLists RecordSurvey::restore(Step through, Step proven) const {
   for (const Found& damaged : damaged_) {
     if (damaged.lister != context_.rank()) continue;
     const Path file = record_folder(0) / damaged.id.name(damaged.series);
@@ -105,19 +142,19 @@ SeriesEpochs RecordSurvey::restore(Step through) const {
   }
   if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
   const Machine nearest = context_.site() < context_.keeper_sites() ? context_.site() : 0;
-  SeriesEpochs restored;
+  SegmentLists restored;
   for (Machine site = 0; site < context_.keeper_sites(); ++site) {
     const Rank keeper = context_.leader_of(site);
     for (const Series series : context_.kept_series()) {
       const SeriesArchive archive(context_, series);
       const std::vector<SegmentPiece> pieces = pieces_of(keeper, series, through);
-      RecordEpochs epochs;
-      for (const SegmentPiece& piece : pieces) epochs.set(piece.range, ids_[piece.segment].epoch);
+      SegmentList list(context_.epoch, proven);
+      for (const SegmentPiece& piece : pieces) list.set(piece.range, found_[piece.segment].id.epoch);
       for (const StepRange gap : gaps_of(keeper, series, pieces, through)) {
         for (const SegmentPiece& piece : cover(ids_, gap)) copy_piece(archive, piece, keeper);
-        epochs.set(gap, SeriesArchive::epoch_of_copies(context_));
+        list.set(gap, SeriesArchive::epoch_of_copies(context_));
       }
-      if (site == nearest) restored.push_back(std::move(epochs));
+      if (site == nearest) restored.push_back(std::move(list));
     }
   }
   return restored;
@@ -130,10 +167,10 @@ std::vector<SegmentPiece> RecordSurvey::pieces_of(Rank keeper, Series series, St
   std::vector<StepRange> ranges;
   for (std::size_t i = 0; i < found_.size(); ++i) {
     const Found& found = found_[i];
-    if (found.lister != keeper || found.is_adopted != 0 || found.series != series) continue;
+    if (found.lister != keeper || found.of_origin != 0 || found.series != series) continue;
     indices.push_back(i);
-    ids.push_back(found.id);
-    ranges.push_back(found.id.range);
+    ids.push_back(ids_[i]);
+    ranges.push_back(found.steps);
   }
   std::vector<SegmentPiece> pieces;
   for (const StepRange held : united(std::move(ranges))) {
@@ -153,7 +190,7 @@ std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Series series, std::sp
     held = piece.range.last;
   }
   if (held < through) gaps.push_back({held, through});
-  // A damaged segment that cannot be renamed would still outrank an earlier epoch's.
+  // A damaged segment that cannot be renamed must not be listed with the others of its epoch.
   for (const Found& damaged : damaged_) {
     const StepRange range = damaged.id.range;
     if (damaged.lister == keeper && damaged.series == series && range.after < through)
@@ -162,8 +199,8 @@ std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Series series, std::sp
   return united(std::move(gaps));
 }
 
-/// Collective. Where a later epoch has computed the steps otherwise, as some hosts may. Names cannot tell,
-/// since a copy also bears a later epoch.
+/// Collective. Where a keeper's pieces differ from those that count, since a host may compute steps otherwise
+/// after a crash.
 std::vector<StepRange> RecordSurvey::outdated_among(std::span<const SegmentPiece> pieces,
                                                     Step through) const {
   const std::vector<SegmentPiece> latest = cover(ids_, {0, through});
@@ -174,10 +211,11 @@ std::vector<StepRange> RecordSurvey::outdated_among(std::span<const SegmentPiece
        ++(own->range.last < other->range.last ? own : other)) {
     const StepRange both = {std::max(own->range.after, other->range.after),
                             std::min(own->range.last, other->range.last)};
-    if (both.after >= both.last || ids_[own->segment].epoch >= ids_[other->segment].epoch) continue;
+    const bool is_of_one_epoch = found_[own->segment].id.epoch == found_[other->segment].id.epoch;
+    if (both.empty() || is_of_one_epoch || ids_[own->segment].epoch >= ids_[other->segment].epoch) continue;
     doubted.push_back(both);
-    differences.push_back(digest_if_listed_here(found_[own->segment], both) -
-                          digest_if_listed_here(found_[other->segment], both));
+    differences.push_back(count_if_here(found_[own->segment], both).digest_of_both() -
+                          count_if_here(found_[other->segment], both).digest_of_both());
   }
   if (doubted.empty()) return {};
   differences = all_reduce(context_.communicator, Channel::main, differences, Reduction::sum);
@@ -188,16 +226,15 @@ std::vector<StepRange> RecordSurvey::outdated_among(std::span<const SegmentPiece
   return outdated;
 }
 
-/// Or else 0.
-Digest RecordSurvey::digest_if_listed_here(const Found& segment, StepRange range) const {
-  if (segment.lister != context_.rank()) return 0;
-  Digest sum = 0;
+Counts RecordSurvey::count_if_here(const Found& segment, StepRange range) const {
+  Counts counts;
+  if (segment.lister != context_.rank()) return counts;
   for_each_kind([&]<class Entry>(Entry) {
     SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id, segment.series);
     for (std::span<const Entry> entries; entries = reader.next<Entry>(range), !entries.empty();)
-      sum += digest_of_entries(entries);
+      counts.add_entries(entries);
   });
-  return sum;
+  return counts;
 }
 
 void RecordSurvey::copy_piece(const SeriesArchive& archive, const SegmentPiece& piece, Rank keeper) const {

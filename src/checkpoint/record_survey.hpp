@@ -1,4 +1,7 @@
 // Which steps of the record the disks still hold intact, and getting them back to both keepers.
+//
+// The record is what the newest mark lists. Other segments, such as a backup's or an old disk's, only fill
+// its gaps, the latest epoch's first, and then the checkpoint's digests must prove them.
 #pragma once
 
 #include "checkpoint/archive.hpp"
@@ -19,45 +22,51 @@ class RecordSurvey {
   /// The same for `range`, by the segments of that epoch or a later one.
   Step stored_since(Epoch epoch, StepRange range) const;
 
-  /// Whether the segments that count up to that step are all of this epoch.
-  bool is_all_of(Epoch epoch, Step through) const;
-  /// This process's share of their spikes.
-  Counts count_spikes_here(Step through) const;
+  /// Whether the segments that count up to that step are known to be those that led to that epoch's states:
+  /// it has written them, or its mark lists them as proven.
+  bool is_vouched_for_by(Epoch epoch, Step through) const;
+  /// This process's share of their spikes and samples.
+  Counts count_here(Step through) const;
 
-  /// Collective. Afterwards each keeper holds the steps up to `through` in each of its series, as the latest
-  /// epoch has them, and no damaged segment counts. Returns the epochs of those segments: of this site if it
-  /// is a keeper, or else of the first.
-  SeriesEpochs restore(Step through) const;
+  /// Collective. Afterwards each keeper holds the steps up to `through` in each of its series, and no damaged
+  /// segment counts. Those up to `proven` fit the checkpoint. Returns the lists of those segments: of this
+  /// site if it is a keeper, or else of the first.
+  SegmentLists restore(Step through, Step proven) const;
 
  private:
   struct Found {
     SegmentId id;
-    std::uint32_t is_adopted = 0;  ///< The origin's. No bool, since all is sent as its bytes.
+    StepRange steps = {};         ///< That this entry stands for.
+    std::uint16_t of_origin = 0;  ///< No bool, since all is sent as its bytes.
+    std::uint16_t is_listed = 0;  ///< For these steps.
     Rank lister = 0;
     std::uint32_t run_folder = 0;  ///< An index into the lister's folders_.
-    Step last_step = 0;            ///< That counts: an origin may have gone on.
     Series series = Series::original;
-    std::uint32_t padding = 0;
     friend auto operator<=>(const Found&, const Found&) = default;
   };
 
   Path record_folder(std::uint32_t run_folder) const {
     return record_in(folders_[run_folder].path(context_));
   }
+  void read_lists();
   void examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer);
   void examine(const Found& segment);
+  void add_own(const Found& segment);
   std::vector<SegmentPiece> pieces_of(Rank keeper, Series series, Step through) const;
   std::vector<StepRange> gaps_of(Rank keeper, Series series, std::span<const SegmentPiece> pieces,
                                  Step through) const;
   std::vector<StepRange> outdated_among(std::span<const SegmentPiece> pieces, Step through) const;
-  Digest digest_if_listed_here(const Found& segment, StepRange range) const;
+  Counts count_if_here(const Found& segment, StepRange range) const;
   void copy_piece(const SeriesArchive& archive, const SegmentPiece& piece, Rank keeper) const;
 
   const Context& context_;
   SearchPath folders_;
+  SegmentLists lists_;          // of this site, if its mark is of the newest epoch
+  Epoch newest_mark_ = 0;       // that lists its segments, on any site
+  Step proven_ = 0;             // by that one
   std::vector<Found> damaged_;  // in the sites' own folders
   std::vector<Found> found_;
-  std::vector<SegmentId> ids_;  // of found_, with the steps that count
+  std::vector<SegmentId> ids_;  // of found_: its steps, and in place of the epoch its precedence
 };
 
 }  // namespace spikemux::checkpoint

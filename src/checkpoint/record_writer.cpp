@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "checkpoint/mark.hpp"
 #include "checkpoint/segment.hpp"
@@ -12,14 +13,14 @@ using namespace checkpoint;
 
 class RecordWriter::Impl {
  public:
-  Impl(Disk& disk, const Path& folder, Digest model) : disk_(disk), folder_(folder), model_(model) {
+  Impl(Disk& disk, const Path& folder, StoredRun run) : disk_(disk), folder_(folder), run_(std::move(run)) {
     make_durable_folder(disk, record_in(folder));
     const std::vector<std::string> names = disk.list(record_in(folder));
     if (!parse_all<Mark>(names).empty() || !parse_all<SegmentId>(names).empty() ||
         !parse_all<FolderProbe>(names).empty()) {
       throw InputError(fmt::format("{} already holds a record", folder.string()));
     }
-    ensure_mark(disk, folder);
+    ensure_mark(disk, folder, run_);
   }
 
   void add(std::span<const Spike> spikes, std::span<const Sample> samples) {
@@ -34,7 +35,7 @@ class RecordWriter::Impl {
   void finish(Step last_step) {
     if (last_step < newest_step()) throw UsageError("a record cannot end before its last entry");
     if (last_step > written_) write_through(last_step);
-    put_mark(disk_, folder_, {.held = last_step, .ended = true}, {.label = model_});
+    put_mark(disk_, folder_, {.held = last_step, .ended = true}, {.run = run_, .label = run_.digest});
   }
 
  private:
@@ -61,7 +62,7 @@ class RecordWriter::Impl {
   }
 
   void write_through(Step step) {
-    SegmentWriter segment(disk_, record_in(folder_), {{written_, step}, 0}, model_);
+    SegmentWriter segment(disk_, record_in(folder_), {{written_, step}, 0}, run_);
     spikes_.encoder.flush();
     samples_.encoder.flush();
     segment.append(blocks_);
@@ -74,15 +75,15 @@ class RecordWriter::Impl {
 
   Disk& disk_;
   Path folder_;
-  Digest model_;
+  StoredRun run_;
   Encoding<Spike> spikes_;
   Encoding<Sample> samples_;
   Bytes blocks_;
   Step written_ = 0;
 };
 
-RecordWriter::RecordWriter(Disk& disk, const Path& folder, Digest model)
-    : impl_(std::make_unique<Impl>(disk, folder, model)) {}
+RecordWriter::RecordWriter(Disk& disk, const Path& folder, Digest model, std::uint64_t id)
+    : impl_(std::make_unique<Impl>(disk, folder, StoredRun{id, model})) {}
 RecordWriter::~RecordWriter() = default;
 void RecordWriter::add(std::span<const Spike> spikes, std::span<const Sample> samples) {
   impl_->add(spikes, samples);

@@ -11,12 +11,14 @@
 #include "checkpoint/collect.hpp"
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/commit.hpp"
+#include "checkpoint/earlier_formats.hpp"
 #include "checkpoint/form_choice.hpp"
 #include "checkpoint/mark.hpp"
 #include "checkpoint/one_model.hpp"
 #include "checkpoint/record_fit.hpp"
 #include "checkpoint/replaying.hpp"
 #include "checkpoint/rewrite.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -90,14 +92,14 @@ std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_f
 }
 
 /// Gets the record up to `step` to both keepers: first from segments, then from the tails of the parts.
-SeriesEpochs restore_record(const Context& context, const RecordSurvey& record, Step step,
+SegmentLists restore_record(const Context& context, const RecordSurvey& record, Step step,
                             const CheckpointChoice& choice) {
   remove_unfinished_files(context);
-  if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder);
+  if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder, context.run());
   const StepRange tail_steps = choice.id ? only_in_tails(record, *choice.id, choice.parts) : StepRange();
-  SeriesEpochs epochs = record.restore(step > choice.step() ? step : tail_steps.after);
-  for (RecordEpochs& series : epochs) series.set(tail_steps, context.epoch);
-  Archive archive(context, epochs);
+  SegmentLists lists = record.restore(step > choice.step() ? step : tail_steps.after, choice.step());
+  for (SegmentList& list : lists) list.set(tail_steps, context.epoch);
+  Archive archive(context, lists);
   if (!tail_steps.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : choice.parts.supplied) tails.push_back(PartReader(context.disk, file).tail());
@@ -105,11 +107,8 @@ SeriesEpochs restore_record(const Context& context, const RecordSurvey& record, 
     std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return RecordBlocks{tail}; });
     collect_record(context, archive, tail_steps, sequences);
   }
-  if (context.keeps_record()) {
-    archive.prune(step);
-    archive.compact(choice.step());
-  }
-  return epochs;
+  if (context.keeps_record()) archive.merge_small(choice.step());
+  return lists;
 }
 
 Replayer& replayer_of(Simulation& simulation) {
@@ -211,7 +210,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
             .value_or(first);
   }
   clean_up.make_room(choice, first.id, mark);
-  start.epochs = restore_record(context, record, start.held, choice);
+  start.lists = restore_record(context, record, start.held, choice);
   clean_up.note_loss(choice, mark);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =
@@ -242,9 +241,9 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   const Step reached = last_reached(context, stored, mark);
   if (options.last_step < reached) {
     // The host may go on as if this step were done, so it must be this run's.
-    if (context.leads() &&
-        digest_of_files(context.disk, context.folder).value_or(context.model) != context.model)
-      refuse_other_model(context.folder);
+    if (context.leads())
+      require_own_run(context.run(), stored_run(context.disk, context.folder).value_or(context.run()),
+                      context.folder);
     throw StepPassed(
         fmt::format("the run is saved up to step {}, and cannot end at step {}", reached, options.last_step),
         reached);
@@ -259,8 +258,11 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},
-      start.epochs.front());
+      start.lists);
   remove_probe(context);
+  if (context.keeps_record()) Archive(context, start.lists).remove_needless(start.held);
+  earlier::complete_sample_digest(context, start.counts, start.step);
+  if (start.repeats_from) earlier::complete_sample_digest(context, *start.repeats_from, start.saved);
   const CleanUp clean_up(context, simulation, options, observer);
   clean_up.remove_outdated(start);
   if (first.id && !first.parts.is_safe) restore_first(context, clean_up, first, start);

@@ -22,9 +22,9 @@ struct RecoveryOptions {
 
 struct StartingPoint {
   Step step = 0;
-  Step saved = 0;            ///< Below `step` only for a run that has finished without a checkpoint.
-  Step held = 0;             ///< Of the record. Above `step` if intact spikes are to be simulated again.
-  SeriesEpochs epochs = {};  ///< Of the record up to `held`.
+  Step saved = 0;           ///< Below `step` only for a run that has finished without a checkpoint.
+  Step held = 0;            ///< Of the record. Above `step` if intact spikes are to be simulated again.
+  SegmentLists lists = {};  ///< Of the record up to `held`.
   std::optional<SavedCheckpoint> checkpoint = {};
   Reserve reserve = {};
   Counts counts = {};  ///< This process's share.

@@ -22,7 +22,8 @@ class OwnItems {
     context.disk.make_folder(folder);
     PartWriter& part = scratch_.emplace(context.disk, folder / fmt::format("{}{}", purpose, context.rank()),
                                         context.placement, context.rank(), parts.anchor);
-    part.seal(header_of(context, {step, step}), gather_own_items(context, parts.supplied, part), {});
+    part.seal(header_of(context, {step, step}), context.run(),
+              gather_own_items(context, parts.supplied, part), {});
     reader_.emplace(context.disk, part.output().unfinished_path());
   }
 

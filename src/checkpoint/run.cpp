@@ -9,6 +9,7 @@
 #include "checkpoint/failure.hpp"
 #include "checkpoint/interval_loop.hpp"
 #include "checkpoint/mark.hpp"
+#include "checkpoint/origin.hpp"
 
 namespace spikemux {
 
@@ -92,6 +93,7 @@ class Runner {
     RunResult result = so_far_.result;
     result.recorded_spikes = counts.recorded_spikes;
     result.record_digest = counts.record_digest;
+    result.sample_digest = counts.sample_digest.value();
     result.totals = std::move(counts.totals);
     return result;
   }
@@ -99,8 +101,8 @@ class Runner {
   StartingPoint recover_or_refuse(Context& context) try {
     context.sites = find_sites(context);
     NoticesUnlessOvertaken notices(context, observer_);
-    refuse_earlier_checkpoints(context, model_);
-    remove_unsaved_start(context, with_origin_, model_);
+    refuse_other_runs(context, model_);
+    remove_unsaved_start(context, model_, origins_step_);
     return recover(context, simulation_, recovery_, notices);
   } catch (const Error& error) {
     const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
@@ -112,9 +114,12 @@ class Runner {
     const Epoch epoch = call_.join();
     model_ = simulation_.connect();
     const Placement placement = simulation_.placement().value_or(options_.placement);
-    if (options_.origin) with_origin_.origin = find_origin(communicator_, disk_, *options_.origin);
-    const std::optional<Origin> origin =
-        origin_as_begun(communicator_, disk_, options_, with_origin_.origin, model_);
+    std::optional<Origin> origin;
+    if (options_.origin) {
+      const Origin found = find_origin(communicator_, disk_, *options_.origin);
+      origins_step_ = found.step;
+      origin = origin_as_begun(communicator_, disk_, options_, found, model_);
+    }
     call_.compare(model_, placement, origin ? origin->step : 0);
     if (origin && origin->step > options_.last_step) {
       throw InputError(
@@ -130,7 +135,8 @@ class Runner {
             origin,
             options_.label,
             options_.before_gaps,
-            options_.witness};
+            options_.witness,
+            options_.id};
   }
 
   void announce(const StartingPoint& start) {
@@ -165,11 +171,12 @@ class Runner {
   Communicator& communicator_;
   Disk& disk_;
   const RunOptions& options_;
-  RunOptions with_origin_ = options_;  // as this epoch has found it
+
   RunObserver& observer_;
   TimePoint called_;
   Call call_;
-  Digest model_ = 0;  // from this epoch's connect()
+  Digest model_ = 0;       // from this epoch's connect()
+  Step origins_step_ = 0;  // as this epoch has found it
   RecoveryOptions recovery_;
   RunSoFar so_far_;
   int damages_ = 0;

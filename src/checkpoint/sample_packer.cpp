@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "checkpoint/counts.hpp"
 #include "checkpoint/sample_sort.hpp"
 
 namespace spikemux::checkpoint {
@@ -25,6 +26,7 @@ void SamplePacker::take_from(Simulation& simulation, Interval interval) {
     check_distinct(newest_, portion_);
     newest_ = portion_.back();
     count_ += portion_.size();
+    packed_.sample_digest += digest_of_samples(portion_);
     encoder_.add(portion_);
     packed_.add(encoder_.take());
   }

@@ -10,6 +10,7 @@ namespace spikemux::checkpoint {
 struct PackedEntries {
   std::vector<Bytes> pieces = {};
   std::size_t bytes = 0;
+  Digest sample_digest = 0;
 
   void add(Bytes blocks) {
     bytes += blocks.size();

@@ -65,12 +65,12 @@ Saver::Saver(const Context& context, const StartingPoint& start)
       recoveries_(start.recoveries),
       first_step_(start.step),
       held_at_start_(start.held),
-      epochs_at_start_(start.epochs.front()),
+      lists_at_start_(start.lists),
       saved_step_(start.saved),
       submitted_step_(start.step),
       packed_counts_(start.counts),
       packed_step_(start.step),
-      archive_(context, start.epochs, {start.step, max_step}),
+      archive_(context, start.lists, {start.step, max_step}),
       retention_(context, start.checkpoint, start.reserve),
       collected_step_(start.step),
       settled_step_(start.saved) {
@@ -168,7 +168,8 @@ void Saver::pack_jobs() {
 
 void Saver::add_to_backlog(SaveJob& job) {
   const StepRange range = {std::exchange(packed_step_, job.step), job.step};
-  packed_counts_.add_spikes(job.spikes);
+  packed_counts_.add_entries(job.spikes);
+  packed_counts_.add_sample_digest(job.samples.sample_digest);
   Bytes spikes = pack_checked(std::move(job.spikes), range);
   const std::size_t spike_bytes = spikes.size();
   job.samples.add(std::move(spikes));
@@ -258,13 +259,13 @@ void Saver::commit(Commit commit) {
   };
   if (!await(committer, has_record)) return;
   mark.held = std::max(collected, held_at_start_);
-  RecordEpochs epochs = epochs_at_start_;
-  epochs.set({first_step_, collected}, context_.epoch);
+  SegmentLists lists = lists_at_start_;
+  for (SegmentList& list : lists) list.set({first_step_, collected}, context_.epoch);
 
   const Counts counts = sum_over_processes(context_, commit.counts);
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
-  declare_saved(context_, mark, std::move(epochs));
+  declare_saved(context_, mark, std::move(lists));
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;

@@ -104,7 +104,7 @@ class Saver {
   const std::uint64_t recoveries_;
   const Step first_step_;
   const Step held_at_start_;
-  const RecordEpochs epochs_at_start_;
+  const SegmentLists lists_at_start_;
   std::atomic<Step> saved_step_;
   std::array<std::unique_ptr<Signal>, task_count> signals_;
 

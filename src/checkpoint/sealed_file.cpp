@@ -5,6 +5,8 @@
 #include <array>
 #include <utility>
 
+#include "checkpoint/earlier_formats.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -128,13 +130,14 @@ SealedFile::SealedFile(Disk& disk, Path path, FileKind kind)
 
 std::uint64_t SealedFile::size() const { return body_end_ + description_bytes_ + sizeof(Footer); }
 
-Bytes SealedFile::read_description() const {
+Description SealedFile::read_description() const {
   Bytes description(description_bytes_);
   read_exactly(body_end_, description);
   if (checksum(description, body_end_) != description_checksum_) {
     throw Damage(path_, "its description has a wrong checksum");
   }
-  return description;
+  if (version_ <= earlier::last_version) return earlier::description(std::move(description));
+  return naming_damage(path_, [&] { return decode_description(description, path_); });
 }
 
 void SealedFile::read(std::uint64_t offset, std::uint64_t size, Bytes& into) const {

@@ -4,12 +4,13 @@
 #include <memory>
 #include <string_view>
 
+#include "checkpoint/description.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::checkpoint {
 
-inline constexpr std::uint32_t format_version = 4;
+inline constexpr std::uint32_t format_version = 5;
 inline constexpr std::uint64_t body_offset = 24;
 inline constexpr std::string_view unfinished_suffix = ".tmp";
 
@@ -51,7 +52,7 @@ void make_durable_folder(Disk& disk, const Path& folder);
 /// rest comes.
 void write_and_sync_early(File& file, std::uint64_t offset, ByteView bytes);
 
-/// Writes the prefix, and the description after a body that ends at `body_end`.
+/// Writes the prefix, and the encoded description after a body that ends at `body_end`.
 void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description);
 
 /// A file that gets its name only once its content is synced. Unless published, it is removed.
@@ -85,7 +86,7 @@ class SealedFile {
   std::uint32_t version() const { return version_; }
   std::uint64_t body_end() const { return body_end_; }
   std::uint64_t size() const;
-  Bytes read_description() const;
+  Description read_description() const;
   /// Replaces `into` by a piece of the body.
   void read(std::uint64_t offset, std::uint64_t size, Bytes& into) const;
   /// Any piece of the file, unchecked.

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <queue>
 #include <tuple>
+#include <utility>
 
 namespace spikemux::checkpoint {
 namespace {
@@ -16,9 +17,9 @@ static_assert(sizeof(SegmentDescription) == 24);
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Digest model,
+SegmentWriter::SegmentWriter(Disk& disk, const Path& folder, SegmentId id, StoredRun run,
                              std::span<const Series> series)
-    : disk_(disk), folder_(folder), id_(id), model_(model) {
+    : disk_(disk), folder_(folder), id_(id), run_(std::move(run)) {
   for (const Series each : series) files_.emplace_back(disk, folder / id.name(each));
 }
 
@@ -29,7 +30,8 @@ void SegmentWriter::append(ByteView blocks) {
 
 void SegmentWriter::finish() {
   for (NewFile& each : files_) {
-    seal(each.file(), FileKind::segment, end_, bytes_of(SegmentDescription{id_, model_}));
+    seal(each.file(), FileKind::segment, end_,
+         encode_description(bytes_of(SegmentDescription{id_, run_.digest}), run_));
     each.publish();
   }
   disk_.sync_folder(folder_);
@@ -39,10 +41,12 @@ SegmentReader::SegmentReader(Disk& disk, const Path& folder, SegmentId id, Serie
     : file_(disk, folder / id.name(series), FileKind::segment),
       last_step_(id.range.last),
       passed_{id.range.after, id.range.after} {
-  const auto description = naming_damage(
-      file_.path(), [&] { return ByteReader(file_.read_description()).get<SegmentDescription>(); });
-  if (description.id != id) throw Damage(file_.path(), "it holds other steps than its name says");
-  model_ = description.model;
+  const Description description = file_.read_description();
+  const auto fixed =
+      naming_damage(file_.path(), [&] { return ByteReader(description.fixed).get<SegmentDescription>(); });
+  if (fixed.id != id) throw Damage(file_.path(), "it holds other steps than its name says");
+  run_ = description.run;
+  run_.digest = fixed.model;
 }
 
 template <class Entry>

@@ -14,9 +14,8 @@ namespace spikemux::checkpoint {
 
 class SegmentWriter {
  public:
-  /// `folder` is a record's. `model` is the digest from Simulation::connect. It writes one file for each
-  /// series.
-  SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Digest model,
+  /// `folder` is a record's. It writes one file for each series.
+  SegmentWriter(Disk& disk, const Path& folder, SegmentId id, StoredRun run,
                 std::span<const Series> series = std::array{Series::original});
 
   void append(ByteView blocks);
@@ -27,7 +26,7 @@ class SegmentWriter {
   Disk& disk_;
   Path folder_;
   SegmentId id_;
-  Digest model_;
+  StoredRun run_;
   std::deque<NewFile> files_;
   std::uint64_t end_ = body_offset;
 };
@@ -37,7 +36,7 @@ class SegmentReader {
  public:
   SegmentReader(Disk& disk, const Path& folder, SegmentId id, Series series = Series::original);
 
-  Digest model() const { return model_; }
+  const StoredRun& run() const { return run_; }
   const SealedFile& file() const { return file_; }
   /// The next spikes or samples in `range`, valid until the next call; spikes as whole steps. Empty at the
   /// end. It passes over the other kind.
@@ -53,7 +52,7 @@ class SegmentReader {
   SealedFile file_;
   Step last_step_;
   std::array<Step, 2> passed_;  // no later block has spikes, or samples, up to this step
-  Digest model_ = 0;
+  StoredRun run_;
   std::uint64_t offset_ = body_offset;
   Bytes buffer_;
   std::tuple<std::vector<Spike>, std::vector<Sample>> entries_;

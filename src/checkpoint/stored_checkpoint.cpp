@@ -7,10 +7,10 @@
 #include <utility>
 
 #include "checkpoint/mark.hpp"
-#include "checkpoint/one_model.hpp"
+
 #include "checkpoint/part.hpp"
 #include "checkpoint/spike_log.hpp"
-#include "checkpoint/summary.hpp"
+
 #include "spikemux/record.hpp"
 
 namespace spikemux {
@@ -203,7 +203,7 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
   // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
   for (Step saved = last_saved_step(disk, folder);;) {
     if (saved == 0) refuse_as_unsaved(disk, folder);
-    const RunFiles run{folder, digest_of_files(disk, folder).value_or(0)};
+    const RunFiles run{folder, model_of_files(disk, folder).value_or(0)};
     // It may outrun every look at the mark. So a later checkpoint is opened first, and then found saved.
     std::vector<CheckpointId> ids = candidates(disk, folder, {saved, max_step});
     std::ranges::stable_sort(ids, {}, &CheckpointId::step);
@@ -219,21 +219,12 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
   }
 }
 
-Origin origin_in(Disk& disk, const Path& folder) {
-  digest_of_files(disk, folder);  // to refuse a mixture
-  const Step saved = last_saved_step(disk, folder);
-  for (const CheckpointId& id : candidates(disk, folder, {saved, saved})) {
-    const Path parts = checkpoints_in(folder) / id.name();
-    for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
-      try {
-        Origin origin{folder, saved, PartReader(disk, parts / name.name()).header().model};
-        origin.unsaved_end = unsaved_end_in(disk, origin);
-        return origin;
-      } catch (const Damage&) {  // another part will do
-      }
-    }
+StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, Step step) {
+  const RunFiles run{folder, model_of_files(disk, folder).value_or(0)};
+  for (const CheckpointId& id : candidates(disk, folder, {step, step})) {
+    if (std::optional<StoredCheckpoint> stored = try_to_open(disk, run, id)) return std::move(*stored);
   }
-  throw InputError(fmt::format("{} holds no intact saved checkpoint", folder.string()));
+  throw InputError(fmt::format("{} holds no complete checkpoint of step {}", folder.string(), step));
 }
 
 }  // namespace spikemux

@@ -14,7 +14,7 @@ struct Stored {
 
 void add_files(Disk& disk, const Path& folder, std::map<Epoch, std::vector<Stored>>& by_epoch) {
   const std::vector<std::string> names = list_record(disk, folder);
-  const std::optional<Mark> newest = newest_mark(disk, folder, names);
+  const std::optional<MarkFile> newest = newest_mark_file(disk, folder, names);
   for (const std::string& name : names) {
     const Path path = record_in(folder) / name;
     if (const auto id = SegmentId::parse(name))
@@ -22,7 +22,7 @@ void add_files(Disk& disk, const Path& folder, std::map<Epoch, std::vector<Store
     if (const auto id = SummaryId::parse(name))
       by_epoch[id->epoch].push_back({id->step, FileKind::summary, path});
     // The files of a mark's steps may be on other machines.
-    if (const auto mark = Mark::parse(name); mark && mark == newest)
+    if (const auto mark = Mark::parse(name); newest && mark == newest->mark)
       by_epoch[mark->epoch].push_back({mark->reached(), FileKind::mark, path});
   }
   for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) {

@@ -3,6 +3,7 @@
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/one_model.hpp"
 #include "checkpoint/sealed_file.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -12,9 +13,11 @@ Bytes read_summary(const Context& context, const Path& folder, Step step) {
   for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {
     if (id.step != step) continue;
     try {
-      const Bytes bytes = SealedFile(context.disk, folder / id.name(), FileKind::summary).read_description();
-      ByteReader input(bytes);
-      if (input.get<Digest>() != context.model || input.get<Step>() != step) continue;
+      Description description =
+          SealedFile(context.disk, folder / id.name(), FileKind::summary).read_description();
+      ByteReader input(description.fixed);
+      description.run.digest = input.get<Digest>();
+      if (!is_same_run(description.run, context.run()) || input.get<Step>() != step) continue;
       return {input.rest().begin(), input.rest().end()};
     } catch (const FormatError&) {  // the run can compute it again
     }
@@ -24,11 +27,10 @@ Bytes read_summary(const Context& context, const Path& folder, Step step) {
 
 /// One that cannot be read belongs with the other files of its folder.
 bool may_be_of(Digest model, Disk& disk, const Path& run_folder, const SummaryId& id) try {
-  const Bytes bytes =
-      SealedFile(disk, record_in(run_folder) / id.name(), FileKind::summary).read_description();
-  return ByteReader(bytes).get<Digest>() == model;
+  const SealedFile file(disk, record_in(run_folder) / id.name(), FileKind::summary);
+  return ByteReader(file.read_description().fixed).get<Digest>() == model;
 } catch (const FormatError&) {
-  return digest_of_files(disk, run_folder).value_or(model) == model;
+  return model_of_files(disk, run_folder).value_or(model) == model;
 }
 
 }  // namespace
@@ -42,7 +44,7 @@ void put_summary(const Context& context, Step step, const Counts& counts) {
   output.raw(counts.to_bytes());
   for (const Series series : context.kept_series()) {
     NewFile file(context.disk, folder / SummaryId{step, context.epoch, series == Series::copy}.name());
-    seal(file.file(), FileKind::summary, body_offset, description);
+    seal(file.file(), FileKind::summary, body_offset, encode_description(description, context.run()));
     file.publish();
   }
   for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {

@@ -6,6 +6,7 @@
 #include "checkpoint/one_model.hpp"
 #include "checkpoint/part.hpp"
 #include "checkpoint/segment.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -15,8 +16,8 @@ using Check = std::function<bool(const Path& file)>;
 
 class Intake {
  public:
-  Intake(Disk& disk, Path folder, Path other, std::optional<Digest> model)
-      : disk_(disk), folder_(std::move(folder)), other_(std::move(other)), model_(model) {}
+  Intake(Disk& disk, Path folder, Path other, std::optional<StoredRun> run)
+      : disk_(disk), folder_(std::move(folder)), other_(std::move(other)), run_(std::move(run)) {}
 
   void take_segments() {
     const std::vector<std::string> names = disk_.list(record_in(other_));
@@ -25,7 +26,7 @@ class Intake {
         take(record_in({}) / id.name(series), [&](const Path& file) {
           SegmentReader segment(disk_, file.parent_path(), id, series);
           segment.verify();
-          return segment.model() == model_;
+          return is_ours(segment.run());
         });
       }
     }
@@ -40,7 +41,7 @@ class Intake {
           if (part.header().checkpoint != id || part.header().part != name.part)
             throw Damage(file, "it holds another part than its name says");
           part.verify();
-          return part.header().model == model_;
+          return is_ours(part.run());
         });
       }
     }
@@ -57,9 +58,12 @@ class Intake {
   TakenIn result() && { return std::move(result_); }
 
  private:
+  bool is_ours(const StoredRun& run) const { return run_ && is_same_run(*run_, run); }
+
   Check has_description(FileKind kind) const {
-    return
-        [this, kind](const Path& file) { return !SealedFile(disk_, file, kind).read_description().empty(); };
+    return [this, kind](const Path& file) {
+      return !SealedFile(disk_, file, kind).read_description().fixed.empty();
+    };
   }
 
   /// `name` is relative to both folders.
@@ -102,7 +106,7 @@ class Intake {
   Disk& disk_;
   Path folder_;
   Path other_;
-  std::optional<Digest> model_;
+  std::optional<StoredRun> run_;
   TakenIn result_;
 };
 
@@ -111,10 +115,10 @@ class Intake {
 
 spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& other, Kinship kinship) {
   using namespace checkpoint;
-  const std::optional<Digest> own = digest_of_files(disk, folder);
-  const std::optional<Digest> theirs = digest_of_files(disk, other);
-  if (kinship == Kinship::unknown && (!own || own != theirs)) return {};
-  if (own && theirs && own != theirs) refuse_other_model(other);
+  const std::optional<StoredRun> own = stored_run(disk, folder);
+  const std::optional<StoredRun> theirs = stored_run(disk, other);
+  if (kinship == Kinship::unknown && !(own && theirs && is_same_run(*own, *theirs))) return {};
+  if (own && theirs) require_own_run(*own, *theirs, other);
   Intake intake(disk, folder, other, own ? own : theirs);
   intake.take_segments();
   for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) intake.take_states(kind);

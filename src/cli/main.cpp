@@ -140,6 +140,11 @@ class CommandLine {
         ->type_name("KEY,...")
         ->allow_extra_args(false)
         ->delimiter(',');
+    branch
+        .add_option("--from-step", request_.from_step,
+                    "The origin's last saved step, if a crash has left that open")
+        ->type_name("STEP")
+        ->check(CLI::Range(Step{1}, max_step).description(""));
     branch.add_flag("--allow-no-effect", request_.allows_no_effect, "Accept changes that can have no effect");
 
     for (CLI::App* each : {&run, &resume, &branch}) {

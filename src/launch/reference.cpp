@@ -41,7 +41,7 @@ class ReferenceWatch {
 
 Report reference_report(const Job& job, StatusFile& status) {
   const auto disk = make_guarded_disk(job.folder, job.check_folder);
-  RecordWriter record(*disk, job.folder, label_of(job.manifest));
+  RecordWriter record(*disk, job.folder, label_of(job.manifest), job.manifest.run);
   ReferenceWatch watch(job.model, status);
   RunResult result;
   const bool audit = job.settings.engine.audit;
@@ -50,6 +50,7 @@ Report reference_report(const Job& job, StatusFile& status) {
         record.add(spikes, samples);
         result.recorded_spikes += spikes.size();
         for (const Spike spike : spikes) result.record_digest += digest_of(spike);
+        for (const Sample& sample : samples) result.sample_digest += digest_of(sample);
         watch.on_step(step);
       });
   record.finish(job.model.last_step);

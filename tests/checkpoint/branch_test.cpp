@@ -1,5 +1,4 @@
 // Runs that begin with another run's state and record.
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -96,18 +95,17 @@ TEST_F(Branch, GoesOnIfItsOriginsOnlyDiskIsOlderThanItsFirstStep) {
   EXPECT_EQ(finish(2, 2, 160).result.first_step, 130U);
 }
 
-// Expected to fail: bug 454.
 TEST_F(Branch, GoesOnIfItsOriginsOnlyDiskIsLost) {
   finish(2, 1, 53);
   branch_off();
-  const auto kept = origin_on;
+
   origin_on = [this](Machine machine) { return Origin{origins_folder(machine)}; };
   finish(2, 2, 130);
   for (const Path& lost : {origins_folder(0), folder(0)}) std::filesystem::remove_all(lost);
   folder_of = [](Machine) { return 11; };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_all(1, 1, 160)[0].error, ""), "no intact saved");
-
-  origin_on = kept;
+  ++model.kicked_from;
+  EXPECT_EQ(run_all(1, 1, 160)[0].status, 2);
+  --model.kicked_from;
   EXPECT_EQ(finish(1, 1, 160).result.first_step, 130U);
 }
 

@@ -2,7 +2,9 @@
 #include <random>
 
 #include "checkpoint/read_anything.hpp"
+#include "checkpoint/sealed_file.hpp"
 #include "checkpoint/toy_run.hpp"
+#include "spikemux/stored_checkpoint.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -53,6 +55,104 @@ TEST_F(Formats, AVersionOneRunCanBeReadAndResumed) {
   const Outcome outcome = finish(3, 1, 60);
   EXPECT_EQ(outcome.result.first_step, 33U);
   EXPECT_EQ(outcome.notices, "");
+}
+
+/// Each holds a run that was saved at step 40 and has finished at 50 without a checkpoint, in the folder 0,
+/// and its branch from step 40 to 70 on two machines, in the folders 1 and 2.
+class StoredVersion : public Formats, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  StoredVersion() {
+    model.first_sampled_step = 1;
+    std::filesystem::copy(version_one().parent_path() / std::to_string(GetParam()), scratch.path(),
+                          std::filesystem::copy_options::recursive);
+  }
+
+  void turn_to_the_branch() {
+    origin_on = [origin = folder()](Machine) { return Origin{origin}; };
+    folder_of = [](Machine machine) { return 1 + machine; };
+    model.kicked_from = 41;
+  }
+};
+
+TEST_P(StoredVersion, IsReadWhole) {
+  for (const Step last_step : {50U, 70U}) {
+    EXPECT_EQ(format_of_mark(disk, folder()), GetParam());
+    EXPECT_EQ(read_record(folder()), simulate_plainly(model, last_step).record);
+    EXPECT_TRUE(read_samples(folder()) == simulate_plainly(model, last_step).samples);
+    turn_to_the_branch();
+  }
+  EXPECT_EQ(open_checkpoint(disk, folder()).step, 70U);
+}
+
+TEST_P(StoredVersion, GivesTheResultOfARunThatHasFinishedWithoutACheckpoint) {
+  policy.when = When::never;
+  EXPECT_EQ(finish(3, 1, 50).result.first_step, 50U);
+  needs_final_state = true;
+  EXPECT_EQ(finish(2, 1, 50).result.first_step, 40U);
+}
+
+TEST_P(StoredVersion, KeepsABranchsFirstStepThoughItsOriginHasGoneOn) {
+  EXPECT_EQ(finish(3, 1, 90).result.first_step, 40U);
+  turn_to_the_branch();
+  const Outcome outcome = finish(3, 2, 80);
+  EXPECT_EQ(outcome.result.first_step, 70U);
+  EXPECT_EQ(outcome.notices, "");
+
+  // From here on its files say so, beside those that it had.
+  EXPECT_EQ(stored_run(disk, folder()).value().origin.value().step, 40U);
+  std::filesystem::remove_all(scratch.path() / "0");
+  std::filesystem::remove_all(folder());
+  EXPECT_EQ(finish(2, 2, 100).result.first_step, 80U);
+}
+
+TEST_P(StoredVersion, IsAnOrigin) {
+  origin_on = [origin = folder()](Machine) { return Origin{origin, 40}; };
+  folder_of = [](Machine) { return 3; };
+  model.kicked_from = 41;
+  EXPECT_EQ(finish(3, 1, 40).result.first_step, 40U);
+  EXPECT_EQ(finish(3, 1, 60).result.first_step, 40U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, StoredVersion, testing::Values(4, 5));
+
+/// Seals the file again, with one more field.
+void add_field(const Path& path, std::uint64_t tag) {
+  const Bytes bytes = content_of(path);
+  const ByteView content = ByteView(bytes).first(bytes.size() - 2 * sizeof(std::uint64_t));
+  const auto body_end = ByteReader(ByteView(bytes).subspan(content.size())).get<std::uint64_t>();
+  const auto kind = ByteReader(content.subspan(12)).get<FileKind>();
+  Bytes description;
+  ByteWriter(description).raw(content.subspan(body_end));
+  ByteWriter(description).varint(tag);
+  ByteWriter(description).array(std::string("of a later version"));
+  const auto disk = make_system_disk();
+  disk->remove(path);
+  const auto file = disk->create(path);
+  file->write(0, content.first(body_end));
+  seal(*file, kind, body_end, description);
+}
+
+TEST_F(Formats, AnUnknownFieldIsSkippedOrRefusedAsItsTagSays) {
+  for (unsigned run = 0; const char* kind : {".state", ".spikes", ".summary", ".ended"}) {
+    SCOPED_TRACE(kind);
+    folder_of = [&run](Machine) { return run; };
+    ++run;
+    policy.when = When::periodic;
+    finish(1, 1, 20);
+    policy.when = When::never;
+    finish(1, 1, 30);
+    for (const Path& file : files_in(folder(), kind)) add_field(file, 1000);
+    const Outcome outcome = finish(1, 1, 30);
+    EXPECT_EQ(outcome.result.first_step, 30U);
+    EXPECT_EQ(outcome.notices, "");
+
+    for (const Path& file : files_in(folder(), kind)) add_field(file, 1001);
+    const std::vector<Path> files = files_in(folder(), kind);
+    const Outcome refused = run_all(1, 1, 30)[0];
+    EXPECT_EQ(refused.status, 2);
+    EXPECT_THAT(refused.error, testing::HasSubstr("only a later spikemux reads"));
+    EXPECT_EQ(files_in(folder(), kind), files);
+  }
 }
 
 TEST_F(Formats, EveryFlippedBitAndEveryTruncationIsNoticed) {

@@ -32,7 +32,7 @@ TEST_F(Part, TakesAndGivesItemsOnManyWorkersAtOnce) {
   };
   PartWriter writer(*disk, path, Placement::round_robin(sources, 2), 1);
   for_each_odd_source([&](SourceId id) { writer.add(id, item_of(id)); });
-  writer.seal({.checkpoint = {}, .sources = sources}, {}, {});
+  writer.seal({.checkpoint = {}, .sources = sources}, {}, {}, {});
   writer.output().publish();
 
   PartReader reader(*disk, path);
@@ -51,7 +51,7 @@ TEST_F(Part, TakesUnderEightBytesBesideASmallItem) {
   const Bytes item(70);
   PartWriter writer(*disk, path, Placement::round_robin(256 * items, 256), 0);
   for (SourceId i = 0; i < items; ++i) writer.add(256 * i, item);
-  writer.seal({}, {}, {});
+  writer.seal({}, {}, {}, {});
   EXPECT_LT(writer.output().file().size(), items * (item.size() + 8));
 }
 
@@ -62,7 +62,7 @@ TEST_F(Part, RefusesForeignRepeatedAndMissingItemsAndLeavesNoFile) {
     EXPECT_THROW(writer.add(1, {}), UsageError);
     EXPECT_THROW(writer.add(2, {}), UsageError);
     EXPECT_THROW(writer.add(5, {}), UsageError);
-    EXPECT_THROW(writer.seal({}, {}, {}), UsageError);
+    EXPECT_THROW(writer.seal({}, {}, {}, {}), UsageError);
   }
   EXPECT_TRUE(disk->list(scratch.path()).empty());
 }

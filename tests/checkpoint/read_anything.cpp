@@ -91,7 +91,7 @@ std::optional<Bytes> read_as_block(ByteView input) {
 
     OneFileDisk disk;
     const SegmentId id = {{0, max_step}, 1};
-    SegmentWriter segment(disk, {}, id, 0);
+    SegmentWriter segment(disk, {}, id, {});
     segment.append(bytes_of(header));
     segment.append(fields.rest());
     segment.finish();

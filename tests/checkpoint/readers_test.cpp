@@ -64,7 +64,7 @@ TEST_F(Readers, KeepACheckpointOfManyPartsThatTheRunRemoves) {
   for (Rank rank = 0; rank < saved.parts; ++rank) {
     checkpoint::PartWriter part(disk, parts / checkpoint::PartName{rank}.name(), placement, rank);
     part.add(rank, bytes_of(rank));
-    part.seal({.checkpoint = saved, .part = rank, .sources = saved.parts}, {}, {});
+    part.seal({.checkpoint = saved, .part = rank, .sources = saved.parts}, {}, {}, {});
     part.output().publish();
   }
   checkpoint::put_mark(disk, folder(), {.epoch = saved.epoch, .saved = saved.step});

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "checkpoint/mark.hpp"
 #include "checkpoint/scratch.hpp"
 #include "checkpoint/segment.hpp"
 #include "checkpoint/spike_merge.hpp"
@@ -92,10 +93,11 @@ TEST_F(Record, GivesEachSampleOnceIfItsSegmentIsReplacedWithinAStep) {
   std::span<const Sample> batch = reader.next_samples();
   ASSERT_LT(batch.size(), samples.size() / 2);
 
-  SegmentWriter replacement(*disk, first.parent_path(), {{0, 9}, 1}, 0);
+  SegmentWriter replacement(*disk, first.parent_path(), {{0, 9}, 1}, {});
   replacement.append(pack<Sample>({samples.begin(), samples.begin() + 100}));
   replacement.append(pack<Sample>({samples.begin() + 100, samples.end()}));
   replacement.finish();
+  put_mark(*disk, folder, {.epoch = 1, .held = 9, .ended = true});
   std::filesystem::resize_file(first, 0);  // as a file server shows a removed file to its reader
 
   std::vector<Sample> read;

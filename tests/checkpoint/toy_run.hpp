@@ -58,11 +58,14 @@ class ToyRun : public testing::Test {
   Outcome finish(Rank processes, Machine machines, Step last_step) {
     const std::vector<Outcome> outcomes = run_all(processes, machines, last_step);
     const Expected expected = simulate_plainly(model, last_step);
+    Digest sample_digest = 0;
+    for (const Sample& sample : expected.samples) sample_digest += digest_of(sample);
     for (const Outcome& outcome : outcomes) {
       EXPECT_EQ(outcome.error, "");
       EXPECT_TRUE(outcome.result.finished);
       EXPECT_EQ(outcome.result.recorded_spikes, expected.record.size());
       EXPECT_EQ(outcome.result.record_digest, expected.record_digest);
+      EXPECT_EQ(outcome.result.sample_digest, sample_digest);
       if (last_step > 0) {
         EXPECT_EQ(outcome.result.totals, expected.totals);
       }
@@ -93,6 +96,7 @@ class ToyRun : public testing::Test {
   };
   std::function<std::optional<Origin>(Machine)> origin_on = [](Machine) { return std::nullopt; };
   std::vector<Machine> before_gaps;
+  std::uint64_t id = 0;
   bool needs_final_state = false;  // as for the program
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
   std::function<void(Communicator&)> before_run = [](Communicator&) {};
@@ -145,7 +149,9 @@ class ToyRun : public testing::Test {
                              true,
                              model.seed,
                              before_gaps,
-                             needs_final_state};
+                             needs_final_state,
+                             nullptr,
+                             id};
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);

@@ -185,7 +185,7 @@ class Lab(contextlib.ExitStack):
             duration = report["options"]["duration"]
             self.call("reference", model, "--out", reference, "--duration", duration, "--audit")
         expected = self.report(reference)
-        for key in ("last_step", "spikes", "synapses", "synaptic_events", "record_digest"):
+        for key in ("last_step", "spikes", "synapses", "synaptic_events", "record_digest", "sample_digest"):
             assert report[key] == expected[key], key
         if self.audit or report["options"]["audit"] == "on":
             assert report["delivery_digest"] == expected["delivery_digest"]

@@ -79,10 +79,9 @@ def test_a_rescale_is_judged_by_the_latest_folder_of_the_origin(lab):
     assert lab.report()["first_step"] == 800
 
 
-@needs_gates
-@pytest.mark.xfail(reason="bug 318: only a mark tells a branch its first step", strict=True)
-def test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked(lab, monkeypatch):
-    cluster, gates = Cluster(lab, 2), Gates(lab, monkeypatch)
+def crash_between_the_marks(cluster, gates):
+    """Gives the steps that the first disk and the second have marked."""
+    lab = cluster.lab
     cluster.folders = ["warm0", "warm1"]
     runs = cluster.start_endless(2)
     with gates.closed("sync", "warm1/record/saved") as reached:
@@ -93,11 +92,48 @@ def test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked(lab, monkeyp
             signal_all(run, signal.SIGKILL)
         ends(runs)
         until(lambda: all(map(is_gone, ranks)))
-    saved, end = lab.status("warm0")["last_saved_step"], lab.soon("warm0")
-    shutil.rmtree(lab.path / "warm0")
     cluster.folders = ["run", "disk1"]
+    return [lab.status(f"warm{each}")["last_saved_step"] for each in cluster.all]
+
+
+def first_step_of(lab, folder):
+    return json.loads((lab.path / folder / "run.json").read_text())["origin"]["step"]
+
+
+@needs_gates
+def test_a_branch_asks_for_a_step_that_only_a_lost_disk_may_have_marked(lab, monkeypatch):
+    cluster = Cluster(lab, 2)
+    saved, earlier = crash_between_the_marks(cluster, Gates(lab, monkeypatch))
+    end = lab.soon("warm0")
+    shutil.rmtree(lab.path / "warm0")
+    refused = [branch(cluster, each, f"warm{each}", *end) for each in cluster.all]
+    assert ends(refused) == [2, 2]
+    assert all(f"--from-step {earlier} or --from-step {saved}" in each.log for each in refused)
+    assert not any((lab.path / folder).exists() for folder in cluster.folders)
+
+    alone = ("branch", "warm1", "--hosts", "localhost", *end, "--out")
+    assert f"--from-step {saved}" in lab.call(*alone, "alone", expect=2).stderr
+    for wrong, words in ((earlier - 1, "is saved up to"), (saved + 1, "no complete checkpoint")):
+        assert words in lab.call(*alone, "alone", "--from-step", wrong, expect=2).stderr
+    lab.call(*alone, "alone", "--from-step", earlier)
+    assert first_step_of(lab, "alone") == earlier
+    assert "begins at step" in lab.call(*alone, "alone", "--resume", "--from-step", saved, expect=2).stderr
+    lab.call(*alone, "alone", "--resume")
+
+    assert ends(
+        [branch(cluster, each, f"warm{each}", *end, "--from-step", saved) for each in cluster.all]
+    ) == [0, 0]
+    assert first_step_of(lab, "run") == saved
+    lab.check()
+
+
+@needs_gates
+def test_a_branch_is_sure_of_a_step_that_any_disk_has_marked(lab, monkeypatch):
+    cluster = Cluster(lab, 2)
+    saved, _ = crash_between_the_marks(cluster, Gates(lab, monkeypatch))
+    end = lab.soon("warm0")
     assert ends([branch(cluster, each, f"warm{each}", *end) for each in cluster.all]) == [0, 0]
-    assert json.loads((lab.path / "run/run.json").read_text())["origin"]["step"] == saved
+    assert first_step_of(lab, "run") == saved
 
 
 def gather_in_an_old_folder(cluster, every):

@@ -65,11 +65,11 @@ def refusals(client: Client) -> Claims:
 
 
 def later_format(client: Client) -> Claims:
-    """The newest checkpoint gets the header of format 5, with the checksum that belongs to it."""
+    """The newest checkpoint gets the header of format 6, with the checksum that belongs to it."""
     client.do(f"{RUN} --out run")
     checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     checksum.restype, checksum.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
-    header = struct.pack("<8sII", b"spikemux", 5, 1)
+    header = struct.pack("<8sII", b"spikemux", 6, 1)
     files = client.stored("run")
     with client.stored("run", "*.state")[-1].open("r+b") as part:
         part.write(header + struct.pack("<Q", checksum(header, len(header))))

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "spikemux/hubs.hpp"
+#include "spikemux/take_in.hpp"
 
 namespace spikemux::simulation {
 namespace {
@@ -89,7 +90,9 @@ void Cluster::move_to(Machine machines) {
   for (; places_.size() > machines; places_.pop_back()) {
     if (has_shared_disk_) continue;
     const Path copy = Path(run_folder) / fmt::format("from-{}", places_.back().computer);
-    places_[chance_.below(machines)].volume->import(*places_.back().volume, run_folder, copy);
+    const std::shared_ptr<Volume> volume = places_[chance_.below(machines)].volume;
+    volume->import(*places_.back().volume, run_folder, copy);
+    take_in(*make_disk(volume, 0, nullptr), run_folder, copy);
   }
   while (places_.size() < machines) places_.push_back(new_place());
   note_change_of_disks();

@@ -77,7 +77,8 @@ class RankRun {
                              label_of(job_.manifest),
                              job_.before_gaps,
                              /*needs_final_state=*/false,
-                             job_.witness.get()};
+                             job_.witness.get(),
+                             job_.manifest.run};
     RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;

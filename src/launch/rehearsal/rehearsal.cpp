@@ -142,7 +142,7 @@ Report report_on(RehearsedRank& rehearsed, const RehearsalRequest& request, Rank
   Report report = report_of_one(request.layout.machines, request.model, request.options,
                                 {run.result, run.stats, rehearsed.build, run.sent, run.interval_times,
                                  request.layout.workers, rehearsed.binding.holds()});
-  for (const char* key : {"record_digest", "delivery_digest"}) report.erase(key);
+  for (const char* key : {"record_digest", "sample_digest", "delivery_digest"}) report.erase(key);
   report["total_peak_rss_bytes"] = report["memory_bytes"]["peak_rss"] =
       bare_bytes + (peak_rss_bytes() - bare_bytes) / ranks;
   report["rehearsal"] = std::move(forecasts);

@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "launch/folder/earlier_results.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
@@ -93,7 +95,8 @@ bool is_origin(const Path& folder, const Manifest& branch) {
   const bool is_in_place = is_origins_place(folder, branch);
   try {
     const Origin found = origin_in(*make_system_disk(), folder);
-    return found.model == origin.model && (is_in_place || found.step == origin.step);
+    return found.model == origin.model &&
+           (is_in_place || found.step == origin.step || found.doubtful_step == origin.step);
   } catch (const Error&) {
     return is_in_place;
   }
@@ -101,7 +104,9 @@ bool is_origin(const Path& folder, const Manifest& branch) {
 
 }  // namespace
 
-std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members, Reservation& reservation) {
+std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank members,
+                                               Reservation& reservation) {
+  const Path& folder = request.origin.value();
   const auto read_state = [&] {
     if (!has_manifest(folder))
       throw InputError(folder.string() + " holds no run to branch from" + how_to_mend(folder));
@@ -117,7 +122,7 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members,
     const Manifest manifest = intact_manifest(folder);
     auto point = std::make_unique<BranchPoint>(folder, manifest);
     point->doubt_ = doubt_about_duration(folder, manifest);
-    point->find_last_step(members);
+    point->find_last_step(request, members, reservation);
     return point;
   };
   auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
@@ -125,16 +130,35 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members,
   return point;
 }
 
-void BranchPoint::find_last_step(Rank members) {
+void BranchPoint::find_last_step(const Request& request, Rank members, Reservation& reservation) {
   const Step last_step = stored_.model().last_step;
   if (last_step == 0) return;
   const auto disk = make_system_disk();
   require_own_label(folder_);
   require_saved_end(folder_, manifest_, last_step);
-  // To refuse before the build if a part is missing.
+  if (const std::optional<Step> step = request.from_step) {
+    if (const Step saved = last_saved_step(*disk, folder_); *step < saved)
+      throw InputError(fmt::format("{} is saved up to step {}, which is after --from-step {}",
+                                   folder_.string(), saved, *step));
+    const std::optional<Digest> model = model_of_files(*disk, folder_);
+    if (!model) throw InputError(folder_.string() + " holds no intact saved checkpoint");
+    // To refuse before the build if a part is missing.
+    if (members == 1) open_checkpoint(*disk, folder_, *step);
+    origin_ = Origin{absolute(folder_), *step, *model};
+    return;
+  }
   if (members == 1) open_checkpoint(*disk, folder_);
   origin_ = origin_in(*disk, folder_);
   origin_->folder = absolute(folder_);
+  const Step later = std::exchange(origin_->doubtful_step, 0);
+  if (later == 0) return;
+  const std::string question = fmt::format(
+      "the run in {0} crashed while it saved step {2} on several disks, so its last saved step is {1} or "
+      "{2}; "
+      "give --from-step {1} or --from-step {2}, or first resume and stop it",
+      folder_.string(), origin_->step, later);
+  if (members == 1) throw InputError(question);
+  reservation = {question, later - 1};
 }
 
 Options BranchPoint::complete(Request& request, Rank members) const {
@@ -206,6 +230,13 @@ Digest BranchPoint::restarts(const Request& request) const {
   sim::Restarts restarts = {request.overrides.inheritance.value().restarts, {}};
   if (const auto& before = stored_.model().origin) restarts.of_origin = before->restarts;
   return restarts.digest();
+}
+
+void require_first_step(const Request& request, const Manifest& branch) {
+  const Step step = branch.origin.value_or(Origin()).step;
+  if (request.from_step.value_or(step) == step) return;
+  throw InputError(fmt::format("the branch in {} begins at step {}, not at --from-step {}",
+                               request.folder.string(), step, request.from_step.value()));
 }
 
 std::optional<std::string> check_stored_branch(Request request, const Manifest& manifest) {

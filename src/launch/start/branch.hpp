@@ -17,8 +17,9 @@ class BranchPoint {
  public:
   /// Only reads the folder. Throws InputError if the run is alive, or its last step is not saved. Returns
   /// null if the folder is missing or damaged, and other `members` of the command may make up for that. It
-  /// then notes how far the folder shows that the run has come.
-  static std::unique_ptr<BranchPoint> open(const Path& folder, Rank members, Reservation& reservation);
+  /// then notes how far the folder shows that the run has come, and likewise how far another disk may have
+  /// saved it.
+  static std::unique_ptr<BranchPoint> open(const Request& request, Rank members, Reservation& reservation);
 
   BranchPoint(const Path& folder, Manifest manifest)
       : folder_(folder), manifest_(std::move(manifest)), stored_(folder, manifest_) {}
@@ -41,7 +42,7 @@ class BranchPoint {
   void pass_on(Manifest& branch, bool accepts_earlier_results) const;
 
  private:
-  void find_last_step(Rank members);
+  void find_last_step(const Request& request, Rank members, Reservation& reservation);
 
   Path folder_;
   Manifest manifest_;
@@ -49,6 +50,9 @@ class BranchPoint {
   std::optional<Origin> origin_;
   std::string doubt_;  ///< About the duration that the origin passes on.
 };
+
+/// Throws InputError if the request names another first step than the branch has.
+void require_first_step(const Request& request, const Manifest& branch);
 
 /// Throws InputError unless the run in the request's folder, whose copy of the model is intact, is the branch
 /// that the request describes. The origin need not be there any more. Returns the duration, if the request's

@@ -18,6 +18,7 @@ struct Request {
   std::optional<Path> model_file;  ///< Empty to resume, or to branch with the same model.
   sim::ModelOverrides overrides;   ///< But for the duration, which is one of the options.
   std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
+  std::optional<Step> from_step;   ///< The origin's last saved step, where its files leave that open.
   bool resume_if_started = false;
   bool allows_no_effect = false;  ///< Of a branch's changes.
   bool accepts_earlier_results = false;

@@ -255,6 +255,7 @@ bool Session::has_gone_on(const Manifest& agreed) const {
 }
 
 void Session::adopt(Manifest agreed, Step saved_elsewhere) {
+  require_first_step(request_, agreed);
   const Options own = changed(stored_->options, request_.options);
   agreed.options = changed(own, common_part(agreed.options));
   agreed.files = stored_->files;

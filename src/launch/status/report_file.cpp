@@ -52,6 +52,7 @@ Report common_report(const sim::Model& model, const RunResult& result, std::uint
       {"intervals", (result.last_step + model.interval_steps - 1) / model.interval_steps},
       {"synaptic_events", totals.at(sim::total_synaptic_events)},
       {"record_digest", hex(result.record_digest)},
+      {"sample_digest", hex(result.sample_digest)},
   };
   if (totals.at(sim::total_unaudited_steps) == 0) {
     report["delivery_digest"] = hex(totals.at(sim::total_delivery_digest));

@@ -30,7 +30,7 @@ TEST(PowerLoss, TakesBackNoSavedStepThatAReaderSaw) {
   const auto disk = make_disk(volume, 0, nullptr);
   make_durable_folder(*disk, record_in("/run"));
   make_durable_folder(*disk, checkpoints_in("/run") / CheckpointId{30, 1, 7}.name());
-  ensure_mark(*disk, "/run");
+  ensure_mark(*disk, "/run", {});
   disk->create(record_in("/run") / Mark{.epoch = 7, .saved = 30}.name());
 
   EXPECT_EQ(last_saved_step(*disk, "/run"), 30U);
