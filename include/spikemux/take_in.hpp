@@ -11,7 +11,7 @@ namespace spikemux {
 /// What the caller knows about the other folder.
 enum class Kinship {
   same_run,  ///< It is another machine's folder of this run, or a copy of one.
-  unknown    ///< Only its state and record are taken, and only if they have the digest of the folder's own.
+  unknown    ///< Only its state and record are taken, and only if they have the folder's own digest and id.
 };
 
 struct TakenIn {
