@@ -117,7 +117,9 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
   using namespace checkpoint;
   const std::optional<StoredRun> own = stored_run(disk, folder);
   const std::optional<StoredRun> theirs = stored_run(disk, other);
-  if (kinship == Kinship::unknown && !(own && theirs && own->digest == theirs->digest && own->id == theirs->id)) return {};
+  if (kinship == Kinship::unknown &&
+      !(own && theirs && own->digest == theirs->digest && own->id == theirs->id))
+    return {};
   if (own && theirs) require_own_run(*own, *theirs, other);
   Intake intake(disk, folder, other, own ? own : theirs);
   intake.take_segments();
