@@ -174,7 +174,7 @@ TEST(LargeRuns, NoticeBlockedDatagramsAndStillNameExactlyTheMissing) {
 // Expected to fail: bug 457. The timeout that nothing catches ends the process.
 TEST(LargeRuns, OutlastTwoCutsWithOneStepBetweenThem) {
   const auto run_seeds = [] {
-    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    for (std::uint64_t seed = 1; seed <= 200; ++seed) {
       const LargeRun whole(make_machines(2, 2), {.seed = seed}, [](LargeRun& run) {
         run.start();
         run.save();
