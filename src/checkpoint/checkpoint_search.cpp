@@ -58,15 +58,15 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
   return choice;
 }
 
-Findings search(const Context& context, bool with_origin, const RecoveryOptions& options, Step saved,
+Findings search(const Context& context, bool with_origin, const RecoveryOptions& options, const Mark& mark,
                 RunObserver& observer) {
   const SearchPath folders = search_path(context, with_origin);
-  RecordSurvey record(context, folders, observer);
+  RecordSurvey record(context, folders, mark.epoch, observer);
   const bool summary_would_do = options.checkpoints.when == CheckpointPolicy::When::never &&
                                 record.whole_through() >= options.last_step;
   std::optional<Counts> summary =
       summary_would_do ? find_summary(context, folders, options.last_step) : std::nullopt;
-  CheckpointChoice choice = choose_checkpoint(context, folders, options, saved, record, observer);
+  CheckpointChoice choice = choose_checkpoint(context, folders, options, mark.saved, record, observer);
   // A checkpoint of that step is the newer one.
   if ((choice.id || options.needs_final_state) && choice.step() == options.last_step) summary.reset();
   if (summary && !fits_summary(context, record, options.last_step, *summary)) {
@@ -78,11 +78,12 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
 
 }  // namespace
 
-Findings search_folders(const Context& context, const RecoveryOptions& options, Step saved,
+Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark,
                         RunObserver& observer) {
-  Findings own = search(context, false, options, saved, observer);
+  const Step saved = mark.saved;
+  Findings own = search(context, false, options, mark, observer);
   if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) return own;
-  Findings all = search(context, true, options, saved, observer);
+  Findings all = search(context, true, options, mark, observer);
   if ((all.summary && !options.needs_final_state) || all.choice.step() >= context.origin->step) return all;
   throw InputError(
       fmt::format("the checkpoint of step {} cannot be loaded: {}; {} the steps up to {} without {}",

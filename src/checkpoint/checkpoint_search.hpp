@@ -30,9 +30,9 @@ struct Findings {
   CheckpointChoice choice;
 };
 
-/// Collective. `saved` is the last step that was reported as saved. A branch turns to its origin only for
-/// what its own folders lack.
-Findings search_folders(const Context& context, const RecoveryOptions& options, Step saved,
+/// Collective. `mark` is the newest that is known to have been reported. A branch turns to its origin only
+/// for what its own folders lack.
+Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark,
                         RunObserver& observer);
 
 }  // namespace spikemux::checkpoint

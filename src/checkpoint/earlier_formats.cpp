@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "checkpoint/collectives.hpp"
 #include "checkpoint/record_fit.hpp"
 
 namespace spikemux::checkpoint::earlier {
@@ -76,9 +75,10 @@ std::optional<Origin> origin_in_digest(Digest stored, Digest model, Origin origi
   return std::nullopt;
 }
 
-void complete_sample_digest(const Context& context, Counts& counts, Step step) {
-  if (!holds_anywhere(context.communicator, Channel::main, !counts.sample_digest)) return;
-  counts.sample_digest = count_record_once(context, {0, step}).sample_digest;
+void take_sample_digests_from_record(const Context& context, StartingPoint& start) {
+  start.counts.sample_digest = count_record_once(context, {0, start.step}).sample_digest;
+  if (start.repeats_from)
+    start.repeats_from->sample_digest = count_record_once(context, {0, start.saved}).sample_digest;
 }
 
 }  // namespace spikemux::checkpoint::earlier

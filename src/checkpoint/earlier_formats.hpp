@@ -2,10 +2,9 @@
 // stored, and has to infer what those did not.
 #pragma once
 
-#include "checkpoint/context.hpp"
-#include "checkpoint/counts.hpp"
 #include "checkpoint/item_index.hpp"
 #include "checkpoint/mark.hpp"
+#include "checkpoint/recovery.hpp"
 
 namespace spikemux::checkpoint::earlier {
 
@@ -26,8 +25,7 @@ MarkContent content_of_bare_mark(const Mark& mark, std::span<const SegmentId> se
 /// `highest`, that makes `stored` of `model`.
 std::optional<Origin> origin_in_digest(Digest stored, Digest model, Origin origin, Step highest);
 
-/// Collective, once the mark holds the record up to `step`. Counts had no digest of the samples, so if any
-/// process's lacks it, the first keeper takes it from the record.
-void complete_sample_digest(const Context& context, Counts& counts, Step step);
+/// Counts had no digest of the samples. On all processes if any lacks it, once the mark lists the record.
+void take_sample_digests_from_record(const Context& context, StartingPoint& start);
 
 }  // namespace spikemux::checkpoint::earlier

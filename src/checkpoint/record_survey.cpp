@@ -22,11 +22,22 @@ std::vector<StepRange> united(std::vector<StepRange> ranges) {
   return apart;
 }
 
+/// For a leader whose mark is of that epoch. A list that is only inferred from names gives no precedence.
+SegmentLists stored_lists(const Context& context, Epoch epoch) {
+  if (!context.leads() || epoch == 0) return {};
+  std::optional<MarkFile> file =
+      newest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder));
+  if (!file || !file->content.run.is_named || file->mark.epoch != epoch) return {};
+  return std::move(file->content.lists);
+}
+
 }  // namespace
 
-RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, RunObserver& observer)
-    : context_(context), folders_(std::move(folders)) {
-  read_lists();
+RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, Epoch marked, RunObserver& observer)
+    : context_(context),
+      folders_(std::move(folders)),
+      marked_(marked),
+      lists_(stored_lists(context, marked)) {
   for (std::uint32_t i = 0; i < folders_.size(); ++i) {
     for (const Series series : both_series) examine_folder(i, series, observer);
   }
@@ -34,23 +45,10 @@ RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, RunObserv
   damaged_ = concatenate_all(context.communicator, damaged_);
   std::sort(found_.begin(), found_.end());
   // What is listed yields only to what that mark's epoch, or a later one, has written since.
-  for (const Found& found : found_)
-    ids_.push_back(
-        {found.steps, found.is_listed != 0 ? std::max(found.id.epoch, newest_mark_ - 1) : found.id.epoch});
-}
-
-/// Collective.
-void RecordSurvey::read_lists() {
-  Disk& disk = context_.disk;
-  std::optional<MarkFile> file;
-  if (context_.leads()) file = newest_mark_file(disk, context_.folder, list_record(disk, context_.folder));
-  const Epoch own = file && file->content.run.is_named ? file->mark.epoch : 0;
-  const auto highest = [&](std::uint64_t value) {
-    return all_reduce(context_.communicator, Channel::main, {value}, Reduction::max)[0];
-  };
-  newest_mark_ = highest(own);
-  if (file && own != 0 && own == newest_mark_) lists_ = std::move(file->content.lists);
-  proven_ = static_cast<Step>(highest(lists_.empty() ? 0 : lists_.front().proven()));
+  for (const Found& found : found_) {
+    const Epoch least = found.standing == Standing::unlisted ? 0 : marked - 1;
+    ids_.push_back({found.steps, std::max(found.id.epoch, least)});
+  }
 }
 
 void RecordSurvey::examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer) {
@@ -104,7 +102,7 @@ void RecordSurvey::add_own(const Found& segment) {
   for (const StepRange steps : listed) {
     Found& found = found_.emplace_back(segment);
     found.steps = steps;
-    found.is_listed = 1;
+    found.standing = steps.last <= lists_[series].proven() ? Standing::proven : Standing::listed;
   }
 }
 
@@ -119,8 +117,7 @@ Step RecordSurvey::stored_since(Epoch epoch, StepRange range) const {
 bool RecordSurvey::is_vouched_for_by(Epoch epoch, Step through) const {
   return std::ranges::all_of(cover(ids_, {0, through}), [&](const SegmentPiece& piece) {
     const Found& found = found_[piece.segment];
-    return found.id.epoch == epoch ||
-           (found.is_listed != 0 && newest_mark_ == epoch && piece.range.last <= proven_);
+    return found.id.epoch == epoch || (found.standing == Standing::proven && marked_ == epoch);
   });
 }
 

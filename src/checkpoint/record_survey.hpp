@@ -13,8 +13,9 @@ namespace spikemux::checkpoint {
 
 class RecordSurvey {
  public:
-  /// Collective. Reads every segment, and changes nothing.
-  RecordSurvey(const Context& context, SearchPath folders, RunObserver& observer);
+  /// Collective. Reads every segment, and changes nothing. `marked` is the epoch of the newest mark on any
+  /// site.
+  RecordSurvey(const Context& context, SearchPath folders, Epoch marked, RunObserver& observer);
 
   /// All steps up to this one are on some disk.
   Step whole_through() const { return covered_through(ids_, {0, max_step}); }
@@ -34,11 +35,13 @@ class RecordSurvey {
   SegmentLists restore(Step through, Step proven) const;
 
  private:
+  enum class Standing : std::uint16_t { unlisted, listed, proven };
+
   struct Found {
     SegmentId id;
-    StepRange steps = {};         ///< That this entry stands for.
-    std::uint16_t of_origin = 0;  ///< No bool, since all is sent as its bytes.
-    std::uint16_t is_listed = 0;  ///< For these steps.
+    StepRange steps = {};                    ///< That this entry stands for.
+    std::uint16_t of_origin = 0;             ///< No bool, since all is sent as its bytes.
+    Standing standing = Standing::unlisted;  ///< In the newest mark.
     Rank lister = 0;
     std::uint32_t run_folder = 0;  ///< An index into the lister's folders_.
     Series series = Series::original;
@@ -48,7 +51,7 @@ class RecordSurvey {
   Path record_folder(std::uint32_t run_folder) const {
     return record_in(folders_[run_folder].path(context_));
   }
-  void read_lists();
+
   void examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer);
   void examine(const Found& segment);
   void add_own(const Found& segment);
@@ -61,9 +64,8 @@ class RecordSurvey {
 
   const Context& context_;
   SearchPath folders_;
-  SegmentLists lists_;          // of this site, if its mark is of the newest epoch
-  Epoch newest_mark_ = 0;       // that lists its segments, on any site
-  Step proven_ = 0;             // by that one
+  Epoch marked_;
+  SegmentLists lists_;          // of this site, if its mark is of that epoch
   std::vector<Found> damaged_;  // in the sites' own folders
   std::vector<Found> found_;
   std::vector<SegmentId> ids_;  // of found_: its steps, and in place of the epoch its precedence

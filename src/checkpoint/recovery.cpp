@@ -182,7 +182,7 @@ struct FoundStart {
 FoundStart find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                       const Mark& mark, Step held, RunObserver& observer) {
   const Step saved = mark.saved;
-  const auto [record, summary, choice] = search_folders(context, options, saved, observer);
+  const auto [record, summary, choice] = search_folders(context, options, mark, observer);
   if (choice.step() < saved && !summary && !options.may_recompute) {
     throw Fault(
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
@@ -253,16 +253,19 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});
   auto [start, first] = find_start(context, simulation, options, newest, mark.held, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
+  const bool has_sample_digests =
+      start.counts.sample_digest && start.repeats_from.value_or(Counts()).sample_digest;
   // This collective also shows that all have restored their files.
-  start.recoveries = all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0];
+  const std::vector<std::uint64_t> highest = all_reduce(
+      context.communicator, Channel::main, {recoveries, has_sample_digests ? 0U : 1U}, Reduction::max);
+  start.recoveries = highest[0];
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},
       start.lists);
   remove_probe(context);
   if (context.keeps_record()) Archive(context, start.lists).remove_needless(start.held);
-  earlier::complete_sample_digest(context, start.counts, start.step);
-  if (start.repeats_from) earlier::complete_sample_digest(context, *start.repeats_from, start.saved);
+  if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);
   const CleanUp clean_up(context, simulation, options, observer);
   clean_up.remove_outdated(start);
   if (first.id && !first.parts.is_safe) restore_first(context, clean_up, first, start);
