@@ -1,4 +1,6 @@
-# Bug 366: a list that was set by position built another network than in NEST (partly open)
+# Bug 366: a list that was set by position built another network than in NEST
+
+**Mended in 0.6.0** by [a refusal with two ways out](nests-result-or-a-refusal.md). The rest of this page is about 0.5.1.
 
 **Found by.** It was a lead of a model that tested scripts beside NEST 3.10.
 
@@ -22,5 +24,3 @@ And its sort scrambles one source's connections: from 24 of one model if it was 
 
 A script that goes by position there gets the order of their making. The order of one chosen build could be imitated, with Boost as a dependency and a replay of every sort that NEST has made.
 That was not tried: it would only move the difference to the users of other builds, and change the networks of scripts that rely on the manual's order.
-
-**Tests.** `tests/data/pynest/order_of_connections.py`, beside what NEST prints for it, and the two tests of positions and lists in `tests/python/test_nest_refusals.py`. `test_nest_limits.py` has the rest, as expected to fail.
