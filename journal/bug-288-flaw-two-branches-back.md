@@ -1,5 +1,7 @@
 # Bug 288: an earlier release's flaw two branches back was not judged
 
+**Mended** by [the converter](one-converter.md). No origin is judged any more: such a branch is marked as doubtful, and goes on only with an option. The rest is as of 0.5.1.
+
 **Found by.** A model's reading of 0.5.0.
 
 **How it showed.** 0.4.0 ran a model with tiny releases, which it rounded. A branch set `U` to 0.5, and a plain branch of that followed. 0.5.0 refused the first two, and

@@ -1,4 +1,6 @@
-# Bug 473: after a crash in an old branch's first resume, no host clears its origins (open)
+# Bug 473: after a crash in an old branch's first resume, no host clears its origins
+
+**Mended** by [the converter](one-converter.md). No origin is judged any more, so there is no verdict to lose. The rest is as of 0.5.1.
 
 **Found by.** A model that tested the last fixes of 0.5.1. It is a remainder of bug 449.
 

@@ -1,5 +1,7 @@
 # Bug 62: small plastic deliveries lost their digits, and weights that cancel were not summed exactly
 
+**Mended** by [the converter](one-converter.md). A plastic run of 0.4.0 or earlier is now marked as doubtful, and goes on only with an option, on today's grid. The rest is as of 0.5.1.
+
 **Found by** the model that tested the engine of 0.4.0.
 
 **How it showed.** A weight of 1e10 with u = 1e-10 delivered 2 pA for 1. Onto `iaf_psc_delta`, 256, -256 and -7e-18 gave 0.

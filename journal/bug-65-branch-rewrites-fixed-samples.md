@@ -1,5 +1,7 @@
 # Bug 65: a branch lost its origin's samples of weights that do not learn
 
+**Mended** by [the converter](one-converter.md). Readers now refuse fixed weights in steps of which the branch's own files do not tell. The rest is as of 0.5.1.
+
 **Found by.** A model that tested the inputs and outputs of 0.4.0 independently.
 
 **How it showed.** After a change of the sampler's `start` or `interval`, `traces` gave none for the origin's steps, or

@@ -1,5 +1,7 @@
 # Bug 67: `plot` and `to_neo` counted a branch's unrecorded time as silence
 
+**Mended** by [the converter](one-converter.md). Readers now refuse rates in steps of which the branch's own files do not tell. The rest is as of 0.5.1.
+
 **Found by.** A model that tested the inputs and outputs of 0.4.0 independently.
 
 **How it showed.** Neurons that fired at 62.7 Hz throughout were shown with 24.9 Hz, if the origin had recorded only a
