@@ -86,9 +86,9 @@ int weights(const Arguments& arguments) {
   launch::allow_many_descriptors();  // for the checkpoint's parts
   launch::take_in_for_reading(folder);
   const launch::Manifest manifest = manifest_for_wiring(folder);
-  const launch::StoredModel stored(folder, manifest);
-  launch::mention_earlier_results(folder, stored.manifest());
-  const sim::Model& model = stored.model();
+  const launch::ReadModel stored = launch::read_model_copy(folder, manifest);
+  launch::mention_earlier_results(folder, stored.manifest);
+  const sim::Model& model = stored.model;
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   if (sim::needs_checkpoint(model, type)) launch::require_saved_end(folder, manifest, model.last_step);
   Step step = 0;

@@ -7,7 +7,8 @@
 
 namespace spikemux::cli {
 
-/// Throws InputError if the folder holds no run, or if a file that a launch::StoredModel needs is damaged.
+/// Throws InputError if the folder holds no run, or if a file that launch::read_model_copy() needs is
+/// damaged.
 launch::Manifest manifest_for_wiring(const Path& folder);
 
 /// Throws InputError if another run than that one has taken the folder's name.

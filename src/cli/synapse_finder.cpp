@@ -50,10 +50,10 @@ sim::FindSynapses SynapseFinder::of(const sim::Recorder& sampler) {
 
 const sim::Model& SynapseFinder::model() {
   if (!stored_) {
-    stored_.emplace(folder_, manifest_for_wiring(folder_));
+    stored_ = launch::read_model_copy(folder_, manifest_for_wiring(folder_)).model;
     if (first_) require_same_run(folder_, *first_);
   }
-  return stored_->model();
+  return *stored_;
 }
 
 }  // namespace spikemux::cli

@@ -20,7 +20,7 @@ class SynapseFinder {
 
   Path folder_;
   std::optional<launch::Manifest> first_;
-  std::optional<launch::StoredModel> stored_;
+  std::optional<sim::Model> stored_;
 };
 
 }  // namespace spikemux::cli

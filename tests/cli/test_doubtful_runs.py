@@ -74,9 +74,11 @@ def test_every_reader_says_so_in_one_line(lab, is_converted):
     assert DOUBT in lab.call("rehearse", model, *layout, "--rates-from", "run").stderr
 
 
-def test_a_reader_says_so_if_it_cannot_check(lab):
-    (stored(lab, "0.5.0/brief") / "model/edges_0.csv").unlink()
-    assert "cannot be checked" in lab.call("spikes", "run").stderr
+@pytest.mark.parametrize("file", ["model/edges_0.csv", "run.json"])
+def test_a_reader_says_so_if_damage_keeps_it_from_checking(lab, file):
+    (stored(lab, "0.5.0/edges") / file).write_text("")
+    done = lab.call("spikes", "run")
+    assert done.stdout and "nothing shows that they are right" in done.stderr
 
 
 @pytest.mark.parametrize("name", ["small-releases-branches", "right-branches"])

@@ -26,8 +26,7 @@ def assert_equals_0_5_1(lab, folder, name):
 @pytest.mark.parametrize("name", ALL)
 def test_readers_open_it_whole_and_leave_no_file_anywhere(lab, name):
     run = stored(lab, name)
-    (lab.path / "scratch").mkdir()
-    before, environment = snapshot(lab.path), os.environ | {"TMPDIR": str(lab.path / "scratch")}
+    before, environment = snapshot(lab.path), os.environ | {"TMPDIR": str(lab.path / "missing")}
     report = lab.report() if (run / "report.json").exists() else None
     types = tomllib.loads((run / "model/model.toml").read_text()).get("synapse_type", [])
     spikes = lab.call("spikes", "run").stdout.splitlines()

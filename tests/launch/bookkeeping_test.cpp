@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "launch/folder/checked_json.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/rank/histogram.hpp"
 #include "launch/start/crash_count.hpp"
@@ -63,6 +64,40 @@ TEST(Manifest, ReadsBackAndRefusesDamage) {
     EXPECT_THROW(manifest_from(text.substr(0, size)), FormatError);
   }
   EXPECT_THROW(manifest_from(to_text({1, 1, 1, {}, {{"../elsewhere", 1, 1}}})), FormatError);
+}
+
+TEST(Manifest, KeepsWhatAConversionHasFoundOut) {
+  const Manifest manifest{.run = 1,
+                          .options = completed({}),
+                          .names = 2,
+                          .salt = 0,
+                          .earlier_results = "why",
+                          .recordings_unknown_until = 3,
+                          .sum_keys = {1, 2},
+                          .copy_digest = 4,
+                          .origins_gains = 5};
+  EXPECT_EQ(manifest_from(to_text(manifest)), manifest);
+}
+
+TEST(Manifest, KeepsTheKeysOfALaterReleaseOrIsRefusedIfItNeedsThem) {
+  Json json = parse_checked(to_text({.run = 1, .options = completed({})}), manifest_format);
+  json["notes"] = {1, 2};
+  Manifest manifest = manifest_from(checked_text(json));
+  ++manifest.revision;
+  const Json rewritten = parse_checked(to_text(manifest), manifest_format);
+  EXPECT_EQ(rewritten.at("notes"), json.at("notes"));
+  EXPECT_EQ(rewritten.at("revision"), 1);
+  json["needs"] = {"notes"};
+  EXPECT_THROW(manifest_from(checked_text(json)), LaterFormat);
+}
+
+TEST(Manifest, OfAnEarlierFormatKeepsThatUntilItIsConverted) {
+  Manifest manifest = read_manifest(SPIKEMUX_SOURCE_DIR "/tests/data/release-0.5.0/static").value();
+  manifest.options["duration"] = "70";
+  const Manifest again = manifest_from(to_text(manifest));
+  EXPECT_TRUE(again.is_earlier());
+  EXPECT_EQ(again.salt, 5);
+  EXPECT_EQ(again.options, manifest.options);
 }
 
 TEST(Histogram, QuantilesAreWithinOnePercent) {

@@ -106,6 +106,8 @@ class Client(contextlib.ExitStack):
             shutil.rmtree(self.root)
 
     def start(self, line: str, program: Path | None = None, wrapper: str = "") -> Command:
+        if self.earlier and not program and line.startswith(("run ", "resume ", "branch ")):
+            line += " --accept-earlier-results"
         command = Command([*wrapper.split(), str(program or self.program), *line.split()], self.root)
         self.callback(command.process.wait)
         self.callback(command.process.kill)

@@ -21,7 +21,7 @@ def earlier_folder_alone(client: Client) -> Claims:
     client.do(f"{RUN} --out new")
     yield Claim("a new run of this model differs", client.do("compare run new").status, 1)
     before = client.fingerprint("run")
-    for reader in ("spikes run", "weights run --synapse-type learning", "status run --json"):
+    for reader in ("spikes run", "weights run --synapse-type learning", "status run"):
         texts = [sorted(client.do(reader, program).output.splitlines()) for program in (None, client.earlier)]
         yield Claim(f"`{reader}` gives the same", *texts)
     client.do("branch run --out branch --duration 200")
@@ -31,10 +31,11 @@ def earlier_folder_alone(client: Client) -> Claims:
     client.do("resume run --duration 200")
     client.do("resume never --duration 200")
     yield Claim(
-        "`run --resume` knows the model",
+        "`run --resume` refuses the file, which means another model now",
         client.do("run model.toml --out again --resume --duration 200").status,
-        0,
+        2,
     )
+    client.do("resume again --duration 200")
     for folder in ("run", "never", "again", "branch"):
         yield from client.is_right(folder, 200, program=client.earlier)
     yield Claim(

@@ -107,6 +107,7 @@ def begin_with_earlier_release(site: Site, settings: argparse.Namespace, faults:
         faults.stop()
     site.install(settings.program.resolve())
     site.layout = layout
+    site.common_options.append("--accept-earlier-results")
     site.boot_all()
 
 

@@ -162,6 +162,13 @@ Step recordings_unknown_until(const Path& folder, const Manifest& manifest) {
   return last_untold_step(model_folder(folder), manifest, EarlierManifest(manifest.earlier_text));
 }
 
+std::pair<Manifest, sim::Model> read_in_memory(const Path& folder, Manifest manifest,
+                                               sim::ModelOverrides overrides) {
+  const Meaning meaning = judge(model_folder(folder), manifest);
+  return {manifest, model_of(meaning.document, model_folder(folder) / launch::model_name, meaning.edition,
+                             std::move(overrides))};
+}
+
 std::pair<Manifest, Path> convert_into(const Path& scratch, const Path& folder,
                                        const Manifest& manifest) try {
   const Path copy = model_folder(folder);

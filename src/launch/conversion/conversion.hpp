@@ -7,6 +7,7 @@
 
 #include "launch/folder/manifest.hpp"
 #include "launch/folder/take_back.hpp"
+#include "simulator/model/model_file.hpp"
 
 namespace spikemux::conversion {
 
@@ -23,7 +24,11 @@ launch::Manifest judged(const Path& folder, launch::Manifest manifest);
 std::string earlier_results(const Path& folder, const launch::Manifest& manifest);
 Step recordings_unknown_until(const Path& folder, const launch::Manifest& manifest);
 
-/// For a reader. Returns the manifest and a whole copy of the model in today's form. That is the folder's own
+/// For a reader: judged(), and the model, whose edges are read from the earlier release's text.
+std::pair<launch::Manifest, sim::Model> read_in_memory(const Path& folder, launch::Manifest manifest,
+                                                       sim::ModelOverrides overrides);
+
+/// For a branch. Returns the manifest and a whole copy of the model in today's form. That is the folder's own
 /// if it needs no further file, and else `scratch`, which is made for it.
 std::pair<launch::Manifest, Path> convert_into(const Path& scratch, const Path& folder,
                                                const launch::Manifest& manifest);

@@ -18,12 +18,6 @@
 namespace spikemux::conversion {
 namespace {
 
-sim::Model model_of(const toml::table& document, const Path& file, Release edition) {
-  std::ostringstream text;
-  text << document;
-  return sim::parse_model(text.str(), file, {.read_edge_text = edge_reader_of(edition)});
-}
-
 /// The digest says of each projection whether any of its weights stays a double.
 Digest digest_in(Release edition, sim::Model model) {
   for (sim::Projection& each : model.projections) {
@@ -46,6 +40,14 @@ void round_given_weights(const sim::Model& model, toml::table& document) {
 }
 
 }  // namespace
+
+sim::Model model_of(const toml::table& document, const Path& file, Release edition,
+                    sim::ModelOverrides overrides) {
+  std::ostringstream text;
+  text << document;
+  overrides.read_edge_text = edge_reader_of(edition);
+  return sim::parse_model(text.str(), file, overrides);
+}
 
 bool spell_defaults_out(toml::table& document, Release edition) {
   if (edition >= Release::v0_5) return false;

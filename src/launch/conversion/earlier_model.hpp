@@ -5,9 +5,13 @@
 
 #include "launch/conversion/release.hpp"
 #include "launch/folder/manifest.hpp"
-#include "simulator/model/model.hpp"
+#include "simulator/model/model_file.hpp"
 
 namespace spikemux::conversion {
+
+/// With the rows that `edition` found in the edge files beside `file`.
+sim::Model model_of(const toml::table& document, const Path& file, Release edition,
+                    sim::ModelOverrides overrides = {});
 
 /// Gives each value whose default has changed since `edition` its earlier one. Returns whether there was any.
 bool spell_defaults_out(toml::table& document, Release edition);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/conversion/conversion.hpp"
+#include "launch/folder/checked_json.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
 
@@ -25,10 +26,13 @@ std::string mention_earlier_results(const Path& folder) {
   try {
     std::optional<Manifest> found = readable_manifest(folder);
     if (!found) found = spare_manifest(folder);
-    if (!found) return {};
-    manifest.earlier_results = conversion::earlier_results(folder, *found);
+    if (!found) found = read_manifest(folder);  // to tell the damage
+    if (found) manifest.earlier_results = conversion::earlier_results(folder, *found);
+  } catch (const LaterFormat&) {  // for the reader to refuse
   } catch (const Error& error) {  // Most readers can do without the file at fault.
-    manifest.earlier_results = fmt::format("that cannot be checked, since {}", error.what());
+    std::string doubt = fmt::format("nothing shows that they are right, since {}", error.what());
+    say(fmt::format("the results in {} may be an earlier release's, and {}", folder.string(), doubt));
+    return doubt;
   }
   mention_earlier_results(folder, manifest);
   return manifest.earlier_results;

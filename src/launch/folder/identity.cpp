@@ -25,8 +25,11 @@ std::string other_identity(const Manifest& wanted, const Manifest& held) {
 
 void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest& held) {
   const std::string other = other_identity(wanted, held);
-  if (!other.empty())
-    throw InputError(folder.string() + " is not what this command asks for: it holds " + other);
+  if (other.empty()) return;
+  const bool may_be_read_otherwise = !held.earlier_results.empty() && wanted.model != held.model;
+  throw InputError(
+      folder.string() + " is not what this command asks for: it holds " + other +
+      (may_be_read_otherwise ? "; if an earlier release read this file otherwise, go on with resume" : ""));
 }
 
 }  // namespace spikemux::launch

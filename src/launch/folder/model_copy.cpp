@@ -27,18 +27,24 @@ void sync_files(const Path& folder) {
   disk->sync_folder(folder);
 }
 
-/// `manifest` is converted.
-sim::Model load_from(const Path& copy, const Manifest& manifest, std::span<const sim::Projection> surveyed) {
-  const Path file = copy / manifest.name_of(model_name);
-  sim::Model model =
-      sim::load_model(file, {.duration_ms = settings_from(manifest.options).duration_ms}, surveyed);
+sim::ModelOverrides duration_of(const Manifest& manifest) {
+  return {.duration_ms = settings_from(manifest.options).duration_ms};
+}
+
+/// Adds what the converted `manifest` says of the model that was loaded from `copy`.
+sim::Model as_stored(sim::Model model, const Path& copy, const Manifest& manifest) {
   if (model.digest != manifest.copy_digest.value_or(manifest.model))
-    throw InputError(fmt::format("{} is not the model that this run started with", file.string()));
+    throw InputError(fmt::format("{} is not the model that this run started with", model.file.string()));
   model.digest = manifest.model;  // The checkpoints and the record go by it.
   model.sum_keys = manifest.sum_keys;
   model.is_branch = manifest.origin.has_value();
   if (manifest.origin) model.origin = sim::load_origin_model(copy, model, manifest.origin->step);
   return model;
+}
+
+sim::Model load_from(const Path& copy, const Manifest& manifest, std::span<const sim::Projection> surveyed) {
+  return as_stored(sim::load_model(copy / manifest.name_of(model_name), duration_of(manifest), surveyed),
+                   copy, manifest);
 }
 
 }  // namespace
@@ -94,6 +100,12 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
     if (const std::string damage = find_damage(copy, files); !damage.empty()) throw DamagedModelCopy(damage);
   };
   return model;
+}
+
+ReadModel read_model_copy(const Path& folder, const Manifest& manifest) {
+  if (!manifest.is_earlier()) return {manifest, load_from(model_folder(folder), manifest, {})};
+  auto [converted, model] = conversion::read_in_memory(folder, manifest, duration_of(manifest));
+  return {converted, as_stored(std::move(model), model_folder(folder), converted)};
 }
 
 StoredModel::Scratch::~Scratch() {

@@ -28,8 +28,15 @@ struct DamagedModelCopy : Fault {
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed = {});
 
-/// load_model_copy() for a reader, which must not write to the run's folder. It converts an earlier
-/// release's.
+struct ReadModel {
+  Manifest manifest;  ///< In today's form, but for its files.
+  sim::Model model;
+};
+
+/// load_model_copy() for a reader, which writes nothing, and takes an earlier release's manifest too.
+ReadModel read_model_copy(const Path& folder, const Manifest& manifest);
+
+/// The same for a branch, which needs the files too. It converts an earlier release's in a temporary folder.
 class StoredModel {
  public:
   StoredModel(const Path& folder, const Manifest& manifest);
