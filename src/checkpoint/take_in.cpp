@@ -1,6 +1,7 @@
 #include "spikemux/take_in.hpp"
 
 #include <functional>
+#include <utility>
 
 #include "checkpoint/mark.hpp"
 #include "checkpoint/one_model.hpp"
@@ -13,6 +14,10 @@ namespace {
 
 /// Reads the whole file, and throws Damage. False if it is intact, but not the run's.
 using Check = std::function<bool(const Path& file)>;
+
+std::pair<Step, Step> steps_of(const std::optional<Mark>& mark) {
+  return mark ? std::pair(mark->reached(), mark->saved) : std::pair<Step, Step>();
+}
 
 class Intake {
  public:
@@ -51,7 +56,10 @@ class Intake {
   void take_progress() {
     for (const SummaryId& id : parse_all<SummaryId>(disk_.list(record_in(other_))))
       take(record_in({}) / id.name(), has_description(FileKind::summary));
-    if (const std::optional<Mark> mark = newest_mark(disk_, other_); mark > newest_mark(disk_, folder_))
+    const std::optional<Mark> mark = newest_mark(disk_, other_);
+    const std::optional<Mark> own = newest_mark(disk_, folder_);
+    // A copy that was resumed by itself has a later epoch, though it may not have come as far.
+    if (mark > own && steps_of(mark) >= steps_of(own))
       take(record_in({}) / mark.value().name(), has_description(FileKind::mark));
   }
 

@@ -68,6 +68,24 @@ def test_no_reader_changes_a_folder_that_has_what_it_needs(lab):
     assert snapshot(lab.path / "run") == before
 
 
+def test_a_copy_that_was_resumed_by_itself_takes_no_step_back(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 20, "--audit")
+    shutil.copytree(lab.path / "run", lab.path / "try")
+    lab.call("resume", "run", "--duration", 80)
+    for duration in (30, 40):  # which gives it the later epoch and options
+        lab.call("resume", "try", "--duration", duration)
+    weights = ("weights", "run", "--synapse-type", "learning")
+    expected = lab.call(*weights).stdout
+    (lab.path / "try").rename(lab.path / "run/try")
+    before = snapshot(lab.path / "run")
+    assert lab.call(*weights).stdout == expected
+    assert snapshot(lab.path / "run") == before
+    assert "took in" in lab.call("resume", "run").stderr
+    assert (lab.report()["first_step"], lab.report()["last_step"]) == (800, 800)
+    shutil.rmtree(lab.path / "run/try")
+    lab.check()
+
+
 def test_nothing_is_taken_in_through_a_link(lab):
     gather(lab)
     (lab.path / "run/checkpoints").rename(lab.path / "large")

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <tuple>
+#include <utility>
 
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/guarded_disk.hpp"
@@ -71,10 +72,19 @@ Path note_of(const Path& folder, const Subfolder& subfolder) {
   return folder / "checkpoints" / fmt::format("subfolder-{}.taken", hex(digest));
 }
 
-/// The revision of the options, the last saved step, and the last recorded one.
-std::tuple<std::uint64_t, Step, Step> progress_in(const Path& folder, const Manifest& manifest) {
+struct RunProgress {
+  std::uint64_t revision = 0;   ///< Of the options.
+  std::pair<Step, Step> steps;  ///< The last one that is saved or recorded, and the last saved one.
+
+  /// A copy that was resumed by itself may have later options, though it has not come as far.
+  bool is_ahead_of(const RunProgress& other) const {
+    return steps >= other.steps && std::tie(revision, steps) > std::tie(other.revision, other.steps);
+  }
+};
+
+RunProgress progress_in(const Path& folder, const Manifest& manifest) {
   const StoredSteps steps = stored_steps(*make_system_disk(), folder);
-  return {manifest.revision, steps.saved, std::max(steps.saved, steps.recorded)};
+  return {manifest.revision, {std::max(steps.saved, steps.recorded), steps.saved}};
 }
 
 /// Before the files, whose steps may lie beyond the earlier duration.
@@ -90,9 +100,10 @@ void take_in_one(const Path& folder, const Subfolder& subfolder) try {
   const auto disk = make_guarded_disk(folder, [] {});  // The caller has just checked the folder itself.
   const Path note = note_of(folder, subfolder);
   if (disk->open(note)) return;
-  const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
-                                                   progress_in(folder, read_manifest(folder).value());
-  if (subfolder.manifest) take_options(folder, *subfolder.manifest);
+  const bool was_ahead =
+      subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest)
+                                .is_ahead_of(progress_in(folder, read_manifest(folder).value()));
+  if (was_ahead) take_options(folder, *subfolder.manifest);
   const TakenIn taken =
       take_in(*disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
   for (const std::string& damage : taken.damage) say(damage);
@@ -124,8 +135,9 @@ std::optional<Path> later_subfolder(const Path& folder, const std::vector<Subfol
     try {
       if (!manifest) continue;
       const auto progress = progress_in(path, *manifest);
-      if (progress > furthest) later = path;
-      furthest = std::max(furthest, progress);
+      if (!progress.is_ahead_of(furthest)) continue;
+      later = path;
+      furthest = progress;
     } catch (const Error& error) {  // The next one may tell more.
       say(error.what());
     }

@@ -9,7 +9,7 @@
 namespace spikemux::launch {
 
 /// For a command that holds the folder's lock, and is alone in it. Takes in each subfolder once, with its
-/// options if they are later, and leaves the subfolder as it is.
+/// options if they are later and it has come as far, and leaves the subfolder as it is.
 void take_in_subfolders(const Path& folder);
 
 /// For a reader of the last saved state. It takes the lock and changes the folder only if that lacks some of
