@@ -59,6 +59,8 @@ def test_a_call_gives_nests_value_or_nests_error(call):
         ("a.set(I_e={0: 1.0, 1: 2.0, 2: 3.0})", "go by label"),
         ("nest.Connect(a, b, syn_spec={'delay': 7000.0})", "a delay of 7000"),
         ("nest.Connect([1], [1], {'rule': 'one_to_one', 'allow_autapses': False})", "which NEST ignores"),
+        ("nest.GetConnections().disconnect()", "disconnect"),
+        ("nest.ResetKernel(); nest.set(resolution=0.0625, tics_per_ms=1024)", "tics_per_ms"),
         ("nest.NESTErrors.BadDelay", "BadDelay"),
     ],
 )
@@ -67,6 +69,12 @@ def test_what_only_nest_takes_is_a_refusal_that_cannot_be_swallowed(call, named)
         result_of(call, spikemux.nest)
     assert not isinstance(caught.value, spikemux.nest.NESTError)
     assert list(refusals) == [str(caught.value)]
+
+
+def test_collections_of_other_models_differ_although_their_ids_agree():
+    before = spikemux.nest.Create("iaf_psc_exp")
+    spikemux.nest.ResetKernel()
+    assert spikemux.nest.Create("iaf_psc_alpha") != before
 
 
 def test_the_stored_outcomes_are_those_of_nest():

@@ -78,7 +78,12 @@ class NodeCollection:
         return bool(np.isin(node, self._ids).all())
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, NodeCollection) and np.array_equal(self._ids, other._ids)
+        if not isinstance(other, NodeCollection) or not np.array_equal(self._ids, other._ids):
+            return False
+        models = [
+            [own.model.name for own, _ in each._kernel.nodes.split(each._ids)] for each in (self, other)
+        ]
+        return self._kernel is other._kernel or models[0] == models[1]
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return self._ids.astype(dtype or np.int64)

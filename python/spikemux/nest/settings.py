@@ -85,7 +85,8 @@ class Settings:
     def set(self, values: Mapping[str, Any], is_begun: bool) -> None:
         """All of them, or none. Nodes and changed models begin a network."""
         checked: Table = {}
-        for key, value in values.items():
+        # What is lacking here comes first: with another tics_per_ms, NEST takes other resolutions.
+        for key, value in sorted(values.items(), key=lambda each: each[0] not in _FIXED):
             own = self._checked(key, value, is_begun)
             if any(checked.get(name, each) != each for name, each in own.items()):
                 raise NESTError("local_num_threads and total_num_virtual_procs must agree")

@@ -127,8 +127,8 @@ class SynapseCollection:
         return SynapseCollection(self._found, chosen if self._chosen is None else self._chosen[chosen])
 
     def __getattr__(self, key: str) -> Any:
-        if key.startswith("_"):
-            raise missing_name(f"{key} of these connections", is_in_nest=key == "_datum")
+        if key.startswith("_") or key == "disconnect":
+            raise missing_name(f"{key} of these connections", is_in_nest=key in ("_datum", "disconnect"))
         return self.get(key)
 
     def __setattr__(self, key: str, value: Any) -> None:
