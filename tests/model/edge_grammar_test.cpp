@@ -6,6 +6,7 @@
 #include <random>
 
 #include "model/loading.hpp"
+#include "simulator/model/cells.hpp"
 #include "simulator/model/edge_file.hpp"
 
 namespace spikemux::sim {
@@ -180,6 +181,26 @@ TEST_F(EdgeGrammar, ShiftsNoColumnBesideRowNames) {
         std::string("# source target weight delay a\n1 3 4 5 2"),
         std::string("source target weight delay \"a\" \"b\"\n1 3 4 5 2 7")})
     EXPECT_EQ(read(settled), "1>3 4 50;") << settled;
+}
+
+TEST(Cells, HoldTheNearestDoubleOfAnySpelling) {
+  std::mt19937 random(1);
+  std::vector<Cell> cells;
+  for (int nth = 0; nth < 100'000; ++nth) {
+    std::string text = random() % 2 == 0 ? "-" : "";
+    for (auto digits = 1 + random() % 12; digits > 0; --digits)
+      text += static_cast<char>('0' + random() % 10);
+    if (const auto decimals = random() % 20; decimals > 0)
+      text += '.' + std::to_string(random() * random()).substr(0, decimals);
+    if (random() % 4 == 0) text += fmt::format("e-{}", random() % 30);
+    const double expected = std::stod(text);
+    if (random() % 2 == 0) std::ranges::replace(text, '.', ',');
+    text += ";12345678";
+    ASSERT_TRUE(split_cells(text, ';', cells) && cells.size() == 2) << text;
+    const Cell& cell = cells.front();
+    ASSERT_EQ((cell.is_known_number ? cell.known_number : number_in_cell(cell.text).value()).value, expected)
+        << text;
+  }
 }
 
 TEST_F(EdgeGrammar, RefusesCommasThatMayGroupThousands) {

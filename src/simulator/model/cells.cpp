@@ -4,6 +4,7 @@
 #include <cctype>
 #include <charconv>
 #include <cstdint>
+#include <cstring>
 #include <utility>
 
 namespace spikemux::sim {
@@ -35,6 +36,13 @@ std::string_view take_bare(std::string_view& line, char separator) {
   return text;
 }
 
+bool begins_with_eight_digits(std::string_view text) {
+  std::uint64_t signs = 0;
+  if (text.size() >= sizeof signs) std::memcpy(&signs, text.data(), sizeof signs);
+  constexpr std::uint64_t each = 0x0101'0101'0101'0101;
+  return (signs & 0xf0 * each) == '0' * each && ((signs + 6 * each) & 0xf0 * each) == '0' * each;
+}
+
 /// Moves `line` past a cell such as -87.5, as most are.
 bool take_plain_number(std::string_view& line, char separator, Cell& cell) {
   static constexpr double powers[] = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8};
@@ -53,7 +61,7 @@ bool take_plain_number(std::string_view& line, char separator, Cell& cell) {
   std::size_t decimals = 0;
   if (at < end && line[at] != separator && (line[at] == '.' || line[at] == ',')) {
     number.decimal_mark = line[at++];
-    if ((decimals = take_digits()) == 0) return false;
+    if (!begins_with_eight_digits(line.substr(at)) && (decimals = take_digits()) == 0) return false;
   }
   if (has_ended()) {
     auto size = static_cast<double>(digits);

@@ -22,7 +22,7 @@ struct BadRow : InputError {
   using InputError::InputError;
 };
 
-SourceId look_up(std::uint32_t id, std::string_view column, const Model& model) {
+[[gnu::noinline]] SourceId look_up(std::uint32_t id, std::string_view column, const Model& model) {
   if (const std::optional<SourceId> neuron = neuron_with_id(model, id)) return *neuron;
   throw BadRow(fmt::format("the {} {} is out of range: {}", column, id, describe_ids_near(id, model)));
 }
@@ -32,16 +32,20 @@ SourceId neuron_of(std::uint32_t id, std::string_view column, const Model& model
   return last.skipped_ids == 0 && id - 1 < last.last_id() ? id - 1 : look_up(id, column, model);
 }
 
-/// In place: copying a struct whose fields were just written stalls the processor.
-void make_edge(const EdgeRow& row, const Model& model, const Projection& projection, Edge& edge) {
-  const double weight = projection.gain.times(row.weight);
-  const double delay = delay_in_steps(row.delay_ms, model.step_ms);
+[[noreturn, gnu::noinline]] void refuse_values(const EdgeRow& row, double weight, double step_ms) {
   if (!std::isfinite(row.weight))
     throw BadRow(fmt::format("the weight must be a finite number, not {}", row.weight));
   if (!std::isfinite(row.delay_ms))
     throw BadRow(fmt::format("the delay must be a finite number, not {}", row.delay_ms));
-  if (!is_valid_weight(weight)) throw BadRow(describe_bad_weight(weight));
-  if (!is_valid_delay(delay)) throw BadRow(describe_bad_delay(row.delay_ms, model.step_ms));
+  throw BadRow(is_valid_weight(weight) ? describe_bad_delay(row.delay_ms, step_ms)
+                                       : describe_bad_weight(weight));
+}
+
+/// In place: copying a struct whose fields were just written stalls the processor.
+void make_edge(const EdgeRow& row, const Model& model, const Projection& projection, Edge& edge) {
+  const double weight = projection.gain.times(row.weight);
+  const double delay = delay_in_steps(row.delay_ms, model.step_ms);
+  if (!is_valid_weight(weight) || !is_valid_delay(delay)) refuse_values(row, weight, model.step_ms);
   edge.source = neuron_of(row.source, "source", model);
   edge.target = neuron_of(row.target, "target", model);
   const bool stays = stays_double(model, projection.type, population_of(model, edge.target), weight);
@@ -162,6 +166,7 @@ void survey_edges(const Model& model, Projection& projection) {
   Extremes<Step> delays;
   Extremes<float> weights;
   TargetSample sample;
+  GivenWeightCounter given(model, projection);
   std::vector<std::uint64_t> rows_by_delay;
   file.rows = 0;
   file.digest = stream_edges(model, projection, [&](std::span<const Edge> edges) {
@@ -174,7 +179,7 @@ void survey_edges(const Model& model, Projection& projection) {
       if (edge.delay >= rows_by_delay.size()) rows_by_delay.resize(edge.delay + 1);
       ++rows_by_delay[edge.delay];
       if (edge.weight != 0) weights.add(std::max(static_cast<float>(std::abs(edge.weight)), FLT_MIN));
-      note_given_weight(model, find_population(model.populations, edge.target), edge.weight, projection);
+      given.add(find_population(model.populations, edge.target), edge.weight);
     }
   });
   projection.sources = neurons_within(sources);

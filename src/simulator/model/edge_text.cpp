@@ -201,15 +201,20 @@ void EdgeText::refuse_row(std::string_view line) {
       "the rows above begin with a name in quotes, and have no quotes around numbers; write it alike");
 }
 
+void EdgeText::refuse_id(std::size_t column) const {
+  lines_.refuse(fmt::format("the {} {} is out of range: neuron ids are whole numbers from 1 on",
+                            edge_columns[column], numbers_[column].value));
+}
+
 void EdgeText::take_numbers(EdgeRow& row) {
+#pragma GCC unroll 4
   for (std::size_t column = 0; column < numbers_.size(); ++column) {
     const auto& [value, mark] = numbers_[column];
     has_point_ |= mark == '.';
     if (mark == ',' && !has_decimal_comma_) note_comma(cells_[header_.positions[column]].text);
     if (column < weight_column &&
         !(value >= 1 && value <= UINT32_MAX && value == static_cast<std::uint32_t>(value))) {
-      lines_.refuse(fmt::format("the {} {} is out of range: neuron ids are whole numbers from 1 on",
-                                edge_columns[column], value));
+      refuse_id(column);
     }
   }
   if (has_point_ && first_comma_line_ != 0) finish();

@@ -28,6 +28,7 @@ class EdgeText {
   bool may_be_row(std::string_view comment, const EdgeHeader& header);
   void check_lines_above();
   [[noreturn]] void refuse_row(std::string_view line);
+  [[noreturn]] void refuse_id(std::size_t column) const;
   void take_numbers(EdgeRow& row);
   void note_comma(std::string_view number);
   void finish();

@@ -16,7 +16,7 @@ void apply_gain(const Model& model, Projection& projection) {
   const NeuronRange targets = projection.targets;
   const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
   for (std::size_t at = find_population(model.populations, targets.first); at <= last; ++at)
-    note_given_weight(model, at, weight.mean, projection);
+    GivenWeightCounter(model, projection).add(at, weight.mean);
 }
 
 Projection with_gain(const Model& model, Projection projection, const Gain& gain) {

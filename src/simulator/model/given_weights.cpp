@@ -21,13 +21,18 @@ bool stays_double(const Model& model, SynapseType type, const Population& target
   return jumps(target);
 }
 
-void note_given_weight(const Model& model, std::size_t target_population, double weight,
-                       Projection& projection) {
-  const bool stays = stays_double(model, projection.type, model.populations[target_population], weight);
-  projection.given_onto.insert(target_population);
+void GivenWeightCounter::add(std::size_t target_population, double weight) {
+  if (target_population != population_) {
+    projection_.given_onto.insert(population_ = target_population);
+    signs_ = nullptr;
+  }
+  const bool stays = stays_double(model_, projection_.type, model_.populations[population_], weight);
   if (weight == 0 && !stays) return;
   const double size = weight == 0 ? FLT_MIN : std::abs(weight);  // Learning may take it to any size.
-  projection.given[target_population][weight < 0 ? 1 : 0].include({size, size, stays ? size : infinity});
+  if (signs_ == nullptr) signs_ = &projection_.given[population_];
+  GivenWeights& noted = (*signs_)[weight < 0 ? 1 : 0];
+  if (stays || size < noted.smallest || size > noted.largest)
+    noted.include({size, size, stays ? size : infinity});
 }
 
 bool has_doubles(const Projection& projection) {

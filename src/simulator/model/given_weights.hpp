@@ -29,9 +29,20 @@ bool has_only_tiny_jumps(const Population& target, const std::array<GivenWeights
 /// Whether a weight that was given as a number, for a synapse of `type` onto `target`, stays a double.
 bool stays_double(const Model& model, SynapseType type, const Population& target, double weight);
 
-/// Counts such a weight in the projection's `given` and `given_onto`.
-void note_given_weight(const Model& model, std::size_t target_population, double weight,
-                       Projection& projection);
+/// Counts such weights in a projection's `given` and `given_onto`.
+class GivenWeightCounter {
+ public:
+  GivenWeightCounter(const Model& model, Projection& projection) : model_(model), projection_(projection) {}
+
+  void add(std::size_t target_population, double weight);
+
+ private:
+  const Model& model_;
+  Projection& projection_;
+  // An edge file's rows mostly lead to the population of the row before.
+  std::size_t population_ = SIZE_MAX;
+  std::array<GivenWeights, 2>* signs_ = nullptr;
+};
 
 /// Whether any of the projection's weights stays a double.
 bool has_doubles(const Projection& projection);
