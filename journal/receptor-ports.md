@@ -33,4 +33,25 @@ So one kernel loops over the ports, whose variables stay in the first-level cach
 **Izhikevich needs NEST's order of operations.** A relative change of 1e-7 in the weights changes NEST's own record of 20 neurons within a second. NEST adds the stimuli's current and then `I_e`, where the
 shared bias adds those two first, so the equations get the current by itself too. With that, both integrations give NEST 3.11's 853 and 594 spikes, at 0.1 and 1 ms.
 
+**In scripts,** each neuron has its own `tau_syn`, of any length, while a population has one number of ports. A neuron with fewer gets idle ones.
+
 **One of NEST's errors is only in scripts.** It refuses a `tau_syn` equal to `tau_m` in `iaf_psc_exp_multisynapse`, but only in a call that sets `tau_syn`, and computes that case properly. So a model file may have it.
+
+## What it costs
+
+Callgrind with AVX2, `cortex_small` for 300 ms on one worker: the update kernel takes 516.7 million instructions, against 516.1 in 0.5.1. Staging and adding the deliveries take exactly as many as before.
+
+The times below are of one worker on a busy machine, so they show only the order. Beside `cortex_small`, 50 neurons with 8 ports and 800 synapses each raised the best of three runs from 0.247 to 0.262 s.
+On three workers, which use rings, they raised the neurons' memory from 4.5 to 59 MB. Rings that span only a port's neurons would mend that.
+
+| 10,000 neurons with 520 synapses each and Poisson input, for 500 ms | Seconds, range of three | NEST 3.11, one run |
+| --- | ---: | ---: |
+| `iaf_psc_exp` | 0.10–0.11 | 6.1 |
+| `iaf_psc_exp_multisynapse`, 2 ports | 0.15–0.19 | 5.0 |
+| The same with 4 | 0.23–0.27 | 7.9 |
+| `iaf_psc_alpha` | 0.10–0.11 | 4.8 |
+| `iaf_psc_alpha_multisynapse`, 2 ports | 0.20–0.22 | 5.8 |
+| The same with 4 | 0.24–0.25 | 7.5 |
+| `izhikevich` | 0.10–0.11 | 3.4 |
+
+The rates agreed with NEST's within 0.3%.

@@ -8,6 +8,8 @@ from spikemux.nest_rules.synapses import synapse_rules
 
 nest = pytest.importorskip("nest")
 
+OLDER_DEFAULTS = {"izhikevich": ("V_m", "U_m")} if nest.__version__.startswith("3.10") else {}
+
 
 @pytest.fixture(autouse=True)
 def fresh_kernel():
@@ -224,7 +226,12 @@ def test_every_value_of_a_plain_node_or_synapse_has_a_rule_with_its_default():
     for name, rules in node_rules().items():
         status = nest.Create(name).get()
         assert list(rules.obstacles(status)) == [], name
-        for key in rules.defaults().keys() - {"V_min", "file_extension", "precision"}:
+        for key in rules.defaults().keys() - {
+            "V_min",
+            "file_extension",
+            "precision",
+            *OLDER_DEFAULTS.get(name, ()),
+        }:
             assert np.array_equal(status[key], rules.defaults()[key]), (name, key)
     for name in synapse_rules().keys() & nest.synapse_models:
         assert list(synapse_rules()[name].values.obstacles(nest.GetDefaults(name))) == [], name
@@ -294,9 +301,38 @@ def test_every_neuron_model_has_the_defaults_of_nest():
         in_nest = nest.GetDefaults(name)
         assert set(model["recordables"]) == set(in_nest.get("recordables", []))
         for key, default in model["parameters"].items():
-            if key in ("I_syn_ex", "I_syn_in"):  # NEST can only record these.
+            if key in (
+                "I_syn_ex",
+                "I_syn_in",
+                *OLDER_DEFAULTS.get(name, ()),
+            ):  # NEST only records the first two.
                 continue
-            assert default == in_nest[key] or (default is None and in_nest[key] < -1e308), (name, key)
+            assert np.array_equal(default, in_nest[key]) or (default is None and in_nest[key] < -1e308), (
+                name,
+                key,
+            )
+
+
+def test_ports_and_izhikevich_give_the_spikes_that_nest_gives(tmp_path):
+    first = nest.Create("iaf_psc_exp_multisynapse", 6, {"tau_syn": [0.5, 3.0, 8.0], "I_e": 420.0})
+    first[2].tau_syn = [1.0, 2.0, 4.0, 9.0]
+    second = nest.Create("iaf_psc_alpha_multisynapse", 6, {"tau_syn": [2.0, 1.0, 0.3], "I_e": 390.0})
+    third = nest.Create("izhikevich", 2, {"I_e": [5.0, 9.0], "consistent_integration": [True, False]})
+    draw, ported = np.random.default_rng(1), first + second
+    for synapse, lowest in ("static_synapse", -90), ("stdp_pl_synapse_hom", 1):
+        weights, receptors = draw.integers(lowest, 90, (12, 14)) / 2, draw.integers(1, 4, (12, 14))
+        values = {"synapse_model": synapse, "weight": weights, "receptor_type": receptors}
+        nest.Connect(ported + third, ported, syn_spec=values)
+    nest.Connect(ported, third, syn_spec={"weight": 0.5})
+    spikes = nest.Create("spike_generator", params={"spike_times": [20.0, 90.0]})
+    nest.Connect(spikes, ported, syn_spec={"weight": 300.0, "receptor_type": draw.integers(1, 4, (12, 1))})
+    nest.Connect(nest.Create("dc_generator", params={"amplitude": 3.3, "start": 50.0}), ported + third)
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(ported + third, recorder)
+    model = spikemux.from_nest(duration_ms=300)
+    expected = nest_spikes(recorder, 300)
+    assert len(expected) > 150
+    assert own_spikes(model, tmp_path / "run") == expected
 
 
 def test_conductances_and_infinite_thresholds_give_the_spikes_that_nest_gives(tmp_path):

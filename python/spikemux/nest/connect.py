@@ -11,16 +11,18 @@ from numpy.typing import NDArray
 from ..model import Table
 from ..nest_rules.sections import rounds_of
 from ..nest_rules.synapses import connection_obstacle, synapse_rules
+from . import ports
 from .catalog import Catalog, NestModel
 from .conn_spec import check_sizes, connects_nothing
 from .devices import Devices, recordables
 from .errors import NESTError, WrongType, script_line, unaccessed, unsupported
 from .links import Link, Piece
-from .neurons import MOST_DRAWN_AT_ONCE
+from .neurons import MOST_DRAWN_AT_ONCE, Neurons
 from .nodes import Ids, Nodes
 from .pairs import RULES, draw_pairs, expected_count, pairing_of, shape_of
 from .parameters import Parameter
 from .pieces import cut_rule
+from .receptors import check_receptors, note_connected
 from .settings import Settings
 
 MOST_LISTED = 20_000_000  # Connections of one link. Each is a line of an edge file.
@@ -60,6 +62,8 @@ class Connector:
             self._check(each)
         self._note_driving([each for each in links if each.roles[0] == "generator"])
         self._note_metered([each for each in links if each.roles[0] == "multimeter"])
+        for each in links:
+            note_connected(each, self._nodes)
         self.links += links
 
     def as_law(self, key: str, value: Any, targets: Ids) -> Any:
@@ -193,13 +197,19 @@ class Connector:
         if link.joins_neurons and self._settings.step > 0:
             raise unsupported("new connections between neurons after Simulate")
         self.check_delays(*link.delay_extremes())
+        check_receptors(link, self._nodes)
         if link.roles[0] != "multimeter":
             return
         for creation, part in self._nodes.group(link.targets):
+            known = recordables(creation.model)
+            if isinstance(creation, Neurons) and creation.ports:
+                known = ports.recordables(
+                    creation.ports.counts[link.targets[part] - creation.first_node].min()
+                )
             for node in np.unique(link.sources[part]).tolist():
                 meters = self._nodes.creation_of(node)
                 assert isinstance(meters, Devices)
-                for name in set(meters.values_of(node)["record_from"]) - set(recordables(creation.model)):
+                for name in set(meters.values_of(node)["record_from"]) - set(known):
                     raise unsupported(f"recording {name} from {creation.model.name}")
 
     def _note_driving(self, links: list[Link]) -> None:

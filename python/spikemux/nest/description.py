@@ -10,6 +10,7 @@ import numpy as np
 from ..interrupts import uninterrupted
 from ..model import Model, Table
 from ..nest_rules.sections import chosen_neurons, multimeter_keys, rounds_of
+from ..nest_rules.synapses import by_receptor
 from ..toml_text import COMMENT
 from .connect import Connector
 from .devices import Devices, stimulus_of
@@ -99,8 +100,13 @@ class Description:
             for generators, values, rows in self._equal_generators(link):
                 head = {COMMENT: f"{values['line']}, {link.line}", "name": generators.model.name}
                 keys = head | stimulus_of(generators.model, values)
-                for population, part, ids in self._by_population(link.targets[rows]):
-                    yield from (Feed(link, rows[part][own], population, keys) for own in rounds_of(ids))
+                receptors = link.receptors[rows] if isinstance(link.receptors, np.ndarray) else link.receptors
+                for receptor, chosen in by_receptor(receptors):
+                    yield from self._feeds_of(link, rows[chosen], keys | {"receptor_type": receptor})
+
+    def _feeds_of(self, link: Link, rows: Ids, keys: Table) -> Iterator[Feed]:
+        for population, part, ids in self._by_population(link.targets[rows]):
+            yield from (Feed(link, rows[part][own], population, keys) for own in rounds_of(ids))
 
     def _equal_generators(self, link: Link) -> Iterator[tuple[Devices, Table, Ids]]:
         """Those with the same values share stimuli, since each target gets draws of its own anyway."""

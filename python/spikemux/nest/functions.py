@@ -12,6 +12,7 @@ import numpy as np
 
 from ..model import Table
 from ..nest_rules.names import SPATIAL_PARAMETERS
+from ..nest_rules.nodes import PORT_LIST
 from . import random
 from .attributes import all_attributes, get_attribute, set_attributes
 from .catalog import NestModel
@@ -33,6 +34,8 @@ from .kernel import current, start
 from .node_status import facts_of, get_values
 from .nodes import Ids
 from .parameters import Parameter, as_parameter
+from .ports import checked_lists
+from .receptors import whole_as_integers
 from .settings import VerbosityLevel
 from .status import Status
 from .synapse_collection import SynapseCollection, find_connections
@@ -93,6 +96,8 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
     for key, value in values.items():
         if isinstance(params[key], Parameter) or is_sequence(value) != is_sequence(model.defaults[key]):
             raise NESTError(f"a default must be a single value, which that of {key} is not")
+    if PORT_LIST in values:
+        checked_lists(model, values[PORT_LIST], values.get("tau_m", model.defaults["tau_m"]))
     if "weight" in values and kernel.settings.step > 0:
         for link in kernel.connector.links:
             if link.synapse is model and link.joins_neurons and "weight" in link.rules.common:
@@ -253,6 +258,8 @@ def Connect(
         raise Mistake("Connect cannot return the connections of arrays of ids")
     if are_arrays and not rule["allow_autapses"] and np.any(sources == targets):
         raise unsupported("allow_autapses=False for arrays of ids, which NEST ignores; leave those pairs out")
+    if are_arrays and isinstance(syn_spec, Mapping) and "receptor_type" in syn_spec:
+        syn_spec = {**syn_spec, "receptor_type": whole_as_integers(syn_spec["receptor_type"])}
     syn_specs = syn_spec.syn_specs if isinstance(syn_spec, CollocatedSynapses) else [syn_spec]
     if len(syn_specs) > 1 and rule["rule"] not in ("all_to_all", "one_to_one"):
         raise unsupported(f"CollocatedSynapses with the rule {rule['rule']}")

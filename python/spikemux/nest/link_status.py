@@ -21,7 +21,7 @@ SYNAPSE_STATE = ("u", "x", "Kplus")  # A Simulate changes these, and only a chec
 
 
 def keys_of(kernel: Kernel, link: Link) -> set[str]:
-    keys = {"source", "target", "synapse_model", "receptor", *link.values}
+    keys = {"source", "target", "synapse_model", "receptor", *link.values} - {"receptor_type"}
     return keys - set(SYNAPSE_STATE) if kernel.settings.step > 0 else keys
 
 
@@ -29,8 +29,10 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
     listed = kernel.listing.listed(link)
     if key in ("source", "target"):
         return (listed.sources if key == "source" else listed.targets)[rows]
-    if key in ("synapse_model", "receptor"):
-        return np.full(len(rows), link.synapse.name if key == "synapse_model" else 0)
+    if key == "synapse_model":
+        return np.full(len(rows), link.synapse.name)
+    if key == "receptor":
+        return np.asarray(listed.column("receptor_type")[rows])
     if key == "weight":
         return np.asarray(_weights(kernel, link)[rows])
     values = listed.column(key)[rows]
@@ -59,6 +61,8 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     """`value` is a number, a Parameter, or an array beside `rows`."""
     if key in link.rules.common:
         raise NESTError(f"all connections of {link.synapse.name} share {key}; use SetDefaults")
+    if key in ("receptor", "receptor_type", "rport"):
+        raise unaccessed(f"setting the {key} of a connection that exists")
     value = link.synapse.checked({key: value})[key]
     if key == "receptor":
         raise unaccessed("setting receptor of a connection")

@@ -63,6 +63,11 @@ class Link:
         return self.rules.model.startswith("stdp")
 
     @property
+    def receptors(self) -> Any:
+        """The receptor_type of all, or an array beside the pairs."""
+        return self.values["receptor_type"]
+
+    @property
     def rules(self) -> SynapseRules:
         return synapse_rules()[self.synapse.original]
 

@@ -92,8 +92,9 @@ class Listing:
         model = Model(0, step_ms=self._settings.file_ms(1), seed=self._settings.model_seed())
         for population in self._nodes.populations:
             model.add_population(population.name, population.size, population.model.original)
+        receptor = {"receptor_type": min(link.receptors, 1)}  # These populations have the default ports.
         model.document["projection"] = [
-            projection_of(link, piece, self._nodes) for piece in range(len(link.pieces))
+            projection_of(link, piece, self._nodes) | receptor for piece in range(len(link.pieces))
         ]
         return model
 

@@ -8,14 +8,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from ..nest_rules.nodes import PORT_LIST
 from ..nest_rules.sections import merged, neuron_params
 from .catalog import NestModel
 from .drawn_values import drawn_values
 from .errors import script_line
 from .parameters import Parameter
+from .ports import Ports
 from .settings import Settings
 
-STATE = ("V_m", "g_ex", "g_in")  # The values that a simulation changes.
+STATE = ("V_m", "g_ex", "g_in", "U_m")  # The values that a simulation changes.
 # Up to so many random values are drawn at once and listed, so that reading them starts no program.
 MOST_DRAWN_AT_ONCE = 20_000
 
@@ -30,6 +32,7 @@ class Neurons:
         self.first_id = first_id  # In the model's ids.
         self.name = name
         self.values = dict(model.defaults)
+        self.ports = Ports(self.values[PORT_LIST], size) if PORT_LIST in self.values else None
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
 
@@ -52,6 +55,8 @@ class Neurons:
         return changed
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
+        if self.ports and key == PORT_LIST:
+            return self.ports.get(offsets, key)
         value = self.values[key]
         if draws := self.draws(key, settings):
             value = draws()
@@ -75,9 +80,11 @@ class Neurons:
         """For the model file: the initial state, and all else that differs from the built-in defaults."""
         params = {}
         for key, value in neuron_params(self.model.original, self.values).items():
+            if key == PORT_LIST:
+                continue
             value = merged(value.copy()) if isinstance(value, np.ndarray) else value
             if isinstance(value, Parameter) and value.law:
                 params[key] = value.law.table()
             elif isinstance(value, np.ndarray) or key in STATE or value != self.model.rules.carried[key]:
                 params[key] = value
-        return params
+        return params | (self.ports.params() if self.ports else {})

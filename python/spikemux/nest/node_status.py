@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
 from ..model import Table
+from ..nest_rules.nodes import PORT_LIST
+from . import ports
 from .catalog import NestModel
 from .conversion import by_position, is_sequence
 from .devices import Devices, recordables
@@ -30,6 +32,9 @@ def facts_of(model: NestModel) -> Table:
         "element_type": ELEMENT_TYPES.get(model.rules.role, "recorder"),
         "local": True,
     }
+    if PORT_LIST in model.defaults:  # Those of a node follow its own list.
+        count = len(model.defaults[PORT_LIST])
+        return facts | {"n_synapses": count, "recordables": ports.recordables(count)}
     return facts | ({"recordables": names} if (names := sorted(recordables(model))) else {})
 
 
@@ -91,6 +96,8 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
     if key in ("thread", "vp"):
         threads = settings.values["local_num_threads"] if isinstance(creation, Neurons) else 1
         return list((ids % threads).tolist())
+    if isinstance(creation, Neurons) and creation.ports and key in ports.FACTS:
+        return creation.ports.get(offsets, key)
     if key in (facts := facts_of(creation.model)):
         return [facts[key]] * len(ids)
     if creation.first_node not in kernel.recorders.of_node:
@@ -144,18 +151,31 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
 
 
 def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -> None:
-    values = population.model.checked(values)
+    offsets, given = ids - population.first_node, values
+    values = population.model.checked(
+        {key: given[key] for key in given if key != PORT_LIST or not population.ports}
+    )
     for key, value in values.items():
         if np.ndim(value) > 1:
             raise NESTError(f"{key} must be a number, or a list with one for each node")
+    lists = None
+    if population.ports and PORT_LIST in given:
+        tau_m = values["tau_m"] if "tau_m" in values else population.values["tau_m"]
+        is_column = "tau_m" not in values and isinstance(tau_m, np.ndarray)
+        lists = ports.checked_lists(
+            population.model, given[PORT_LIST], tau_m[offsets] if is_column else tau_m
+        )
+        population.ports.check_counts(offsets, lists, kernel.settings.step > 0)
     if kernel.preparation:
-        kernel.preparation.note_set(population, values)
+        kernel.preparation.note_set(population, given)
     restarted = [key for key in values if _is_in_run(kernel, population, key)]
     # A branch sets the state of a whole population.
     others = {key: kernel.state(population, key) for key in restarted if len(ids) < population.size}
-    changed = population.changed(ids - population.first_node, values, others, kernel.settings)
+    changed = population.changed(offsets, values, others, kernel.settings)
     with uninterrupted():
         population.values |= changed
+        if population.ports and lists:
+            population.ports.set(offsets, lists)
         population.lines[script_line()] = None
         kernel.new_state |= {(population, key) for key in restarted}
 

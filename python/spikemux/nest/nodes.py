@@ -27,6 +27,7 @@ class Nodes:
         self.populations: list[Neurons] = []
         self.size = 0
         self.neurons = 0
+        self.have_ports = False  # Whether any neuron has.
         self._uses: Counter[str] = Counter()
         self._first_columns: NDArray[Any] = np.empty((2, 0))
 
@@ -41,6 +42,7 @@ class Nodes:
             self.populations.append(Neurons(model, self.size + 1, size, self.neurons + 1, name))
             self.creations.append(self.populations[-1])
             self.neurons += size
+            self.have_ports |= self.populations[-1].ports is not None
         else:
             self.creations.append(Devices(model, self.size + 1, size, settings))
         self.size += size
@@ -72,7 +74,7 @@ class Nodes:
 
     def take_jumps(self, ids: Ids) -> bool:
         """Whether some add a weight to their potential as it is, so that its last bit can decide a spike."""
-        return any(each.model.original == "iaf_psc_delta" for each, _ in self.group(ids))
+        return any(each.model.original in ("iaf_psc_delta", "izhikevich") for each, _ in self.group(ids))
 
     def present(self, ids: Ids) -> Ids:
         """Those that occur, ascending. Many ids are marked in a table, which is faster than sorting them."""

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..nest_rules.nodes import UNLIMITED
+from ..nest_rules.nodes import PORT_LIST, UNLIMITED
 from .devices import Devices
 from .errors import script_line, unsupported
 from .nodes import Creation
@@ -15,7 +15,7 @@ from .windows import NEVER, Window
 
 WINDOW_KEYS = ("origin", "start", "stop")
 # NEST computes what it needs of these in Prepare, unless it solves the neuron's equation numerically.
-PREPARED_KEYS = ("C_m", "tau_m", "tau_syn_ex", "tau_syn_in", "t_ref", "rate", "dt", *WINDOW_KEYS)
+PREPARED_KEYS = ("C_m", "tau_m", "tau_syn_ex", "tau_syn_in", PORT_LIST, "t_ref", "rate", "dt", *WINDOW_KEYS)
 
 
 class Preparation:
@@ -47,7 +47,8 @@ class Preparation:
         return None
 
     def _column(self, creation: Creation, key: str) -> list[Any]:
-        return creation.get(np.arange(creation.size), key, self._settings)
+        column = creation.get(np.arange(creation.size), key, self._settings)
+        return [each.tolist() for each in column] if key == PORT_LIST else column
 
     def _sends_the_same_spikes(self, creation: Creation, steps: Window) -> bool:
         if not isinstance(creation, Devices):

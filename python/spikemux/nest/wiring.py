@@ -9,7 +9,7 @@ import numpy as np
 
 from ..model import EdgeArrays, Table
 from ..nest_rules.sections import synapse_type_names
-from ..nest_rules.synapses import MOST_PARAMETER_SETS, parameter_sets
+from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor, parameter_sets
 from ..toml_text import COMMENT
 from .catalog import NestModel
 from .errors import unsupported
@@ -22,10 +22,11 @@ Kind = tuple[NestModel, tuple[tuple[str, float], ...]]  # A NEST model, and its 
 
 @dataclass(frozen=True)
 class Part:
-    """Those of a link's connections that have one kind."""
+    """Those of a link's connections that have one kind and one receptor_type."""
 
     link: Link
     rows: Any
+    receptor: int | None
 
 
 class Wiring:
@@ -36,7 +37,7 @@ class Wiring:
         kinds: dict[Kind, list[Part]] = defaultdict(list)
         for link in links:
             for params, rows in _own_parameter_sets(link):
-                kinds[link.synapse, params].append(Part(link, rows))
+                kinds[link.synapse, params] += _parts(link, rows)
                 if len(kinds) > MOST_PARAMETER_SETS:
                     raise unsupported(
                         f"more than {MOST_PARAMETER_SETS} sets of synapse parameters ({link.line})"
@@ -51,13 +52,13 @@ class Wiring:
 
         type_of = {part.link: name for name, parts in self.parts.items() for part in parts}
         self._projections = [
-            (link, projection_of(link, piece, nodes) | {"synapse_type": type_of[link]})
+            (link, projection_of(link, piece, nodes) | _routing(type_of[link], link.receptors))
             for link in links
             for piece in range(len(link.pieces))
         ]
         for name, parts in self.parts.items():
             for part in (part for part in parts if part.link.rule is None):
-                keys = {"rule": "from_file", "file": _edges(part, nodes), "synapse_type": name}
+                keys = {"rule": "from_file", "file": _edges(part, nodes), **_routing(name, part.receptor)}
                 self._projections.append((part.link, {COMMENT: part.link.line, **keys}))
 
     def synapse_types(self) -> list[Table]:
@@ -105,6 +106,17 @@ def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], .
     if any(isinstance(link.values[key], np.ndarray) for key in keys):
         return parameter_sets({key: link.column(key) for key in keys})
     return iter([(tuple((key, link.values[key]) for key in keys), slice(None))])
+
+
+def _routing(synapse_type: str, receptor: int | None) -> Table:
+    return {"synapse_type": synapse_type, "receptor_type": receptor or None}
+
+
+def _parts(link: Link, rows: Any) -> list[Part]:
+    if not isinstance(link.receptors, np.ndarray):
+        return [Part(link, rows, link.receptors)]
+    positions = np.arange(len(link.sources))[rows]
+    return [Part(link, positions[own], receptor) for receptor, own in by_receptor(link.receptors[rows])]
 
 
 def _edges(part: Part, nodes: Nodes) -> EdgeArrays:

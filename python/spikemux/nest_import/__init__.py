@@ -10,7 +10,9 @@ from numpy.typing import NDArray
 
 from ..errors import InputError, UnsupportedError
 from ..model import Model, Table
-from ..nest_rules.sections import stimulus_targets, synapse_type_names
+from ..nest_rules.nodes import PORT_LIST
+from ..nest_rules.sections import port_entries, stimulus_targets, synapse_type_names
+from ..nest_rules.synapses import by_receptor
 from ..program import PathLike
 from ..runs import plan
 from .connections import Connections, read_connections
@@ -117,7 +119,7 @@ def _add_populations(model: NestModel, nodes: Nodes, connections: Connections, n
 
     groups = [(key, list(members)) for key, members in groupby(nodes.neurons, traits)]
     uses = Counter(key[:2] for key, _ in groups)
-    drives = np.concatenate([np.empty((0, 4)), *connections.drives])
+    drives = np.concatenate([np.empty((0, 5)), *connections.drives])
     next_id = 1
     for (label, is_named, neuron_model, *_), members in groups:
         is_alone = uses[label, True] + (0 if is_named else uses[label, False]) == 1
@@ -131,16 +133,22 @@ def _add_populations(model: NestModel, nodes: Nodes, connections: Connections, n
         )
         onto = drives[(drives[:, 1] >= members[0]) & (drives[:, 1] <= members[-1])]
         for generator in np.unique(onto[:, 0]):
-            _, targets, weights, delays = onto[onto[:, 0] == generator].T
-            for keys in stimulus_targets(targets.astype(np.int64), weights, delays, members[0], len(members)):
-                model.add_stimulus(target=name, **keys, **nodes.generators[int(generator)])
+            own = onto[onto[:, 0] == generator]
+            for receptor, chosen in by_receptor(own[:, 4]):
+                _, targets, weights, delays, _ = own[chosen].T
+                sent: Table = nodes.generators[int(generator)] | {"receptor_type": receptor}
+                for keys in stimulus_targets(
+                    targets.astype(np.int64), weights, delays, members[0], len(members)
+                ):
+                    model.add_stimulus(target=name, **keys, **sent)
         next_id = members[-1] + 1
 
 
 def _merged(neurons: list[Table]) -> Table:
     """One number where all neurons agree, else one for each."""
     columns = {key: [params[key] for params in neurons] for key in neurons[0]}
-    return {key: values[0] if len(set(values)) == 1 else values for key, values in columns.items()}
+    lists = {PORT_LIST: port_entries(columns.pop(PORT_LIST))} if PORT_LIST in columns else {}
+    return {key: values[0] if len(set(values)) == 1 else values for key, values in columns.items()} | lists
 
 
 def _add_multimeters(model: NestModel, nodes: Nodes, connections: Connections) -> None:
@@ -163,5 +171,8 @@ def _add_synapses(model: NestModel, connections: Connections) -> None:
     for name, (kind, parts) in zip(names, connections.edges.items(), strict=True):
         if name != "static_synapse":
             model.add_synapse_type(name, kind.model, params=dict(kind.params) or None)
-        source, target, weight, delay = np.concatenate(parts).T
-        model.add_edges(source.astype(np.int64), target.astype(np.int64), weight, delay, synapse_type=name)
+        rows = np.concatenate(parts)
+        for receptor, chosen in by_receptor(rows[:, 4]):
+            source, target, weight, delay, _ = rows[chosen].T
+            ends = source.astype(np.int64), target.astype(np.int64)
+            model.add_edges(*ends, weight, delay, synapse_type=name, receptor_type=receptor)

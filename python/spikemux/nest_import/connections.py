@@ -23,7 +23,7 @@ from .refusals import Refusals
 CONNECTIONS_PER_QUERY = 200_000
 
 Columns = dict[str, NDArray[np.float64]]
-Rows = NDArray[np.float64]  # Source, target, weight and delay.
+Rows = NDArray[np.float64]  # Source, target, weight, delay and receptor.
 
 
 @dataclass(frozen=True)
@@ -98,7 +98,7 @@ def _check_values(name: str, rules: SynapseRules, defaults: Table, values: Table
     for key in rules.values.obstacles(defaults | values):
         if key == "weight_recorder":
             refusals.add_recording(f"the weight_recorder of {name}")
-        elif key not in ("receptor", "receptor_type"):  # They count only onto a neuron: see _add().
+        elif key != "receptor":  # It counts only onto a neuron: see _add().
             refusals.add(f"{key} of {name}")
 
 
@@ -115,7 +115,9 @@ def _add(
         chosen = np.isin(columns["source"], sources) & np.isin(columns["target"], targets)
         if not chosen.any():
             continue
-        rows = np.column_stack([columns[key][chosen] for key in ("source", "target", "weight", "delay")])
+        rows = np.column_stack(
+            [columns[key][chosen] for key in ("source", "target", "weight", "delay", "receptor")]
+        )
         observes = source_role == "multimeter" or target_role == "spike_recorder"
         refuse = refusals.add_recording if observes else refusals.add
         if obstacle := connection_obstacle(source_role, target_role, rules.model):
@@ -125,8 +127,8 @@ def _add(
         elif source_role == "multimeter":
             for multimeter, neuron in rows[:, :2].astype(int).tolist():
                 connections.sampled[multimeter].add(neuron)
-        elif (receptors := columns["receptor"][chosen]).any():
-            refuse("a receptor_type other than 0", int(rows[receptors != 0][0, 1]))
+        elif (odd := rows[(rows[:, 4] != 0) & ~np.isin(rows[:, 1], nodes.with_ports)]).size > 0:
+            refuse(f"a receptor_type other than 0 onto {nodes.models[int(odd[0, 1])]}", int(odd[0, 1]))
         elif source_role == "generator":
             connections.drives.append(rows)
         else:

@@ -6,7 +6,7 @@ from typing import Any
 
 from ..errors import UnsupportedError
 from ..model import Table
-from ..nest_rules.nodes import node_rules
+from ..nest_rules.nodes import PORT_LIST, node_rules
 from ..nest_rules.sections import multimeter_keys, neuron_params, require_on_grid, stimulus_keys, window
 from .refusals import Refusals
 
@@ -26,6 +26,7 @@ class Nodes:
     generators: dict[int, Table] = field(default_factory=dict)
     multimeters: dict[int, Table] = field(default_factory=dict)
     spike_recorders: list[int] = field(default_factory=list)
+    with_ports: list[int] = field(default_factory=list)
     models: dict[int, str] = field(default_factory=dict)  # Of all nodes, also the refused ones.
 
     def kind_of(self, node: int) -> str:
@@ -66,6 +67,8 @@ def _add_node(nodes: Nodes, node: int, model: str, status: Table, step_ms: float
     role = node_rules()[model].role
     if role == "neuron":
         nodes.neurons[node] = Neuron(status["model"], model, neuron_params(model, status))
+        if PORT_LIST in status:
+            nodes.with_ports.append(node)
     elif role == "generator":
         if status.get("precise_times"):
             require_on_grid(status["spike_times"], step_ms)

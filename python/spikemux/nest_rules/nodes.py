@@ -9,6 +9,7 @@ from ..program import known_models
 from .values import ValueRules
 
 UNLIMITED = sys.float_info.max  # How NEST spells an infinite time.
+PORT_LIST = "tau_syn"  # A model that has it has a receptor port for each of its entries.
 
 _REPORTED = frozenset(
     [
@@ -29,7 +30,6 @@ _REPORTED = frozenset(
         "vp",
     ]
 )
-_ONLY_IN_MODEL_FILES = ("iaf_psc_exp_multisynapse", "iaf_psc_alpha_multisynapse", "izhikevich")
 _NOT_IN_NEST = ("I_syn_ex", "I_syn_in")  # A model file can set these, but NEST only records them.
 
 # These serve synapse models, structural plasticity or switches that are themselves refused.
@@ -59,14 +59,13 @@ _RECORDER_HARMLESS = {
 
 def _neuron(model: str, parameters: Table) -> ValueRules:
     carried = {
-        key: value if isinstance(value, bool) else -math.inf if value is None else float(value)
+        key: value if isinstance(value, bool | list) else -math.inf if value is None else float(value)
         for key, value in parameters.items()
         if key not in _NOT_IN_NEST
     }
     harmless = _NEURON_HARMLESS | _OWN_HARMLESS.get(model, {})
-    return ValueRules(
-        "neuron", carried, harmless, _NEURON_FIXED | _OWN_FIXED.get(model, {}), _NEURON_REPORTED
-    )
+    reported = _NEURON_REPORTED | ({"n_synapses", "has_connections"} if PORT_LIST in carried else set())
+    return ValueRules("neuron", carried, harmless, _NEURON_FIXED | _OWN_FIXED.get(model, {}), reported)
 
 
 def _generator(carried: Table, harmless: Table, fixed: Table) -> ValueRules:
@@ -80,14 +79,15 @@ def _recorder(role: str, carried: Table, fixed: Table) -> ValueRules:
     return ValueRules(role, _WINDOW | carried, _RECORDER_HARMLESS, {"frozen": False, **fixed}, reported)
 
 
+def sends_spikes(generator: str) -> bool:
+    """The others send a current."""
+    return not node_rules()[generator].carried.keys().isdisjoint({"spike_times", "rate", "rate_values"})
+
+
 @cache
 def node_rules() -> dict[str, ValueRules]:
     """By the name of each model that spikemux has."""
-    neurons = {
-        name: _neuron(name, model["parameters"])
-        for name, model in known_models()["neurons"].items()
-        if name not in _ONLY_IN_MODEL_FILES
-    }
+    neurons = {name: _neuron(name, model["parameters"]) for name, model in known_models()["neurons"].items()}
     return neurons | {
         "poisson_generator": _generator({"rate": 0.0}, {}, {}),
         "inhomogeneous_poisson_generator": _generator({"rate_times": [], "rate_values": []}, _OFF_GRID, {}),

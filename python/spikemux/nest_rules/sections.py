@@ -22,6 +22,14 @@ def neuron_params(model: str, values: Mapping[str, Any]) -> Table:
     return params
 
 
+def port_entries(lists: Sequence[Sequence[float] | NDArray[Any]]) -> list[Any]:
+    """A population's list parameter, from its neurons' lists. One with fewer ports gets idle ones."""
+    table = np.ones((len(lists), max(map(len, lists))))
+    for row, own in zip(table, lists, strict=True):
+        row[: len(own)] = own
+    return [merged(column) for column in table.T]
+
+
 def window(values: Mapping[str, Any]) -> Table:
     """A model file has no `origin`. In NEST it moves the window and spike times, but no other times."""
     start, stop = (values["origin"] + values[key] for key in ("start", "stop"))

@@ -32,7 +32,7 @@ _REPORTED = frozenset(
         "distance",
     ]
 )
-_FIXED = {"receptor": 0, "receptor_type": 0, "rport": 0, "weight_recorder": ()}
+_FIXED = {"receptor": 0, "rport": 0, "weight_recorder": ()}
 _COMMON = {"static_synapse_hom_w": ("weight",), "stdp_pl_synapse_hom": ("lambda", "alpha", "mu", "tau_plus")}
 
 
@@ -54,7 +54,11 @@ def synapse_rules() -> dict[str, SynapseRules]:
         for suffix in ("", "_hpc", "_lbl"):
             harmless = {"synapse_label": -1} if suffix == "_lbl" else {}
             values = ValueRules(
-                "synapse", {"weight": 1.0, "delay": 1.0, **parameters}, harmless, _FIXED, _REPORTED
+                "synapse",
+                {"weight": 1.0, "delay": 1.0, "receptor_type": 0, **parameters},
+                harmless,
+                _FIXED,
+                _REPORTED,
             )
             rules[name + suffix] = SynapseRules(model, tuple(parameters), _COMMON.get(name, ()), values)
     return rules
@@ -71,6 +75,13 @@ def connection_obstacle(source_role: str, target_role: str, model: str) -> str |
     if (source_role, target_role) == ("generator", "spike_recorder"):
         return "the recording of a generator's own spikes (put a parrot_neuron between them)"
     return f"a connection from a {source_role} to a {target_role}"
+
+
+def by_receptor(receptors: Any) -> Iterator[tuple[int | None, NDArray[np.bool_] | slice]]:
+    """For one receptor type or an array. Gives each distinct one, or None for 0, and its connections."""
+    distinct = np.unique(receptors).astype(int).tolist()
+    for receptor in distinct:
+        yield receptor or None, slice(None) if len(distinct) == 1 else receptors == receptor
 
 
 def parameter_sets(
