@@ -52,3 +52,17 @@ the two installed versions. The other 65 agreed in that one run of two builds wi
 the seeds' meaning, and a copy of the program's draws in Python would be the same logic twice. So the dict fetches that value when it is looked at.
 
 The engine does not count unrecorded spikes. `local_spike_counter` therefore comes from the record, and if that lacks some neurons, the last stage is repeated with all recorded.
+
+## On the real models
+
+Both ran with their NEST calls unchanged, beside NEST 3.11, on three cores of a busy machine. Trust only the large factors among the times.
+
+| Model | spikemux | NEST 3.11 |
+| --- | --- | --- |
+| Macaque multi-area model at 1% (41,174 neurons, 2 s), without the mean-field step: mean rate after 500 ms, four seeds | 12.05, 11.94, 12.29, 12.21 Hz | 12.67, 12.17, 12.23, 12.41 Hz |
+| Its `Simulate` | 4.1 to 5.0 s | 38 to 107 s |
+| PyNN's `VAbenchmarks.py CUBA` with `spike_precision="on_grid"`: the two rates | 5.93344 and 5.74125 Hz | The same |
+| Its simulation, on one thread | 2.7 s | 0.7 s |
+
+The 254 populations' mean rates correlate at 0.992 between the two, and at 0.984 between two pairs of NEST's seeds. PyNN makes a `Connect` for each target, which probably
+explains why it is slower here. The 18 examples of NEST 3.11 that ran before still end with status 0.
