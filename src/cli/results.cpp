@@ -36,7 +36,7 @@ const Path& folder_to_export(const Arguments& arguments) {
 /// The names of projections and stimuli leave no trace in a record.
 bool differ_only_in_names(const Path& a, const Path& b) {
   const auto names_in = [](const Path& run) {
-    return sim::names_digest(launch::model_folder(run) / "model.toml");
+    return sim::names_digest(launch::model_folder(run) / "model.toml", {}, sim::Ids::are_left_out);
   };
   const std::optional<launch::Manifest> of_a = launch::readable_manifest(a);
   const std::optional<launch::Manifest> of_b = launch::readable_manifest(b);

@@ -85,6 +85,13 @@ def test_exported_weights_load_as_the_same_connections(runs, tmp_path):
     assert again.weights("static_synapse").tolist() == runs[1].weights("static_synapse").tolist()
 
 
+def test_a_run_goes_on_only_under_its_own(runs):
+    assert spikemux.compare(*runs)
+    spikemux.run(network(SKIPPING), runs[1], resume=True, progress=False)
+    with pytest.raises(spikemux.InputError, match="its neurons other ids"):
+        spikemux.run(network(PLAIN), runs[1], resume=True, progress=False)
+
+
 def test_a_branch_keeps_them(runs, tmp_path):
     branch = spikemux.branch(runs[1], tmp_path / "branch", duration=40, progress=False)
     assert set(branch.spikes(from_ms=20).ids) == set(SKIPPING)

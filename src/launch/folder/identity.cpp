@@ -7,7 +7,7 @@ namespace spikemux::launch {
 std::string other_identity(const Manifest& wanted, const Manifest& held) {
   if (wanted.model != held.model) return "a run of another model or seed";
   if (wanted.names != held.names && wanted.names != 0 && held.names != 0)
-    return "a run whose model gives its sections other names";
+    return "a run whose model gives its sections other names, or its neurons other ids";
   if (!wanted.origin) return held.origin ? "a branch, whose record is not that of its model alone" : "";
   if (!held.origin) return "a run that is no branch";
   const auto differ = [](std::optional<Digest> a, std::optional<Digest> b) { return a && b && a != b; };

@@ -1,12 +1,13 @@
 #include "simulator/model/section_names.hpp"
 
 #include "simulator/model/document.hpp"
+#include "simulator/model/document_difference.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {
 
-Digest names_digest(const std::filesystem::path& file, const ModelOverrides& overrides) {
-  const toml::table document = load_document(file, overrides);
+Digest names_digest(const std::filesystem::path& file, const ModelOverrides& overrides, Ids ids) {
+  toml::table document = load_document(file, overrides);
   Bytes names;
   ByteWriter writer(names);
   for (const char* kind : {"synapse_type", "population", "projection", "stimulus", "recorder"}) {
@@ -15,6 +16,12 @@ Digest names_digest(const std::filesystem::path& file, const ModelOverrides& ove
     writer.varint(count);
     for (std::size_t position = 0; position < count; ++position)
       writer.array(document[kind][position]["name"].value_or(std::string()));
+  }
+  std::uint64_t next_id = 1;
+  for (const toml::table* population : sections_of(document, "population")) {
+    const std::uint64_t first_id = (*population)["first_id"].value_or(next_id);
+    if (ids == Ids::count && first_id != next_id) writer.put(std::array{next_id, first_id});
+    next_id = first_id + (*population)["size"].value_or(std::uint64_t());
   }
   return checksum(names) | 1;
 }

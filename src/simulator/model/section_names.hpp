@@ -6,8 +6,12 @@
 
 namespace spikemux::sim {
 
+enum class Ids : std::uint8_t { count, are_left_out };
+
 /// Of the names of all populations, projections, synapse types, stimuli and recorders, each with its
 /// position. A model and its copy in a run's folder give the same. Never 0. It reads no edge file.
-Digest names_digest(const std::filesystem::path& file, const ModelOverrides& overrides = {});
+/// The neurons' ids are names too, but a record is the same under any.
+Digest names_digest(const std::filesystem::path& file, const ModelOverrides& overrides = {},
+                    Ids ids = Ids::count);
 
 }  // namespace spikemux::sim
