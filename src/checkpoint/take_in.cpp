@@ -106,8 +106,12 @@ class Intake {
     }
     NewFile copy(disk_, to);
     Bytes chunk(1 << 20);
-    for (std::uint64_t offset = 0; const std::size_t size = source->read(offset, chunk); offset += size)
+    for (std::uint64_t offset = 0;;) {
+      const std::size_t size = source->read(offset, chunk);
+      if (size == 0) break;
       write_and_sync_early(copy.file(), offset, ByteView(chunk).first(size));
+      offset += size;
+    }
     copy.publish();
   }
 
