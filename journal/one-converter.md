@@ -30,5 +30,5 @@ it, and the list is of what is known to be safe, so all tiny jumps are doubtful.
 it if those differ.
 
 **Evidence.** Each stored folder that the real 0.5.1 resumes was taken to 450 ms by it; `release-0.5.1/continued.json` has the digests, and the tests compare with those.
-In 303 drawn lines of one to three runs by the real programs of all five releases, each of the 150 safe ones went on to the digests and samples of both 0.5.1's `resume` and a line that 0.5.1 made anew.
-Each of the 121 doubtful ones that 0.5.1 resumes gave its spikes.
+In 1,890 drawn lines of one to three runs by the real programs of all five releases, each of the 956 safe ones went on to the digests and samples of both 0.5.1's `resume` and a line that 0.5.1 made anew.
+Each of the 771 doubtful ones that 0.5.1 resumes gave its spikes.

@@ -140,6 +140,14 @@ def test_a_refused_command_leaves_the_folder_as_it_was(lab, name):
     assert files_of(run) == before
 
 
+def test_a_backup_from_before_the_conversion_may_be_copied_over_it(lab):
+    run, backup = (stored(lab, "0.4.0/brief", name) for name in ("run", "backup"))
+    lab.call("resume", "run", "--duration", 200, ACCEPT)
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    lab.call("resume", "run", "--duration", 450, ACCEPT)
+    assert_equals_0_5_1(lab, "run", "0.4.0/brief")
+
+
 def test_a_converted_run_needs_none_of_its_texts_and_mends_its_rows_from_a_spare(lab):
     run = stored(lab, "0.5.1/edges")
     lab.call("resume", "run", "--duration", 50)

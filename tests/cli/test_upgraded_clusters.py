@@ -67,6 +67,12 @@ def test_the_same_command_goes_on_with_a_new_disk(lab, name, kept):
     assert ends([first, cluster.resume(1)]) == [0, 0]
 
 
+def test_the_command_to_go_on_keeps_the_option(lab):
+    stored(lab, "0.4.0/trained")
+    alone = Cluster(lab, 2).resume(0, "--timeout", 1, ACCEPT)
+    assert alone.end() == 3 and ACCEPT in alone.log.partition("to go on: ")[2]
+
+
 @needs_gates
 def test_a_crash_that_leaves_one_machine_converted_costs_nothing(lab, monkeypatch):
     gates, cluster = Gates(lab, monkeypatch), Cluster(lab, 2)

@@ -58,11 +58,12 @@ void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
 }
 
 void refuse_foreign_spares(const Path& folder, const Manifest& manifest) {
-  if (const auto spare = spare_manifest(folder); !spare || spare->run != manifest.run)
-    refuse_unless_empty(spare_manifest_file(folder));
+  // As when an old run.json was put back: the run has taken these names already.
+  if (const auto spare = spare_manifest(folder); spare && spare->run == manifest.run) return;
+  refuse_unless_empty(spare_manifest_file(folder));
   if (!can_add_to_model_folder(folder)) return;
   const Path copy = model_folder(folder);
-  std::set<std::string> own;  // as when an old run.json was put back
+  std::set<std::string> own;
   for (const StoredFile& file : manifest.files) {
     if (is_intact(copy, spare_of(file))) own.insert(spare_of(file).name);
   }

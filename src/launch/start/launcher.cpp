@@ -43,7 +43,7 @@ HostOptions checked_host_options(const Request& request) {
 }
 
 std::string resume_command(const Request& request) {
-  std::string command = fmt::format("{} resume {}", request.program, shell_word(request.folder));
+  std::string command = resume_words(request);
   const HostOptions& host_options = request.host_options;
   if (host_options.hosts.empty()) return command;
   return fmt::format("{} --hosts {} --host-index {} --secret-file {}  # and likewise on the other machines",

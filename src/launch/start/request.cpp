@@ -1,8 +1,17 @@
 #include "launch/start/request.hpp"
 
-#include "launch/folder/manifest.hpp"
+#include <fmt/format.h>
+
+#include "launch/folder/earlier_results.hpp"
+#include "launch/system/files.hpp"
 
 namespace spikemux::launch {
+
+std::string resume_words(const Request& request) {
+  const std::string words = fmt::format("{} resume {}", request.program, shell_word(request.folder));
+  // The folder knows of the option only once the run has started.
+  return request.accepts_earlier_results ? fmt::format("{} {}", words, accept_earlier_flag) : words;
+}
 
 Settings early_timeouts(const Request& request) {
   Options options = request.options;

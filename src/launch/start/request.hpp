@@ -28,6 +28,9 @@ struct Request {
   std::string interface;  ///< The network interface for TCP between ranks of mpirun or srun, if one is named.
 };
 
+/// The command that goes on with the request's run, without any options for several machines.
+std::string resume_words(const Request& request);
+
 /// The timeouts that hold before the folder is entered: those of the request, or else of the folder's run.
 Settings early_timeouts(const Request& request);
 

@@ -176,8 +176,7 @@ class StartedRank {
                                       ? " --interface " + shell_word(request_.interface)
                                   : task_.offers_mpi && !mpi_ && task_.size > 1 ? " --transport tcp"
                                                                                 : "";
-    const std::string resume = fmt::format("{}{} resume {}{}", task_.starter, request_.program,
-                                           shell_word(request_.folder), transport);
+    const std::string resume = fmt::format("{}{}{}", task_.starter, resume_words(request_), transport);
     return {Role::rank,
             task_.rank,
             task_.size,
