@@ -32,7 +32,7 @@ def resume_with_room(lab, folder, room, *options):
 @pytest.fixture
 def edges(lab):
     """The large edge file of a run that has no spares."""
-    rows = "".join(f"{1 + i % 9},{1 + i % 7},0.001{'0' * 400},1.5\n" for i in range(5000))
+    rows = "".join(f"{1 + i % 9},{1 + i % 7},0.001,1.5\n" for i in range(85_000))  # 2 MB as stored
     (lab.path / "e.csv").write_text("source,target,weight,delay\n" + rows)
     shutil.copy(MODEL.with_name("plastic_edges.csv"), lab.path)
     projection = '\n[[projection]]\nrule = "from_file"\nfile = "e.csv"\n'
@@ -47,7 +47,7 @@ def test_a_run_goes_on_if_a_quota_cuts_a_spare_short(lab, edges):
     def limit():
         resource.setrlimit(resource.RLIMIT_FSIZE, (1_500_000, 1_500_000))
 
-    spare = edges.with_suffix(".csv.spare")
+    spare = edges.with_suffix(".rows.spare")
     lab.call("resume", "run", "--duration", 210, preexec_fn=limit)
     assert not spare.exists()
     lab.call("resume", "run", "--duration", 220)
@@ -57,7 +57,7 @@ def test_a_run_goes_on_if_a_quota_cuts_a_spare_short(lab, edges):
 def test_a_spare_never_takes_the_room_of_the_next_checkpoint(lab, edges):
     done = resume_with_room(lab, "run", edges.stat().st_size + 40_000, "--duration", 210)
     assert done.returncode == 0, done.stderr
-    assert not edges.with_suffix(".csv.spare").exists()
+    assert not edges.with_suffix(".rows.spare").exists()
     assert (lab.path / "run/model/model.toml.spare").exists()
 
 
