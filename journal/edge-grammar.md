@@ -28,7 +28,18 @@ edges would have taken 16 bytes in place of 24, but lost both. The command that 
 writes the rows. A temporary file would have saved the second pass, but `/tmp` is often memory. The digest of the rows shows if the text has changed in between.
 
 **Speed.** Splitting a line and then reading its numbers was 37% slower than 0.5.1 (2.62 s against 1.91 s for `plan` on 20M rows). Reading plain numbers while splitting
-brought that level. The rest was no parsing, as first guessed, but structs that were written field by field and then copied whole, which stalls the processor: writing them in
-place gave 1.28 s against 1.47 s.
+brought that level. Writing structs in place, where they had been written field by field and then copied whole, gained about a tenth. Skipping a gain of 1 gained nothing.
+These are wall seconds, as medians of three alternating runs on two cores of a busy machine, where single runs differ by up to a third:
 
-**Checks.** `tests/model/edge_grammar_test.cpp` has the cases and two seeded properties. A seeded comparison with 0.5.1 through the real programs is summed up below.
+| File | `plan`: 0.5.1, now | `run` on 2 processes: 0.5.1, now |
+| --- | ---: | ---: |
+| 20M rows such as `1,2,87.125,1.5` | 1.91, 1.63 | 6.62, 6.56 |
+| 20M rows of pandas, with an index and 17 digits | 2.38, 2.32 | 6.14, 6.34 |
+| 4M rows of NumPy's `%.18e` | 0.75, 0.96 | 2.60, 1.89 |
+| 4M rows with decimal commas | 1.44, 0.47 | |
+
+So a first run is about level: what its ranks save, the second pass over the text costs. `plan` takes 20 MB with either.
+
+**Checks.** `tests/model/edge_grammar_test.cpp` has the cases and three seeded properties. 3,000 seeded files, many of them mangled, also went through both real programs.
+The new reader misread none, and 0.5.1 misread 109, all of which are now refused. The 2,355 that both read rightly gave the same rows and the same digest. Of the rest, 10 are newly
+read, and 59 that 0.5.1 read rightly are refused. In those that were looked at, row names stood under a marked or padded header, or the header had two marks.
