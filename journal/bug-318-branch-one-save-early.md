@@ -1,4 +1,6 @@
-# Bug 318: a branch begins one save early (open)
+# Bug 318: a branch begins one save early
+
+**Mended in 0.6.0:** `branch` asks for the step where a folder has parts beyond all marks; see [stored facts](stored-facts.md).
 
 **Found by.** A model that tested the folders of 0.5.0 had it as a lead, and another reproduced it.
 

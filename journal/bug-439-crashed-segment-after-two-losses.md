@@ -1,4 +1,6 @@
-# Bug 439: a crashed call's segment stood in for one that was lost with its copy (open for samples alone)
+# Bug 439: a crashed call's segment stood in for one that was lost with its copy
+
+**Mended in 0.6.0:** samples have a digest too; see [stored facts](stored-facts.md).
 
 **Found by.** The model that mended [bug 411](bug-411-mark-adopts-a-crashed-segment.md), with the tests' host.
 

@@ -1,4 +1,6 @@
-# Bug 454: a host's branch depended on its origin's only disk (open if that is lost)
+# Bug 454: a host's branch depended on its origin's only disk
+
+**Mended in 0.6.0:** every file names its origin; see [stored facts](stored-facts.md).
 
 **Found by** a model that tested the library.
 
