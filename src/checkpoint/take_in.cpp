@@ -54,25 +54,26 @@ class Intake {
 
   /// Last, since the mark vouches for the other files.
   void take_progress() {
-    for (const SummaryId& id : parse_all<SummaryId>(disk_.list(record_in(other_))))
-      take(record_in({}) / id.name(), has_description(FileKind::summary));
-    const std::optional<Mark> mark = newest_mark(disk_, other_);
+    for (const SummaryId& id : parse_all<SummaryId>(disk_.list(record_in(other_)))) {
+      take(record_in({}) / id.name(), [&](const Path& file) {
+        return !SealedFile(disk_, file, FileKind::summary).read_description().fixed.empty();
+      });
+    }
+    const std::optional<MarkFile> file = newest_mark_file(disk_, other_, list_record(disk_, other_));
     const std::optional<Mark> own = newest_mark(disk_, folder_);
     // A copy that was resumed by itself has a later epoch, though it may not have come as far.
-    if (mark > own && steps_of(mark) >= steps_of(own))
-      take(record_in({}) / mark.value().name(), has_description(FileKind::mark));
+    if (!file || file->mark <= own || steps_of(file->mark) < steps_of(own)) return;
+    // One that counts only by its name does so here too.
+    take(record_in({}) / file->path.filename(), [&](const Path& each) {
+      if (has_vanished(disk_, each)) throw Damage(each, "it is missing");
+      return true;
+    });
   }
 
   TakenIn result() && { return std::move(result_); }
 
  private:
   bool is_ours(const StoredRun& run) const { return run_ && is_same_run(*run_, run); }
-
-  Check has_description(FileKind kind) const {
-    return [this, kind](const Path& file) {
-      return !SealedFile(disk_, file, kind).read_description().fixed.empty();
-    };
-  }
 
   /// `name` is relative to both folders.
   void take(const Path& name, const Check& check) try {

@@ -53,6 +53,13 @@ TEST_P(TakeIn, LeavesTheOtherFolderAsItIsAndDoesNothingTwice) {
   EXPECT_EQ(contents_of(place(1)), before);
 }
 
+TEST_P(TakeIn, BringsAMarkThatHasOnlyItsName) {
+  const Path version_one = Path(SPIKEMUX_SOURCE_DIR) / "tests" / "data" / "formats" / "1";
+  fs::copy(version_one, place(1), fs::copy_options::recursive);
+  EXPECT_THAT(take_in(disk, place(0), place(1)).damage, testing::IsEmpty());
+  EXPECT_EQ(last_saved_step(disk, place(0)), 33U);
+}
+
 TEST_P(TakeIn, BringsAllOfARunThatFinishedWithoutACheckpoint) {
   policy.when = When::never;
   finish(3, 3, 60);
