@@ -121,7 +121,7 @@ class Run:
         self._export("plot", "--output", file, *_filter(population, from_ms, to_ms))
 
     def weights(self, synapse_type: str) -> NDArray[np.void]:
-        """A structured array with the fields source, target, weight and delay."""
+        """A structured array with the fields source, target, weight and delay, and any receptor_type."""
         return self._read_table("weights", "--synapse-type", synapse_type)
 
     def traces(

@@ -92,7 +92,7 @@ int weights(const Arguments& arguments) {
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   if (sim::needs_checkpoint(model, type)) launch::require_saved_end(folder, manifest, model.last_step);
   Step step = 0;
-  sim::export_weights(model, arguments.weight_format, arguments.output, [&](const sim::WeightRow& row) {
+  sim::export_weights(model, type, arguments.weight_format, arguments.output, [&](const sim::WeightRow& row) {
     bool is_checked = false;
     step = sim::read_weights(model, folder, type, [&](auto... connection) {
       // By now the checkpoint and the edge files have been opened, by the folder's name.

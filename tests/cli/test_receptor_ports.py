@@ -1,5 +1,6 @@
 """Neurons with receptor ports. Their twin is the plain model whose two time constants the ports repeat."""
 
+import csv
 import json
 
 import pytest
@@ -65,11 +66,17 @@ def write_model(lab, neuron, projections):
     return lab.path / f"{neuron}.toml"
 
 
+def table_of(done):
+    return list(csv.DictReader(done.stdout.splitlines()))
+
+
 def assert_like_its_twin(lab, folder, twins):
     assert lab.report(folder)["spikes"] > 100
     assert lab.call("spikes", folder).stdout == lab.call("spikes", twins).stdout
-    for command, *options in [("weights", "--synapse-type", "learning"), ("traces", "--recorder", "w")]:
-        assert lab.call(command, folder, *options).stdout == lab.call(command, twins, *options).stdout
+    samples, weights = ("--recorder", "w"), ("--synapse-type", "learning")
+    assert lab.call("traces", folder, *samples).stdout == lab.call("traces", twins, *samples).stdout
+    own, other = (table_of(lab.call("weights", each, *weights)) for each in (folder, twins))
+    assert [{key: row[key] for key in other[0]} for row in own] == other
     own, other = (
         [
             float(x)
@@ -104,6 +111,19 @@ def test_ports_give_their_twins_record_through_resumes_and_branches(lab, plain, 
     assert_like_its_twin(lab, ported, plain)
     assert_like_its_twin(lab, f"{ported}+", f"{plain}+")
     lab.call("compare", ported, f"{ported}+", expect=1)
+
+
+def test_exported_weights_name_their_port(lab):
+    model = write_model(lab, "iaf_psc_exp_multisynapse", STATIC)
+    lab.call("run", model, "--out", "run", "--duration", 0)
+    rows = table_of(lab.call("weights", "run", "--synapse-type", "static_synapse"))
+    assert len(rows) == 3 * 45 * 6
+    scales = {str(receptor): weight for receptor, _, weight in STATIC}
+    assert all(0.5 <= float(row["weight"]) / scales[row["receptor_type"]] <= 1.5 for row in rows)
+    lab.call("weights", "run", "--synapse-type", "static_synapse", "--output", "all.csv")
+    with model.open("a") as file:
+        file.write("[[projection]]\nrule = 'from_file'\nfile = 'all.csv'\nreceptor_type = 4")
+    assert "give each a file and a projection of its own" in lab.call("plan", model, expect=2).stderr
 
 
 def test_a_branch_keeps_the_ports_of_its_origin(lab):

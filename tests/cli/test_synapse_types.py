@@ -8,6 +8,7 @@ PARAMETERS = {
     "stdp_pl_synapse_hom": ["", "", "lambda = 0.05", "Kplus = 1.0, tau_plus = 8.0"],
 }
 NEURONS = {"iaf_psc_exp": 150.0, "iaf_psc_alpha": 60.0, "iaf_psc_delta": 1.5, "iaf_cond_exp": 8.0}
+NEURONS |= {"iaf_psc_exp_multisynapse": 150.0, "iaf_psc_alpha_multisynapse": 60.0, "izhikevich": 1.5}
 
 
 def draw_types(draw):
@@ -36,12 +37,14 @@ def draw_model(draw):
     text, usable = draw_types(draw)
     populations = [draw.choice(list(NEURONS)) for _ in range(2)]
     for number, model in enumerate(populations):
+        own = "I_e = 9.0" if model == "izhikevich" else "I_e = 600.0"
+        own += ", tau_syn = [2.0, 0.4, 5.0]" if model.endswith("multisynapse") else ""
         text += f"""
             [[population]]
             name = "p{number}"
             size = {draw.choice([3, 20, 70])}
             model = "{model}"
-            params = {{ I_e = 600.0, V_m = {{ distribution = "uniform", min = -70.0, max = -56.0 }} }}
+            params = {{ {own}, V_m = {{ distribution = "uniform", min = -70.0, max = -56.0 }} }}
             """
     for _ in range(draw.randint(2, 7)):
         target = draw.randrange(2)
@@ -52,6 +55,7 @@ def draw_model(draw):
             rule = "fixed_indegree"
             indegree = {draw.choice([0, 1, 4, 4])}
             synapse_type = "{draw.choice(usable)}"
+            receptor_type = {draw.randint(1, 3) if populations[target].endswith("multisynapse") else 0}
             weight = {NEURONS[populations[target]] * draw.choice([1, 0.7])}
             delay = {draw.choice([0.5, 1.0, 4.0])}
             """

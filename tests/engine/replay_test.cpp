@@ -118,9 +118,8 @@ class Replaying : public testing::Test {
     Digest sum = 0;
     for (const SynapseType type : {1, 3}) {
       read_weights(model, scratch.path(), type,
-                   [&](SourceId source, SourceId target, double weight, Step /*delay*/) {
-                     sum += weight_digest(source, target, weight);
-                   });
+                   [&](SourceId source, SourceId target, Receptor /*receptor*/, double weight,
+                       Step /*delay*/) { sum += weight_digest(source, target, weight); });
     }
     return sum;
   }

@@ -201,12 +201,13 @@ TEST(Scenarios, SimultaneousInputsSumToTheSameBitsInAnyOrder) {
 
 TEST(Scenarios, ASumThatCannotBeExactFailsAlikeOnEveryLayout) {
   // 500 parrots repeat 600 spikes each, and one more repeats all of those.
-  const Model model = model_from(parrots("a", 500) + parrots("b", 1) +
-                                     "[[population]]\nname = \"n\"\nsize = 5\nmodel = \"iaf_psc_exp\"\n" +
-                                     fire("a", repeated("1.0", 600)) + join("a", "b") +
-                                     join("b", "n", "delay = 1.5\nweight = 400.0") +
-                                     join("b", "n", "delay = 1.5\nweight = 0.1"),
-                                 10);
+  const auto model_onto = [](const std::string& neuron, const std::string& port) {
+    return model_from(parrots("a", 500) + parrots("b", 1) + "[[population]]\nname = 'n'\nsize = 5\n" +
+                          neuron + fire("a", repeated("1.0", 600)) + join("a", "b") +
+                          join("b", "n", port + "delay = 1.5\nweight = 400.0") +
+                          join("b", "n", port + "delay = 1.5\nweight = 0.1"),
+                      10);
+  };
   const auto message_of = [](const std::function<void()>& run) -> std::string {
     try {
       run();
@@ -215,10 +216,15 @@ TEST(Scenarios, ASumThatCannotBeExactFailsAlikeOnEveryLayout) {
     }
     return "no error";
   };
-  const std::string expected = message_of([&] { reference_outcome(model); });
-  EXPECT_THAT(expected, HasSubstr("41"));
-  for (const Layout& layout : {Layout{}, {1, 4, 4}, {3, 2, 2}}) {
-    EXPECT_EQ(message_of([&] { simulate(model, layout); }), expected) << layout;
+  for (const Model& model :
+       {model_onto("model = 'iaf_psc_exp'\n", ""),
+        model_onto("model = 'iaf_psc_exp_multisynapse'\nparams = { tau_syn = [1, 2, 3] }\n",
+                   "receptor_type = 2\n")}) {
+    const std::string expected = message_of([&] { reference_outcome(model); });
+    EXPECT_THAT(expected, HasSubstr("41"));
+    for (const Layout& layout : {Layout{}, {1, 4, 4}, {3, 2, 2}}) {
+      EXPECT_EQ(message_of([&] { simulate(model, layout); }), expected) << layout;
+    }
   }
 }
 

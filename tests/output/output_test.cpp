@@ -106,7 +106,7 @@ TEST_F(OutputTest, AFullDiskIsAnError) {
 
 TEST_F(OutputTest, AFailedExportKeepsTheEarlierFile) {
   write_file(path("w.csv"), "earlier");
-  EXPECT_THROW(export_weights(Model(), WeightFormat::csv, path("w.csv"),
+  EXPECT_THROW(export_weights(Model(), 0, WeightFormat::csv, path("w.csv"),
                               [](const WeightRow&) { throw Error("damaged"); }),
                Error);
   EXPECT_EQ(content_of(path("w.csv")), "earlier");
@@ -122,8 +122,8 @@ TEST_F(OutputTest, APrivateFileStaysPrivate) {
 }
 
 TEST_F(OutputTest, WeightsAreAnEdgeFileWithEveryDigit) {
-  export_weights(Model(), WeightFormat::csv, path("w.csv"),
-                 [](const WeightRow& row) { row(0, 14, 1.0 / 3, 3); });
+  export_weights(Model(), 0, WeightFormat::csv, path("w.csv"),
+                 [](const WeightRow& row) { row(0, 14, 0, 1.0 / 3, 3); });
   EXPECT_EQ(content_of(path("w.csv")), "source,target,weight,delay\n1,15,0.3333333333333333,0.3\n");
 }
 

@@ -17,7 +17,7 @@ constexpr int binary_version = 1;
 struct Columns {
   std::string csv_header() const;
 
-  std::vector<std::string_view> ids;    ///< Of neurons, as uint32.
+  std::vector<std::string_view> ids;    ///< Of neurons and ports, as uint32.
   std::vector<std::string_view> reals;  ///< As float64.
 };
 

@@ -80,15 +80,18 @@ struct Comparison {
 Comparison compare_runs(const RunFolder& first, const RunFolder& second);
 
 /// Takes neurons as they are numbered inside, from 0, and a delay in steps.
-using WeightRow = std::function<void(SourceId source, SourceId target, double weight, Step delay)>;
+using WeightRow =
+    std::function<void(SourceId source, SourceId target, Receptor receptor, double weight, Step delay)>;
 
 enum class WeightFormat {
   csv,    ///< An edge file, which a model can load.
   binary  ///< Its columns, as a BinaryTable.
 };
 
-/// Writes the rows that `produce` gives.
-void export_weights(const Model& model, WeightFormat format, const std::filesystem::path& output,
+/// Writes the rows that `produce` gives. They have a receptor_type if the synapse type reaches a numbered
+/// port.
+void export_weights(const Model& model, SynapseType type, WeightFormat format,
+                    const std::filesystem::path& output,
                     const std::function<void(const WeightRow&)>& produce);
 
 /// A raster, the populations' rates, the recorders' samples and where the time went, as .svg, .png or .pdf.

@@ -30,7 +30,7 @@ class RowTypes {
   /// For one of the model's types: its own, or those of an earlier one that is equal. Without late parts.
   std::span<const SynapseType> all_of(SynapseType type) const { return owned_[owners_[type]]; }
   /// The one among those for a port that the type reaches.
-  SynapseType of(SynapseType type, Port port = 0) const {
+  SynapseType of(SynapseType type, Port port) const {
     return *std::ranges::find(all_of(type), port, [&](SynapseType each) { return kinds_[each].port; });
   }
   SynapseType of(const Projection& projection) const {

@@ -140,8 +140,10 @@ Step read_weights(const Model& model, const Path& folder, SynapseType type, cons
     });
     for (Worker worker = 0; worker < workers->size(); ++worker) {
       for (std::size_t nth = 0; nth < targets[worker].size(); ++nth) {
+        const SourceId target = targets[worker][nth];
+        const bool has_ports = population_of(model, target).model->has_ports();
         for (const Connection& each : lists[worker][nth])
-          visit(each.source, targets[worker][nth], each.weight, each.delay);
+          visit(each.source, target, has_ports ? each.port + 1 : 0, each.weight, each.delay);
       }
     }
   }

@@ -8,7 +8,8 @@
 
 namespace spikemux::sim {
 
-using WeightVisitor = std::function<void(SourceId source, SourceId target, double weight, Step delay)>;
+using WeightVisitor =
+    std::function<void(SourceId source, SourceId target, Receptor receptor, double weight, Step delay)>;
 
 /// Whether the type's weights can have changed since the start.
 bool needs_checkpoint(const Model& model, SynapseType type);
