@@ -62,6 +62,17 @@ def test_an_old_report_does_not_stop_a_run_that_failed_later(lab):
     assert lab.status("backup-run")["state"] == "failed"
 
 
+def test_the_record_of_another_run_of_the_same_model_is_refused(lab):
+    for folder, duration in (("run", 20), ("other", 40)):
+        lab.call("run", MODEL, "--out", folder, "--duration", duration)
+    shutil.rmtree(lab.path / "run/record")
+    shutil.copytree(lab.path / "other/record", lab.path / "run/record")
+    before = snapshot(lab.path / "run/record")
+    for words in (("spikes",), ("branch", "--out", "next"), ("resume", "--duration", 60)):
+        assert "another run" in lab.call(words[0], "run", *words[1:], expect=2).stderr
+    assert snapshot(lab.path / "run/record") == before
+
+
 def test_another_models_report_does_not_count(lab):
     for folder, seed in (("run", 1), ("other", 2)):
         lab.call("run", MODEL, "--out", folder, "--seed", seed)

@@ -1,5 +1,7 @@
 #include "launch/folder/label.hpp"
 
+#include <fmt/format.h>
+
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -27,17 +29,20 @@ void require_own_label(const Path& folder) {
   const std::optional<Manifest> manifest = readable_manifest(folder);
   if (!manifest) return;
   const auto disk = make_system_disk();
-  const Digest label = stored_steps(*disk, folder).label;
-  if (label == label_of(*manifest)) return;
+  const StoredSteps stored = stored_steps(*disk, folder);
+  const Digest label = stored.label;
+  const bool is_of_model = label == label_of(*manifest);
+  if (is_of_model && (stored.id == 0 || manifest->run == 0 || stored.id == manifest->run)) return;
   // A run without a salt began before there were labels, and a damaged mark has none.
   if (label == 0 && manifest->salt == 0) return;
   if (label == 0 && !has_files_without_labels(*disk, folder)) {
     model_of_files(*disk, folder);  // to refuse a record that is not of the checkpoints' run
     return;
   }
-  throw InputError(folder.string() +
-                   " holds a record that was saved for another model than its run.json names, as when one "
-                   "run is copied over another");
+  throw InputError(
+      fmt::format("{} holds a record that was saved for another {} than its run.json names, as when one run "
+                  "is copied over another",
+                  folder.string(), is_of_model ? "run" : "model"));
 }
 
 }  // namespace spikemux::launch

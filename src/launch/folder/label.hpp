@@ -11,8 +11,8 @@ Digest as_begun(const Manifest& manifest, Digest digest);
 /// For RunOptions::label.
 Digest label_of(const Manifest& manifest);
 
-/// Throws InputError if the checkpoints and the record in `folder` are known to be of another model than its
-/// run.json.
+/// Throws InputError if the checkpoints and the record in `folder` are known to be of another model or run
+/// than its run.json.
 void require_own_label(const Path& folder);
 
 }  // namespace spikemux::launch
