@@ -86,6 +86,24 @@ def test_a_copy_that_was_resumed_by_itself_takes_no_step_back(lab):
     lab.check()
 
 
+def test_an_old_disk_that_was_resumed_by_itself_hides_no_later_subfolder(lab):
+    lab.call("run", MODEL, "--out", "good", "--duration", 20, "--audit")
+    shutil.copytree(lab.path / "good", lab.path / "run")
+    lab.call("resume", "good", "--duration", 80)
+    for duration in (30, 40):
+        lab.call("resume", "run", "--duration", duration)
+    (lab.path / "good").rename(lab.path / "run/good")
+    assert lab.status()["last_saved_step"] == 800
+    weights = ("weights", "run", "--synapse-type", "learning")
+    for words in (weights, ("branch", "run", "--out", "next", "--duration", 90)):
+        assert "has gone on in run/good" in lab.call(*words, expect=2).stderr
+    assert "less than the 80 ms" in lab.call("resume", "run", expect=2).stderr
+    lab.call("resume", "run", "--duration", 80)
+    assert lab.report()["first_step"] == 800
+    assert lab.call(*weights).stdout == lab.call("weights", "run/good", *weights[2:]).stdout
+    lab.check()
+
+
 def test_nothing_is_taken_in_through_a_link(lab):
     gather(lab)
     (lab.path / "run/checkpoints").rename(lab.path / "large")

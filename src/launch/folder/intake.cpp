@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <tuple>
 #include <utility>
 
 #include "launch/folder/checked_json.hpp"
@@ -72,19 +71,15 @@ Path note_of(const Path& folder, const Subfolder& subfolder) {
   return folder / "checkpoints" / fmt::format("subfolder-{}.taken", hex(digest));
 }
 
-struct RunProgress {
-  std::uint64_t revision = 0;   ///< Of the options.
-  std::pair<Step, Step> steps;  ///< The last one that is saved or recorded, and the last saved one.
-
-  /// A copy that was resumed by itself may have later options, though it has not come as far.
-  bool is_ahead_of(const RunProgress& other) const {
-    return steps >= other.steps && std::tie(revision, steps) > std::tie(other.revision, other.steps);
-  }
-};
-
-RunProgress progress_in(const Path& folder, const Manifest& manifest) {
+/// The last step that is saved or recorded, and the last saved one.
+std::pair<Step, Step> steps_in(const Path& folder) {
   const StoredSteps steps = stored_steps(*make_system_disk(), folder);
-  return {manifest.revision, {std::max(steps.saved, steps.recorded), steps.saved}};
+  return {std::max(steps.saved, steps.recorded), steps.saved};
+}
+
+/// Steps come first: a copy that was resumed by itself may have later options, though it has not come as far.
+auto progress_in(const Path& folder, const Manifest& manifest) {
+  return std::pair(steps_in(folder), manifest.revision);
 }
 
 /// Before the files, whose steps may lie beyond the earlier duration.
@@ -100,9 +95,8 @@ void take_in_one(const Path& folder, const Subfolder& subfolder) try {
   const auto disk = make_guarded_disk(folder, [] {});  // The caller has just checked the folder itself.
   const Path note = note_of(folder, subfolder);
   if (disk->open(note)) return;
-  const bool was_ahead =
-      subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest)
-                                .is_ahead_of(progress_in(folder, read_manifest(folder).value()));
+  const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
+                                                   progress_in(folder, read_manifest(folder).value());
   if (was_ahead) take_options(folder, *subfolder.manifest);
   const TakenIn taken =
       take_in(*disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
@@ -116,7 +110,7 @@ void take_in_one(const Path& folder, const Subfolder& subfolder) try {
                     subfolder.path.string(), folder.string()));
   }
   if (!subfolder.manifest && taken.files == 0) return;
-  if (was_ahead && read_ending(subfolder.path))
+  if (was_ahead && steps_in(folder) == steps_in(subfolder.path) && read_ending(subfolder.path))
     replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""));
   disk->make_folder(note.parent_path());
   disk->create(note);
@@ -135,7 +129,7 @@ std::optional<Path> later_subfolder(const Path& folder, const std::vector<Subfol
     try {
       if (!manifest) continue;
       const auto progress = progress_in(path, *manifest);
-      if (!progress.is_ahead_of(furthest)) continue;
+      if (progress <= furthest) continue;
       later = path;
       furthest = progress;
     } catch (const Error& error) {  // The next one may tell more.
@@ -154,8 +148,11 @@ bool holds_saved_state(const Path& folder) try {
 
 }  // namespace
 
-void take_in_subfolders(const Path& folder) {
-  for (const Subfolder& each : subfolders_of(folder)) take_in_one(folder, each);
+Step take_in_subfolders(const Path& folder) {
+  const std::vector<Subfolder> subfolders = subfolders_of(folder);
+  for (const Subfolder& each : subfolders) take_in_one(folder, each);
+  const std::optional<Path> later = later_subfolder(folder, subfolders);
+  return later ? steps_in(*later).first : 0;
 }
 
 void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience) {
@@ -171,6 +168,13 @@ void take_in_for_reading(const Path& folder, const FolderLock::Patience& patienc
         fmt::format("{} needs the files of the folders inside it, but: {}", folder.string(), error.what());
     if (is_behind) throw InputError(text);
     say(text);  // Other machines may have them.
+  }
+  if (const std::optional<Path> later = later_subfolder(folder, subfolders);
+      later && steps_in(*later) > steps_in(folder)) {
+    throw InputError(
+        fmt::format("the run has gone on in {0}, and {1} was resumed without it; resume {1} to go on from "
+                    "there, or move {0} out of it",
+                    later->string(), folder.string()));
   }
 }
 

@@ -118,7 +118,7 @@ void Session::enter(bool alone) {
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
-    take_in_subfolders(folder);
+    saved_here_ = take_in_subfolders(folder);
   }
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
@@ -157,7 +157,7 @@ void Session::inspect_folder() {
     wanted_->files = stored_.value_or(Manifest()).files;
     stored_ = wanted_;
   }
-  saved_here_ = std::max(found_steps_.saved, found_steps_.recorded);
+  saved_here_ = std::max({saved_here_, found_steps_.saved, found_steps_.recorded});
   marked_here_ = found_steps_.saved;
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);

@@ -237,7 +237,8 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     earlier_.keep(manifest_file(job_.folder));
     draft.install();
     write_manifest(job_.folder, manifest);
-    if (lock_->alone()) take_in_subfolders(job_.folder);  // which only now can be told from other runs
+    // Only now can they be told from other runs.
+    if (lock_->alone()) saved_here_ = std::max(saved_here_, take_in_subfolders(job_.folder));
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
