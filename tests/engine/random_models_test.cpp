@@ -68,6 +68,7 @@ class Generator {
     for (int left = between(1, 4); left > 0; --left) text += population();
     for (int left = between(0, 9); left > 0; --left) text += projection();
     for (int left = between(0, 3); left > 0; --left) text += recorder(left);
+    for (int left = between(0, 5); left > 0; --left) text += varying_stimulus();
     return model_from(text, between(300, one_of({600, 2600})) / 10.0, seed_ >> 1);
   }
 
@@ -110,6 +111,36 @@ class Generator {
                "delay = {{ distribution = \"uniform\", min = 0.1, max = 12 }}\n{6}",
                name, one_of({0, 30, 200}), group.unit(), 10 * group.unit(), receptor(group), receptor(group),
                receptor(group));
+  }
+
+  /// One that changes in every step, or with every spike.
+  std::string varying_stimulus() {
+    const int target = between(0, static_cast<int>(groups_.size()) - 1);
+    const Group& to = groups_[target];
+    const int kind = between(0, to.parrot() ? 1 : 3);
+    const double unit = kind < 2 ? to.unit() : to.model == "izhikevich" ? 0.02 : 1;
+    std::string text =
+        fmt::format("[[stimulus]]\ntarget = 'p{}'\nstart = {}\n", target, one_of({0.0, 0.0, 7.3}));
+    text += one_of({"", "stop = 27.9\n"});
+    text += one_of({"", "draws = { stream = 9, start = 11.1 }\n"});
+    text += one_of({"", "delay = 2.1\n", "delay = { distribution = 'uniform', min = 0.1, max = 5 }\n"});
+    text += fmt::format("weight = {{ distribution = 'uniform', min = {}, max = 1, scale = {} }}\n",
+                        one_of({-1.0, 0.5}), unit);
+    if (kind < 2) text += receptor(to);
+    if (kind == 0)
+      return text +
+             "model = 'spike_generator'\nspike_times = [3, 9, 9, 9.1, 25]\nspike_weights = [4, -0.3, 7.1, 0, "
+             "-5]\n";
+    if (kind == 1) {
+      return text + fmt::format(
+                        "model = 'sinusoidal_poisson_generator'\nrate = 80\namplitude = 200\nfrequency = 45\n"
+                        "individual_spike_trains = {}\n",
+                        one_of({true, false}));
+    }
+    if (kind == 2) return text + "model = 'ac_generator'\namplitude = 300\nfrequency = 70\nphase = 10\n";
+    text += one_of({"", "earlier = [{ mean = 500, std = 90, duration = 40, draws = { stream = 1 } }]\n"});
+    return text +
+           fmt::format("model = 'ou_noise_generator'\nstd = 200\ntau = 6\ndt = {}\n", one_of({0.1, 0.7}));
   }
 
   std::string own_parameters(const Group& group) {

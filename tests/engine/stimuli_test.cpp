@@ -42,6 +42,38 @@ TEST(Stimuli, ACurrentActsInTheStepsInWhichNestsDoes) {
   EXPECT_THAT(steps("step_current_generator",
                     "amplitude_times = [0.5, 0.7, 2]\namplitude_values = [2, 0.5, 2]\nstop = 2.1"),
               ElementsAre(7, 8, 22));
+  EXPECT_THAT(steps("ac_generator",
+                    "offset = 0.5\namplitude = 1\nfrequency = 1000\nphase = -36\nstart = 0.4\nstop = 2.4"),
+              ElementsAre(6, 7, 14, 15, 16, 17, 24, 25));
+  EXPECT_THAT(steps("ou_noise_generator", "mean = 2\nstart = 1\nstop = 1.3"), ElementsAre(12, 13, 14));
+}
+
+TEST(Stimuli, ASpikesWeightMultipliesItsTargets) {
+  const std::string spikes =
+      "spike_times = [0.5, 1, 1, 2, 2.5]\nspike_weights = [3, 1, 1, -2, 0]\nstart = 0.5\n";
+  const auto record = [&](const std::string& neurons, const char* more) {
+    return record_of(neurons + stimulus("spike_generator", "n", spikes + more), 4);
+  };
+  EXPECT_THAT(record(detectors(2), "weight = [0.6, -0.6]"), ElementsAre(Spike{11, 0}, Spike{21, 1}));
+  EXPECT_THAT(record(detectors(2), "weight = -0.6\ndelay = [0.2, 0.9]"),
+              ElementsAre(Spike{22, 0}, Spike{29, 1}));
+  EXPECT_THAT(steps_of(record(population("n", 1, "parrot_neuron"), "")), ElementsAre(11, 11, 21, 26));
+}
+
+TEST(Stimuli, ASharedTrainReachesEachTargetAfterItsDelay) {
+  const std::string keys =
+      "rate = 1e4\namplitude = 2e4\nfrequency = 400\nstop = 4\ndraws = { stream = 3 "
+      "}\nindividual_spike_trains = false\n";
+  const auto record =
+      record_of(population("a", 2, "parrot_neuron") + population("b", 2, "parrot_neuron") +
+                    stimulus("sinusoidal_poisson_generator", "a", keys) +
+                    stimulus("sinusoidal_poisson_generator", "b", keys + "delay = [0.3, 0.8]"),
+                5);
+  std::array<std::vector<Step>, 4> sent;
+  for (const Spike spike : record)
+    sent[spike.source].push_back(spike.step - std::array{1, 1, 3, 8}[spike.source]);
+  EXPECT_GT(sent[0].size(), 30U);
+  EXPECT_THAT(sent, testing::Each(sent[0]));
 }
 
 TEST(Stimuli, NoiseIsNormalAndHoldsForItsPeriod) {
@@ -97,7 +129,11 @@ TEST(Stimuli, ChosenNeuronsGetWhatTheyWouldGetAmongAll) {
       {"inhomogeneous_poisson_generator", "rate_times = [0.1, 1, 1.2]\nrate_values = [2e3, 9e3, 1e3]"},
       {"dc_generator", "amplitude = 0.7\nstart = 1\nstop = 2"},
       {"step_current_generator", "amplitude_times = [1, 2]\namplitude_values = [2, 0.6]"},
-      {"noise_generator", "std = 3\ndt = 0.2"}};
+      {"noise_generator", "std = 3\ndt = 0.2"},
+      {"spike_generator", "spike_times = [1, 1, 2]\nspike_weights = [3, -1, 0.7]"},
+      {"ac_generator", "amplitude = 2\nfrequency = 700"},
+      {"sinusoidal_poisson_generator", "rate = 3000\namplitude = 4000\nfrequency = 700"},
+      {"ou_noise_generator", "std = 3\ndt = 0.2\ntau = 0.5"}};
   for (const auto& [name, keys] : stimuli) {
     const std::string model = name;  // Clang 14 cannot capture a structured binding
     const std::string text =

@@ -119,6 +119,8 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
   const std::string type = "[[synapse_type]]\nname = 'a'\n";
   const std::string steps = "[[stimulus]]\nmodel = 'step_current_generator'\ntarget = 'E'\n";
   const std::string spikes = "[[stimulus]]\nmodel = 'spike_generator'\ntarget = 'E'\n";
+  const std::string waves = "[[stimulus]]\nmodel = 'sinusoidal_poisson_generator'\ntarget = 'E'\n";
+  const std::string noise = "[[stimulus]]\nmodel = 'ou_noise_generator'\ntarget = 'E'\n";
   const std::string meter = "[[recorder]]\nname = 'v'\nmodel = 'multimeter'\ntarget = 'E'\n";
   const std::string potentials = meter + "record_from = ['V_m']\n";
   const std::string sampler = "[[recorder]]\nname = 'w'\nmodel = 'weight_sampler'\ntarget = 'E'\n";
@@ -177,6 +179,14 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
       {"[[projection]]\nrule = 'fixed_indegree'\nsource = { first = 4, last = 6 }\ntarget = 'E'\nindegree = "
        "3\nallow_autapses = false\nallow_multapses = false",
        "15: indegree must be at most 2"},
+      {spikes + "spike_times = [1]\nspike_weights = [1, 2]",
+       "15: spike_weights must have a value for each of the 1"},
+      {spikes + "earlier = []", "14: unknown key"},
+      {waves + "amplitude = -1e11", "14: amplitude must be from -1e+10 to 1e+10 Hz"},
+      {waves + "individual_spike_trains = 1", "14: individual_spike_trains must be"},
+      {noise + "tau = 0", "14: tau must be above 0"},
+      {noise + "earlier = [{ duration = 2 }]", "14: earlier noise needs the draws"},
+      {noise + "earlier = [{ duration = 2.5 }]", "14: duration must be a multiple of dt"},
       {spikes + "weight = [1, 2]", "14: weight has 2 values, but the stimulus has 10 targets"},
       {spikes + "neurons = 2\ndelay = [1, 0]", "15: a delay of 0"},
       {projection("weight = { distribution = 'normal', mean = 0, std = 1, outside = 'cut' }"),

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <numbers>
 
 #include "numerics/every_target.hpp"
 #include "numerics/kernels.hpp"
@@ -54,6 +55,20 @@ TEST(Math, IsExactWhereModelsRelyOnIt) {
   EXPECT_EQ(math::pow(0, 0.4), 0);
   EXPECT_EQ(math::pow(0, 0), 1);
   EXPECT_EQ(math::pow(3, 0), 1);
+}
+
+TEST(Math, TheSineIsAccurateAndTheSameAtEveryWidth) {
+  std::vector<double> turns = arguments();
+  std::erase_if(turns, [](double x) { return !(std::abs(x) < 0x1p51); });
+  for_every_vector_target([&] {
+    std::vector<double> sines = turns;
+    math::sin_turns(sines);
+    for (std::size_t i = 0; i < turns.size(); ++i) {
+      ASSERT_EQ(sines[i], math::sin_turns(turns[i])) << turns[i];
+      const long double exact = sinl(2 * std::numbers::pi_v<long double> * std::remainder(turns[i], 1));
+      ASSERT_NEAR(sines[i], static_cast<double>(exact), 1e-15) << turns[i];
+    }
+  });
 }
 
 TEST(Math, GivesTheScalarBitsAtEveryWidth) {

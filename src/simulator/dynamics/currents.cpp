@@ -14,6 +14,13 @@ void Currents::add(const Stimulus& stimulus, std::span<const SourceId> targets, 
                     first,
                     std::move(synapses),
                     std::vector<double>(targets.size())});
+  if (!std::get<Current>(stimulus.signal).is_correlated()) return;
+  Feed& feed = feeds_.back();
+  const auto size = static_cast<std::uint32_t>(targets.size());
+  const std::uint32_t run_size = feed.synapses.min_delay == feed.synapses.max_delay ? size : 1;
+  std::vector<CorrelatedNoise::Run> runs;
+  for (std::uint32_t i = 0; i < size; i += run_size) runs.push_back({i, run_size});
+  feed.correlated = std::make_unique<CorrelatedNoise>(*model_, stimulus, targets, runs);
 }
 
 void Currents::renew(Feed& feed, Step step) const {
@@ -31,7 +38,10 @@ void Currents::renew(Feed& feed, Step step) const {
     std::fill_n(&feed.currents[first], end - first, level.mean);
     std::fill_n(&sites.counters[first], end - first, level.noise_draw);
   }
-  if (current.std != 0) {
+  if (feed.correlated) {
+    feed.correlated->add({sites.counters.data(), synapses.min_delay == synapses.max_delay ? 1 : size},
+                         feed.currents);
+  } else if (current.std != 0) {
     sites.size = size;
     std::ranges::copy(feed.targets, sites.neurons.begin());
     sites.pad();
@@ -57,7 +67,8 @@ void Currents::sum_at(Step step) {
 std::size_t Currents::bytes() const {
   std::size_t bytes = sums_.bytes();
   for (const Feed& feed : feeds_)
-    bytes += sizeof feed + feed.targets.size() * (target_bytes - sizeof(double));
+    bytes += sizeof feed + feed.targets.size() * (plain_target_bytes - sizeof(double)) +
+             (feed.correlated ? feed.correlated->bytes() : 0);
   return bytes;
 }
 

@@ -1,6 +1,9 @@
-// The stimuli's currents into a subgroup of neurons. They change rarely, so one row serves many steps.
+// The stimuli's currents into a subgroup of neurons. Most change rarely, so one row serves many steps.
 #pragma once
 
+#include <memory>
+
+#include "simulator/dynamics/correlated_noise.hpp"
 #include "simulator/dynamics/stimulus_draws.hpp"
 #include "spikemux/large_array.hpp"
 
@@ -27,9 +30,13 @@ class Currents {
 
   std::size_t bytes() const;
   /// For each target of a stimulus.
-  static constexpr std::size_t target_bytes = 3 * sizeof(double) + sizeof(Step) + sizeof(SourceId);
+  static std::size_t target_bytes(const Current& current) {
+    return plain_target_bytes + (current.is_correlated() ? CorrelatedNoise::target_bytes : 0);
+  }
 
  private:
+  static constexpr std::size_t plain_target_bytes = 3 * sizeof(double) + sizeof(Step) + sizeof(SourceId);
+
   struct Steps {
     bool contains(std::int64_t step) const { return first <= step && step <= last; }
 
@@ -44,6 +51,7 @@ class Currents {
     StimulusSynapses synapses;
     std::vector<double> currents;  ///< With the weights ...
     Steps holds = {};              ///< ... in these steps.
+    std::unique_ptr<CorrelatedNoise> correlated = {};
   };
 
   void sum_at(Step step);

@@ -34,6 +34,17 @@ void add_weighted(const std::uint32_t* counts, std::size_t count_stride, Subgrou
   }
 }
 
+/// sums += factor * weights, for `size` neurons. Later sums get + 0.
+void add_scaled(double factor, SubgroupValues::View weights, std::size_t size, double* HWY_RESTRICT sums) {
+  const hn::CappedTag<double, max_doubles> d;
+  for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
+    const auto term = hn::Set(d, factor) * hn::Load(d, weights.at(i));
+    hn::StoreU(
+        hn::LoadU(d, sums + i) + hn::IfThenElseZero(hn::FirstN(d, std::min(size - i, max_doubles)), term), d,
+        sums + i);
+  }
+}
+
 }  // namespace spikemux::sim::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -42,6 +53,7 @@ namespace spikemux::sim {
 namespace {
 
 HWY_EXPORT(add_weighted);
+HWY_EXPORT(add_scaled);
 
 constexpr std::int64_t never = std::int64_t{max_step} + 1;
 
@@ -95,11 +107,17 @@ void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t in
 
   std::visit(Cases{[&](const ListedSpikes& spikes) {
                      feed.spikes = spikes.steps;
+                     feed.factors = spikes.factors;
                      add_spikes(std::move(feed), std::move(synapses));
                    },
                    [&](const PoissonSpikes& spikes) {
                      if (spikes.rate_hz.empty()) return;
                      feed.poisson = &tables.try_emplace(index, model, stimulus).first->second;
+                     add_spikes(std::move(feed), std::move(synapses));
+                   },
+                   [&](const ModulatedSpikes& spikes) {
+                     if (spikes.rate_hz.empty()) return;
+                     feed.modulated = std::make_unique<ModulatedCounts>(model, stimulus);
                      add_spikes(std::move(feed), std::move(synapses));
                    },
                    [&](const Current& /*current*/) {
@@ -115,10 +133,10 @@ void Drive::add_spikes(Feed feed, StimulusSynapses synapses) {
   const std::vector<double>& weights = synapses.weights;
   feed.weights = {with_sign(weights, 1), with_sign(weights, -1)};
   for (std::size_t sign = 0; sign < 2; ++sign) {
-    if (!feed.weights[sign].empty() && sums_[sign].size() == 0)
+    if ((!feed.weights[sign].empty() || !feed.factors.empty()) && sums_[sign].size() == 0)
       sums_[sign] = LargeArray<double>(block_steps * stride_);
   }
-  if (feed.poisson == nullptr && !feed.delays.empty()) {
+  if (!feed.is_drawn() && !feed.delays.empty()) {
     feed.by_delay.reserve(feed.size);
     for (std::uint32_t i = 0; i < feed.size; ++i) {
       if (weights[i] != 0) feed.by_delay.push_back({feed.delays[i], feed.first + i, weights[i]});
@@ -131,12 +149,14 @@ void Drive::add_spikes(Feed feed, StimulusSynapses synapses) {
 }
 
 void Drive::single_out_background(std::size_t neurons, Step interval_steps) {
-  const auto excites = [](const Feed& feed) { return !feed.weights[0].empty() || !feed.by_delay.empty(); };
+  const auto excites = [](const Feed& feed) {
+    return !feed.weights[0].empty() || !feed.by_delay.empty() || !feed.factors.empty();
+  };
   if (std::ranges::count_if(feeds_, excites) != 1) return;
   const auto feed = std::ranges::find_if(feeds_, excites);
-  if (feed->poisson == nullptr || !feed->poisson->fits_bytes() || feed->size != neurons ||
-      !feed->weights[1].empty())
-    return;
+  const bool fits_bytes = feed->modulated ? feed->modulated->fits_bytes()
+                                          : feed->poisson != nullptr && feed->poisson->fits_bytes();
+  if (!fits_bytes || feed->size != neurons || !feed->weights[1].empty()) return;
   background_ = std::move(*feed);
   feeds_.erase(feed);
   sums_[0] = {};
@@ -187,8 +207,9 @@ bool Drive::draw_background(std::uint32_t first_block, std::uint32_t last_block)
 /// Nothing arrives from `step` on before the step returned.
 std::int64_t Drive::next_arrival(const Feed& feed, std::int64_t step) {
   const std::int64_t earliest_sent = step - feed.max_delay;
-  if (feed.poisson != nullptr) {
-    const std::span<const Stretch> rest = from_step(feed.poisson->rates(), earliest_sent);
+  if (feed.is_drawn()) {
+    const std::span<const Stretch> rest =
+        from_step(feed.modulated ? feed.modulated->rates() : feed.poisson->rates(), earliest_sent);
     return rest.empty() ? never : rest.front().first + feed.min_delay;
   }
   const auto next = std::lower_bound(feed.spikes.begin(), feed.spikes.end(), earliest_sent);
@@ -197,6 +218,11 @@ std::int64_t Drive::next_arrival(const Feed& feed, std::int64_t step) {
 
 template <class Count>
 void Drive::count_poisson(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const {
+  if (feed.modulated) {
+    const std::span<const Step> delays =
+        feed.delays.empty() ? std::span(&feed.min_delay, 1) : std::span(feed.delays);
+    return feed.modulated->draw({&neurons_[feed.first], feed.size}, delays, block, counts, stride);
+  }
   const std::int64_t first_step = std::int64_t{block} * block_steps;
   const Stretch* rate = stretch_at(feed.poisson->rates(), first_step - feed.max_delay);
   if (rate == nullptr || rate->last < first_step + block_steps - 1 - feed.min_delay)
@@ -240,15 +266,31 @@ void Drive::add_by_delay(const Feed& feed, std::int64_t first_step) {
       between(feed.spikes, first_step - feed.max_delay, first_step + block_steps - 1 - feed.min_delay);
   const std::array sums = {sums_[0].data(), sums_[1].data()};
   while (!near.empty()) {
-    const std::size_t count = between(near, near.front(), near.front()).size();
+    const std::size_t count = feed.factors.empty() ? between(near, near.front(), near.front()).size() : 1;
+    const double factor =
+        feed.factors.empty() ? static_cast<double>(count) : feed.factors[near.data() - feed.spikes.data()];
     const std::int64_t shortest = first_step - near.front();
     auto target = std::ranges::lower_bound(feed.by_delay, shortest, {},
                                            [](const Target& each) { return std::int64_t{each.delay}; });
     for (; target != feed.by_delay.end() && target->delay < shortest + block_steps; ++target) {
-      sums[target->weight < 0 ? 1 : 0][(target->delay - shortest) * stride_ + target->neuron] +=
-          static_cast<double>(count) * target->weight;
+      const double weight = factor * target->weight;
+      sums[weight < 0 ? 1 : 0][(target->delay - shortest) * stride_ + target->neuron] += weight;
     }
     near = near.subspan(count);
+  }
+}
+
+/// A negative factor sends a weight to the sum of the other sign.
+void Drive::add_with_factors(const Feed& feed, std::int64_t first_step) {
+  const std::int64_t first_sent = first_step - feed.min_delay;
+  const auto add = HWY_DYNAMIC_DISPATCH(add_scaled);
+  for (const Step& sent : between(feed.spikes, first_sent, first_sent + block_steps - 1)) {
+    const double factor = feed.factors[&sent - feed.spikes.data()];
+    for (std::size_t sign = 0; sign < 2; ++sign) {
+      if (feed.weights[sign].empty()) continue;
+      add(factor, feed.weights[sign].view(), feed.size,
+          &sums_[factor < 0 ? 1 - sign : sign][(sent - first_sent) * stride_ + feed.first]);
+    }
   }
 }
 
@@ -257,8 +299,9 @@ void Drive::add_arrivals(const Feed& feed, std::int64_t first_step) {
     for (LargeArray<double>& sums : sums_) std::fill(sums.begin(), sums.end(), 0);
   }
   if (!feed.by_delay.empty()) return add_by_delay(feed, first_step);
+  if (!feed.factors.empty()) return add_with_factors(feed, first_step);
   Counts counts;
-  if (feed.poisson != nullptr) {
+  if (feed.is_drawn()) {
     count_poisson(feed, block_, counts.cells.data(), Counts::stride);
   } else {
     count_listed(feed, first_step, counts);
@@ -308,16 +351,19 @@ double Drive::predict_bytes(const Model& model, double share) {
     const double targets = share * stimulus.targets.range.size;
     bytes += (targets / max_subgroup_size + std::min(1.0, targets)) *
              (sizeof(Feed) + sizeof wake_ + max_doubles * sizeof(double));
-    if (std::holds_alternative<Current>(stimulus.signal)) {
-      bytes += targets * Currents::target_bytes;
+    if (const auto* current = std::get_if<Current>(&stimulus.signal)) {
+      bytes += targets * static_cast<double>(Currents::target_bytes(*current));
       continue;
     }
-    const bool poisson = std::holds_alternative<PoissonSpikes>(stimulus.signal);
+    const auto* listed = std::get_if<ListedSpikes>(&stimulus.signal);
+    const bool poisson = listed == nullptr;
     const bool inhibits = stimulus.weight.mean * stimulus.weight.scale < 0;
     double& sum_bytes = sums[{stimulus.targets.range.first, stimulus.receptor, inhibits}];
     const bool background = sum_bytes == 0 && !inhibits && poisson;
     sum_bytes = targets * block_steps *
                 (background ? background_blocks(model.interval_steps) : double{sizeof(double)});
+    if (!poisson && !listed->factors.empty())
+      sums[{stimulus.targets.range.first, stimulus.receptor, !inhibits}] = sum_bytes;
     const bool by_delay = varies(stimulus.delay_ms) && !poisson;
     if (varies(stimulus.weight) || by_delay) bytes += targets * sizeof(double);
     if (varies(stimulus.delay_ms)) bytes += targets * sizeof(Step) * (by_delay ? 2 : 1);

@@ -2,12 +2,14 @@
 // no saving. Currents count with the first port.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "simulator/dynamics/count_rows.hpp"
 #include "simulator/dynamics/currents.hpp"
+#include "simulator/dynamics/modulated_counts.hpp"
 #include "simulator/dynamics/poisson_train.hpp"
 #include "simulator/dynamics/subgroup_values.hpp"
 #include "simulator/model/model.hpp"
@@ -55,10 +57,15 @@ class Drive {
 
   /// One stimulus onto the neurons from `first` on.
   struct Feed {
+    bool is_drawn() const { return poisson != nullptr || modulated != nullptr; }
+
     std::uint32_t first = 0;
     std::uint32_t size = 0;
     PoissonTrain* poisson = nullptr;
-    std::span<const Step> spikes = {};  ///< Unless they are Poisson.
+    std::unique_ptr<ModulatedCounts> modulated = {};
+    std::span<const Step> spikes = {};  ///< Unless they are drawn.
+    std::span<const double> factors =
+        {};  ///< On the weights, for each of the spikes. Empty if there are none.
     Step min_delay = 0;
     Step max_delay = 0;
     std::vector<Step> delays = {};               ///< Empty if all are equal.
@@ -81,6 +88,7 @@ class Drive {
   bool fill(std::uint32_t block);
   void add_arrivals(const Feed& feed, std::int64_t first_step);
   void add_by_delay(const Feed& feed, std::int64_t first_step);
+  void add_with_factors(const Feed& feed, std::int64_t first_step);
   template <class Count>
   void count_poisson(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const;
   template <class Count>

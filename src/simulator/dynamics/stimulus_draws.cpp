@@ -4,6 +4,7 @@
 
 #include "simulator/model/time_grid.hpp"
 #include "simulator/numerics/distribution.hpp"
+#include "simulator/numerics/math.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -17,19 +18,24 @@ void take_listed(const Stimulus& stimulus, std::span<const double> listed, std::
   }
 }
 
-RandomKey key_of(const Model& model, const Stimulus& stimulus, Purpose purpose) {
-  return RandomKey{model.seed, purpose, stimulus.stream}.with_draws(stimulus.draws);
-}
-
 void draw_for_targets(const Model& model, const Stimulus& stimulus, const Distribution& distribution,
                       Purpose purpose, std::span<const SourceId> targets, std::span<double> values) {
-  draw(distribution, distribution.draws ? RandomKey{model.seed} : key_of(model, stimulus, purpose), targets,
-       values);
+  draw(distribution, distribution.draws ? RandomKey{model.seed} : stimulus_key(model, stimulus, purpose),
+       targets, values);
 }
 
 Step first_step_of(const Stimulus& stimulus) { return stimulus.draws.value_or(Draws()).first_step; }
 
 }  // namespace
+
+RandomKey stimulus_key(const Model& model, const Stimulus& stimulus, Purpose purpose) {
+  return RandomKey{model.seed, purpose, stimulus.stream}.with_draws(stimulus.draws);
+}
+
+Step first_noise_step(const Stimulus& stimulus) {
+  // No current is sent in step 0, so one that starts there has its first draw in step 1.
+  return stimulus.draws ? std::max<Step>(first_step_of(stimulus), stimulus.settings.start == 0 ? 1 : 0) : 0;
+}
 
 StimulusSynapses::StimulusSynapses(const Model& model, const Stimulus& stimulus,
                                    std::span<const SourceId> targets)
@@ -52,7 +58,7 @@ StimulusSynapses::StimulusSynapses(const Model& model, const Stimulus& stimulus,
 }
 
 PoissonCounts stimulus_counts(const Model& model, const Stimulus& stimulus, double rate_hz) {
-  return {key_of(model, stimulus, Purpose::stimulus_spikes), rate_hz * model.step_ms / 1000,
+  return {stimulus_key(model, stimulus, Purpose::stimulus_spikes), rate_hz * model.step_ms / 1000,
           first_step_of(stimulus)};
 }
 
@@ -66,16 +72,17 @@ CurrentLevel::CurrentLevel(const Current& current, std::int64_t sent) {
   }
   mean = stretch.value;
   last = stretch.last;
-  if (current.std == 0) return;
+  if (current.wave.amplitude != 0) {
+    mean += current.wave.amplitude * math::sin_turns(current.wave.turns_at(sent));
+    last = sent;
+  }
+  if (!current.has_noise()) return;
   noise_draw = static_cast<std::uint32_t>(sent - (sent - stretch.first) % current.noise_steps);
   last = std::min(last, std::int64_t{noise_draw} + current.noise_steps - 1);
 }
 
 void draw_noise(const Model& model, const Stimulus& stimulus, const Sites& sites, Column<double>& values) {
-  const RandomKey key = key_of(model, stimulus, Purpose::stimulus_noise);
-  // No current is sent in step 0, so one that starts there has its first draw in step 1.
-  const Step first_step =
-      stimulus.draws ? std::max<Step>(first_step_of(stimulus), stimulus.settings.start == 0 ? 1 : 0) : 0;
+  const Step first_step = first_noise_step(stimulus);
   Sites own;
   own.size = sites.size;
   for (std::size_t i = 0; i < sites.size; ++i) {
@@ -83,9 +90,7 @@ void draw_noise(const Model& model, const Stimulus& stimulus, const Sites& sites
     own.counters[i] = sites.counters[i] - first_step;
   }
   own.pad();
-  std::array<Column<std::uint32_t>, 4> words;
-  random_words(key, own, words);
-  draw({.kind = Distribution::Kind::normal, .mean = 0, .std = 1}, key, own, words[0], values);
+  draw_normal(stimulus_key(model, stimulus, Purpose::stimulus_noise), own, values);
 }
 
 }  // namespace spikemux::sim

@@ -9,6 +9,10 @@
 
 namespace spikemux::sim {
 
+RandomKey stimulus_key(const Model& model, const Stimulus& stimulus, Purpose purpose);
+/// The draws of a current count their steps from this one.
+Step first_noise_step(const Stimulus& stimulus);
+
 /// Some ascending neurons within a stimulus's range, and their synapses from it.
 struct StimulusSynapses {
   StimulusSynapses(const Model& model, const Stimulus& stimulus, std::span<const SourceId> targets);

@@ -24,21 +24,37 @@ Objection ignored_by_parrots() { return no_effect_since("a parrot fires whatever
 /// What a stimulus sends in the steps from `first` on, as numbers to compare. Empty if that is nothing.
 std::vector<double> signal_from(const Stimulus& stimulus, std::int64_t first) {
   std::vector<double> numbers;
-  const auto add = [&](const Stretches& stretches, double noise, Step noise_steps) {
+  const auto add = [&](const Stretches& stretches, const std::vector<double>& on_top = {},
+                       Step noise_steps = 1) {
     for (const Stretch& each : from_step(stretches, first)) {
-      if (each.value == 0 && noise == 0) continue;
+      if (each.value == 0 && on_top.empty()) continue;
       for (const std::int64_t step : {std::max(each.first, first), each.last, each.first % noise_steps})
         numbers.push_back(static_cast<double>(step));
-      numbers.insert(numbers.end(), {each.value, noise, static_cast<double>(noise_steps)});
+      numbers.insert(numbers.end(), {each.value, static_cast<double>(noise_steps)});
+      numbers.insert(numbers.end(), on_top.begin(), on_top.end());
     }
+  };
+  const auto of_wave = [](const Wave& wave) {
+    return std::vector{wave.amplitude, wave.turns_per_step, wave.first_turns};
   };
   std::visit(Cases{[&](const ListedSpikes& spikes) {
                      numbers.assign(std::lower_bound(spikes.steps.begin(), spikes.steps.end(), first),
                                     spikes.steps.end());
+                     if (!spikes.factors.empty())
+                       numbers.insert(numbers.end(), spikes.factors.end() - std::ssize(numbers),
+                                      spikes.factors.end());
                    },
-                   [&](const PoissonSpikes& spikes) { add(spikes.rate_hz, 0, 1); },
+                   [&](const PoissonSpikes& spikes) { add(spikes.rate_hz); },
+                   [&](const ModulatedSpikes& spikes) {
+                     std::vector<double> on_top = of_wave(spikes.wave);
+                     on_top.push_back(spikes.is_shared ? 1 : 0);
+                     add(spikes.rate_hz, on_top);
+                   },
                    [&](const Current& current) {
-                     add(current.mean, current.std, current.std == 0 ? 1 : current.noise_steps);
+                     if (current.has_noise())
+                       return add(current.mean, {current.std, current.tau_ms}, current.noise_steps);
+                     add(current.mean,
+                         current.wave.amplitude == 0 ? std::vector<double>() : of_wave(current.wave));
                    }},
              stimulus.signal);
   return numbers;
@@ -47,7 +63,9 @@ std::vector<double> signal_from(const Stimulus& stimulus, std::int64_t first) {
 bool draws(const Stimulus& stimulus) {
   const auto* current = std::get_if<Current>(&stimulus.signal);
   return std::holds_alternative<PoissonSpikes>(stimulus.signal) ||
-         (current != nullptr && current->std != 0) || stimulus.weight.kind != Distribution::Kind::constant ||
+         std::holds_alternative<ModulatedSpikes>(stimulus.signal) ||
+         (current != nullptr && current->has_noise()) ||
+         stimulus.weight.kind != Distribution::Kind::constant ||
          stimulus.delay_ms.kind != Distribution::Kind::constant;
 }
 
@@ -137,7 +155,8 @@ class BranchLimits {
     if (rest_of(now).empty() && rest_of(before).empty()) return whole.empty() ? Objection() : already_over();
     if ((change.key == "stream" || change.key == "draws") && !draws(now))
       return no_effect_since("this stimulus draws nothing");
-    if (change.key == "weight" && population_of(branch_, now.targets.range.first).model->counts_spikes)
+    if ((change.key == "weight" || change.key == "spike_weights") &&
+        population_of(branch_, now.targets.range.first).model->counts_spikes)
       return ignored_by_parrots();
     const bool is_of_signal =
         change.key == "start" || change.key == "stop" ||

@@ -155,6 +155,17 @@ struct Projection {
   std::string origin;
 };
 
+/// Correlated noise that was sent before a stimulus's own, which goes on from its last currents.
+struct EarlierNoise {
+  double mean = 0;
+  double std = 0;
+  double tau_ms = 0;
+  Step period = 1;
+  Step periods = 1;  ///< How many it lasted.
+  Step pause = 0;    ///< From the end of its last period to the next noise.
+  Draws draws;
+};
+
 struct Stimulus {
   const StimulusModel* model = nullptr;
   NeuronSet targets;
@@ -162,7 +173,8 @@ struct Stimulus {
   StimulusSettings settings;
   StimulusSignal signal;  ///< What the model makes of the settings.
   Stream stream = 0;
-  std::optional<Draws> draws;  ///< In place of the stream.
+  std::optional<Draws> draws;         ///< In place of the stream.
+  std::vector<EarlierNoise> earlier;  ///< The oldest first.
   Distribution weight = Distribution::constant(1);
   Distribution delay_ms;
   /// One for each target, by ascending id. If not empty, they count and the distribution only spans them.

@@ -103,6 +103,9 @@ class Digester {
     if (!s.listed_weights.empty()) (*this)(std::string_view("weight"), s.listed_weights);
     if (!s.listed_delays_ms.empty()) (*this)(std::string_view("delay"), s.listed_delays_ms);
     add(s.draws);
+    for (const EarlierNoise& e : s.earlier)
+      (*this)(std::string_view("earlier"), e.mean, e.std, e.tau_ms, e.period, e.periods, e.pause,
+              std::optional(e.draws));
     add_receptor(s.receptor);
   }
   void add_receptor(Receptor receptor) {

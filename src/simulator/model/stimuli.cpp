@@ -4,6 +4,7 @@
 #include "simulator/model/neuron_set.hpp"
 #include "simulator/model/receptors.hpp"
 #include "simulator/model/values.hpp"
+#include "simulator/stimuli/ou_noise_generator.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -15,12 +16,27 @@ constexpr double largest_number = 1e100;
 
 /// One number, also of a list.
 double read_number(const Field& field, Form form, double step_ms) {
+  const double highest_hz = most_spikes_per_step * 1000 / step_ms;
+  const auto require_hz_from = [&](double lowest_hz) {
+    if (field.number() < lowest_hz || field.number() > highest_hz)
+      field.must_be(fmt::format("from {:.6g} to {:.6g} Hz", lowest_hz, highest_hz));
+  };
   switch (form) {
     case Form::rate:
     case Form::rates:
-      if (const double highest_hz = most_spikes_per_step * 1000 / step_ms;
-          field.number() < 0 || field.number() > highest_hz)
-        field.must_be(fmt::format("from 0 to {:.6g} Hz", highest_hz));
+      require_hz_from(0);
+      break;
+    case Form::signed_rate:
+      require_hz_from(-highest_hz);
+      break;
+    case Form::frequency:
+      return std::remainder(field.number() / 1000 * step_ms, 1);
+    case Form::angle:
+      return std::remainder(field.number(), 360) / 360;
+    case Form::flag:
+      return field.flag() ? 1 : 0;
+    case Form::positive:
+      if (field.number() <= 0) field.must_be("above 0");
       break;
     case Form::period:
     case Form::spike_times:
@@ -32,6 +48,7 @@ double read_number(const Field& field, Form form, double step_ms) {
       [[fallthrough]];
     case Form::number:
     case Form::numbers:
+    case Form::factors:
       if (std::abs(field.number()) > largest_number)
         field.must_be(fmt::format("at most {} in size", largest_number));
   }
@@ -54,10 +71,10 @@ std::vector<double> read_list(const Field& field, Form form, double step_ms) {
   return values;
 }
 
-void read_parameters(const Table& table, Stimulus& stimulus, double step_ms) {
-  StimulusSettings& settings = stimulus.settings;
+StimulusSettings read_parameters(const Table& table, const StimulusModel& model, double step_ms) {
+  StimulusSettings settings;
   const StimulusParameter* times = nullptr;
-  for (const StimulusParameter& parameter : stimulus.model->parameters) {
+  for (const StimulusParameter& parameter : model.parameters) {
     const auto field = table.find(parameter.name);
     if (field && parameter.is_list()) {
       if (auto list = read_list(*field, parameter.form, step_ms); !list.empty())
@@ -66,14 +83,36 @@ void read_parameters(const Table& table, Stimulus& stimulus, double step_ms) {
       const double value = field ? read_number(*field, parameter.form, step_ms) : default_period(step_ms);
       if (value != parameter.default_value) settings.values[parameter.name] = {value};
     }
-    if (parameter.form == Form::change_times) times = &parameter;
-    if (times != nullptr && parameter.is_list() &&
+    if (parameter.form == Form::change_times || parameter.form == Form::spike_times) times = &parameter;
+    const bool is_left_out = parameter.form == Form::factors && settings.list(parameter).empty();
+    if (times != nullptr && parameter.is_list() && !is_left_out &&
         settings.list(parameter).size() != settings.list(*times).size()) {
       field.value_or(table).refuse(fmt::format("{} must have a value for each of the {} {}, but has {}",
                                                parameter.name, settings.list(*times).size(), times->name,
                                                settings.list(parameter).size()));
     }
   }
+  return settings;
+}
+
+EarlierNoise read_earlier_noise(const Table& table, const StimulusModel& model, double step_ms) {
+  Names keys = {"duration", "pause", "draws"};
+  for (const StimulusParameter& parameter : model.parameters) keys.push_back(parameter.name);
+  table.allow_only(keys);
+  const Current current = OuNoiseGenerator::signal(read_parameters(table, model, step_ms));
+  const Step duration = read_time(table.get("duration"), step_ms);
+  if (duration == 0 || duration % current.noise_steps != 0)
+    table.get("duration").must_be("a multiple of dt, and above 0");
+  const auto pause = table.find("pause");
+  const std::optional<Draws> draws = read_draws(table);
+  if (!draws) table.refuse("earlier noise needs the draws that it had");
+  return {.mean = current.mean.front().value,
+          .std = current.std,
+          .tau_ms = current.tau_ms,
+          .period = current.noise_steps,
+          .periods = duration / current.noise_steps,
+          .pause = pause ? read_time(*pause, step_ms) : 0,
+          .draws = *draws};
 }
 
 /// Also refuses unknown keys. Without a model any model's are allowed, since `model` may be the mistyped one.
@@ -86,6 +125,7 @@ const StimulusModel* read_model(const Table& table) {
                 "start", "stop",  "stream", "draws",   "receptor_type"};
   for (const StimulusModel& model : chosen != nullptr ? std::span(chosen, 1) : stimulus_models()) {
     for (const StimulusParameter& parameter : model.parameters) keys.push_back(parameter.name);
+    if (model.name == OuNoiseGenerator::name) keys.emplace_back("earlier");
   }
   table.allow_only(keys);
   table.get("model");
@@ -137,12 +177,19 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   stimulus.model = read_model(table);
   const Population& population = draft.model.populations[draft.populations.position_of(table.get("target"))];
   stimulus.targets = read_neuron_set(table.find("neurons"), population);
-  read_parameters(table, stimulus, step_ms);
+  stimulus.settings = read_parameters(table, *stimulus.model, step_ms);
+  if (const auto earlier = table.find("earlier")) {
+    for (const Field& noise : earlier->elements())
+      stimulus.earlier.push_back(read_earlier_noise(noise.table(), *stimulus.model, step_ms));
+  }
   read_synapses(table, stimulus, step_ms);
   std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, step_ms);
   stimulus.draws = read_draws(table, step_ms);
 
   stimulus.signal = stimulus.model->signal(stimulus.settings);
+  if (auto* spikes = std::get_if<ListedSpikes>(&stimulus.signal);
+      spikes != nullptr && population.model->counts_spikes)
+    spikes->factors.clear();  // A parrot fires whatever the weight.
   stimulus.receptor = read_receptor(table);
   if (!std::holds_alternative<Current>(stimulus.signal)) {
     check_receptor(table, stimulus.receptor, population);

@@ -158,6 +158,7 @@ namespace spikemux::sim {
 namespace {
 
 HWY_EXPORT(fill_words);
+HWY_EXPORT(fill_normal);
 HWY_EXPORT(try_words);
 
 constexpr std::uint32_t max_tries = 1 << 20;
@@ -227,6 +228,12 @@ void draw(const Distribution& distribution, const RandomKey& key, std::span<cons
     draw(distribution, key, sites, words[0], drawn);
     std::copy_n(drawn.begin(), sites.size, &values[first]);
   }
+}
+
+void draw_normal(const RandomKey& key, const Sites& sites, Column<double>& values) {
+  std::array<Column<std::uint32_t>, 4> words;
+  random_words(key, sites, words);
+  HWY_DYNAMIC_DISPATCH(fill_normal)(0, 1, sites.size, words[0], values);
 }
 
 double draw(const Distribution& distribution, const RandomKey& key, SourceId neuron) {

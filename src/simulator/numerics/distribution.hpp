@@ -21,6 +21,9 @@ void draw(const Distribution& distribution, const RandomKey& key, std::span<cons
 void draw(const Distribution& distribution, const RandomKey& key, const Sites& sites,
           const Column<std::uint32_t>& words, Column<double>& values);
 
+/// A standard normal deviate from the first word of each site's block.
+void draw_normal(const RandomKey& key, const Sites& sites, Column<double>& values);
+
 /// The four words of each site's block.
 void random_words(const RandomKey& key, const Sites& sites, std::array<Column<std::uint32_t>, 4>& words);
 

@@ -13,6 +13,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <numbers>
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
@@ -146,6 +147,23 @@ HWY_INLINE hn::Vec<D> log1p(D d, hn::Vec<D> x) {
 template <class D>
 HWY_INLINE hn::Vec<D> pow(D d, hn::Vec<D> x, hn::Vec<D> y) {
   return hn::IfThenElse(hn::Eq(y, hn::Zero(d)), hn::Set(d, 1), exp(d, hn::Mul(y, log(d, x))));
+}
+
+/// sin(2 pi x) for |x| < 2^51, within 1e-15. In turns, the argument is reduced without any error.
+template <class D>
+HWY_INLINE hn::Vec<D> sin_turns(D d, hn::Vec<D> x) {
+  constexpr auto taylor = [] {
+    std::array<double, 11> terms = {1};
+    for (std::size_t i = 1; i < terms.size(); ++i)
+      terms[i] = -terms[i - 1] / static_cast<double>(2 * i * (2 * i + 1));
+    return terms;
+  }();
+  const auto within_half = hn::Sub(x, math_detail::nearest(d, x));
+  const auto mirrored = hn::Sub(hn::CopySign(hn::Set(d, 0.5), within_half), within_half);
+  const auto within_quarter =
+      hn::IfThenElse(hn::Gt(hn::Abs(within_half), hn::Set(d, 0.25)), mirrored, within_half);
+  const auto angle = hn::Mul(within_quarter, hn::Set(d, 2 * std::numbers::pi));
+  return hn::Mul(angle, polynomial(d, hn::Mul(angle, angle), taylor));
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE

@@ -12,8 +12,11 @@ double log(double x);
 double log1p(double x);
 /// For x >= 0, with 0^0 = 1.
 double pow(double x, double y);
+/// sin(2 pi x).
+double sin_turns(double x);
 
 /// In place, with vector instructions.
 void exp(std::span<double> values);
+void sin_turns(std::span<double> values);
 
 }  // namespace spikemux::sim::math

@@ -25,19 +25,25 @@ Stimuli::Stimuli(const Model& model) : model_(model), stimulated_(ports_of(model
     generators_.push_back({stimulus, {model, stimulus, all_of(stimulus.targets.range)}});
 }
 
-void Stimuli::add_spikes(const Generator& generator, std::uint32_t nth, double count) {
-  const double weight = generator.synapses.weights[nth];
+void Stimuli::add_spikes(const Generator& generator, std::uint32_t nth, double factor) {
+  const double weight = factor * generator.synapses.weights[nth];
   const Stimulus& stimulus = generator.stimulus;
   Input& input =
       stimulated_[port_of(stimulus.receptor) * model_.neurons() + stimulus.targets.range.first + nth];
-  (weight > 0 ? input.excitatory : input.inhibitory) += count * weight;
+  (weight > 0 ? input.excitatory : input.inhibitory) += weight;
 }
 
 void Stimuli::add(Generator& generator, const ListedSpikes& spikes, Step step) {
   if (spikes_within(spikes, std::int64_t{step} - generator.synapses.max_delay, step) == 0) return;
   for (std::uint32_t nth = 0; nth < generator.stimulus.targets.range.size; ++nth) {
     const std::int64_t sent = std::int64_t{step} - generator.synapses.delays[nth];
-    add_spikes(generator, nth, static_cast<double>(spikes_within(spikes, sent, sent)));
+    const std::size_t count = spikes_within(spikes, sent, sent);
+    if (spikes.factors.empty()) {
+      add_spikes(generator, nth, static_cast<double>(count));
+      continue;
+    }
+    const std::size_t before = spikes_within(spikes, 0, sent - 1);
+    for (std::size_t i = before; i < before + count; ++i) add_spikes(generator, nth, spikes.factors[i]);
   }
 }
 
@@ -60,7 +66,30 @@ void Stimuli::add(Generator& generator, const PoissonSpikes& spikes, Step step) 
   }
 }
 
+void Stimuli::add(Generator& generator, const ModulatedSpikes& /*spikes*/, Step step) {
+  const ModulatedCounts counts(model_, generator.stimulus);
+  const NeuronRange range = generator.stimulus.targets.range;
+  for (std::uint32_t nth = 0; nth < range.size; ++nth)
+    add_spikes(generator, nth, counts.draw(range.first + nth, step, generator.synapses.delays[nth]));
+}
+
+void Stimuli::add_correlated(Generator& generator, const Current& current, Step step) {
+  const NeuronRange range = generator.stimulus.targets.range;
+  constexpr CorrelatedNoise::Run alone = {0, 1};
+  for (std::uint32_t nth = 0; nth < range.size; ++nth) {
+    const SourceId neuron = range.first + nth;
+    if (nth == generator.correlated.size())
+      generator.correlated.emplace_back(model_, generator.stimulus, std::span(&neuron, 1),
+                                        std::span(&alone, 1));
+    const CurrentLevel level(current, std::int64_t{step} - generator.synapses.delays[nth] - 1);
+    double amplitude = level.mean;
+    generator.correlated[nth].add({&level.noise_draw, 1}, {&amplitude, 1});
+    stimulated_[neuron].current += amplitude * generator.synapses.weights[nth];
+  }
+}
+
 void Stimuli::add(Generator& generator, const Current& current, Step step) {
+  if (current.is_correlated()) return add_correlated(generator, current, step);
   const NeuronRange range = generator.stimulus.targets.range;
   generator.noise.resize(range.size);
   for (std::uint32_t nth = 0; nth < range.size; ++nth) {

@@ -4,6 +4,8 @@
 #include <map>
 #include <vector>
 
+#include "simulator/dynamics/correlated_noise.hpp"
+#include "simulator/dynamics/modulated_counts.hpp"
 #include "simulator/dynamics/stimulus_draws.hpp"
 
 namespace spikemux::sim::reference {
@@ -45,12 +47,15 @@ class Stimuli {
     std::map<double, PoissonCounts> tables = {};  ///< By rate.
     std::vector<Drawn> drawn = {};
     std::vector<Noise> noise = {};
+    std::vector<CorrelatedNoise> correlated = {};  ///< For each target.
   };
 
   void add(Generator& generator, const ListedSpikes& spikes, Step step);
   void add(Generator& generator, const PoissonSpikes& spikes, Step step);
+  void add(Generator& generator, const ModulatedSpikes& spikes, Step step);
   void add(Generator& generator, const Current& current, Step step);
-  void add_spikes(const Generator& generator, std::uint32_t nth, double count);
+  void add_correlated(Generator& generator, const Current& current, Step step);
+  void add_spikes(const Generator& generator, std::uint32_t nth, double factor);
 
   const Model& model_;
   std::vector<Generator> generators_;

@@ -12,12 +12,16 @@ struct SpikeGenerator {
 
   static constexpr std::string_view name = "spike_generator";
   static constexpr StimulusParameter spike_times = {"spike_times", Form::spike_times};
-  static constexpr std::array parameters = {spike_times};
+  static constexpr StimulusParameter spike_weights = {"spike_weights", Form::factors};
+  static constexpr std::array parameters = {spike_times, spike_weights};
 
   static ListedSpikes signal(const StimulusSettings& settings) {
     ListedSpikes spikes;
-    for (const double step : settings.list(spike_times)) {
-      if (step > settings.start && step <= settings.stop) spikes.steps.push_back(static_cast<Step>(step));
+    const std::span<const double> steps = settings.list(spike_times), factors = settings.list(spike_weights);
+    for (std::size_t i = 0; i < steps.size(); ++i) {
+      if (steps[i] <= settings.start || steps[i] > settings.stop) continue;
+      spikes.steps.push_back(static_cast<Step>(steps[i]));
+      if (!factors.empty()) spikes.factors.push_back(factors[i]);
     }
     return spikes;
   }

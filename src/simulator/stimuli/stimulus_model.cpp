@@ -1,9 +1,12 @@
 #include "simulator/stimuli/stimulus_model.hpp"
 
+#include "simulator/stimuli/ac_generator.hpp"
 #include "simulator/stimuli/dc_generator.hpp"
 #include "simulator/stimuli/inhomogeneous_poisson_generator.hpp"
 #include "simulator/stimuli/noise_generator.hpp"
+#include "simulator/stimuli/ou_noise_generator.hpp"
 #include "simulator/stimuli/poisson_generator.hpp"
+#include "simulator/stimuli/sinusoidal_poisson_generator.hpp"
 #include "simulator/stimuli/spike_generator.hpp"
 #include "simulator/stimuli/step_current_generator.hpp"
 
@@ -19,8 +22,9 @@ constexpr auto describe() {
 }
 
 /// Digests hold a model's position, so a new one goes to the end.
-constexpr auto models = describe<PoissonGenerator, SpikeGenerator, DcGenerator, StepCurrentGenerator,
-                                 NoiseGenerator, InhomogeneousPoissonGenerator>();
+constexpr auto models =
+    describe<PoissonGenerator, SpikeGenerator, DcGenerator, StepCurrentGenerator, NoiseGenerator,
+             InhomogeneousPoissonGenerator, AcGenerator, SinusoidalPoissonGenerator, OuNoiseGenerator>();
 
 }  // namespace
 

@@ -16,12 +16,18 @@ struct StimulusParameter {
   enum class Form {
     number,
     not_negative,
+    positive,
     rate,
+    signed_rate,
+    frequency,     ///< In Hz for users, and in turns per step here.
+    angle,         ///< In degrees for users, and in turns here.
+    flag,          ///< 1 or 0 here.
     period,        ///< At least one step. If it is not given, it is default_period().
     spike_times,   ///< Above 0 and not decreasing.
     change_times,  ///< Above 0 and increasing.
     numbers,       ///< One for each of the change times, which come before it, as for the next.
-    rates
+    rates,
+    factors  ///< None, or one for each of the spike times, which come before it.
   };
 
   bool is_list() const { return form >= Form::spike_times; }
