@@ -203,7 +203,7 @@ def test_what_a_run_would_refuse_is_refused():
 
 def test_all_that_cannot_be_expressed_is_named():
     neurons = nest.Create("iaf_psc_exp", 2, {"delta": [0.0, 0.5]})
-    nest.Connect(nest.Create("ac_generator"), neurons)
+    nest.Connect(nest.Create("mip_generator"), neurons)
     nest.Connect(nest.Create("noise_generator", params={"std": 2.0, "std_mod": 1.0}), neurons)
     nest.Connect(nest.Create("voltmeter", params={"offset": 0.5}), neurons)
     nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="stdp_synapse")
@@ -212,7 +212,7 @@ def test_all_that_cannot_be_expressed_is_named():
         spikemux.from_nest()
     for name in [
         "delta of iaf_psc_exp (node 2)",
-        "ac_generator",
+        "mip_generator",
         "std_mod of noise_generator",
         "voltmeter",
         "iaf_psc_exp_ps",
@@ -224,6 +224,8 @@ def test_all_that_cannot_be_expressed_is_named():
 
 def test_every_value_of_a_plain_node_or_synapse_has_a_rule_with_its_default():
     for name, rules in node_rules().items():
+        if name == "ou_noise_generator" and name not in nest.node_models:  # It came with NEST 3.11.
+            continue
         status = nest.Create(name).get()
         assert list(rules.obstacles(status)) == [], name
         for key in rules.defaults().keys() - {
@@ -371,3 +373,36 @@ def test_multimeters_give_the_samples_that_nest_gives(tmp_path):
         assert own["time_ms"] == pytest.approx(events["times"][order], abs=1e-9)
         for key in device.record_from:
             assert own[key] == pytest.approx(events[key][order], abs=1e-9, rel=0)
+
+
+def test_waves_and_weighted_spikes_give_the_spikes_that_nest_gives(tmp_path):
+    neurons, recorder = nest.Create("iaf_psc_alpha", 20), nest.Create("spike_recorder")
+    wave = {
+        "offset": 300.0,
+        "amplitude": 400.0,
+        "frequency": 35.0,
+        "phase": 70.0,
+        "origin": 3.0,
+        "stop": 150.0,
+    }
+    spikes = {"spike_times": [20.0, 90.0, 170.0], "spike_weights": [900.0, -700.0, 4000.0]}
+    weights = {"weight": np.linspace(0.8, 2, 20)[:, None]}
+    nest.Connect(nest.Create("ac_generator", params=wave), neurons, syn_spec=weights)
+    nest.Connect(nest.Create("spike_generator", params=spikes), neurons, syn_spec=weights)
+    nest.Connect(neurons, recorder)
+    own = own_spikes(spikemux.from_nest(duration_ms=200), tmp_path / "run")
+    assert len(own) > 100
+    assert own == nest_spikes(recorder, 200)
+
+
+def test_a_generators_one_train_reaches_all_populations(tmp_path):
+    nest.CopyModel("sinusoidal_poisson_generator", "one", {"individual_spike_trains": False, "rate": 900.0})
+    first = nest.Create("parrot_neuron")
+    nest.Connect(nest.Create("dc_generator"), nest.Create("iaf_psc_exp"))
+    both, others = nest.Create("one", 2), nest.Create("parrot_neuron", 2)
+    nest.Connect(both[0], first)
+    nest.Connect(both, others, "one_to_one")
+    spikes = own_spikes(spikemux.from_nest(duration_ms=50), tmp_path / "run")
+    trains = [[step for step, own in spikes if own == node] for node in (first + others).tolist()]
+    assert len(trains[0]) > 20
+    assert trains[0] == trains[1] != trains[2]

@@ -157,7 +157,12 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Connect(a, a, {'rule': 'pairwise_bernoulli', 'p': 1, 'mask': {}})", "mask"),
         ("nest.Connect(a, a, {'rule': 'fixed_outdegree', 'outdegree': 10**8})", "fixed_outdegree"),
         ("nest.Connect(nest.Create('spike_generator'), a, syn_spec='tsodyks2_synapse')", "from a generator"),
-        ("nest.Connect(nest.Create('poisson_generator'), nest.Create('spike_recorder'))", "own spikes"),
+        ("nest.Connect(nest.Create('voltmeter'), nest.Create('noise_generator'))", "on a noise_generator"),
+        (
+            "nest.CopyModel('sinusoidal_poisson_generator', 'one', {'individual_spike_trains': False}); "
+            "nest.Connect(nest.Create('one'), nest.Create('spike_recorder'))",
+            "without individual_spike_trains",
+        ),
         ("nest.Connect(a, nest.Create('voltmeter'))", "from a neuron to a multimeter"),
         ("nest.Connect(nest.Create('multimeter', {'record_from': ['g_ex']}), a)", "recording g_ex"),
         ("nest.set(tics_per_ms=2000)", "tics_per_ms"),

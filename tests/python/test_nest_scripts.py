@@ -56,7 +56,9 @@ def test_a_script_prints_what_it_prints_in_nest(script, tmp_path):
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_the_stored_output_is_that_of_nest(script, tmp_path):
-    pytest.importorskip("nest")
+    models = pytest.importorskip("nest").node_models
+    if "ou_noise" in script.stem and "ou_noise_generator" not in models:
+        pytest.skip("that model came with NEST 3.11")
     assert python(script, folder=tmp_path).stdout == script.with_suffix(".txt").read_text()
 
 

@@ -34,7 +34,10 @@ class NestModel:
                 raise unsupported(what) if is_in_nest else unaccessed(what)
         for key in self.rules.obstacles(values):
             raise unsupported(f"{key} of {self.name}, other than its default")
-        return {key: converted(key, by_position(value), self.defaults[key]) for key, value in values.items()}
+        return {
+            key: converted(key, by_position(value), self.defaults[key], key in self.rules.signed)
+            for key, value in values.items()
+        }
 
 
 class Catalog:

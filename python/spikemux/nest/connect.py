@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from ..nest_rules.nodes import sends_spikes, shares_train
 from ..nest_rules.sections import rounds_of
 from ..nest_rules.synapses import connection_obstacle, synapse_rules
 from . import ports
@@ -198,10 +199,14 @@ class Connector:
             raise unsupported("new connections between neurons after Simulate")
         self.check_delays(*link.delay_extremes())
         check_receptors(link, self._nodes)
+        if link.roles == ("generator", "spike_recorder"):
+            self._check_recorded_generators(link.sources)
         if link.roles[0] != "multimeter":
             return
         for creation, part in self._nodes.group(link.targets):
             known = recordables(creation.model)
+            if link.roles[1] == "generator" and not known:
+                raise unsupported(f"a multimeter on a {creation.model.name}")
             if isinstance(creation, Neurons) and creation.ports:
                 known = ports.recordables(
                     creation.ports.counts[link.targets[part] - creation.first_node].min()
@@ -211,6 +216,17 @@ class Connector:
                 assert isinstance(meters, Devices)
                 for name in set(meters.values_of(node)["record_from"]) - set(known):
                     raise unsupported(f"recording {name} from {creation.model.name}")
+
+    def _check_recorded_generators(self, ids: Ids) -> None:
+        for generators, _ in self._nodes.group(ids):
+            assert isinstance(generators, Devices)
+            if not sends_spikes(generators.model.original):
+                raise NESTError(f"a spike_recorder cannot record the current of a {generators.model.name}")
+            if shares_train(generators.tables[0]):
+                raise unsupported(
+                    "a spike_recorder on a generator without individual_spike_trains, at which NEST aborts "
+                    "(put a parrot_neuron between them)"
+                )
 
     def _note_driving(self, links: list[Link]) -> None:
         for link in links:

@@ -60,6 +60,10 @@ class Order:
             is_few = cache(self._has_few_between_neurons)
             is_stable = self._each(lambda link: not link.joins_neurons or is_few(link.synapse), bool)
             yield _ranks(plain * is_stable, *self._walk(sorts=True))
+        if self._kernel.nodes.have_shared_trains():  # NEST keeps their connections among those of neurons.
+            is_shared = self._each(lambda link: link.roles[0] == "generator", bool)
+            is_shared &= ~self._kernel.nodes.are_on_every_thread(self._sources)
+            yield _ranks(plain * ~np.isin(self._models(), self._models()[is_shared]), self._models())
         # A connection is on its target's thread, unless that is a device. 3.10 takes threads in any order.
         owners = np.where(self._each(lambda link: link.roles[1] == "neuron"), self._targets, self._sources)
         threads, models = owners % self._kernel.settings.values["local_num_threads"], self._models()

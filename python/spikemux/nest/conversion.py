@@ -38,7 +38,7 @@ def by_position(value: Any) -> Any:
     return np.asarray(value) if hasattr(value, "__array__") else list(value)
 
 
-def converted(key: str, value: Any, default: Any) -> Any:
+def converted(key: str, value: Any, default: Any, is_signed: bool = False) -> Any:
     """A flag or a number may also be an array of them, and a float a Parameter that varies."""
     if isinstance(default, str):
         if not isinstance(value, str):
@@ -57,7 +57,7 @@ def converted(key: str, value: Any, default: Any) -> Any:
     if isinstance(default, dict | tuple):  # These are fixed, and were found empty.
         return default
     result = _numbers(key, value, default)
-    if key in RANGES and not np.all(RANGES[key].holds(result)):
+    if key in RANGES and not is_signed and not np.all(RANGES[key].holds(result)):
         if np.isnan(result).any():  # It passes NEST's checks.
             raise unsupported(f"nan as {key}")
         raise NESTError(f"{key} must be {RANGES[key].text}, not {value}")

@@ -14,6 +14,7 @@ from ..nest_rules.synapses import by_receptor
 from ..toml_text import COMMENT
 from .connect import Connector
 from .devices import Devices, stimulus_of
+from .generators import equal_generators
 from .links import Link
 from .meters import Meters, Probe
 from .neurons import Neurons
@@ -97,31 +98,16 @@ class Description:
 
     def _feeds(self) -> Iterator[Feed]:
         for link in self._links("generator", "neuron"):
-            for generators, values, rows in self._equal_generators(link):
+            for generators, values, rows in equal_generators(self._nodes, link.sources):
                 head = {COMMENT: f"{values['line']}, {link.line}", "name": generators.model.name}
                 keys = head | stimulus_of(generators.model, values)
                 receptors = link.receptors[rows] if isinstance(link.receptors, np.ndarray) else link.receptors
                 for receptor, chosen in by_receptor(receptors):
-                    yield from self._feeds_of(link, rows[chosen], keys | {"receptor_type": receptor})
+                    yield from self._feeds_of(link, rows[chosen], keys | {"receptor_type": receptor}, values)
 
-    def _feeds_of(self, link: Link, rows: Ids, keys: Table) -> Iterator[Feed]:
+    def _feeds_of(self, link: Link, rows: Ids, keys: Table, values: Table) -> Iterator[Feed]:
         for population, part, ids in self._by_population(link.targets[rows]):
-            yield from (Feed(link, rows[part][own], population, keys) for own in rounds_of(ids))
-
-    def _equal_generators(self, link: Link) -> Iterator[tuple[Devices, Table, Ids]]:
-        """Those with the same values share stimuli, since each target gets draws of its own anyway."""
-        all_rows = np.arange(len(link.sources), dtype=np.int32)
-        for generators, part in self._nodes.group(link.sources):
-            assert isinstance(generators, Devices)
-            tables = generators.table_of[link.sources[part] - np.int32(generators.first_node)]
-            if (tables == tables[0]).all():
-                yield generators, generators.tables[tables[0]], all_rows[part]
-                continue
-            order = np.argsort(tables, kind="stable")
-            numbers, firsts = np.unique(tables[order], return_index=True)
-            groups = np.split(all_rows[part][order], firsts[1:])
-            for number, rows in zip(numbers, groups, strict=True):
-                yield generators, generators.tables[number], rows
+            yield from (Feed(link, rows[part][own], population, keys, values) for own in rounds_of(ids))
 
     def _probes(self) -> Iterator[tuple[Probe, Table]]:
         sampled = defaultdict(list)

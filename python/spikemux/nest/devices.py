@@ -14,11 +14,13 @@ from ..program import known_models
 from .catalog import NestModel
 from .conversion import is_sequence
 from .errors import NESTError, script_line, unsupported
+from .ou_clock import OU_NOISE, next_draw
 from .parameters import Parameter
 from .settings import Settings, in_tics
 
 BACKENDS = ("memory", "ascii", "screen")
 LAST_TIME_MS = 2**60 / 1000  # NEST takes any later one for infinite.
+GENERATOR_RECORDABLES = {"sinusoidal_poisson_generator": "rate", "ac_generator": "I"}
 SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
 
 
@@ -32,6 +34,8 @@ class Devices:
         values = model.defaults | {"line": script_line()}
         for times in SCHEDULES.keys() & values.keys():  # Its defaults' times may be past by now.
             values |= _schedule({times: [], SCHEDULES[times]: []}, values, times, settings)
+        if model.original == OU_NOISE:
+            values["clock"] = settings.step, 0
         self.tables: list[Table] = [values]
         self.table_of = np.zeros(size, np.int32)
 
@@ -39,6 +43,8 @@ class Devices:
         return self.tables[int(self.table_of[node - self.first_node])]
 
     def set(self, offsets: NDArray[Any], values: Table, settings: Settings) -> None:
+        if "individual_spike_trains" in values:
+            raise NESTError("individual_spike_trains can only be set by SetDefaults or CopyModel")
         values = {
             key: value.draw(settings.rng, len(offsets)) if isinstance(value, Parameter) else value
             for key, value in values.items()
@@ -79,6 +85,10 @@ def changed(model: NestModel, before: Table, changes: Table, settings: Settings)
         raise NESTError(f"record_to must be one of {', '.join(BACKENDS)}, not {values['record_to']!r}")
     if values.get("record_to", "memory") not in BACKENDS:
         raise unsupported(f"record_to {values['record_to']!r}; it has {', '.join(BACKENDS)}")
+    if "clock" in before:  # The step since which the values hold, and the next draw that was due then.
+        values["clock"] = settings.step, next_draw(before, settings)
+    if len(changes.get("spike_weights", [])) not in (0, len(values.get("spike_times", []))):
+        raise NESTError("spike_weights must be as many as spike_times, or none")
     _check_options(before, changes)
     if "spike_times" in changes:
         values["spike_times"] = _spike_times(values, settings)
@@ -88,7 +98,8 @@ def changed(model: NestModel, before: Table, changes: Table, settings: Settings)
                 before, changes | {"allow_offgrid_times": values["allow_offgrid_times"]}, times, settings
             )
     if model.rules.role == "generator":
-        stimulus_keys(model.original, values)  # It refuses now what it would refuse in Simulate.
+        # It refuses now what it would refuse in Simulate. The weights for new times may yet follow.
+        stimulus_keys(model.original, values | {"spike_weights": []})
     return values
 
 
@@ -108,6 +119,8 @@ def stimulus_of(model: NestModel, values: Table) -> Table:
 
 
 def recordables(model: NestModel) -> list[str]:
+    if model.original in GENERATOR_RECORDABLES:
+        return [GENERATOR_RECORDABLES[model.original]]
     return list(known_models()["neurons"].get(model.original, {}).get("recordables", []))
 
 

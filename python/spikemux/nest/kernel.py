@@ -88,8 +88,8 @@ class Kernel:
         harvest = self.recorders.harvest(
             steps, Window(self.passed_step, self._passed_at(steps.stop)), self._slice_steps
         )
-        owed = [harvest] if self.nodes.populations and steps else []
-        if owed:
+        owed = [harvest] if steps and (self.nodes.populations or harvest.has_taps) else []
+        if owed and self.nodes.populations:
             self._advance(steps.stop)
         fetched = self._fetch(owed)
         with uninterrupted():  # Up to here, a Ctrl-C leaves the script as it was before the call.
@@ -148,6 +148,10 @@ class Kernel:
 
     def spikes_of_last_run(self) -> int:
         """Of all neurons, also the unrecorded ones."""
+        if self.nodes.have_shared_trains():
+            raise unsupported(
+                "local_spike_counter beside a generator without individual_spike_trains, which NEST counts"
+            )
         self.require_results()
         return self._readings.spike_count() if self.settings.step > 0 and self.nodes.populations else 0
 
@@ -177,7 +181,12 @@ class Kernel:
                 self._hand_out(fetched)
 
     def _fetch(self, more: list[Harvest]) -> list[tuple[Harvest, dict[int, Events]]]:
-        if not (self._hosts.is_first and (record := self._runner.record())):
+        if not self._hosts.is_first or self.writer:
+            return []
+        record = self._runner.record()
+        if record is None and (
+            self.nodes.populations or not any(each.has_taps for each in self._owed + more)
+        ):
             return []
         self._hosts.confirm_first()
         self._hosts.check_events()

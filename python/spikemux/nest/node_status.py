@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
 from ..model import Table
-from ..nest_rules.nodes import PORT_LIST
+from ..nest_rules.nodes import PORT_LIST, shares_train
 from . import ports
 from .catalog import NestModel
 from .conversion import by_position, is_sequence
@@ -94,7 +94,8 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
     if key == "global_id":
         return list(ids.tolist())
     if key in ("thread", "vp"):
-        threads = settings.values["local_num_threads"] if isinstance(creation, Neurons) else 1
+        is_dealt_out = isinstance(creation, Neurons) or shares_train(creation.tables[0])
+        threads = settings.values["local_num_threads"] if is_dealt_out else 1
         return list((ids % threads).tolist())
     if isinstance(creation, Neurons) and creation.ports and key in ports.FACTS:
         return creation.ports.get(offsets, key)

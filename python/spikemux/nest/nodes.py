@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ..nest_rules.nodes import shares_train
 from .catalog import NestModel
 from .devices import Devices
 from .errors import NESTError
@@ -75,6 +76,15 @@ class Nodes:
     def take_jumps(self, ids: Ids) -> bool:
         """Whether some add a weight to their potential as it is, so that its last bit can decide a spike."""
         return any(each.model.original in ("iaf_psc_delta", "izhikevich") for each, _ in self.group(ids))
+
+    def are_on_every_thread(self, ids: NDArray[Any]) -> NDArray[Any]:
+        """NEST deals out the neurons and the generators that share a train, and copies all other nodes."""
+        firsts = np.array([each.first_node for each in self.creations])
+        copied = [isinstance(each, Devices) and not shares_train(each.tables[0]) for each in self.creations]
+        return np.asarray(np.array(copied)[firsts.searchsorted(ids, "right") - 1])
+
+    def have_shared_trains(self) -> bool:
+        return any(isinstance(each, Devices) and shares_train(each.tables[0]) for each in self.creations)
 
     def present(self, ids: Ids) -> Ids:
         """Those that occur, ascending. Many ids are marked in a table, which is faster than sorting them."""

@@ -16,6 +16,13 @@ from .windows import NEVER, Window
 WINDOW_KEYS = ("origin", "start", "stop")
 # NEST computes what it needs of these in Prepare, unless it solves the neuron's equation numerically.
 PREPARED_KEYS = ("C_m", "tau_m", "tau_syn_ex", "tau_syn_in", PORT_LIST, "t_ref", "rate", "dt", *WINDOW_KEYS)
+WAVE_KEYS = ("amplitude", "frequency", "phase", *WINDOW_KEYS)
+OWN_PREPARED_KEYS = {
+    "iaf_cond_exp": ("t_ref",),
+    "ac_generator": WAVE_KEYS,
+    "sinusoidal_poisson_generator": WAVE_KEYS,
+    "ou_noise_generator": ("mean", "std", "tau", "dt", *WINDOW_KEYS),
+}
 
 
 class Preparation:
@@ -31,7 +38,7 @@ class Preparation:
 
     def note_set(self, creation: Creation, values: Table) -> None:
         """Before the values change."""
-        for key in ("t_ref",) if creation.model.original == "iaf_cond_exp" else PREPARED_KEYS:
+        for key in OWN_PREPARED_KEYS.get(creation.model.original, PREPARED_KEYS):
             if key in values and key not in self._old.setdefault(creation, {}):
                 self._old[creation][key] = self._column(creation, key)
 

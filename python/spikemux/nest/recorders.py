@@ -7,13 +7,14 @@ in the order of their connection.
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import chain
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ..nest_rules.sections import window
+from ..nest_rules.sections import multimeter_keys, window
 from .devices import Devices
 from .event_files import EventFiles
 from .links import Link
@@ -22,6 +23,7 @@ from .nodes import Ids, Nodes
 from .record import Record
 from .recording import Events, Outlet, Recording
 from .settings import Settings
+from .taps import Tap, samples_of, spikes_of, taps_of
 from .windows import Window, window_of
 
 
@@ -35,6 +37,12 @@ class Harvest:
     links: int  # The first so many.
     windows: dict[int, Window]  # By node.
     outlets: dict[int, Outlet]
+    spike_taps: list[Tap] = field(default_factory=list)
+    sample_taps: list[tuple[Window, Tap]] = field(default_factory=list)  # Each with the steps of its Run.
+
+    @property
+    def has_taps(self) -> bool:
+        return bool(self.spike_taps or self.sample_taps)
 
 
 class Recorders:
@@ -43,6 +51,7 @@ class Recorders:
         self._nodes = nodes
         self._links = links
         self._settings = settings
+        self._sample_taps: list[tuple[Window, Tap]] = []  # Samples are handed on late, maybe in a later Run.
 
     def add(self, devices: Devices) -> None:
         for node in range(devices.first_node, devices.first_node + devices.size):
@@ -52,16 +61,46 @@ class Recorders:
         windows = {
             node: window_of(window(each.values), self._settings) for node, each in self.of_node.items()
         }
-        return Harvest(spikes, samples, slice_steps, len(self._links), windows, self.outlets())
+        spike_taps, sample_taps = (
+            list(taps_of(self._links, role, self._nodes, self._settings))
+            for role in ("spike_recorder", "multimeter")
+        )
+        self._sample_taps = [
+            *(
+                (steps, tap)
+                for steps, tap in self._sample_taps
+                if samples.start < steps.stop and steps.start < spikes.start
+            ),
+            *((spikes, tap) for tap in sample_taps),
+        ]
+        return Harvest(
+            spikes,
+            samples,
+            slice_steps,
+            len(self._links),
+            windows,
+            self.outlets(),
+            spike_taps,
+            self._sample_taps,
+        )
 
     def outlets(self) -> dict[int, Outlet]:
         return {node: each.outlet() for node, each in self.of_node.items()}
 
-    def fetch(self, harvest: Harvest, record: Record, sections: list[MeterSection]) -> dict[int, Events]:
+    def fetch(
+        self, harvest: Harvest, record: Record | None, sections: list[MeterSection]
+    ) -> dict[int, Events]:
         """By node. It changes nothing, so it may be interrupted."""
         for files in files_of(harvest.outlets):
             files.check()
-        return dict(self._spikes(harvest, record)) | dict(self._samples(harvest, record, sections))
+        parts = defaultdict(list)
+        for node, events in chain(
+            self._neurons_spikes(harvest, record) if record else (), self._generators_spikes(harvest)
+        ):
+            parts[node].append(events)
+        spikes = {node: _within(harvest.windows[node], _joined(own)) for node, own in parts.items()}
+        ordered = {node: _in_slices(own, own["senders"], harvest.slice_steps) for node, own in spikes.items()}
+        return ordered | dict(self._samples(harvest, record, sections))
 
     def hand_out(self, harvest: Harvest, events: dict[int, Events]) -> None:
         lines: list[str] = []
@@ -84,11 +123,11 @@ class Recorders:
             return np.array([events["links"], events["steps"], events["senders"], slices])
         return np.array(np.broadcast_arrays(0, 0, node, slices + 1))
 
-    def _connected(self, harvest: Harvest, role: str) -> dict[int, tuple[Ids, NDArray[Any]]]:
-        """Each such recorder's neurons, in the order of connection, and the positions of their links."""
+    def _connected(self, harvest: Harvest, role: str, *observed: str) -> dict[int, tuple[Ids, NDArray[Any]]]:
+        """Each such recorder's nodes, in the order of connection, and the positions of their links."""
         parts = defaultdict(list)
         for position, link in enumerate(self._links[: harvest.links]):
-            if role in link.roles:
+            if role in link.roles and any(each in link.roles for each in observed):
                 recorders, neurons = (link.sources, link.targets)[:: 1 if link.roles[0] == role else -1]
                 for node in np.unique(recorders).tolist():
                     parts[node].append(
@@ -99,8 +138,8 @@ class Recorders:
             for node, own in parts.items()
         }
 
-    def _spikes(self, harvest: Harvest, record: Record) -> Iterator[tuple[int, Events]]:
-        if not (connected := self._connected(harvest, "spike_recorder")):
+    def _neurons_spikes(self, harvest: Harvest, record: Record) -> Iterator[tuple[int, Events]]:
+        if not (connected := self._connected(harvest, "spike_recorder", "neuron")):
             return
         steps, ids = record.spikes(harvest.spikes.start + 1, harvest.spikes.stop)
         order = np.argsort(ids, kind="stable")
@@ -112,21 +151,55 @@ class Recorders:
             events = {"senders": senders[rows], "steps": steps[rows]}
             if harvest.outlets[node].values["record_to"] == "screen":
                 events["links"] = np.repeat(links, counts)
-            events = _within(harvest.windows[node], events)
-            yield node, _in_slices(events, events["senders"], harvest.slice_steps)
+            yield node, events
+
+    def _generators_spikes(self, harvest: Harvest) -> Iterator[tuple[int, Events]]:
+        for tap in harvest.spike_taps:
+            positions, steps = spikes_of(tap, harvest.spikes, self._settings)
+            order = np.argsort(tap.recorders[positions], kind="stable")
+            nodes, firsts = np.unique(tap.recorders[positions[order]], return_index=True)
+            for node, own in zip(nodes.tolist(), np.split(order, firsts[1:]), strict=False):
+                events = {"senders": tap.generators[positions[own]].astype(int), "steps": steps[own]}
+                if harvest.outlets[node].values["record_to"] == "screen":
+                    events["links"] = np.full(len(own), tap.position, np.int32)
+                yield node, events
+
+    def _generators_samples(self, harvest: Harvest) -> Iterator[tuple[int, Events]]:
+        settings = self._settings
+        for run, tap in harvest.sample_taps:
+            for node in np.unique(tap.recorders).tolist():
+                keys = multimeter_keys(harvest.outlets[node].values, settings.file_ms(1))
+                interval = settings.steps_in(keys["interval"], "interval")
+                due = (
+                    harvest.windows[node]
+                    .after(max(run.start, harvest.samples.start))
+                    .before(min(run.stop, harvest.samples.stop))
+                )
+                if not (due and keys["record_from"]):
+                    continue
+                steps = np.arange(due.start // interval + 1, due.stop // interval + 1) * interval
+                senders = tap.generators[tap.recorders == node].astype(int)
+                values = np.tile(samples_of(tap.keys, steps, settings), len(senders))
+                events = {"senders": senders.repeat(len(steps)), "steps": np.tile(steps, len(senders))}
+                yield node, events | dict.fromkeys(keys["record_from"], values)
 
     def _samples(
-        self, harvest: Harvest, record: Record, sections: list[MeterSection]
+        self, harvest: Harvest, record: Record | None, sections: list[MeterSection]
     ) -> Iterator[tuple[int, Events]]:
         parts = defaultdict(list)
         for section in sections:
             if due := section.window.after(harvest.samples.start).before(harvest.samples.stop):
-                parts[section.node].append(record.samples(section.table["name"], due.start + 1, due.stop))
-        connected = self._connected(harvest, "multimeter") if parts else {}
+                assert record is not None
+                steps, samples = record.samples(section.table["name"], due.start + 1, due.stop)
+                values = {name: samples[name] for name in self.of_node[section.node].values["record_from"]}
+                parts[section.node].append(
+                    {"senders": self._nodes.nest_ids(samples["id"]), "steps": steps, **values}
+                )
+        for node, events in self._generators_samples(harvest):
+            parts[node].append(events)
+        connected = self._connected(harvest, "multimeter", "neuron", "generator") if parts else {}
         for node, own in parts.items():
-            steps, samples = (np.concatenate(column) for column in zip(*own, strict=True))
-            values = {name: samples[name] for name in self.of_node[node].values["record_from"]}
-            events = {"senders": self._nodes.nest_ids(samples["id"]), "steps": steps, **values}
+            events = _joined(own)
             order = np.argsort(neurons := connected[node][0])
             turns = order[neurons.searchsorted(events["senders"], sorter=order)]
             yield node, _in_slices(events, turns, harvest.slice_steps)
@@ -134,6 +207,14 @@ class Recorders:
 
 def files_of(outlets: dict[int, Outlet]) -> list[EventFiles]:
     return [each.files for each in outlets.values() if each.files]
+
+
+def _joined(parts: list[Events]) -> Events:
+    return (
+        parts[0]
+        if len(parts) == 1
+        else {key: np.concatenate([each[key] for each in parts]) for key in parts[0]}
+    )
 
 
 def _within(window: Window, events: Events) -> Events:

@@ -110,6 +110,12 @@ class Recording:
             )
 
     def _thread_of(self, senders: NDArray[Any]) -> NDArray[Any]:
+        """A generator has a copy on each thread too, and the one on a spike_recorder's own sends to that."""
+        if (
+            self._devices.model.rules.role == "spike_recorder"
+            and self._settings.values["local_num_threads"] > 1
+        ):
+            senders = np.where(self._nodes.are_on_every_thread(senders), self._node, senders)
         return np.asarray(senders % self._settings.values["local_num_threads"])
 
     def _columns(self, events: Events, values: Table) -> Events:

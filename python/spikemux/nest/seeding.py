@@ -1,6 +1,7 @@
 """What follows from `rng_seed`. As in NEST, a draw depends only on the last seed and on the calls since."""
 
 from collections import Counter
+from collections.abc import Hashable
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,6 +11,15 @@ from ..model import Table
 SALT = 0x6E657374  # A script may well give NumPy the same seed, and must get other numbers from it.
 
 
+@dataclass(frozen=True)
+class Train:
+    """Names the random spikes that a generator shares among its targets, or that a link's recorders get."""
+
+    seed: int
+    stream: int
+    first_step: int
+
+
 class Seeding:
     """From one setting of `rng_seed` to the next, also of the same value."""
 
@@ -17,6 +27,11 @@ class Seeding:
         self.seed = seed
         self.rng = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=[SALT]))
         self._taken: Counter[str] = Counter()
+        self._trains: dict[Hashable, Train] = {}
+
+    def train(self, owner: Hashable, step: int) -> Train:
+        """The same at each call. Their streams count down, and all others up."""
+        return self._trains.setdefault(owner, Train(self.seed, 2**32 - 1 - len(self._trains), step))
 
     def take_streams(self, kind: str, count: int) -> int:
         """Returns the first."""

@@ -2,7 +2,7 @@
 
 import enum
 import os
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from copy import copy
 from typing import Any
 
@@ -11,7 +11,7 @@ import numpy as np
 from ..model import Table
 from .conversion import single
 from .errors import NESTError, say, unsupported
-from .seeding import Draws, Seeding
+from .seeding import Draws, Seeding, Train
 
 NEST_VERSION = "3.10.0"  # Of the NEST whose interface this is.
 MS_PER_TIC = 0.001
@@ -182,5 +182,10 @@ class Settings:
 
     def draws(self, kind: str, first_id: int, streams: int = 1) -> Draws:
         """The next of a kind: of a value, of wiring or of noise."""
-        seed = None if self.seeding.seed == self.model_seed() else self.seeding.seed
-        return Draws(seed, self.seeding.take_streams(kind, streams), first_id)
+        return self.draws_of(self.seeding.take_streams(kind, streams), first_id)
+
+    def draws_of(self, stream: int, first_id: int) -> Draws:
+        return Draws(None if self.seeding.seed == self.model_seed() else self.seeding.seed, stream, first_id)
+
+    def train(self, owner: Hashable) -> Train:
+        return self.seeding.train(owner, self.step)

@@ -13,25 +13,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from ..nest_rules.nodes import shares_train
 from ..nest_rules.sections import target_keys
 from .connect import MOST_DELAY_STEPS
+from .generators import LAGS
 from .held_noise import HeldNoise, NoiseDraw
 from .links import Link
 from .model_files import content
 from .neurons import Neurons
+from .ou_clock import OU_NOISE
+from .ou_noise import OuNoise
 from .seeding import Draws
 from .settings import Settings
 from .windows import MOST_STEPS, Window, window_of
-
-# A section that stops so many steps after step s sends last in s, and one that starts there sends next.
-LAGS = {
-    "spike_generator": 0,
-    "poisson_generator": -1,
-    "inhomogeneous_poisson_generator": -1,
-    "dc_generator": 1,
-    "step_current_generator": 1,
-    "noise_generator": 1,
-}
 
 
 @dataclass(frozen=True, eq=False)
@@ -42,6 +36,7 @@ class Feed:
     rows: NDArray[Any]
     population: Neurons
     keys: Table  # What the generators send, and when.
+    values: Table  # As the script has them.
 
     def ids(self) -> NDArray[Any]:
         """Of the targets, in the model."""
@@ -62,7 +57,7 @@ class Section:
     window: Window
     draws: Draws | None = None
     draws_start: int = 0
-    is_held: bool = False  # It only goes on with a noise_generator's last draw.
+    is_held: bool = False  # It only goes on with a generator's last draw.
     name: str = ""
 
 
@@ -72,6 +67,7 @@ class Stimuli:
         self._sections: list[Section] = []
         self._open: dict[tuple[Link, Hashable], list[Section]] = {}  # For each feed, by all that it says.
         self._held = HeldNoise(settings)
+        self._ou_noise = OuNoise(settings)
         self._names_given = 0
         # Taking a name again spares a branch the search for the most similar stimulus.
         self._free_names: dict[str, list[str]] = defaultdict(list)
@@ -107,7 +103,14 @@ class Stimuli:
         table = section.table
         window = section.window = section.window.before(self._next_step(table))
         first = max(window.start, 1)
-        if table["model"] == "noise_generator" and not section.is_held and first < window.stop:
+        if section.is_held or first >= window.stop:
+            return
+        if table["model"] == OU_NOISE:
+            assert section.draws is not None
+            self._ou_noise.note_sent(
+                section.feed.link, section.feed.rows, table, window.after(1), section.draws
+            )
+        elif table["model"] == "noise_generator":
             dt = self._settings.steps_in(table["dt"], "dt")
             last = first + (window.stop - 1 - first) // dt * dt
             values = {key: table[key] for key in ("mean", "std", "dt")}
@@ -116,9 +119,19 @@ class Stimuli:
 
     def _begin(self, feed: Feed, table: Table) -> Iterator[Section]:
         window = window_of(table, self._settings).after(self._next_step(table))
-        for rows, draw in self._held.draws_of(feed.link, feed.rows, window.start):
+
+        def part(rows: NDArray[Any]) -> tuple[Feed, Table]:
             own = feed if len(rows) == len(feed.rows) else replace(feed, rows=rows)
-            own_table = table if own is feed else own.table()
+            return own, table if own is feed else own.table()
+
+        if table["model"] == OU_NOISE:
+            parts = self._ou_noise.sections(feed.link, feed.rows, feed.values, window, int(feed.ids()[0]))
+            for rows, keys, own_window, is_held in parts:
+                own, own_table = part(rows)
+                yield Section(own, own_table | keys, own_window, is_held=is_held)
+            return
+        for rows, draw in self._held.draws_of(feed.link, feed.rows, window.start):
+            own, own_table = part(rows)
             if draw is not None:
                 rest = window.before(draw.next_step)
                 yield Section(own, own_table | draw.values, rest, draw.draws, rest.start - draw.counter, True)
@@ -130,8 +143,16 @@ class Stimuli:
         firsts = {each: self._first_draw(each.table, each.window) for each in sections if not each.is_held}
         drawing = {each: first for each, first in firsts.items() if first is not None}
         for section in sorted(drawing, key=drawing.__getitem__):
-            section.draws = self._settings.draws("noise", int(section.feed.ids()[0]))
-            section.draws_start = drawing[section]
+            feed = section.feed
+            if shares_train(section.table):
+                train = self._settings.train(int(feed.link.sources[feed.rows[0]]))
+                section.draws, section.draws_start = (
+                    self._settings.draws_of(train.stream, 1),
+                    train.first_step,
+                )
+            else:
+                section.draws = self._settings.draws("noise", int(feed.ids()[0]))
+                section.draws_start = drawing[section]
         for section in sections:
             free = self._free_names[section.table["name"]]
             self._names_given += not free
@@ -145,6 +166,10 @@ class Stimuli:
         """
         if table["model"] == "noise_generator":
             return max(window.start, 1) if table["std"] > 0 else None
+        if table["model"] == OU_NOISE:
+            return max(window.start, 1)
+        if table["model"] == "sinusoidal_poisson_generator":
+            return max(window.start - 1, 0) if table["rate"] + abs(table["amplitude"]) > 0 else None
         if table["model"] == "poisson_generator":
             return window.start if table["rate"] > 0 else None
         if table["model"] != "inhomogeneous_poisson_generator":

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from ..model import Table
 from ..nest_rules.synapses import (
+    GENERATOR_RECORDINGS,
     MOST_PARAMETER_SETS,
     SynapseRules,
     connection_obstacle,
@@ -122,6 +123,10 @@ def _add(
         refuse = refusals.add_recording if observes else refusals.add
         if obstacle := connection_obstacle(source_role, target_role, rules.model):
             refuse(obstacle, int(rows[0, 0]))
+        elif (source_role, target_role) in GENERATOR_RECORDINGS:
+            refuse(
+                "the recording of a generator (for its spikes, put a parrot_neuron between)", int(rows[0, 0])
+            )
         elif target_role == "spike_recorder":
             connections.recorded.update(rows[:, 0].astype(int).tolist())
         elif source_role == "multimeter":

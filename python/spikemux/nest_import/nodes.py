@@ -6,7 +6,7 @@ from typing import Any
 
 from ..errors import UnsupportedError
 from ..model import Table
-from ..nest_rules.nodes import PORT_LIST, node_rules
+from ..nest_rules.nodes import PORT_LIST, node_rules, shares_train
 from ..nest_rules.sections import multimeter_keys, neuron_params, require_on_grid, stimulus_keys, window
 from .refusals import Refusals
 
@@ -31,7 +31,7 @@ class Nodes:
 
     def kind_of(self, node: int) -> str:
         """Nodes of one kind are all neurons or all devices to NEST."""
-        if node in self.neurons:
+        if node in self.neurons or (node in self.generators and shares_train(self.generators[node])):
             return "neuron"
         return "device" if self.models[node] in node_rules() else self.models[node]
 
@@ -73,6 +73,8 @@ def _add_node(nodes: Nodes, node: int, model: str, status: Table, step_ms: float
         if status.get("precise_times"):
             require_on_grid(status["spike_times"], step_ms)
         nodes.generators[node] = stimulus_keys(model, status)
+        if shares_train(status):  # Its stimuli draw alike, with a stream that is no other's position.
+            nodes.generators[node]["draws"] = {"stream": 2**32 - node}
     elif role == "multimeter":
         name = status["label"] or f"{model} {node}"
         nodes.multimeters[node] = {"name": name, **multimeter_keys(status, step_ms)}

@@ -2,6 +2,8 @@
 
 import math
 import sys
+from collections.abc import Mapping
+from dataclasses import replace
 from functools import cache
 
 from ..model import Table
@@ -48,6 +50,7 @@ _OWN_FIXED = {"iaf_psc_exp": {"delta": 0.0}, "parrot_neuron": {"flush_event_send
 
 _WINDOW = {"origin": 0.0, "start": 0.0, "stop": UNLIMITED}
 _OFF_GRID = {"allow_offgrid_times": False}  # It acts while times are set, and leaves them on the grid.
+_WAVE = {"amplitude": 0.0, "frequency": 0.0, "phase": 0.0}
 _RECORDER_HARMLESS = {
     "label": "",
     "record_to": "memory",
@@ -55,6 +58,11 @@ _RECORDER_HARMLESS = {
     "file_extension": "dat",
     "precision": 3,
 }
+
+
+def shares_train(values: Mapping[str, object]) -> bool:
+    """Whether a generator sends the same random spikes to all its targets. NEST treats it like a neuron."""
+    return not values.get("individual_spike_trains", True)
 
 
 def _neuron(model: str, parameters: Table) -> ValueRules:
@@ -70,7 +78,7 @@ def _neuron(model: str, parameters: Table) -> ValueRules:
 
 def _generator(carried: Table, harmless: Table, fixed: Table) -> ValueRules:
     fixed = {"frozen": False, "stimulus_source": "", **fixed}
-    reported = _REPORTED | {"y_0", "y_1"}  # The phase of a noise_generator's std_mod.
+    reported = _REPORTED | {"y_0", "y_1"}  # The state of NEST's oscillators.
     return ValueRules("generator", _WINDOW | carried, {"label": "", **harmless}, fixed, reported)
 
 
@@ -92,10 +100,15 @@ def node_rules() -> dict[str, ValueRules]:
         "poisson_generator": _generator({"rate": 0.0}, {}, {}),
         "inhomogeneous_poisson_generator": _generator({"rate_times": [], "rate_values": []}, _OFF_GRID, {}),
         "spike_generator": _generator(
-            {"spike_times": [], "spike_multiplicities": []},
+            {"spike_times": [], "spike_multiplicities": [], "spike_weights": []},
             _OFF_GRID | {"shift_now_spikes": False, "precise_times": False},
-            {"spike_weights": []},
+            {},
         ),
+        "sinusoidal_poisson_generator": replace(
+            _generator({"rate": 0.0, **_WAVE, "individual_spike_trains": True}, {}, {}), signed=("rate",)
+        ),
+        "ac_generator": _generator({"offset": 0.0, **_WAVE}, {}, {}),
+        "ou_noise_generator": _generator({"mean": 0.0, "std": 0.0, "tau": 1.0, "dt": 1.0}, {}, {}),
         "dc_generator": _generator({"amplitude": 0.0}, {}, {}),
         "step_current_generator": _generator({"amplitude_times": [], "amplitude_values": []}, _OFF_GRID, {}),
         "noise_generator": _generator(

@@ -60,7 +60,11 @@ def stimulus_keys(model: str, values: Mapping[str, Any]) -> Table:
     }
     if model == "spike_generator":
         times = np.round(values["origin"] + keys["spike_times"], 3)
-        keys = {"spike_times": _repeated(times, keys["spike_multiplicities"])}
+        weights, repeats = keys["spike_weights"], keys["spike_multiplicities"]
+        if len(weights) not in (0, len(times)):
+            raise UnsupportedError("spike_weights that were set for another number of spike_times")
+        keys = {"spike_times": _repeated(times, repeats)}
+        keys |= {"spike_weights": _repeated(weights, repeats)} if len(weights) > 0 else {}
     return {"model": model, **keys, **window(values)}
 
 

@@ -12,6 +12,8 @@ from ..program import known_models
 from .values import ValueRules
 
 MOST_PARAMETER_SETS = 4096
+# Only a script has these, since a run records nothing but neurons.
+GENERATOR_RECORDINGS = (("generator", "spike_recorder"), ("multimeter", "generator"))
 
 _REPORTED = frozenset(
     [
@@ -66,14 +68,12 @@ def synapse_rules() -> dict[str, SynapseRules]:
 
 def connection_obstacle(source_role: str, target_role: str, model: str) -> str | None:
     """Why a synapse of this model cannot lead from a node of one role to one of the other."""
-    if (source_role, target_role) == ("generator", "neuron") and model != "static_synapse":
+    if source_role == "generator" and model != "static_synapse":
         return f"a {model} from a generator (put a parrot_neuron between them)"
     if target_role == "neuron" and source_role != "spike_recorder":
         return None
-    if (source_role, target_role) == ("neuron", "spike_recorder"):
+    if (source_role, target_role) in (("neuron", "spike_recorder"), *GENERATOR_RECORDINGS):
         return None
-    if (source_role, target_role) == ("generator", "spike_recorder"):
-        return "the recording of a generator's own spikes (put a parrot_neuron between them)"
     return f"a connection from a {source_role} to a {target_role}"
 
 

@@ -1,0 +1,48 @@
+"""When a script's generators send, and which of them are alike."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from ..model import Table
+from ..nest_rules.nodes import shares_train
+from .devices import Devices
+from .nodes import Ids, Nodes
+from .windows import Window
+
+# A section that stops so many steps after step s sends last in s, and one that starts there sends next.
+LAGS = {
+    "spike_generator": 0,
+    "poisson_generator": -1,
+    "inhomogeneous_poisson_generator": -1,
+    "sinusoidal_poisson_generator": 1,
+    "dc_generator": 1,
+    "ac_generator": 1,
+    "step_current_generator": 1,
+    "noise_generator": 1,
+    "ou_noise_generator": 1,
+}
+
+
+def sending_steps(model: str, window: Window) -> Window:
+    """Those after the result's start, up to its stop."""
+    return Window(window.start - LAGS[model], window.stop - LAGS[model])
+
+
+def equal_generators(nodes: Nodes, ids: Ids) -> Iterator[tuple[Devices, Table, Ids]]:
+    """The positions of those with the same values, which can share stimuli: each target has its own draws.
+
+    One that sends the same train to all is like no other.
+    """
+    all_rows = np.arange(len(ids), dtype=np.int32)
+    for generators, part in nodes.group(ids):
+        assert isinstance(generators, Devices)
+        offsets = ids[part] - np.int32(generators.first_node)
+        kinds = offsets if shares_train(generators.tables[0]) else generators.table_of[offsets]
+        if (kinds == kinds[0]).all():
+            groups = [all_rows[part]]
+        else:
+            order = np.argsort(kinds, kind="stable")
+            groups = np.split(all_rows[part][order], np.flatnonzero(np.diff(kinds[order])) + 1)
+        for rows in groups:
+            yield generators, generators.values_of(int(ids[rows[0]])), rows
