@@ -70,6 +70,7 @@ def test_a_change_outlasts_saves_and_further_branches(lab, case):
 def test_every_parameter_of_a_later_stimulus_gives_the_run_from_the_start(lab):
     lists = {"spike_times": [45, 50], "rate_times": [45, 50], "amplitude_times": [44, 52]}
     lists |= {"rate_values": [9000, 500], "amplitude_values": [300, -200]}
+    lists |= {"spike_weights": [200, -50], "individual_spike_trains": False}
     text, changes = NOISY, {}
     for number, (model, listed) in enumerate(json.loads(lab.call("models").stdout)["stimuli"].items()):
         text += f'[[stimulus]]\nmodel = "{model}"\ntarget = "E"\nstart = 35\n'

@@ -159,7 +159,7 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Connect(nest.Create('spike_generator'), a, syn_spec='tsodyks2_synapse')", "from a generator"),
         ("nest.Connect(nest.Create('voltmeter'), nest.Create('noise_generator'))", "on a noise_generator"),
         (
-            "nest.CopyModel('sinusoidal_poisson_generator', 'one', {'individual_spike_trains': False}); "
+            "nest.CopyModel('sinusoidal_poisson_generator', 'one', {'individual_spike_trains': False}), "
             "nest.Connect(nest.Create('one'), nest.Create('spike_recorder'))",
             "without individual_spike_trains",
         ),
