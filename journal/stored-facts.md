@@ -48,7 +48,9 @@ answers now travel with collectives that were there already, and the test passes
 
 ## The samples' digest
 
-It is a sum of one term for each sample, like that of the spikes, and is added up while a portion is in the cache. @SAMPLES@
+It is a sum of one term for each sample, like that of the spikes, and is added up while a portion is in the cache. On a loaded machine it took 3.2 ns a sample. A run that
+did little but take 50 million samples on one thread used 1.06 to 1.12 s of user time against 0.88 to 0.97 s in 0.5.1, in five pairs, and simulated for 1.33 to 1.52 s against 1.38 to 1.49 s.
+A term with one mixing in place of two took 2.3 ns, which did not seem worth the weaker key.
 Counts of earlier versions lack it. A recovery then sums the record's samples once, so that such a run reports the same digest as its reference.
 Samples that were saved before that have nothing to be checked against.
 
