@@ -80,9 +80,17 @@ class SumGrid {
     *sum += part;
   }
 
-  /// Turns `count` consecutive sums into their totals, in the first plane, and zeroes the other planes. A
-  /// total that is not exact is NaN or not below the limit.
-  void add_up(double* sums, std::size_t count, std::size_t stride) const;
+  /// Gives a sum the one form in which no plane has digits of an earlier one. Before, the first plane may
+  /// hold any multiple of the last quantum.
+  void normalise(double* sum, std::size_t stride) const;
+
+  /// Turns `count` consecutive sums into their correctly rounded totals, in the first plane, and zeroes the
+  /// other planes. A total that is not exact is NaN or not below the limit.
+  void add_up(double* sums, std::size_t count, std::size_t stride) const {
+    add_up(sums, count, stride, planes());
+  }
+  /// For sums that have digits only in the first `used` planes.
+  void add_up(double* sums, std::size_t count, std::size_t stride, std::size_t used) const;
 
  private:
   double limit_of(std::size_t index) const { return quanta_[index] * 0x1p53; }

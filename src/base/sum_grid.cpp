@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "base/wide_vectors.hpp"
 #include "spikemux/errors.hpp"
@@ -24,16 +25,51 @@ inline double if_exact(double total, double part, double limit) {
   return std::bit_cast<double>(std::bit_cast<std::uint64_t>(total) | (is_exact ? 0 : nan));
 }
 
-/// Adds a plane's parts to the totals, and what that rounds away to `lost`.
+/// Returns what the addition rounds away.
+inline double add_to(double& sum, double term) {
+  const double before = std::exchange(sum, sum + term);
+  const double taken = sum - before;
+  return (before - (sum - taken)) + (term - taken);
+}
+
+bool has_digits(const double* numbers, std::size_t count) {
+  std::uint64_t bits = 0;
+  for (std::size_t i = 0; i < count; ++i) bits |= std::bit_cast<std::uint64_t>(numbers[i]);
+  return bits != 0;
+}
+
+/// Adds a plane's parts to the totals, and what that rounds away to `lost`. The plane keeps what that rounds
+/// away in turn, which is hardly ever anything.
 void add_plane(double* parts, double limit, std::size_t count, double* totals, double* lost) {
   for (std::size_t i = 0; i < count; ++i) {
     const double part = parts[i];
-    const double sum = totals[i] + part;
-    const double taken = sum - totals[i];
-    lost[i] += (totals[i] - (sum - taken)) + (part - taken);
-    totals[i] = if_exact(sum, part, limit);
-    parts[i] = 0;
+    double total = totals[i];
+    parts[i] = add_to(lost[i], add_to(total, part));
+    totals[i] = if_exact(total, part, limit);
   }
+}
+
+/// The nearest double to the exact sum of any terms.
+double rounded_sum(std::span<const double> terms) {
+  std::vector<double> pieces;  // ascending, with no digit in common (Shewchuk, 1997)
+  for (double term : terms) {
+    for (double& piece : pieces) piece = add_to(term, piece);
+    pieces.push_back(term);
+    std::erase(pieces, 0.0);
+  }
+  double sum = 0, error = 0;
+  for (; error == 0 && !pieces.empty(); pieces.pop_back()) error = add_to(sum, pieces.back());
+  // The smaller pieces matter only if the error is a tie.
+  const bool is_past_tie = !pieces.empty() && (pieces.back() < 0) == (error < 0);
+  return is_past_tie && (sum + 2 * error) - sum == 2 * error ? sum + 2 * error : sum;
+}
+
+/// For a sum of which add_plane() has left something in the planes. It zeroes those.
+[[gnu::cold, gnu::noinline]] double total_with_rests(double* sum, double lost, std::size_t planes,
+                                                     std::size_t stride) {
+  std::vector<double> terms = {lost};
+  for (std::size_t plane = 0; plane < planes; ++plane) terms.push_back(std::exchange(sum[plane * stride], 0));
+  return rounded_sum(terms);
 }
 
 /// The same for the only further plane: what one addition rounds away cannot change its result.
@@ -82,20 +118,44 @@ void SumGrid::add_with_carry(std::size_t index, double part, double* sum, std::s
   add_part(index - 1, full, sum - stride, stride);
 }
 
-void SumGrid::add_up(double* sums, std::size_t count, std::size_t stride) const {
-  if (planes() == 1) return;
-  if (planes() == 2)
+void SumGrid::normalise(double* sum, std::size_t stride) const {
+  add(std::exchange(*sum, 0), sum, stride);
+  for (std::size_t index = planes() - 1; index > 0; --index) {
+    double& own = sum[index * stride];
+    if (!(std::abs(own) < limit_of(index))) return;  // It is not exact, which must still show.
+    const double carried = plane(index - 1).part_of(own);
+    own -= carried;
+    add_part(index - 1, carried, sum + (index - 1) * stride, stride);
+  }
+}
+
+void SumGrid::add_up(double* sums, std::size_t count, std::size_t stride, std::size_t used) const {
+  if (used == 1) return;
+  if (used == 2)
     return with_wide_vectors(
-        [=, limit = quanta_[1] * 0x1p53] { add_second_plane(sums + stride, limit, count, sums); });
-  with_wide_vectors([=, quanta = quanta()] {
+        [=, limit = limit_of(1)] { add_second_plane(sums + stride, limit, count, sums); });
+  with_wide_vectors([=, this] {
     std::array<double, 256> lost;  // so that a total is rounded only at the end
     for (std::size_t first = 0; first < count; first += lost.size()) {
       const std::size_t size = std::min(lost.size(), count - first);
       double* totals = sums + first;
       std::fill_n(lost.begin(), size, 0);
-      for (std::size_t plane = 1; plane < quanta.size(); ++plane)
-        add_plane(totals + plane * stride, quanta[plane] * 0x1p53, size, totals, lost.data());
-      for (std::size_t i = 0; i < size; ++i) totals[i] += lost[i];
+      bool has_rests = false;
+      for (std::size_t plane = 1; plane < used; ++plane) {
+        double* parts = totals + plane * stride;
+        if (!has_digits(parts, size)) continue;
+        add_plane(parts, limit_of(plane), size, totals, lost.data());
+        has_rests = has_rests || has_digits(parts, size);
+      }
+      if (!has_rests) {
+        for (std::size_t i = 0; i < size; ++i) totals[i] += lost[i];
+        continue;
+      }
+      for (std::size_t i = 0; i < size; ++i) {
+        bool has_rest = false;
+        for (std::size_t plane = 1; plane < used; ++plane) has_rest |= totals[plane * stride + i] != 0;
+        totals[i] = has_rest ? total_with_rests(totals + i, lost[i], used, stride) : totals[i] + lost[i];
+      }
     }
   });
 }

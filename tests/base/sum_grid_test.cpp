@@ -40,6 +40,30 @@ TEST(SumGrid, CarriesExactlyAndAlikeInAnyOrder) {
   }
 }
 
+TEST(SumGrid, ATinyTermDecidesATie) {
+  const SumGrid grid(0x1p20, 0x1p16, -126);
+  for (const double sign : {1.0, -1.0}) {
+    for (const double tiny : {0.0, 0x1p-120}) {
+      std::vector<double> planes = planes_of(grid, {sign, sign * 0x1p-53, sign * tiny});
+      grid.add_up(planes.data(), 1, 1);
+      EXPECT_EQ(planes[0], sign * (tiny == 0 ? 1 : 1 + 0x1p-52));
+      EXPECT_EQ(std::ranges::count(planes, 0.0), grid.planes() - 1);
+    }
+  }
+}
+
+TEST(SumGrid, NormalisingForgetsHowTheTermsWereGrouped) {
+  const SumGrid grid(0x1p20, 0x1p16, -126);
+  const double term = 0x1.fffffep-20;
+  std::vector<double> apart = planes_of(grid, std::vector(1000, term)), together(grid.planes());
+  together[0] = 1000 * term;
+  ASSERT_NE(apart, together);
+  for (auto* planes : {&apart, &together}) grid.normalise(planes->data(), 1);
+  EXPECT_EQ(apart, together);
+  grid.add_up(apart.data(), 1, 1);
+  EXPECT_EQ(apart[0], 1000 * term);
+}
+
 TEST(SumGrid, APlaneThatWasSavedPastItsLimitStaysInexact) {
   const SumGrid grid(0x1p20, 4, -70);
   std::vector<double> planes(grid.planes());

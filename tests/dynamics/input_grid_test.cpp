@@ -25,7 +25,7 @@ TEST(InputGrid, IsNarrowForTheExampleModels) {
       continue;
     const Model model = load_model(entry.path());
     const InputGrid grid(model);
-    EXPECT_EQ(grid.first_plane().quantum, grid.quantum()) << entry.path();
+    EXPECT_EQ(grid.quanta().front(), grid.quantum()) << entry.path();
     EXPECT_EQ(grid.planes(), std::ranges::any_of(model.synapse_types, has_trace) ? 4U : 1U) << entry.path();
     EXPECT_GT(grid.limit(), 1e7) << entry.path();
   }
@@ -69,7 +69,7 @@ TEST(InputGrid, RefusesWhatNoSumHolds) {
 double total_of(const InputGrid& grid, std::span<const double> weights) {
   std::vector<double> sums(2 * grid.planes());
   for (const double weight : weights) grid.add(weight, &sums[weight < 0 ? 1 : 0], 2);
-  grid.add_up(std::array<SourceId, 1>{0}, sums.data(), sums.data() + 1, 2);
+  grid.add_up(std::array<SourceId, 1>{0}, sums.data(), sums.data() + 1, 2, grid.planes());
   EXPECT_TRUE(std::all_of(sums.begin() + 2, sums.end(), [](double sum) { return sum == 0; }));
   return sums[0] + sums[1];
 }
@@ -94,7 +94,7 @@ TEST(InputGrid, SumsOfSeveralPlanesAreExactInAnyOrder) {
     }
     std::vector<double> sums(2 * planes);
     sums.back() = -grid.quantum() * 0x1p53;
-    grid.add_up(std::array<SourceId, 1>{0}, sums.data(), sums.data() + 1, 2);
+    grid.add_up(std::array<SourceId, 1>{0}, sums.data(), sums.data() + 1, 2, grid.planes());
     EXPECT_TRUE(std::isnan(sums[1]));
   }
 }
@@ -138,7 +138,8 @@ TEST(InputGrid, TreatsArraysOfDoublesAsSingleOnes) {
   for_every_vector_target([&] {
     std::vector<double> weights(given.size()), sums(expected.size());
     grid.round_doubles(given, given.data(), 0.3, effective.data(), weights.data());
-    grid.add(weights, cells.data(), sums.data(), 2);
+    EXPECT_TRUE(grid.add_to_usual_planes(weights, cells.data(), sums.data(), 2));
+    for (std::size_t i = 0; i < given.size(); ++i) grid.add(weights[i], &sums[cells[i]], 2);
     EXPECT_EQ(sums, expected);
   });
 }

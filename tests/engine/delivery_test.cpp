@@ -92,10 +92,35 @@ TEST(Ways, ChangeNoSpikeAtAnyVectorWidth) {
   use_vector_target("");
 }
 
-// A few of these weights have digits in the grid's second plane.
 TEST(Ways, ChangeNoSpikeWithWeightsOfManySizes) {
   expect_reference_in_every_way(
       model_from(balanced_network(R"({ distribution = "lognormal", mean = 0.0, std = 2.2 })"), 60));
+}
+
+// The currents show a sum's last bit. With an in-degree of 2 few cells need a further plane, and with 60
+// most.
+TEST(Ways, ChangeNoBitWhereTinyAndLargeWeightsShareASum) {
+  const std::string start = R"(
+    [[synapse_type]]
+    name = "depressing"
+    model = "tsodyks2_synapse"
+    [[recorder]]
+    name = "currents"
+    model = "multimeter"
+    target = "n"
+    record_from = ["I_syn_ex"]
+  )" + balanced_network();
+  for (const int indegree : {2, 60}) {
+    for (const std::string_view type : {"static_synapse", "depressing"}) {
+      const auto tiny = R"({ distribution = "lognormal", mean = -25.0, std = 12.0, max = 100.0 })";
+      const Model model = model_from(start + projection("n", indegree, tiny, drawn_delay, type), 60);
+      expect_reference_in_every_way(model);
+      Trial first(model), second(model);
+      first.run_to(310, ways.front());
+      second.run_to(310, ways[1]);
+      for (SourceId neuron = 0; neuron < 300; ++neuron) ASSERT_EQ(first.item(neuron), second.item(neuron));
+    }
+  }
 }
 
 TEST(Ways, ChangeNoSpikeWithWeightsThatNeedDoubles) {

@@ -65,30 +65,23 @@ class InputGrid {
   /// Adds an effective weight, or some of its digits, to a sum whose planes lie `stride` apart.
   void add(double weight, double* sum, std::size_t stride) const { sums_.add(weight, sum, stride); }
 
-  /// The same for many, each into its cell of `sums`. It overwrites the weights.
-  void add(std::span<double> weights, const std::uint32_t* cells, double* sums, std::size_t stride) const;
+  /// The same for many, each into its cell of `sums`, but only into the usual_planes(). The weights keep
+  /// their smaller digits. False if there are none.
+  bool add_to_usual_planes(std::span<double> weights, const std::uint32_t* cells, double* sums,
+                           std::size_t stride) const;
 
-  void add_part(std::size_t plane, double part, double* sum, std::size_t stride) const {
-    sums_.add_part(plane, part, sum, stride);
-  }
+  const SumGrid& sums() const { return sums_; }
 
-  SumGrid::Plane first_plane() const { return sums_.plane(0); }
-  /// An effective weight of at least this size has all its digits in the first plane.
-  float smallest_coarse_weight() const { return static_cast<float>(sums_.quanta().front() * 0x1p23); }
-  bool has_fine_digits(float weight) const {
-    const double quanta = weight / sums_.quanta().front();
-    return quanta != std::trunc(quanta);
-  }
-
-  /// Whether all sums need add_up(). If not, it is enough to add up the single sums that have digits in a
-  /// further plane.
+  /// Whether all sums need add_up(). If not, one without digits in a further plane is its own total.
   bool adds_up_all() const { return has_any_doubles_ || !exact_targets_.empty(); }
-  void add_up(double* sum, std::size_t stride) const { sums_.add_up(sum, 1, stride); }
+  /// Those that hold nearly all sums: a float32 fits one, and a double takes two.
+  std::size_t usual_planes() const { return adds_up_all() ? std::min<std::size_t>(planes(), 2) : 1; }
   /// Turns one step's sums for some ascending neurons into what those get, in the first plane, and zeroes the
   /// other planes. A sum that is not exact ends up past the limit. A jump by given weights is all in
-  /// `excitatory`, and `rests`, if given, gets what its rounding has left out.
+  /// `excitatory`, and `rests`, if given, gets what its rounding has left out. Only the first `used` planes
+  /// may have digits.
   void add_up(std::span<const SourceId> neurons, double* excitatory, double* inhibitory, std::size_t stride,
-              double* rests = nullptr) const;
+              std::size_t used, double* rests = nullptr) const;
 
  private:
   /// A population whose potentials jump by given weights. Its two signs are added before any rounding.

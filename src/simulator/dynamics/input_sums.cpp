@@ -100,12 +100,12 @@ void InputGrid::round_doubles(std::span<const double> given, const double* value
   (given, values, factor, effective, sums_.quanta().back(), limit(), weights);
 }
 
-void InputGrid::add(std::span<double> weights, const std::uint32_t* cells, double* sums,
-                    std::size_t stride) const {
+bool InputGrid::add_to_usual_planes(std::span<double> weights, const std::uint32_t* cells, double* sums,
+                                    std::size_t stride) const {
   std::array<double, 256> parts;
   for (std::size_t first = 0; first < weights.size(); first += parts.size()) {
     const std::span<double> some = weights.subspan(first, std::min(parts.size(), weights.size() - first));
-    for (std::size_t plane = 0; plane < planes(); ++plane) {
+    for (std::size_t plane = 0; plane < usual_planes(); ++plane) {
       const bool is_last = plane + 1 == planes();
       if (!is_last) HWY_DYNAMIC_DISPATCH(take_parts)(some, sums_.quanta()[plane], parts.data());
       const double* terms = is_last ? some.data() : parts.data();
@@ -114,10 +114,14 @@ void InputGrid::add(std::span<double> weights, const std::uint32_t* cells, doubl
         sums_.add_part(plane, terms[i], plane_sums + cells[first + i], stride);
     }
   }
+  if (usual_planes() == planes()) return false;
+  std::uint64_t bits = 0;
+  for (const double rest : weights) bits |= std::bit_cast<std::uint64_t>(rest);
+  return bits != 0;
 }
 
 void InputGrid::add_up(std::span<const SourceId> neurons, double* excitatory, double* inhibitory,
-                       std::size_t stride, double* rests) const {
+                       std::size_t stride, std::size_t used, double* rests) const {
   if (neurons.empty()) return;
   std::vector<std::pair<std::size_t, LongSum>> unrounded;
   auto target = std::ranges::partition_point(exact_targets_, [&](const ExactTarget& each) {
@@ -134,14 +138,14 @@ void InputGrid::add_up(std::span<const SourceId> neurons, double* excitatory, do
       (target->counted, limit(), count, up, down, rests == nullptr ? nullptr : rests + (up - excitatory));
       continue;
     }
-    for (std::size_t plane = 0; plane < planes(); ++plane) HWY_DYNAMIC_DISPATCH(cancel_signs)
+    for (std::size_t plane = 0; plane < used; ++plane) HWY_DYNAMIC_DISPATCH(cancel_signs)
     (sums_.quanta()[plane], count, up + plane * stride, down + plane * stride);
     for (std::size_t i = 0; rests != nullptr && i < count; ++i) {
       LongSum& sum = unrounded.emplace_back(up + i - excitatory, LongSum()).second;
-      for (std::size_t plane = 0; plane < planes(); ++plane) sum += up[plane * stride + i];
+      for (std::size_t plane = 0; plane < used; ++plane) sum += up[plane * stride + i];
     }
   }
-  for (double* sums : {excitatory, inhibitory}) sums_.add_up(sums, neurons.size(), stride);
+  for (double* sums : {excitatory, inhibitory}) sums_.add_up(sums, neurons.size(), stride, used);
   for (const auto& [i, sum] : unrounded) rests[i] = sum.beyond(excitatory[i]);
 }
 

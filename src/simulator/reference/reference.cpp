@@ -44,7 +44,7 @@ class PendingInput {
     for (Port port = 0; port < ports_; ++port) {
       double* excitatory = &sums_[row(0, port)];
       double* inhibitory = excitatory + neurons_;
-      grid_.add_up(ids_, excitatory, inhibitory, plane_stride());
+      grid_.add_up(ids_, excitatory, inhibitory, plane_stride(), grid_.planes());
       for (std::size_t neuron = 0; neuron < neurons_; ++neuron)
         present_[port * neurons_ + neuron] = {std::exchange(excitatory[neuron], 0),
                                               std::exchange(inhibitory[neuron], 0)};

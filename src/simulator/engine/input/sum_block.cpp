@@ -4,17 +4,25 @@
 
 namespace spikemux::sim {
 
+namespace {
+
+/// With more listed cells, adding up their whole row is faster.
+std::size_t most_listed(const InputGeometry& geometry) { return geometry.sign_cells / 32; }
+
+}  // namespace
+
 SumBlock::SumBlock(const InputGeometry& geometry, const InputGrid& grid, std::byte* memory)
     : geometry_(geometry),
       grid_(grid),
       plane_cells_(geometry.block_cells()),
-      adds_up_all_(grid.adds_up_all()) {
+      usual_planes_(grid.usual_planes()),
+      fine_cells_(grid.planes() > usual_planes_ ? geometry.window_steps : 0) {
   if (grid.unit() > 0) {
     counts_ = {reinterpret_cast<std::uint32_t*>(memory), plane_cells_};
   } else {
     doubles_ = {reinterpret_cast<double*>(memory), grid.planes() * plane_cells_};
   }
-  clear();
+  std::fill_n(memory, bytes_for(geometry, grid), std::byte());
 }
 
 void SumBlock::use_doubles(std::uint32_t row) {
@@ -42,25 +50,42 @@ void SumBlock::move_counts(Step step) {
 }
 
 void SumBlock::list_if_new(Cell cell) {
-  for (std::size_t plane = 1; plane < grid_.planes(); ++plane) {
+  for (std::size_t plane = usual_planes_; plane < grid_.planes(); ++plane) {
     if (doubles_[plane * plane_cells_ + cell] != 0) return;
   }
-  fine_cells_.push_back(cell);
-  // Adding up one cell by itself takes as long as so many in a row.
-  constexpr std::size_t cells_per_listed = 64;
-  adds_up_all_ = fine_cells_.size() > plane_cells_ / cells_per_listed;
-  if (adds_up_all_) fine_cells_.clear();
+  std::vector<Cell>& listed = fine_cells_[row_at(cell)];
+  if (listed.size() <= most_listed(geometry_)) listed.push_back(cell);
 }
 
-void SumBlock::add_fine(Cell cell, float weight) {
-  if (!adds_up_all_ && grid_.has_fine_digits(weight)) list_if_new(cell);
+void SumBlock::deal_out(Cell cell, double weight) {
+  if (!fine_cells_.empty()) list_if_new(cell);
+  grid_.add(std::exchange(doubles_[cell], 0), &doubles_[cell], plane_cells_);
   grid_.add(weight, &doubles_[cell], plane_cells_);
+}
+
+void SumBlock::add_doubles(std::span<double> weights, const Cell* cells) {
+  if (!grid_.add_to_usual_planes(weights, cells, doubles_.data(), plane_cells_)) return;
+  for (std::size_t i = 0; i < weights.size(); ++i) {
+    if (weights[i] != 0) deal_out(cells[i], weights[i]);
+  }
 }
 
 void SumBlock::add_sum(Cell cell, std::size_t plane, double sum) {
   use_doubles(row_at(cell));
-  if (!adds_up_all_ && plane > 0) list_if_new(cell);
-  grid_.add_part(plane, sum, &doubles_[plane * plane_cells_ + cell], plane_cells_);
+  deal_out(cell, 0);
+  grid_.sums().add_part(plane, sum, &doubles_[plane * plane_cells_ + cell], plane_cells_);
+}
+
+void SumBlock::add_up(Step step, std::span<const SourceId> neurons) {
+  const Cell first = geometry_.row_of(step, false);
+  const std::vector<Cell> listed =
+      fine_cells_.empty() ? std::vector<Cell>() : std::exchange(fine_cells_[row_at(first)], {});
+  if (grid_.adds_up_all() || listed.size() > most_listed(geometry_)) {
+    return grid_.add_up(neurons, &doubles_[first], &doubles_[geometry_.row_of(step, true)], plane_cells_,
+                        listed.empty() ? usual_planes_ : grid_.planes(),
+                        rests_.empty() ? nullptr : &rests_[first]);
+  }
+  for (const Cell cell : listed) grid_.sums().add_up(&doubles_[cell], 1, plane_cells_);
 }
 
 bool SumBlock::is_among(Interval steps, std::uint32_t row) const {
@@ -80,27 +105,32 @@ InputRows SumBlock::take(Interval steps, std::span<const SourceId> neurons, bool
     return rows;
   }
 
-  rests_ = std::vector<double>(with_rests && adds_up_all_ ? plane_cells_ : 0);
+  rests_ = std::vector<double>(with_rests && grid_.adds_up_all() ? plane_cells_ : 0);
   if (!rests_.empty()) rows.rests = rests_.data();
   for (Step step = steps.first; step <= steps.last; ++step) {
     move_counts(step);
-    if (!adds_up_all_) continue;
-    grid_.add_up(neurons, &doubles_[geometry_.row_of(step, false)], &doubles_[geometry_.row_of(step, true)],
-                 plane_cells_, rests_.empty() ? nullptr : &rests_[geometry_.row_of(step, false)]);
+    add_up(step, neurons);
   }
   std::erase_if(carried_rows_, is_due);
-  std::erase_if(fine_cells_, [&](Cell cell) {
-    if (is_due(row_at(cell))) grid_.add_up(&doubles_[cell], plane_cells_);
-    return is_due(row_at(cell));
-  });
   rows.excitatory = doubles_.data();
   rows.inhibitory = doubles_.data() + geometry_.sign_cells;
   return rows;
 }
 
-const double* SumBlock::sums_of(Step step, bool inhibitory, std::size_t plane) {
+std::size_t SumBlock::settle(Step step) {
   move_counts(step);
-  return &doubles_[plane * plane_cells_ + geometry_.row_of(step, inhibitory)];
+  if (fine_cells_.empty()) return grid_.planes();
+  const Cell first = geometry_.row_of(step, false);
+  const std::vector<Cell>& listed = fine_cells_[row_at(first)];
+  if (grid_.adds_up_all()) return listed.empty() ? usual_planes_ : grid_.planes();
+  const bool was_dealt_out = !listed.empty();
+  const SumGrid::Plane plane = grid_.sums().plane(0);
+  for (Cell cell = first, end = first + 2 * geometry_.sign_cells; cell < end; ++cell) {
+    const bool has_fine_digits = plane.part_of(doubles_[cell]) != doubles_[cell];
+    if (has_fine_digits) list_if_new(cell);
+    if (has_fine_digits || was_dealt_out) grid_.sums().normalise(&doubles_[cell], plane_cells_);
+  }
+  return listed.empty() ? usual_planes_ : grid_.planes();
 }
 
 void SumBlock::copy_from(const SumBlock& other) {
@@ -108,14 +138,14 @@ void SumBlock::copy_from(const SumBlock& other) {
   std::ranges::copy(other.counts_, counts_.begin());
   if (!doubles_.empty()) std::ranges::copy(other.doubles_, doubles_.begin());
   fine_cells_ = other.fine_cells_;
-  adds_up_all_ = other.adds_up_all_;
 }
 
 void SumBlock::clear() {
+  const bool is_usual = std::ranges::all_of(fine_cells_, &std::vector<Cell>::empty);
   std::ranges::fill(counts_, 0);
-  std::ranges::fill(doubles_, 0);
+  std::ranges::fill(is_usual && counts_.empty() ? doubles_.first(usual_planes_ * plane_cells_) : doubles_, 0);
   carried_rows_.clear();
-  fine_cells_.clear();
+  for (std::vector<Cell>& listed : fine_cells_) listed.clear();
 }
 
 }  // namespace spikemux::sim

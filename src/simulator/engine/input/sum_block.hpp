@@ -2,6 +2,10 @@
 //
 // If the model's weights have a unit, the sums are 32-bit counts of it, which take half the cache. Only the
 // rare rows in which one of those has carried are doubles then. Otherwise all are, in the grid's planes.
+//
+// The grid must hold the largest sum beside the smallest weight, but one cell hardly ever gets both. So a
+// float32 goes whole into the first plane while that addition is exact. Only a cell where it is not has its
+// digits dealt out, and is listed to be added up. journal/wide-weights.md has the measurements.
 #pragma once
 
 #include <bit>
@@ -38,33 +42,40 @@ class SumBlock {
     double* sums = doubles_.data();
     if (grid_.planes() == 1)
       return for_each(sums, [sums](Cell cell, Amount amount) { sums[cell] += std::bit_cast<float>(amount); });
-    if (grid_.planes() == 2 && adds_up_all_) {
-      return for_each(sums, [this, sums, fine = sums + plane_cells_, plane = grid_.first_plane()](
-                                Cell cell, Amount amount) {
+    if (usual_planes_ == 2) {
+      return for_each(sums, [this, sums, fine = sums + plane_cells_, first = grid_.sums().plane(0),
+                             second = grid_.sums().plane(1)](Cell cell, Amount amount) {
         const double weight = std::bit_cast<float>(amount);
-        const double part = plane.part_of(weight);
+        const double part = first.part_of(weight), rest = weight - part;
+        if (second.part_of(rest) != rest) [[unlikely]]
+          return deal_out(cell, weight);
         sums[cell] += part;
-        grid_.add_part(1, weight - part, fine + cell, plane_cells_);
+        grid_.sums().add_part(1, rest, fine + cell, plane_cells_);
       });
     }
-    for_each(sums, [this, sums, coarse = grid_.smallest_coarse_weight()](Cell cell, Amount amount) {
-      if (const auto weight = std::bit_cast<float>(amount); std::abs(weight) >= coarse) [[likely]] {
-        sums[cell] += weight;
-      } else {
-        add_fine(cell, weight);
-      }
+    for_each(sums, [this, sums](Cell cell, Amount amount) {
+      const double weight = std::bit_cast<float>(amount), before = sums[cell], after = before + weight;
+      // Taking the larger term away again is exact, and shows what the smaller has lost.
+      if (std::islessgreater(after - before, weight) || std::islessgreater(after - weight, before))
+          [[unlikely]]
+        return deal_out(cell, weight);
+      sums[cell] = after;
     });
   }
   /// For InputGrid::has_doubles(). It overwrites the weights.
-  void add_doubles(std::span<double> weights, const Cell* cells) {
-    grid_.add(weights, cells, doubles_.data(), plane_cells_);
-  }
+  void add_doubles(std::span<double> weights, const Cell* cells);
   /// Adds one of those that sums_of() gave.
   void add_sum(Cell cell, std::size_t plane, double sum);
 
   /// What the tile's neurons get in `steps`. The caller zeroes those rows.
   InputRows take(Interval steps, std::span<const SourceId> neurons, bool with_rests);
-  const double* sums_of(Step step, bool inhibitory, std::size_t plane);
+  /// Brings a step's sums into a form that does not depend on the order of their terms. Returns the number of
+  /// planes that may have digits.
+  std::size_t settle(Step step);
+  /// After settle().
+  const double* sums_of(Step step, bool inhibitory, std::size_t plane) const {
+    return &doubles_[plane * plane_cells_ + geometry_.row_of(step, inhibitory)];
+  }
   void copy_from(const SumBlock& other);
   void clear();
 
@@ -73,22 +84,23 @@ class SumBlock {
   /// Before a row of doubles is changed or read, if there are counts.
   void use_doubles(std::uint32_t row);
   void move_counts(Step step);
-  void add_fine(Cell cell, float weight);
-  /// Before a further plane is changed.
+  [[gnu::noinline]] void deal_out(Cell cell, double weight);
+  /// Before a plane beyond the usual ones is changed.
   void list_if_new(Cell cell);
+  void add_up(Step step, std::span<const SourceId> neurons);
   std::uint32_t row_at(Cell cell) const { return cell / (2 * geometry_.sign_cells); }
   bool is_among(Interval steps, std::uint32_t row) const;
 
   const InputGeometry& geometry_;
   const InputGrid& grid_;
   std::size_t plane_cells_;
-  bool adds_up_all_;
+  std::size_t usual_planes_;
   std::span<std::uint32_t> counts_;
-  std::span<double> doubles_;                // plane by plane
-  std::vector<double> rests_;                // of the last take(), if that asked for them
-  std::vector<double> carried_;              // holds those if there are counts, once it is needed
-  std::vector<std::uint32_t> carried_rows_;  // that may not be zero there
-  std::vector<Cell> fine_cells_;             // with digits in a further plane, unless all are added up
+  std::span<double> doubles_;                  // plane by plane
+  std::vector<double> rests_;                  // of the last take(), if that asked for them
+  std::vector<double> carried_;                // holds those if there are counts, once it is needed
+  std::vector<std::uint32_t> carried_rows_;    // that may not be zero there
+  std::vector<std::vector<Cell>> fine_cells_;  // by row, those with digits beyond the usual planes
 };
 
 }  // namespace spikemux::sim

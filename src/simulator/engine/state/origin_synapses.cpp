@@ -102,7 +102,7 @@ void OriginSynapses::add_totals(SourceId neuron, Sums& sums, std::vector<StepInp
   for (auto& [arrival, planes] : sums) {
     double* inhibitory = &planes[grid_.planes()];
     double rest = 0;
-    grid_.add_up({&neuron, 1}, planes.data(), inhibitory, 1, &rest);
+    grid_.add_up({&neuron, 1}, planes.data(), inhibitory, 1, grid_.planes(), &rest);
     totals.try_emplace(arrival, StepInput{arrival})
         .first->second.add(*population_of(origin_, neuron).model, planes.front(), *inhibitory, rest);
   }

@@ -84,10 +84,11 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
     input_.peek(worker, tile, steps.first, [&](SumBlock& block) {
       rows.clear();
       for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
+        const std::size_t planes = block.settle(arrival);
         for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
           const std::uint64_t key =
               std::uint64_t{arrival - now} << ahead_shift_for(grid_, fixed_bits_) | sign;
-          for (std::size_t plane = 0; plane < grid_.planes(); ++plane)
+          for (std::size_t plane = 0; plane < planes; ++plane)
             rows.emplace_back(fixed_bits_ > 0 ? key : key | plane << 1,
                               block.sums_of(arrival, sign != 0, plane), key_scratch);
         }
