@@ -14,7 +14,7 @@ Bug 54 had been called unfixable, because the harmless history and the harmful o
 ## The rule
 
 A machine whose ranks run gives a newcomer the terms only if a machine on another disk vouches: its folder is of this run, is not in doubt, and has a vote or knows the waiting
-machine's last epoch. If all have answered and none does, the waiting machine exits with 3. A command that has not started its ranks is the operator's word, as is a newcomer in the waiting machine's own folder.
+machine's last epoch. If all have answered and none does, the waiting machine exits with 3. A command that has neither started its ranks nor stood still is the operator's word, as is a newcomer in the waiting machine's own folder.
 For the same reason the running machines of one disk do not evict the last other disk.
 
 A vouching disk need not be free of a successor's trace. It only has to remember one, since the ranks then [give way](sleepers.md).
@@ -35,13 +35,24 @@ The receiver first judged who shares its disk, by the members' locks in its own 
 replaced machines had just exited. Its lock was gone, so its last answer passed for another disk's. Now the *sender* says whether it shares the receiver's folder,
 since both are alive then. The simulation had also forgotten across a generation that the run had several disks, which the program does not. After both mends, none of 9,000 seeds failed.
 
+The first version also dropped the watch for sleeps, as a cut shows that no watch can suffice. But what it does see is worth keeping. A model that tested the program paused a `resume`
+while that still waited for the others, replaced it, and saw it take the run from step 3300 back to 978. A machine that was put back with its memory took it to 600, where 0.5.1 had refused.
+
+| Option for a paused `resume` | Outcome |
+| --- | --- |
+| Let its word last for `--timeout` of real time | Not built. A pause of up to 300 s would pass, and a model that loads for longer could never be resumed after all machines have rebooted. |
+| Always exit after a pause | Not built. It breaks promise 4 with intact disks. |
+| **A pause ends the word, and the machine asks for a voucher like any other** | Chosen. The watch has a thread of its own, so a slow disk is no pause, and one during the reading of the model counts. |
+
+Two paused machines first did not vouch for each other after any pause. That failed the fault test in which both survivors stand still for 3 s beside a lost disk, so only pauses of over 5 s count there.
+
 ## What it costs, and what remains
 
 - With two disks, a lost disk or a reboot takes one more `resume`. The loss of the only other disk is no longer evicted while the run goes on.
-- A pause no longer matters, so the agreement has no watch for sleeps. Only a starting launcher keeps one, to choose its number.
-- Two stale disks beside a lost one are beyond promise 6: two machines on different disks that were both replaced vouch for each other.
+- Two stale disks beside a lost one are beyond promise 6: two machines on different disks that were both cut off and replaced vouch for each other.
+- A `resume` that is cut off while it waits looks like one whose partners are late, so it stays the operator's word until its timeout.
 - An operator who resumes the replaced machine in place of its successor takes the steps back. The message says so.
-- A whole machine that is put back with its memory looks current. Release 0.5.1 caught that if the other machine had also been paused for over 5 s, but not if it was cut off.
+- A whole machine that is put back with its memory looks current. That is caught if the other machine was paused for over 5 s, but not if it was cut off.
 
 ## The notes that decide votes
 

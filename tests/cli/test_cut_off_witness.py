@@ -4,12 +4,17 @@ import re
 import shlex
 import shutil
 import signal
+import time
 
 import pytest
 from cluster import Cluster, signal_all
+from gates import Gates, needs_gates
 from lab import until
 from test_old_disks import put_back, reboot, take_snapshot
 from test_shared_votes import kill_all
+
+NOTICED_PAUSE = 0.4
+LONG_PAUSE = 5.1
 
 
 def begin(lab, disks, *options):
@@ -27,10 +32,18 @@ def first_step_of(run):
     return int(until(lambda: re.search(r"going on from step (\d+)", run.log), "a recovery")[1])
 
 
+def waiting_resume(cluster, machine):
+    run = cluster.resume(machine)
+    until(lambda: "waiting for" in run.log, "a wait for the others")
+    return run
+
+
 def save_with_successors(lab, cluster):
     """The users of `run` work with new machines, out of the others' reach. Then all crash."""
     elsewhere = Cluster(lab, len(cluster.all))
-    elsewhere.folders = ["run" if folder == "run" else "successor" for folder in cluster.folders]
+    elsewhere.folders = ["run" if folder == "run" else f"new-{folder}" for folder in cluster.folders]
+    if "c" in cluster.folders:  # two empty disks would be one too many
+        shutil.copytree(lab.path / "c", lab.path / "new-c")
     runs = [elsewhere.resume(machine) for machine in elsewhere.all]
     runs[-1].when_saved_again()
     saved = runs[-1].when_saved_again()["last_saved_step"]
@@ -49,13 +62,26 @@ def save_with_successors(lab, cluster):
         ("aab", "cut off", "backup"),
         ("abb", "paused", "lost"),
         ("ababb", "cut off", "lost"),
+        ("abc", "paused", "lost"),
+        ("ab", "paused in its start", "lost"),
+        ("ab", "paused in its start", "backup"),
+        ("ab", "paused in its start without a history", "lost"),
+        ("abb", "paused in its start", "snapshot"),
+        ("abc", "paused in its start", "lost"),
     ],
 )
 def test_a_replaced_machine_takes_no_saved_step_back(lab, disks, away, fate):
     cluster, runs = begin(lab, disks)
-    replaced = [runs[machine] for machine in users_of(cluster, "b")]
-    for run in replaced * (away == "paused"):
+    others = [machine for machine in cluster.all if cluster.folders[machine] != "run"]
+    replaced = [runs[machine] for machine in others]
+    if "start" in away:
+        cluster.stop(runs)
+        if "history" in away:
+            (lab.path / "b/generation-1.json").unlink()
+        replaced = [waiting_resume(cluster, machine) for machine in others]
+    for run in replaced * (away != "cut off"):
         signal_all(run, signal.SIGSTOP)
+    time.sleep(LONG_PAUSE if "c" in disks else NOTICED_PAUSE)
     kill_all([runs[machine] for machine in users_of(cluster, "run")])
     take_snapshot(lab, "run")
     shutil.copytree(lab.path / "run", lab.path / "backup")
@@ -72,6 +98,46 @@ def test_a_replaced_machine_takes_no_saved_step_back(lab, disks, away, fate):
     assert any(run.process.poll() == 3 and "resume its successor" in run.log for run in replaced)
     kill_all(again + replaced)
     elsewhere.finish(at_least=saved)
+
+
+@needs_gates
+def test_a_machine_that_is_paused_with_the_terms_is_no_longer_the_operators_word(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    cluster, runs = begin(lab, "ab")
+    cluster.stop(runs)
+    with gates.closed("sync", "/run/run.json"):
+        first, replaced = cluster.resume(0), cluster.resume(1)
+        until(lambda: not (lab.path / "b/report.json").exists(), "the terms")
+        signal_all(replaced, signal.SIGSTOP)
+        kill_all([first])
+    time.sleep(NOTICED_PAUSE)
+    elsewhere, saved = save_with_successors(lab, cluster)
+    shutil.rmtree(lab.path / "run")
+    again = cluster.resume(0)
+    signal_all(replaced, signal.SIGCONT)
+    until(lambda: replaced.process.poll() or "going on" in again.log, "an outcome")
+    assert replaced.process.poll() == 3 and "resume its successor" in replaced.log
+    kill_all([again])
+    elsewhere.finish(at_least=saved)
+
+
+@pytest.mark.parametrize(
+    ("disks", "paused", "lost"), [("ab", 0, ""), ("ab", 1, ""), ("aa", 0, ""), ("abc", 0, "c")]
+)
+def test_a_pause_in_the_start_needs_no_word_if_a_second_disk_vouches(lab, disks, paused, lost):
+    cluster, runs = begin(lab, disks)
+    cluster.stop(runs)
+    saved = lab.status()["last_saved_step"]
+    if lost:
+        shutil.rmtree(lab.path / lost)
+    early = waiting_resume(cluster, paused)
+    signal_all(early, signal.SIGSTOP)
+    time.sleep(NOTICED_PAUSE)
+    signal_all(early, signal.SIGCONT)
+    runs = [early if machine == paused else cluster.resume(machine) for machine in cluster.all]
+    assert first_step_of(runs[0]) >= saved
+    cluster.stop(runs)
+    cluster.finish()
 
 
 @pytest.mark.parametrize("fate", ["lost", "rebooted"])

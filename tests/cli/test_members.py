@@ -178,9 +178,8 @@ def outcome_of_resuming_the_first(cluster, second):
     return first, second.process.poll()
 
 
-@pytest.mark.parametrize("seconds", [0.5, 5.5])
-def test_a_pause_does_not_end_the_wait_for_a_machine_with_its_own_disk(lab, seconds):
-    cluster, second = pause_after_a_crash(lab, seconds)
+def test_a_short_pause_does_not_end_the_wait_for_a_machine_with_its_own_disk(lab):
+    cluster, second = pause_after_a_crash(lab, 0.5)
     first, status = outcome_of_resuming_the_first(cluster, second)
     assert status is None
     first.when_saved_again()
@@ -192,6 +191,11 @@ def test_a_copied_disk_vouches_for_no_pause(lab):
     cluster, second = pause_after_a_crash(lab, 0.5)
     (lab.path / "run").rename(lab.path / "backup")
     shutil.copytree(lab.path / "backup", lab.path / "run")
+    assert outcome_of_resuming_the_first(cluster, second)[1] == 3
+
+
+def test_a_disk_that_may_be_a_snapshot_vouches_for_no_long_pause(lab):
+    cluster, second = pause_after_a_crash(lab, 5.5)
     assert outcome_of_resuming_the_first(cluster, second)[1] == 3
 
 

@@ -83,9 +83,9 @@ const char* describe(Dismissal dismissal) {
       return "another machine has taken over this one's place in the list of hosts, or --host-index is wrong";
     case Dismissal::only_witness:
       return "no second disk vouches for this machine, since each is empty, a copy, or may be an old one, as "
-             "after a reboot. So this machine cannot tell whether it was replaced while it waited. If it "
-             "was, "
-             "resume its successor instead, which may have saved later steps. If it was not, resume it";
+             "after a reboot or this machine's pause. So this machine cannot tell whether it was replaced "
+             "while it waited. If it was, resume its successor instead, which may have saved later steps. If "
+             "it was not, resume it";
   }
   return "";
 }
@@ -112,6 +112,7 @@ void Agreement::turn() {
   const Duration age = callbacks_.age ? callbacks_.age() : Duration();
   for (const auto& [from, message] : std::exchange(held_back_, {})) on_message(from, message);
   transport_.poll(*this);
+  if (callbacks_.time_slept) vouching_.note_sleep(callbacks_.time_slept());
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   // A majority allows for one forgetful voter, and an old disk that is shared would make several.
   if (own_.history.is_in_doubt && !own_.terms && callbacks_.shares_folder && callbacks_.shares_folder())
@@ -159,6 +160,7 @@ void Agreement::report(const RankHealth& ranks) {
   own_.has_working_ranks = ranks.are_working || !own_.evict_after;
   had_other_disks_ = ranks.had_other_disks;
   joined_epoch_ = ranks.joined_epoch;
+  vouching_.note_intervals(ranks.intervals);
   if (std::optional<History> history = history_after(ranks)) {
     own_.history = *std::move(history);
     callbacks_.store(own_);
@@ -371,6 +373,7 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (!own_.terms && !history.votes && !is_proposed_to_it(history, *state.terms) &&
       !finds_remembered(history.latest(), state.run))
     return;
+  if (!vouching_.admits(self_)) return;
   if (!own_.terms && callbacks_.check) callbacks_.check(*state.terms);
   if (!own_.terms) own_.evict_after = state.evict_after;
   enter(history, own_.terms ? *own_.terms : *state.terms);
@@ -447,6 +450,7 @@ void Agreement::lead() {
     dismissal_ = Dismissal::outdated;
     return;
   }
+  if (!vouching_.admits(self_)) return;
   Terms terms = own_.terms ? *own_.terms : settled != nullptr ? *settled->terms : callbacks_.draft(present);
   if (settled == nullptr) {
     terms.drafted = scheduler_.now();
@@ -583,7 +587,7 @@ void Agreement::tell(Machine machine, bool wants_answer) {
   if (is_newcomer && callbacks_.refresh) callbacks_.refresh(own_);
   own_.answer = known != states_.end() ? known->second.question : 0;
   own_.shares_disk =
-      known != states_.end() && known->second.phase >= Phase::running && callbacks_.shares_disk(machine);
+      known != states_.end() && !known->second.is_operators_word() && callbacks_.shares_disk(machine);
   const Bytes message =
       own_.encode(machine_count_, scheduler_.now(), is_newcomer && vouching_.admits(machine));
   const ByteView part = message;

@@ -13,7 +13,8 @@
 // A member that is still reading its command, or storing its history, is neither present nor silent, so all
 // wait for it.
 //
-// A member whose ranks run gives a newcomer the terms only if a second disk vouches; see vouching.hpp.
+// A member that may have been replaced takes or gives the terms only if a second disk vouches; see
+// vouching.hpp.
 //
 // No member starts its ranks before all have loaded the model, since ranks would take a busy machine for a
 // silent one. The first machine of the generation sees to that, and the others follow whoever has started.
@@ -60,6 +61,8 @@ class Agreement final : private Receiver {
     std::function<void(MemberState& own)> refresh = {};
     /// After which ranks that wait give up. A machine that still reads its model is evicted before that.
     Duration timeout = Duration::max();
+    /// For how long the member has stood still since the last call.
+    std::function<Duration()> time_slept = {};
     Vouching::SharesDisk shares_disk = [](Machine /*machine*/) { return false; };
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
@@ -83,6 +86,7 @@ class Agreement final : private Receiver {
     bool are_starved = false;      ///< One is silent, but only waits for a core.
     Epoch joined_epoch = 0;        ///< The newest in which they have joined all others.
     bool had_other_disks = false;  ///< Not all machines shared this one's folder when they last began.
+    std::uint64_t intervals = 0;   ///< It rises while they simulate.
   };
 
   /// `transport` has a rank for each machine.

@@ -39,7 +39,8 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   writer.put(evict_after.value_or(Duration()));
   put_machines(writer, starved, machine_count);
   put_machines(writer, long_missed, machine_count);
-  for (const Duration limit : {timeout, progress_timeout, shortest_progress_timeout}) writer.put(limit);
+  for (const Duration limit : {timeout, progress_timeout, shortest_progress_timeout, slept})
+    writer.put(limit);
   writer.put(epoch_began ? Duration(now - *epoch_began) : Duration());
   writer.put(saved);
   for (const std::uint64_t number : {question, answer}) writer.put(number);
@@ -68,7 +69,8 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
     state.evict_after = evict_after;
   state.starved = get_machines(reader, machine_count);
   state.long_missed = get_machines(reader, machine_count);
-  for (Duration* limit : {&state.timeout, &state.progress_timeout, &state.shortest_progress_timeout})
+  for (Duration* limit :
+       {&state.timeout, &state.progress_timeout, &state.shortest_progress_timeout, &state.slept})
     *limit = reader.get<Duration>();
   if (const auto age = reader.get<Duration>(); age > Duration()) state.epoch_began = now - age;
   state.saved = reader.get<Step>();

@@ -65,8 +65,15 @@ struct MemberState {
   /// Differs between a machine's processes, and rises whenever the member needs fresh answers.
   std::uint64_t question = 0;
   std::uint64_t answer = 0;  ///< The receiver's last question that the member has read.
-  /// With a receiver whose ranks run. That one could no longer tell once this member has left the folder.
+  /// With a receiver that needs a voucher. That one could no longer tell once this member has left the
+  /// folder.
   bool shares_disk = false;
+  /// For how long it has stood still since its command began, or since its ranks last simulated with all.
+  Duration slept = {};
+
+  bool has_slept() const { return slept > Duration(); }
+  /// Its command has just been given, so the operator does not take it for replaced.
+  bool is_operators_word() const { return phase < Phase::running && !has_slept(); }
 
   /// Whether this member has gone on to a later command than the one that `settled` works for.
   bool outdates(const MemberState& settled) const;

@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace spikemux::launch {
+namespace {
+
+/// Ranks that wake can finish an interval or two on what had come before.
+constexpr std::uint64_t intervals_from_buffers = 3;
+
+/// A shorter sleep leaves hardly any time to replace the machine and a second one, or to put one back whole.
+bool has_slept_long(const MemberState& state) { return state.slept > std::chrono::seconds(5); }
+
+}  // namespace
 
 Vouching::Vouching(Machine self, MemberState& own, const std::map<Machine, MemberState>& states,
                    SharesDisk shares_disk)
@@ -18,20 +27,63 @@ void Vouching::note_state(Machine machine) {
   }
 }
 
+void Vouching::note_sleep(Duration slept) {
+  if (slept == Duration()) return;
+  own_.slept += slept;
+  woke_at_interval_.reset();
+  if (!own_.terms) arrivals_[self_] = {0, ++own_.question};
+}
+
+void Vouching::note_intervals(std::uint64_t intervals) {
+  woke_at_interval_ = woke_at_interval_.value_or(intervals);
+  if (intervals > *woke_at_interval_ + intervals_from_buffers) own_.slept = {};
+}
+
 MachineSet Vouching::newcomers() const {
   MachineSet machines;
   for (const auto& [machine, arrival] : arrivals_) machines.push_back(machine);
   return machines;
 }
 
-// A command that has not started its ranks has just been given, on this disk or the newcomer's, and is the
-// operator's word. One of another run needs the terms to refuse them.
+// A newcomer on this disk is the operator's word for it. One of another run needs the terms to refuse them.
 bool Vouching::admits(Machine newcomer) const {
-  if (own_.phase < Phase::running || is_stranger(states_.at(newcomer)) || shares_disk_(newcomer)) return true;
+  if (own_.is_operators_word()) return true;
+  if (newcomer == self_) return own_.terms || may_take_terms();
+  const MemberState& its_state = states_.at(newcomer);
+  if (is_stranger(its_state) || begins_run_with(its_state) || shares_disk_(newcomer)) return true;
   return std::ranges::any_of(own_.history.latest().machines, [&](Machine machine) {
     const MemberState* state = state_since(newcomer, machine);
-    return state != nullptr && remembers(*state) && !state->shares_disk;
+    return state != nullptr && (machine == newcomer ? vouches(*state) : vouches_for_others(*state));
   });
+}
+
+// A member on this disk that is awake, or has the terms already, answers for the disk itself.
+bool Vouching::may_take_terms() const {
+  const auto is_enough = [&](Machine machine) {
+    const MemberState* state = state_since(self_, machine);
+    if (state == nullptr) return false;
+    return state->shares_disk ? state->terms || !state->has_slept() : vouches_for_others(*state);
+  };
+  const auto has_lost_nothing = [&](Machine machine) {
+    const MemberState* state = state_since(self_, machine);
+    return (state != nullptr && (vouches(*state) || begins_run_with(*state))) || is_on_own_disk(machine);
+  };
+  const MachineSet& machines = own_.history.latest().machines;
+  return std::ranges::any_of(machines, is_enough) || std::ranges::all_of(machines, has_lost_nothing);
+}
+
+/// Both were told to make a new run, so there are no steps to take back.
+bool Vouching::begins_run_with(const MemberState& state) const {
+  return own_.phase < Phase::running && own_.begins_run && state.begins_run;
+}
+
+/// A restarted machine may have been put back whole, with the memory that makes its disk look current. So
+/// after a long sleep there must be another machine to know better.
+bool Vouching::vouches(const MemberState& state) const {
+  if (state.shares_disk || !remembers(state)) return false;
+  if (!has_slept_long(own_) || state.phase >= Phase::running) return true;
+  return std::ranges::count_if(own_.history.latest().machines,
+                               [&](Machine machine) { return !is_on_own_disk(machine); }) > 1;
 }
 
 bool Vouching::has_failed(Machine newcomer) const {
@@ -60,11 +112,18 @@ bool Vouching::are_on_own_disk(const MachineSet& machines) const {
   return std::ranges::all_of(machines, [&](Machine machine) { return is_on_own_disk(machine); });
 }
 
+/// Two that have slept long may both have been replaced, and know nothing of what a third disk has lost.
+bool Vouching::vouches_for_others(const MemberState& state) const {
+  return vouches(state) && !(has_slept_long(own_) && has_slept_long(state));
+}
+
 /// A disk has no vote after a crash in a start, or a change of the list. It has then forgotten nothing if it
-/// knows this member's last epoch, as a disk that was emptied since does not.
+/// knows this member's last epoch, as a disk that was emptied since does not. Before the terms, this member
+/// may know no epoch either, and the other may just have learned the run's name from it.
 bool Vouching::remembers(const MemberState& state) const {
-  return state.run == own_.run && !state.history.is_in_doubt &&
-         (state.history.votes || state.history.epoch >= own_.history.epoch);
+  const Epoch last_epoch = std::max<Epoch>(own_.history.epoch, own_.terms ? 0 : 1);
+  return state.run != 0 && !is_stranger(state) && !state.history.is_in_doubt &&
+         (state.history.votes || state.history.epoch >= last_epoch);
 }
 
 /// Null unless `machine` has answered that question or a later one. A wrong command says nothing of the disk
@@ -79,6 +138,7 @@ const MemberState* Vouching::answer_to(std::uint64_t question, Machine machine) 
 
 /// An earlier message may have lain unread through a pause, and its sender's disk may have been lost since.
 const MemberState* Vouching::state_since(Machine newcomer, Machine machine) const {
+  if (machine == self_) return nullptr;
   if (machine == newcomer) return &states_.at(newcomer);
   const auto arrival = arrivals_.find(newcomer);
   return arrival == arrivals_.end() ? nullptr : answer_to(arrival->second.own_question, machine);

@@ -5,6 +5,9 @@
 // the machines that share it. So a newcomer gets the terms only once a second disk *vouches*: it is not the
 // waiting machine's, and is neither empty, nor a copy, nor in doubt. If that disk knows of a successor, the
 // ranks find it, and the waiting machine's give way.
+//
+// A command that has not started its ranks needs no voucher, since it is the operator's word. That ends when
+// it stands still, and it then needs one even to take the terms. A cut ends it after the timeout.
 #pragma once
 
 #include <functional>
@@ -26,9 +29,14 @@ class Vouching {
   /// Call it when `states` has a new state of `machine`.
   void note_state(Machine machine);
 
-  /// The machines whose last state had no terms.
+  /// Call it after taking messages in, since any of them may be older than the sleep.
+  void note_sleep(Duration slept);
+  /// The count of the member's ranks. Once they have simulated with all others, a sleep is forgotten.
+  void note_intervals(std::uint64_t intervals);
+
+  /// The machines whose last state had no terms, and this one if it has slept without them.
   MachineSet newcomers() const;
-  /// Whether this member may give `newcomer` the terms.
+  /// Whether this member may give `newcomer` the terms, or take them if that is itself.
   bool admits(Machine newcomer) const;
   /// Whether all machines have answered since `newcomer` came, and no second disk vouches.
   bool has_failed(Machine newcomer) const;
@@ -44,7 +52,13 @@ class Vouching {
   };
 
   bool is_on_own_disk(Machine machine) const { return machine == self_ || shares_disk_(machine); }
-  bool is_stranger(const MemberState& state) const { return state.run != 0 && state.run != own_.run; }
+  bool is_stranger(const MemberState& state) const {
+    return state.run != 0 && own_.run != 0 && state.run != own_.run;
+  }
+  bool may_take_terms() const;
+  bool begins_run_with(const MemberState& state) const;
+  bool vouches(const MemberState& state) const;
+  bool vouches_for_others(const MemberState& state) const;
   bool remembers(const MemberState& state) const;
   const MemberState* answer_to(std::uint64_t question, Machine machine) const;
   const MemberState* state_since(Machine newcomer, Machine machine) const;
@@ -54,6 +68,7 @@ class Vouching {
   const std::map<Machine, MemberState>& states_;
   SharesDisk shares_disk_;
   std::map<Machine, Arrival> arrivals_;
+  std::optional<std::uint64_t> woke_at_interval_;
 };
 
 }  // namespace spikemux::launch

@@ -9,6 +9,7 @@
 #include "launch/start/terms.hpp"
 #include "launch/status/console.hpp"
 #include "launch/system/signals.hpp"
+#include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -46,8 +47,14 @@ class RankWatch {
         notes_, [&](const RankNotes& one) { return one.has_held_up.load() > hangs_after; });
     const bool any_starved = std::ranges::any_of(notes_, &RankNotes::is_starved);
     const Epoch joined = epoch_in(notes_, &RankNotes::joined);
-    return {joined != 0, now < held_up_until_,          all_work && !any_hangs, epoch, any_starved,
-            joined,      notes_.front().had_other_disks};
+    return {joined != 0,
+            now < held_up_until_,
+            all_work && !any_hangs,
+            epoch,
+            any_starved,
+            joined,
+            notes_.front().had_other_disks,
+            intervals_};
   }
 
  private:
@@ -115,6 +122,7 @@ Dismissal AgreementProcess::take_part(Transport& transport) const {
   own.progress_timeout = job.settings.progress_timeout;
   const auto scheduler = make_system_scheduler();
   ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
+  SleepWatch sleep_watch;
   HistoryWriter writer(std::bind_front(&AgreementProcess::store, this));
   Agreement agreement(transport, *scheduler, std::move(own),
                       {.store =
@@ -125,6 +133,7 @@ Dismissal AgreementProcess::take_part(Transport& transport) const {
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
                        .refresh = std::bind_front(&AgreementProcess::refresh, this),
                        .timeout = job.settings.timeout,
+                       .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
                        .shares_disk = shares_disk,
                        .is_displaced = is_displaced});
 

@@ -95,6 +95,7 @@ class Launcher {
         doorman_.leave();
         return connect_launchers(CallsBack::other_lists);
       });
+      sleep_watch_.reset();
       outcome = ending ? outcome_of(*ending) : run_generations();
     } catch (const std::exception& error) {
       outcome = outcome_of(error);
@@ -120,6 +121,7 @@ class Launcher {
     group.command = alone() ? random_id() : mix(checksum(secret_, list_.count()) & 0xffff);
     group.resume_command = resume_command(request);
     group.is_displaced = [this] { return is_displaced_.load(); };
+    group.time_slept = [this] { return sleep_watch_->time_slept(); };
     group.end_now = [this](const Outcome& outcome) { _exit(end_with(outcome)); };
     if (!alone()) group.look_out = [this] { doorman_.turn(); };
     return group;
@@ -261,6 +263,7 @@ class Launcher {
   Bytes secret_;
   Path folder_;
   std::atomic<bool> is_displaced_ = false;
+  std::optional<SleepWatch> sleep_watch_{std::in_place};  // its thread must end before a fork
   Doorman doorman_;
   Session session_;
   Vouching::SharesDisk shares_disk_;

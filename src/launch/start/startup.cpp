@@ -56,11 +56,11 @@ Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, const Pa
   callbacks.shares_disk = members_in(folder);
   callbacks.timeout = timeout;
   callbacks.store = [this, store = callbacks.store](const MemberState& own) {
-    sleep_watch_.look();
     agreement_.stand_in_during([&] { store(own); });
   };
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
+  callbacks.time_slept = group_.time_slept;
   callbacks.is_displaced = group_.is_displaced;
   callbacks.age = [this] { return time_since_boot() - group_.began; };
   return callbacks;
@@ -97,7 +97,7 @@ Launchers Startup::launchers() const {
   // A member that has slept through the agreement must not go above its successor. It knows that from terms
   // that are younger than itself and name another, or from its own clock.
   const bool is_overtaken = state().terms.value().drafted > began_ && number > wish;
-  if (is_overtaken || (number != wish && sleep_watch_.has_slept())) {
+  if (is_overtaken || (number != wish && state().has_slept())) {
     number = wish;
     return terms.launchers;
   }
@@ -236,7 +236,6 @@ void Startup::turn(const MachineSet& awaited) {
   heed_signals();
   show_waiting(awaited);
   agreement_.wait();
-  sleep_watch_.look();
   agreement_.turn();
   if (agreement_.dismissal() != Dismissal::none) throw Fault(launch::describe(agreement_.dismissal()));
 }

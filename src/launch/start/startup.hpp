@@ -9,7 +9,6 @@
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/signals.hpp"
-#include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
 
@@ -61,7 +60,6 @@ class Startup {
   const Group& group_;
   const Machines& machines_;
   Machine member_;
-  SleepWatch sleep_watch_;
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
   ModelTransfer model_transfer_;
   Agreement agreement_;

@@ -1,5 +1,9 @@
-// Tells a process that looks four times a second that it has stood still, as when paused or suspended.
+// Tells a process that it has stood still, as when paused or suspended. A thread of its own keeps the watch,
+// so that a slow disk is no sleep.
 #pragma once
+
+#include <mutex>
+#include <thread>
 
 #include "spikemux/types.hpp"
 
@@ -12,13 +16,16 @@ class SleepWatch {
  public:
   /// Keeps SIGCONT pending in this thread, and in those started later.
   SleepWatch();
-  void look();
-  /// Before any look so far.
-  bool has_slept() const { return has_slept_; }
+  /// For how long since the last call; zero if it has not.
+  Duration time_slept();
 
  private:
-  Duration looked_;
-  bool has_slept_ = false;
+  void look();
+
+  std::mutex mutex_;
+  Duration looked_ = time_since_boot();
+  Duration slept_{};
+  std::jthread thread_;
 };
 
 }  // namespace spikemux::launch
