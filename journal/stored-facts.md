@@ -67,3 +67,12 @@ Asking after every crash on several disks would have been simpler, but most cras
 If `never` meant "only at the end", summaries, `needs_final_state` and `unsaved_end` could go. But a folder of 0.5.1 that ended with a summary
 would then be simulated again from its last checkpoint, perhaps from step 0, by any `resume`; or else the code that reads summaries stays, and little is won.
 Users of `never` would also need room for a checkpoint. Version 5 does not stand in the way: it would only stop writing one kind of file.
+
+## In the fault simulation
+
+Two runs of 100,000 seeds gave no wrong spike and lost no saved step. In the second, at commit 7e8e5dc2, seeds 270072 and 290545 failed otherwise:
+in outages of 11.5 s and 10.4 s, a rank gave up 0.1 ms and 0.3 s before the 10 s were over. The exchange, which counts that time, had not changed.
+It looks like a relative of [bug 457](bug-457-step-between-two-cuts.md), and was not traced further.
+
+Of the planted bugs, two are new: a recovery that removes segments before its mark, and a mark that does not list a copy. Both are caught.
+`empty-disk-votes` was missed at that time; it belongs to the simulation of generations.
