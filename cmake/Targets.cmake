@@ -45,8 +45,12 @@ function(spikemux_add_test name)
   target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(test_${name} PRIVATE SPIKEMUX_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(test_${name} PRIVATE ${ARGN} fmt::fmt GTest::gmock GTest::gtest_main rapidcheck)
+  set(slots 1)
+  if(name MATCHES "^(base|checkpoint|launch|protocol|transport)$")  # which have real timeouts
+    set(slots 2)
+  endif()
   gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} PROCESSORS 2 TIMEOUT 600)
+                       PROPERTIES LABELS ${name} PROCESSORS ${slots} TIMEOUT 600)
 endfunction()
 
 function(spikemux_add_folders parent)
