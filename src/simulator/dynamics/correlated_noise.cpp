@@ -4,6 +4,7 @@
 
 #include "simulator/dynamics/stimulus_draws.hpp"
 #include "simulator/numerics/math.hpp"
+#include "simulator/numerics/rows.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -80,14 +81,13 @@ void CorrelatedNoise::add(std::span<const std::uint32_t> draws, std::span<double
   for (std::size_t run = 0; run < runs_.size(); ++run)
     indices[run] = draws[run] != 0 ? index_of(draws[run]) : paths_.index_of(run);
   const std::span<const double> points = paths_.at({indices.data(), runs_.size()});
-  const double std = current_->std;
   for (std::size_t run = 0; run < runs_.size(); ++run) {
     if (draws[run] == 0) continue;
-    const std::size_t first = runs_[run].first, end = first + runs_[run].size;
-    for (std::size_t i = first; i < end; ++i) currents[i] += std * points[i];
+    const auto [first, size] = runs_[run];
+    add_row(current_->std, &points[first], currents.subspan(first, size));
     if (offsets_.empty()) continue;
     const double decay = math::exp(-pitch_ * (indices[run] - index_of(first_draw_)));
-    for (std::size_t i = first; i < end; ++i) currents[i] += decay * offsets_[i];
+    add_row(decay, &offsets_[first], currents.subspan(first, size));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "simulator/dynamics/currents.hpp"
 
 #include "simulator/dynamics/subgroup_values.hpp"
+#include "simulator/numerics/rows.hpp"
 
 namespace spikemux::sim {
 
@@ -35,6 +36,8 @@ void Currents::renew(Feed& feed, Step step) const {
     end = synapses.min_delay == synapses.max_delay ? size : first + 1;
     const CurrentLevel level(current, step - lag);
     feed.holds.last = std::min(feed.holds.last, level.last + lag);
+    if (end - first == size && level.noise_draw == 0)
+      return scale_row(level.mean, synapses.weights.data(), feed.currents);
     std::fill_n(&feed.currents[first], end - first, level.mean);
     std::fill_n(&sites.counters[first], end - first, level.noise_draw);
   }
@@ -50,7 +53,7 @@ void Currents::renew(Feed& feed, Step step) const {
     for (std::size_t i = 0; i < size; ++i)
       feed.currents[i] += (sites.counters[i] != 0 ? current.std : 0) * noise[i];
   }
-  for (std::size_t i = 0; i < size; ++i) feed.currents[i] *= synapses.weights[i];
+  multiply_by_row(synapses.weights.data(), feed.currents);
 }
 
 void Currents::sum_at(Step step) {
@@ -59,7 +62,7 @@ void Currents::sum_at(Step step) {
   for (Feed& feed : feeds_) {
     if (!feed.holds.contains(step)) renew(feed, step);
     holds_.last = std::min(holds_.last, feed.holds.last);
-    for (std::size_t i = 0; i < feed.currents.size(); ++i) sums_[feed.first + i] += feed.currents[i];
+    add_row(1, feed.currents.data(), {&sums_[feed.first], feed.currents.size()});
   }
   any_ = std::any_of(sums_.begin(), sums_.end(), [](double sum) { return sum != 0; });
 }

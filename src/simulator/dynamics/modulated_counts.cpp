@@ -18,10 +18,33 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-/// counts += what the words give. `zeros` are the probabilities of no spike. It works on max_lanes neurons at
-/// least, since their loop's end cannot be predicted.
-void add_counts(const std::uint32_t* words, SubgroupValues::View means, SubgroupValues::View zeros,
-                std::size_t size, std::uint32_t* HWY_RESTRICT counts) {
+/// counts += what the words give at one mean. `zero` is the probability of no spike. Each tail becomes the
+/// greatest word that it exceeds, as far as the least word needs them.
+void add_counts(const std::uint32_t* unsigned_words, double mean, double zero, std::size_t size,
+                std::uint32_t* HWY_RESTRICT unsigned_counts) {
+  constexpr hn::CappedTag<std::int32_t, max_lanes> d;
+  const auto* words = reinterpret_cast<const std::int32_t*>(unsigned_words);
+  auto* counts = reinterpret_cast<std::int32_t*>(unsigned_counts);
+  auto least = hn::Load(d, words);
+  for (std::size_t i = 0; i < size; i += hn::Lanes(d)) least = hn::Min(least, hn::Load(d, words + i));
+  const double least_uniform = hn::GetLane(hn::MinOfLanes(d, least)) * 0x1p-32 + (0.5 + 0x1p-33);
+  double term = zero, tail = 1 - term;
+  for (std::uint32_t count = 1; least_uniform < tail; ++count) {
+    const auto bound = hn::Set(d, static_cast<std::int32_t>(std::ceil(tail * 0x1p32 - 0.5) - (0x1p31 + 1)));
+    for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
+      const auto before = hn::Load(d, counts + i);
+      hn::Store(hn::IfThenElse(hn::Gt(hn::Load(d, words + i), bound), before, before + hn::Set(d, 1)), d,
+                counts + i);
+    }
+    term *= mean * (1.0 / count);
+    tail -= term;
+  }
+}
+
+/// The same with a mean for each word. It works on several vectors at once, since their loop's end cannot be
+/// predicted.
+void add_own_counts(const std::uint32_t* words, const double* means, const double* zeros, std::size_t size,
+                    std::uint32_t* HWY_RESTRICT counts) {
   constexpr hn::CappedTag<double, max_doubles> d;
   const hn::Rebind<std::int32_t, decltype(d)> ints;
   constexpr std::size_t lanes = hn::MaxLanes(d), vectors = std::min<std::size_t>(max_lanes / lanes, 4);
@@ -30,7 +53,7 @@ void add_counts(const std::uint32_t* words, SubgroupValues::View means, Subgroup
     for (std::size_t v = 0; v < vectors; ++v) {
       const auto* word = reinterpret_cast<const std::int32_t*>(words + first + v * lanes);
       uniform[v] = hn::PromoteTo(d, hn::Load(ints, word)) * hn::Set(d, 0x1p-32) + hn::Set(d, 0.5 + 0x1p-33);
-      term[v] = hn::Load(d, zeros.at(first + v * lanes));
+      term[v] = hn::Load(d, zeros + first + v * lanes);
       tail[v] = hn::Set(d, 1) - term[v];
       count[v] = hn::Zero(d);
     }
@@ -41,7 +64,7 @@ void add_counts(const std::uint32_t* words, SubgroupValues::View means, Subgroup
         const auto exceeds = hn::Lt(uniform[v], tail[v]);
         any = hn::Or(any, exceeds);
         count[v] = hn::IfThenElse(exceeds, hn::Set(d, next), count[v]);
-        term[v] = term[v] * (hn::Load(d, means.at(first + v * lanes)) * inverse);
+        term[v] = term[v] * (hn::Load(d, means + first + v * lanes) * inverse);
         tail[v] = tail[v] - term[v];
       }
       if (hn::AllFalse(d, any)) break;
@@ -62,6 +85,7 @@ namespace spikemux::sim {
 namespace {
 
 HWY_EXPORT(add_counts);
+HWY_EXPORT(add_own_counts);
 
 /// Its counts fit a byte.
 constexpr double largest_part = 128;
@@ -126,9 +150,8 @@ void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<co
     return;
   }
 
-  // Each row has a mean for each delay, and is filled up to whole vectors.
-  const std::size_t width =
-      delays.size() == 1 ? max_doubles : (delays.size() + max_lanes - 1) / max_lanes * max_lanes;
+  // Each row has a mean for each delay, and several are filled up to whole vectors.
+  const std::size_t width = delays.size() == 1 ? 1 : (delays.size() + max_lanes - 1) / max_lanes * max_lanes;
   static_assert(block_steps * max_subgroup_size <= column_capacity);
   Column<double> means, zeros;
   const auto sent_of = [&](Step row, std::size_t i) {
@@ -153,7 +176,6 @@ void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<co
   sites.pad();
   std::array<Column<std::uint32_t>, block_steps> words;
   Column<std::uint32_t> sums;
-  const std::size_t mask = delays.size() == 1 ? 0 : ~std::size_t{0};
   for (Step row = 0; row < block_steps; ++row) {
     const auto own_step = static_cast<std::uint32_t>(first_step + row - zero_step_);
     const bool has_words = !is_shared && parts_ == 1 && row > 0 && own_step % block_steps > 0;
@@ -164,8 +186,12 @@ void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<co
       if (!has_words) random_words(key_.with_attempt(part), sites, words);
       Column<std::uint32_t>& own = words[is_shared ? 0 : own_step % block_steps];
       std::fill_n(&own[sites.size], max_lanes, 0);
-      HWY_DYNAMIC_DISPATCH(add_counts)
-      (own.data(), {&means[row * width], mask}, {&zeros[row * width], mask}, sites.size, sums.data());
+      if (width == 1) {
+        HWY_DYNAMIC_DISPATCH(add_counts)(own.data(), means[row], zeros[row], sites.size, sums.data());
+      } else {
+        HWY_DYNAMIC_DISPATCH(add_own_counts)
+        (own.data(), &means[row * width], &zeros[row * width], sites.size, sums.data());
+      }
     }
     std::copy_n(sums.begin(), padded(sites.size), counts + row * stride);
   }

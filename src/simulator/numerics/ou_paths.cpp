@@ -5,41 +5,10 @@
 
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/math.hpp"
+#include "simulator/numerics/rows.hpp"
 
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "simulator/numerics/ou_paths.cpp"
-#include <hwy/foreach_target.h>
-#include <hwy/highway.h>
-
-HWY_BEFORE_NAMESPACE();
-namespace spikemux::sim::HWY_NAMESPACE {
-namespace {
-
-namespace hn = hwy::HWY_NAMESPACE;
-
-/// sums = the three rows, each times its factor.
-void combine_rows(std::array<const double*, 3> rows, std::array<double, 3> factors, std::size_t size,
-                  double* HWY_RESTRICT sums) {
-  const auto combine = [&](auto d, std::size_t i) HWY_ATTR {
-    const auto term = [&](std::size_t row)
-                          HWY_ATTR { return hn::Mul(hn::LoadU(d, rows[row] + i), hn::Set(d, factors[row])); };
-    hn::StoreU(hn::Add(hn::Add(term(0), term(1)), term(2)), d, sums + i);
-  };
-  const hn::CappedTag<double, max_lanes> wide;
-  std::size_t i = 0;
-  for (; i + hn::Lanes(wide) <= size; i += hn::Lanes(wide)) combine(wide, i);
-  for (; i < size; ++i) combine(hn::CappedTag<double, 1>(), i);
-}
-
-}  // namespace
-}  // namespace spikemux::sim::HWY_NAMESPACE
-HWY_AFTER_NAMESPACE();
-
-#if HWY_ONCE
 namespace spikemux::sim {
 namespace {
-
-HWY_EXPORT(combine_rows);
 
 /// The share of the variance that a point this far away leaves open.
 double open_variance(double distance) { return -math::expm1(-2 * distance); }
@@ -108,13 +77,12 @@ void OuPaths::draw_ahead(std::span<Walker* const> walkers) {
   sites.pad();
   Column<double> deviates;
   draw_normal(key_, sites, deviates);
-  const auto combine = HWY_DYNAMIC_DISPATCH(combine_rows);
   const double* own = deviates.data();
   for (const Walker* walker : walkers) {
     const int level = walker->known;
     const Bridge& bridge = bridges_[level][(walker->index >> (digit_bits * level)) % base];
-    combine({present(*walker), ahead(*walker, level + 1), own}, {bridge.before, bridge.after, bridge.noise},
-            walker->size, ahead(*walker, level));
+    combine_rows({bridge.before, bridge.after, bridge.noise},
+                 {present(*walker), ahead(*walker, level + 1), own}, {ahead(*walker, level), walker->size});
     own += walker->size;
   }
 }
@@ -139,4 +107,3 @@ std::size_t OuPaths::bytes() const {
 }
 
 }  // namespace spikemux::sim
-#endif
