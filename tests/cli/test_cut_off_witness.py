@@ -105,17 +105,18 @@ def test_a_machine_that_is_paused_with_the_terms_is_no_longer_the_operators_word
     gates = Gates(lab, monkeypatch)
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)
-    with gates.closed("sync", "/run/run.json"):
+    with gates.closed("read", "/b/model/edges") as reached:
         first, replaced = cluster.resume(0), cluster.resume(1)
-        until(lambda: not (lab.path / "b/report.json").exists(), "the terms")
+        reached()
         signal_all(replaced, signal.SIGSTOP)
         kill_all([first])
     time.sleep(NOTICED_PAUSE)
     elsewhere, saved = save_with_successors(lab, cluster)
     shutil.rmtree(lab.path / "run")
-    again = cluster.resume(0)
-    signal_all(replaced, signal.SIGCONT)
-    until(lambda: replaced.process.poll() or "going on" in again.log, "an outcome")
+    with gates.closed("read", "/b/model/edges"):  # or it would start its ranks before it hears of the other
+        again = waiting_resume(cluster, 0)
+        signal_all(replaced, signal.SIGCONT)
+        until(lambda: replaced.process.poll() or "getting the model" in again.log, "an outcome")
     assert replaced.process.poll() == 3 and "resume its successor" in replaced.log
     kill_all([again])
     elsewhere.finish(at_least=saved)
