@@ -111,8 +111,10 @@ class Script:
 
     def fail_to_set(self):
         synapses, own = self.some_synapses()
+        # NEST 3.11 refuses a delay that rounds to 0 only after it has stored it, and later aborts.
+        delay = 0.01 if self.nest is spikemux.nest else -1.0
         with pytest.raises(Exception, match=r"(?i)delay"):
-            synapses.set(weight=(2 * self.model.weights[own]).tolist(), delay=0.01)
+            synapses.set(weight=(2 * self.model.weights[own]).tolist(), delay=delay)
 
     def read_weights(self):
         synapses, own = self.some_synapses()
