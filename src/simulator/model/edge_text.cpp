@@ -170,7 +170,7 @@ void EdgeText::check_lines_above() {
       const bool is_sentence = separator == ' ' && header_.separator != ' ' && 2 * numbers < cells_.size();
       if (numbers < 3 || is_sentence) continue;
       above.refuse(fmt::format(
-          "this may be a row, but the header is in line {}; move the header up, or begin a title with '# '",
+          "this may be a row, but the header is in line {}; move the header up, or remove this line",
           header_.line));
     }
   }
