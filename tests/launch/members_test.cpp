@@ -128,6 +128,26 @@ TEST(Agreement, NoDiskVouchesThroughAMessageFromBeforeTheNewcomerCame) {
   EXPECT_TRUE(members[1].own().terms);
 }
 
+// The two that are left vouch for each other, but the lost disk's machines may have gone on without both.
+TEST(Agreement, ALostDiskJoinsNoGenerationWhoseMajorityItMayHaveHeld) {
+  for (const MachineSet& lost : {MachineSet{0, 2}, MachineSet{0, 2, 4}}) {
+    Members members(6, 3s);
+    members.cut_off = {5};
+    const History history{.ran = {1, {0, 1, 2, 3, 4}}, .votes = true, .epoch = 5};
+    for (const Machine machine : history.ran.machines)
+      members.start(machine, {.history = history, .run = 7, .evict_after = 3s});
+    members.run_for(10s);
+    for (const Machine machine : history.ran.machines) {
+      ASSERT_TRUE(members[machine].own().terms);
+      members[machine].set_phase(Phase::running);
+      members[machine].report({.have_joined = true, .are_held_up = true, .epoch = 6});
+    }
+    for (const Machine machine : lost) members.start(machine, {.history = History::blank(6)});
+    members.run_for(10s);
+    for (const Machine machine : lost) EXPECT_EQ(members[machine].own().terms.has_value(), lost.size() == 2);
+  }
+}
+
 TEST(Agreement, TheEndOfAnOutageAtTheStartEvictsNobody) {
   Members members(5, 3s);
   History history = History::blank(5);
