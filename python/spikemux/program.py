@@ -1,5 +1,6 @@
 """Finds the spikemux program and calls it."""
 
+import io
 import json
 import os
 import shutil
@@ -122,12 +123,16 @@ def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
     """The command's output, to be read to its end. If the command fails, so does the `with` block."""
     with tempfile.TemporaryFile("w+", errors="replace") as messages:
         with _started(arguments, stderr=messages) as process:
-            assert process.stdout is not None
+            assert isinstance(process.stdout, io.BufferedReader)
+            # The caller may stop reading early. To seek would move the position at which the command writes.
+            size = os.fstat(messages.fileno()).st_size if process.stdout.peek() else 0
+            first_notes = os.pread(messages.fileno(), size, 0).decode(errors="replace")
+            pass_on_notes(first_notes)
             yield process.stdout
         messages.seek(0)
         if process.returncode != 0:
             raise error_for(process.returncode, messages.read())
-        pass_on_notes(messages.read())
+        pass_on_notes(messages.read().removeprefix(first_notes))
 
 
 def _about_this_process() -> dict[str, str]:

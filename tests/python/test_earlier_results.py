@@ -17,6 +17,7 @@ def readers_of(run, folder):
         run.report,
         run.spikes,
         lambda: list(run.iter_spikes()),
+        lambda: next(run.iter_spikes(batch_size=1)),
         lambda: run.weights("static_synapse"),
         lambda: run.export(folder / "spikes.gdf", "gdf"),
         lambda: run.plot(folder / "plot.svg"),
