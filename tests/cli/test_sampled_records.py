@@ -58,7 +58,8 @@ def test_compare_sees_every_sampled_weight(lab, synapse):
     run(lab, "renamed", kind, "recorder.W.name=X", "projection.0.gain=2")
     assert "recorder W (or X) has" in lab.call("compare", "a", "renamed", expect=1).stdout
     run(lab, "fewer", kind, "recorder.W.neurons=[4]", "recorder.W.interval=30")
-    lab.call("compare", "a", "fewer")
+    assert "only the samples that both have" in lab.call("compare", "a", "fewer").stdout
+    assert "only the samples" not in lab.call("compare", "a", "a").stdout
 
 
 def test_compare_sees_a_quantity_however_it_was_recorded(lab):
