@@ -26,8 +26,8 @@ constexpr std::size_t lanes = hn::MaxLanes(d);
 /// The random words of so many neurons are made before any is used. Apart, both loops are short enough for
 /// the processor to overlap their rounds.
 constexpr std::size_t batch_size = 256;
-/// Fewer tails are compared one by one.
-constexpr std::size_t fewest_searched_tails = 6;
+/// Means up to about 0.5 have no more common tails, which are then compared one by one.
+constexpr std::size_t few_tails = 4;
 
 HWY_NOINLINE void make_words(const RandomKey key, std::span<const SourceId> neurons, std::uint32_t block,
                              RandomWords* HWY_RESTRICT words) {
@@ -42,18 +42,14 @@ std::uint32_t upper_half(std::uint64_t tail) { return static_cast<std::uint32_t>
 
 // The next three count the common tails above each word.
 
-/// By comparing with each of `tails`, after the `above` that come before them.
-HWY_INLINE void compare_tails(std::span<const std::uint64_t> tails, const RandomWords& words,
-                              RandomWords& above) {
-  for (const std::uint64_t tail : tails) {
-    const V bound = hn::Set(d, upper_half(tail));
-    for (Step row = 0; row < block_steps; ++row) {
+/// By comparing with one more, after the `above` that come before it.
+HWY_INLINE void compare_tail(V bound, const RandomWords& words, RandomWords& above) {
+  for (Step row = 0; row < block_steps; ++row) {
 #if HWY_TARGET <= HWY_AVX3
-      above[row] = hn::IfThenElse(hn::Lt(words[row], bound), above[row] + hn::Set(d, 1), above[row]);
+    above[row] = hn::IfThenElse(hn::Lt(words[row], bound), above[row] + hn::Set(d, 1), above[row]);
 #else
-      above[row] = above[row] - hn::VecFromMask(d, hn::Lt(words[row], bound));
+    above[row] = above[row] - hn::VecFromMask(d, hn::Lt(words[row], bound));
 #endif
-    }
   }
 }
 
@@ -86,10 +82,27 @@ HWY_INLINE RandomWords search_tails(std::span<const std::uint64_t> tails, const 
   return above;
 }
 
-HWY_INLINE void store_counts(V counts, std::uint32_t* to) { hn::StoreU(counts, d, to); }
-HWY_INLINE void store_counts(V counts, std::uint8_t* to) {
+HWY_INLINE void store_counts(const RandomWords& counts, std::uint32_t* to, std::size_t stride) {
+  for (Step row = 0; row < block_steps; ++row) hn::StoreU(counts[row], d, to + row * stride);
+}
+
+HWY_INLINE void store_counts(const RandomWords& counts, std::uint8_t* to, std::size_t stride) {
   const hn::Rebind<std::uint8_t, Words> bytes;
-  hn::StoreU(hn::TruncateTo(bytes, counts), bytes, to);
+#if HWY_TARGET == HWY_AVX2  // Narrowing the rows together takes five shuffles in place of twelve.
+  const auto packed = _mm256_packus_epi16(_mm256_packus_epi32(counts[0].raw, counts[1].raw),
+                                          _mm256_packus_epi32(counts[2].raw, counts[3].raw));
+  const hn::Vec256<std::uint8_t> rows = {
+      _mm256_permutevar8x32_epi32(packed, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7))};
+  const hn::Full128<std::uint8_t> two_rows;
+  for (const auto pair : {hn::LowerHalf(rows), hn::UpperHalf(two_rows, rows)}) {
+    hn::StoreU(hn::LowerHalf(pair), bytes, to);
+    hn::StoreU(hn::UpperHalf(bytes, pair), bytes, to + stride);
+    to += 2 * stride;
+  }
+#else
+  for (Step row = 0; row < block_steps; ++row)
+    hn::StoreU(hn::TruncateTo(bytes, counts[row]), bytes, to + row * stride);
+#endif
 }
 
 HWY_INLINE V least_word(const RandomWords& words) {
@@ -97,24 +110,31 @@ HWY_INLINE V least_word(const RandomWords& words) {
 }
 
 /// Stores the counts that the common tails give, and returns each lane's least word.
-template <std::uint32_t half, class Count>
+template <bool has_few_tails, class Count>
 HWY_INLINE V count_common_tails(const PoissonCounts& poisson, std::span<const RandomWords> batch,
                                 Count* HWY_RESTRICT counts, std::size_t stride) {
+  // Narrow vectors hold too few bounds to gain by a search.
+  constexpr std::uint32_t half = lanes < 8 ? 0 : lanes / 2;
   const std::span<const std::uint64_t> tails = poisson.tails().first(poisson.common_tails());
   const std::size_t in_lanes = half == 0 ? 0 : std::min<std::size_t>(tails.size(), 2 * half - 1);
   const V bounds = hn::LoadU(d, poisson.first_bounds().data());
+  std::array<V, few_tails> few_bounds;
+  for (std::size_t i = 0; i < few_tails; ++i) few_bounds[i] = hn::Set(d, poisson.first_bounds()[i + 1]);
   const V least_count = hn::Set(d, poisson.least());
   V least = hn::Set(d, ~0U);
   for (const RandomWords& words : batch) {
-    RandomWords above;
-    if (HWY_LIKELY(tails.size() <= 6 * lanes)) {
-      for (Step row = 0; row < block_steps; ++row) above[row] = search_lanes<half>(bounds, words[row]);
-      compare_tails(tails.subspan(in_lanes), words, above);
+    RandomWords above = {least_count, least_count, least_count, least_count};
+    if (has_few_tails) {
+      for (const V bound : few_bounds) compare_tail(bound, words, above);
+    } else if (HWY_LIKELY(tails.size() <= 6 * lanes)) {
+      for (Step row = 0; row < block_steps; ++row) above[row] += search_lanes<half>(bounds, words[row]);
+      for (const std::uint64_t tail : tails.subspan(in_lanes))
+        compare_tail(hn::Set(d, upper_half(tail)), words, above);
     } else {
-      above = search_tails(tails, words);
+      const RandomWords found = search_tails(tails, words);
+      for (Step row = 0; row < block_steps; ++row) above[row] += found[row];
     }
-    for (Step row = 0; row < block_steps; ++row)
-      store_counts(above[row] + least_count, counts + row * stride);
+    store_counts(above, counts, stride);
     least = hn::Min(least, least_word(words));
     counts += lanes;
   }
@@ -129,11 +149,9 @@ HWY_INLINE void draw_counts(const PoissonCounts& poisson, std::span<const Source
     std::array<RandomWords, batch_size / lanes> batch;
     make_words(poisson.key(), neurons, block, batch.data());
     const std::span<const RandomWords> words(batch.data(), (neurons.size() + lanes - 1) / lanes);
-    // Narrow vectors hold too few bounds to gain by a search.
-    constexpr std::uint32_t half = lanes < 8 ? 0 : lanes / 2;
-    const V least = poisson.common_tails() < fewest_searched_tails
-                        ? count_common_tails<0>(poisson, words, counts, stride)
-                        : count_common_tails<half>(poisson, words, counts, stride);
+    const V least = poisson.common_tails() <= few_tails
+                        ? count_common_tails<true>(poisson, words, counts, stride)
+                        : count_common_tails<false>(poisson, words, counts, stride);
 
     const V settled = hn::Set(d, upper_half(poisson.tails()[poisson.common_tails()]) + 1);
     if (hn::AllFalse(d, hn::Lt(least, settled))) continue;

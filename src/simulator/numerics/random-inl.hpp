@@ -45,6 +45,43 @@ HWY_INLINE hn::Vec<D> join(D d, hn::Vec<D> lower, hn::Vec<D> upper) {
   return hn::OrAnd(hn::ShiftLeft<32>(upper), lower, hn::Set(d, 0xffffffff));
 }
 
+#if HWY_TARGET == HWY_AVX2
+using Words = hn::Vec256<std::uint32_t>;
+
+/// Swaps the middle two of every four lanes.
+HWY_INLINE Words swap_middle(Words words) { return {_mm256_shuffle_epi32(words.raw, 0xd8)}; }
+
+/// swap_middle() of the products' upper halves. In that order, one instruction gathers them.
+HWY_INLINE Words swapped_upper_halves(Words words, Words factor) {
+  const auto even = _mm256_castsi256_ps(hn::MulEven(words, factor).raw);
+  const auto odd = _mm256_castsi256_ps(hn::MulEven(hn::Shuffle2301(words), factor).raw);
+  return {_mm256_castps_si256(_mm256_shuffle_ps(even, odd, 0xdd))};
+}
+
+/// All rounds with words in all lanes, which takes a fifth fewer instructions and half the registers. The
+/// lanes of w0 and w2 are always swapped against those of w1 and w3.
+HWY_INLINE void philox_in_words(std::uint64_t key, Words& w0, Words& w1, Words& w2, Words& w3) {
+  const auto all = [](std::uint64_t word) HWY_ATTR {
+    return hn::Set(hn::DFromV<Words>(), static_cast<std::uint32_t>(word));
+  };
+  w0 = swap_middle(w0);
+  w2 = swap_middle(w2);
+#pragma GCC unroll 16
+  for (int round = 0; round < philox_rounds; ++round) {
+    const Words first = w0, second = w2;
+    w0 = swapped_upper_halves(second, all(philox_multipliers[1])) ^
+         (w1 ^ all(key + round * philox_key_steps[0]));
+    w2 = swapped_upper_halves(first, all(philox_multipliers[0])) ^
+         (w3 ^ all((key >> 32) + round * philox_key_steps[1]));
+    w1 = second * all(philox_multipliers[1]);
+    w3 = first * all(philox_multipliers[0]);
+  }
+  static_assert(philox_rounds % 2 == 1);
+  w1 = swap_middle(w1);
+  w3 = swap_middle(w3);
+}
+#endif
+
 }  // namespace random_detail
 
 /// For lanes of uint64_t: half_of(random_block(key, neuron, counter), 0 and 1).
@@ -69,6 +106,14 @@ HWY_INLINE void random_words(D d, const RandomKey& key, V neurons, V counters, V
     w1 = hn::Set(d, block[1]);
     w2 = hn::Set(d, block[2]);
     w3 = hn::Set(d, block[3]);
+#if HWY_TARGET == HWY_AVX2
+  } else if constexpr (hn::MaxLanes(D()) == 8) {
+    w0 = counters;
+    w1 = hn::Sub(neurons, hn::Set(d, key.first_neuron));
+    w2 = hn::Set(d, key.index);
+    w3 = hn::Set(d, key.tag());
+    random_detail::philox_in_words(key.philox_key(), w0, w1, w2, w3);
+#endif
   } else {
     using random_detail::join;
     const hn::Repartition<std::uint64_t, D> d64;
