@@ -21,7 +21,7 @@ constexpr D d;
 constexpr std::size_t lanes = hn::MaxLanes(d);
 /// So many vectors go through the steps side by side, since each step waits for the one before. With only 16
 /// registers, a second one would not fit.
-constexpr std::size_t together = HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3 ? 1 : 2;
+constexpr std::size_t together = 2;
 /// How far ahead each row of input is fetched.
 constexpr std::size_t prefetch_bytes = 256;
 
@@ -63,18 +63,24 @@ struct VectorCoefficients {
   std::size_t neuron;
 };
 
+HWY_INLINE V load_cells(const double* cells) { return hn::LoadU(d, cells); }
+/// Into the low bits of each lane.
+HWY_INLINE V load_cells(const std::uint32_t* cells) {
+  return hn::BitCast(d, hn::PromoteTo(hn::RebindToUnsigned<D>(), hn::LoadU(hn::Rebind<std::uint32_t, D>(), cells)));
+}
+
 /// Reads and zeroes the first `used` cells of a vector. The others belong to the next subgroup.
 template <class T>
-HWY_INLINE auto take_cells(T* cells, std::size_t used, bool prefetches) {
+HWY_INLINE V take_cells(T* cells, std::size_t used, bool prefetches) {
   const hn::Rebind<T, D> cell_d;
   if (prefetches) hwy::Prefetch(cells + prefetch_bytes / sizeof(T));
-  const auto values = hn::LoadU(cell_d, cells);
+  const V values = load_cells(cells);
   if (used == lanes) {
     hn::StoreU(hn::Zero(cell_d), cell_d, cells);
     return values;
   }
   hn::BlendedStore(hn::Zero(cell_d), hn::FirstN(cell_d, used), cell_d, cells);
-  return hn::IfThenElseZero(hn::FirstN(cell_d, used), values);
+  return hn::IfThenElseZero(hn::FirstN(d, used), values);
 }
 
 /// What a kernel is compiled for. The first two are the usual cases: a drive with nothing but counts, and one
@@ -96,12 +102,8 @@ HWY_INLINE void take_input(const InputRows& rows, std::ptrdiff_t cell, std::size
   }
   // The last digit of this number is one unit, so a count in its low bits adds that many.
   const V base = hn::Set(d, rows.unit * 0x1p52);
-  const auto above_base = [&](std::uint32_t* units) HWY_ATTR {
-    const auto wide = hn::PromoteTo(hn::RebindToUnsigned<D>(), take_cells(units + cell, used, prefetches));
-    return hn::Or(base, hn::BitCast(d, wide));
-  };
-  excitatory = above_base(rows.excitatory_units) - base;
-  inhibitory = base - above_base(rows.inhibitory_units);
+  excitatory = hn::Or(base, take_cells(rows.excitatory_units + cell, used, prefetches)) - base;
+  inhibitory = base - hn::Or(base, take_cells(rows.inhibitory_units + cell, used, prefetches));
 }
 
 /// Adds the stimuli's spikes of the drive's row `row`. Unless `any_drive`, it has nothing but counts.
@@ -172,6 +174,7 @@ template <class Model, Input kind, std::size_t vectors, class C>
 HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, const OnePort& input,
                                 std::size_t first_neuron, std::size_t used, Events& events) {
   constexpr bool any_drive = kind == Input::any;
+  constexpr bool may_overflow = kind != Input::counts_and_units;
   double* state = subgroup_state + Subgroup::state_index(Model::variables, first_neuron, 0);
   const auto state_of = [state](std::size_t vector, std::size_t index) {
     return state + Subgroup::state_index(Model::variables, vector * lanes, index);
@@ -202,7 +205,7 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, c
       const VectorCoefficients<C> c = {coefficients, first};
       V network_excitatory, network_inhibitory;
       take_input<kind>(input.network, input.rows[row].offset + first, used,
-                       vector == 0 || !has_units<kind>(input.network), network_excitatory,
+                       vector == 0 || (lanes == max_doubles && !has_units<kind>(input.network)), network_excitatory,
                        network_inhibitory);
       V excitatory = network_excitatory, inhibitory = network_inhibitory;
       add_drive<any_drive>(input.drive, row, first, excitatory, inhibitory);
@@ -212,11 +215,12 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, c
       const Mask fires = advance_neuron<Model>(d, c, x[vector], step, excitatory, inhibitory, current, bias);
       // One comparison rules out both overflows.
       const Mask far_from_limit = hn::Lt(network_excitatory - network_inhibitory, limit);
-      if (HWY_UNLIKELY(!hn::AllTrue(d, hn::AndNot(fires, far_from_limit)))) {
+      if (HWY_UNLIKELY(may_overflow ? !hn::AllTrue(d, hn::AndNot(fires, far_from_limit))
+                                    : !hn::AllFalse(d, fires))) {
         Model::reset(c, x[vector], fires, step);
         hn::Store(x[vector][variable::refractory_until], d, state_of(vector, variable::refractory_until));
         const Mask exact = are_exact(network_excitatory, network_inhibitory, limit);
-        events.add(first, row, bits_of(d, fires, used), bits_of(d, hn::Not(exact), used));
+        events.add(first, row, bits_of(d, fires, used), may_overflow ? bits_of(d, hn::Not(exact), used) : 0);
       }
     }
   } while (++row < input.rows.size());
@@ -359,9 +363,12 @@ void advance_parrots(Subgroup& subgroup, const SubgroupInput& shared_input, cons
 
 template <class Model>
 void advance_usual_neurons(Subgroup& subgroup, const SubgroupInput& input, const SubgroupOutput& output) {
-  if (has_units<Input::any>(input.ports[0].network))
+  const InputRows& network = input.ports[0].network;
+  if (!has_units<Input::any>(network))
+    return advance_neurons<Model, SharedCoefficients, Input::counts_and_doubles>(subgroup, input, output);
+  if (network.unit * 0x1p32 <= network.limit)
     return advance_neurons<Model, SharedCoefficients, Input::counts_and_units>(subgroup, input, output);
-  advance_neurons<Model, SharedCoefficients, Input::counts_and_doubles>(subgroup, input, output);
+  advance_neurons<Model, SharedCoefficients, Input::any>(subgroup, input, output);
 }
 
 struct Kernels {
