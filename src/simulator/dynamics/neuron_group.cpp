@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <utility>
 
 #include "simulator/dynamics/drive.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -59,17 +60,22 @@ class NeuronGroup::Impl {
   void reset() {
     parts_.clear();
     drives_.clear();
+    std::vector<double> numbers;
     Port ports = 1;
     for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().subgroup.size) {
       const NeuronShape shape = population_of(model_, neurons_[first]).shape();
       const std::vector<NeuronSetup> setups = set_up_subgroup(model_, neurons_, first);
       const std::span<const SourceId> neurons(&neurons_[first], setups.size());
-      parts_.push_back({first, drives_.size(), Subgroup(shape, setups),
+      parts_.push_back({first, drives_.size(), Subgroup(shape, setups, numbers),
                         samples_ != nullptr ? Probes(*samples_, neurons) : Probes()});
       for (Port port = 0; port < shape.ports; ++port)
         drives_.emplace_back(model_, poisson_tables_, neurons, port);
       ports = std::max(ports, shape.ports);
     }
+    numbers_ = LargeArray<double>(numbers.size(), RaggedEnd::thrifty);
+    std::ranges::copy(numbers, numbers_.begin());
+    double* next = numbers_.data();
+    for (Part& part : parts_) part.subgroup.numbers = std::exchange(next, next + part.subgroup.number_count());
     parts_.shrink_to_fit();
     drives_.shrink_to_fit();
     inherited_.assign(ports, InheritedInput(neurons_.size()));
@@ -126,9 +132,8 @@ class NeuronGroup::Impl {
   }
 
   std::size_t bytes() const {
-    std::size_t bytes = neurons_.size() * sizeof(SourceId);
+    std::size_t bytes = neurons_.size() * sizeof(SourceId) + numbers_.bytes() + parts_.size() * sizeof(Part);
     for (const auto& entry : poisson_tables_) bytes += sizeof entry + entry.second.bytes();
-    for (const Part& part : parts_) bytes += sizeof part + part.subgroup.bytes();
     for (const Drive& drive : drives_) bytes += sizeof drive + drive.bytes();
     return bytes;
   }
@@ -154,6 +159,8 @@ class NeuronGroup::Impl {
       rows_[i] = {static_cast<std::ptrdiff_t>(row * layout.stride), static_cast<double>(interval.first + i)};
       row = row + 1 == layout.rows ? 0 : row + 1;
     }
+    for (std::size_t i = 0; i < std::min(numbers_.size(), Subgroup::prefetched_numbers); i += max_doubles)
+      prefetch(&numbers_[i]);
     Spike overflow;
     for (Part& part : parts_) update(part, interval, input, {&neurons_[part.first], fired, overflow});
     drawn_ahead_ = 0;
@@ -162,7 +169,6 @@ class NeuronGroup::Impl {
 
   void update(Part& part, Interval interval, std::span<const InputRows> input, const SubgroupOutput& output) {
     const std::span ports(port_inputs_.data(), part.subgroup.shape.ports);
-    part.subgroup.prefetch_start();
     for (std::span<const StepRow> rest = rows_; !rest.empty();) {
       const Step first = interval.last + 1 - rest.size();
       const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
@@ -183,6 +189,7 @@ class NeuronGroup::Impl {
   PoissonTables poisson_tables_;
   std::vector<InheritedInput> inherited_;  ///< By port.
   std::vector<Part> parts_;
+  LargeArray<double> numbers_;  ///< Of all subgroups.
   std::vector<Drive> drives_;           ///< By part, and then by port.
   std::vector<PortInput> port_inputs_;  ///< Of the part that is being updated.
   std::vector<StepRow> rows_;           ///< Of the interval's steps.

@@ -19,49 +19,70 @@ using V = hn::Vec<D>;
 using Mask = hn::Mask<D>;
 constexpr D d;
 constexpr std::size_t lanes = hn::MaxLanes(d);
-/// So many vectors go through the steps side by side, since each step waits for the one before. With only 16
-/// registers, a second one would not fit.
-constexpr std::size_t together = 2;
+/// So many vectors go through the steps side by side, since each step waits for the one before. With AVX2 they
+/// share one block's addresses.
+constexpr std::size_t together = lanes < 4 && HWY_ARCH_X86 ? 1 : 2;
 /// How far ahead each row of input is fetched.
 constexpr std::size_t prefetch_bytes = 256;
+
+/// Finds a coefficient by Subgroup::offset_of(), without a branch on whether it varies.
+using View = SubgroupValues::View;
+
+/// Makes views of the subgroup's first so many coefficients. `constants` has room for a line of each.
+HWY_INLINE void view_coefficients(const Subgroup& subgroup, std::span<View> views, double* constants) {
+  const double* line = &subgroup.at(0, subgroup.variables);
+  for (std::size_t index = 0; index < views.size(); ++index, constants += max_doubles) {
+    std::fill_n(constants, max_doubles, subgroup.numbers[index]);
+    const bool varies = subgroup.varies(index);
+    views[index] = {varies ? line : constants, varies ? ~std::size_t{0} : 0};
+    line += varies ? max_doubles : 0;
+  }
+}
 
 /// Coefficients that stay in registers, but for the bias.
 template <class Model>
 struct SharedCoefficients {
-  HWY_INLINE explicit SharedCoefficients(const Subgroup& subgroup) : bias(subgroup.bias.view()) {
+  HWY_INLINE SharedCoefficients(const Subgroup& subgroup, double* constants) {
+    static_assert(coefficient::bias == 0);
+    view_coefficients(subgroup, {&bias, 1}, constants);
 #pragma GCC unroll 32
     for (std::size_t index = 0; index < values.size(); ++index)
-      values[index] = hn::Set(d, subgroup.shared[index]);
+      values[index] = hn::Set(d, subgroup.numbers[index]);
   }
-  HWY_INLINE V at(std::size_t neuron, std::size_t index) const {
-    return index == coefficient::bias ? hn::Load(d, bias.at(neuron)) : values[index];
+  HWY_INLINE V at(std::size_t offset, std::size_t lane, std::size_t index) const {
+    return index == coefficient::bias ? hn::Load(d, bias.at(offset) + lane) : values[index];
   }
 
   std::array<V, Model::coefficients> values;
-  SubgroupValues::View bias;
+  View bias;
 };
 
 template <class Model>
 struct VaryingCoefficients {
-  HWY_INLINE explicit VaryingCoefficients(const Subgroup& subgroup) {
-#pragma GCC unroll 32
-    for (std::size_t index = 0; index < views.size(); ++index) views[index] = subgroup.varying[index].view();
+  HWY_INLINE VaryingCoefficients(const Subgroup& subgroup, double* constants) {
+    view_coefficients(subgroup, views, constants);
   }
-  HWY_INLINE V at(std::size_t neuron, std::size_t index) const {
-    return hn::Load(d, views[index].at(neuron));
+  HWY_INLINE V at(std::size_t offset, std::size_t lane, std::size_t index) const {
+    return hn::Load(d, views[index].at(offset) + lane);
   }
 
-  std::array<SubgroupValues::View, Model::coefficients> views;
+  std::array<View, Model::coefficients> views;
 };
 
 /// The coefficients of one vector of neurons, as the equations index them.
 template <class C>
 struct VectorCoefficients {
-  HWY_INLINE V operator[](std::size_t index) const { return all.at(neuron, index); }
+  HWY_INLINE V operator[](std::size_t index) const { return all.at(offset, lane, index); }
 
   const C& all;
-  std::size_t neuron;
+  std::size_t offset;
+  std::size_t lane;  ///< From there, within the line.
 };
+
+HWY_INLINE void prefetch_after(const double* numbers, std::size_t count) {
+#pragma GCC unroll 1
+  for (std::size_t i = 0; i < count; i += max_doubles) prefetch(numbers + Subgroup::prefetched_numbers + i);
+}
 
 HWY_INLINE V load_cells(const double* cells) { return hn::LoadU(d, cells); }
 /// Into the low bits of each lane.
@@ -171,13 +192,14 @@ struct OnePort : PortInput {
 
 /// Takes some vectors of neurons through all steps, with their state in registers. Each has `used` neurons.
 template <class Model, Input kind, std::size_t vectors, class C>
-HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, const OnePort& input,
+HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup, const OnePort& input,
                                 std::size_t first_neuron, std::size_t used, Events& events) {
   constexpr bool any_drive = kind == Input::any;
   constexpr bool may_overflow = kind != Input::counts_and_units;
-  double* state = subgroup_state + Subgroup::state_index(Model::variables, first_neuron, 0);
-  const auto state_of = [state](std::size_t vector, std::size_t index) {
-    return state + Subgroup::state_index(Model::variables, vector * lanes, index);
+  const std::size_t offset = subgroup.offset_of(first_neuron);
+  double* const state = subgroup.blocks() + offset;
+  const auto state_of = [&](std::size_t vector, std::size_t index) {
+    return state + subgroup.offset_of(vector * lanes) + index * max_doubles;
   };
   std::array<Variables<Model, D>, vectors> x;
 #pragma GCC unroll 2
@@ -187,12 +209,11 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, c
       x[vector][index] = hn::Load(d, state_of(vector, index));
   }
 
-  // Between two updates, delivery usually drives the state out of the core's caches.
   if (first_neuron % max_doubles == 0) {
-    const double* later = state + Subgroup::state_index(Model::variables, Subgroup::prefetched_neurons, 0);
-    constexpr std::size_t size = padded(vectors * lanes) * Model::variables;
+    constexpr std::size_t known = padded(vectors * lanes) * Model::variables;
 #pragma GCC unroll 16
-    for (std::size_t i = 0; i < size; i += max_doubles) prefetch(later + i);
+    for (std::size_t i = 0; i < known; i += max_doubles) prefetch_after(state + i, 1);
+    prefetch_after(state + known, padded(vectors * lanes) * subgroup.lines - known);
   }
 
   const V limit = hn::Set(d, input.network.limit);
@@ -201,8 +222,8 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, c
     const V step = hn::Set(d, input.rows[row].step);
 #pragma GCC unroll 2
     for (std::size_t vector = 0; vector < vectors; ++vector) {
-      const std::size_t first = first_neuron + vector * lanes;
-      const VectorCoefficients<C> c = {coefficients, first};
+      const std::size_t first = first_neuron + vector * lanes, lane = vector * lanes % max_doubles;
+      const VectorCoefficients<C> c = {coefficients, offset + subgroup.offset_of(vector * lanes - lane), lane};
       V network_excitatory, network_inhibitory;
       take_input<kind>(input.network, input.rows[row].offset + first, used,
                        vector == 0 || (lanes == max_doubles && !has_units<kind>(input.network)), network_excitatory,
@@ -246,41 +267,43 @@ void advance_neurons(Subgroup& subgroup, const SubgroupInput& shared_input, cons
   if (static_cast<Step>(shared_input.rows[0].step) % decay_stop_steps == 0) stop_decays(subgroup);
   const OnePort input = {shared_input.ports[0], shared_input.rows};
   const std::size_t size = subgroup.size;
-  double* state = subgroup.state.data();
-  const C<Model> c(subgroup);
+  const Subgroup own = subgroup;  // The stores cannot alias a copy.
+  prefetch_after(subgroup.numbers, Model::coefficients);
+  HWY_ALIGN double constants[Model::coefficients * max_doubles];
+  const C<Model> c(subgroup, constants);
   Events events;
   std::size_t first = 0;
   if (input.rows.size() == 1) {  // Knowing that, the compiler drops the loop over steps.
     OnePort one_step = input;
     const StepRow row = input.rows[0];
     one_step.rows = {&row, 1};
-    for (; first + lanes <= size; first += lanes)
-      advance_vectors<Model, kind, 1>(c, state, one_step, first, lanes, events);
+    constexpr std::size_t vectors = std::min(together, max_doubles / lanes);
+    for (; first + vectors * lanes <= size; first += vectors * lanes)
+      advance_vectors<Model, kind, vectors>(c, own, one_step, first, lanes, events);
   }
   for (; first + together * lanes <= size; first += together * lanes)
-    advance_vectors<Model, kind, together>(c, state, input, first, lanes, events);
+    advance_vectors<Model, kind, together>(c, own, input, first, lanes, events);
   for (; first < size; first += lanes)
-    advance_vectors<Model, kind, 1>(c, state, input, first, std::min(lanes, size - first), events);
+    advance_vectors<Model, kind, 1>(c, own, input, first, std::min(lanes, size - first), events);
   events.report(input.rows, output);
 }
 
-/// A port's coefficients for one vector of neurons.
+/// The coefficients of one vector of neurons with ports, or those of one port.
 struct PortCoefficients {
-  HWY_INLINE V operator[](std::size_t index) const { return hn::Load(d, views[index].at(neuron)); }
+  HWY_INLINE V operator[](std::size_t index) const { return hn::Load(d, views[index].at(offset)); }
 
-  const SubgroupValues::View* views;
-  std::size_t neuron;
+  const View* views;
+  std::size_t offset;
 };
 
 /// Takes a vector of `used` neurons through all steps. Their ports may be too many for the registers, so
 /// those variables stay in the first-level cache.
 template <class Model>
-HWY_INLINE void advance_vector_with_ports(Subgroup& subgroup, const VaryingCoefficients<Model>& coefficients,
-                                          const SubgroupValues::View* port_views, const SubgroupInput& input,
+HWY_INLINE void advance_vector_with_ports(Subgroup& subgroup, const View* views, const SubgroupInput& input,
                                           std::size_t first, std::size_t used, Events& events) {
   using EachPort = typename Model::EachPort;
   double* const state = &subgroup.at(first, 0);
-  const VectorCoefficients<VaryingCoefficients<Model>> c = {coefficients, first};
+  const PortCoefficients c = {views, subgroup.offset_of(first)};
   Variables<Model, D> x;
   for (std::size_t index = 0; index < x.size(); ++index) x[index] = hn::Load(d, state + index * max_doubles);
   const double* currents = input.ports[0].drive.current;
@@ -292,7 +315,7 @@ HWY_INLINE void advance_vector_with_ports(Subgroup& subgroup, const VaryingCoeff
     Mask exact = hn::FirstN(d, lanes);
     const auto each_port = [&](auto advance_port) SPIKEMUX_INLINE_LAMBDA {
       double* own = state + Model::variables * max_doubles;
-      PortCoefficients own_coefficients = {port_views, first};
+      PortCoefficients own_coefficients = {views + Model::coefficients, c.offset};
       for (const PortInput& port : input.ports) {
         V excitatory, inhibitory;
         take_input<Input::any>(port.network, cell, used, true, excitatory, inhibitory);
@@ -323,16 +346,16 @@ template <class Model>
 void advance_neurons_with_ports(Subgroup& subgroup, const SubgroupInput& input,
                                 const SubgroupOutput& output) {
   if (static_cast<Step>(input.rows[0].step) % decay_stop_steps == 0) stop_decays(subgroup);
-  const VaryingCoefficients<Model> c(subgroup);
-  SubgroupValues::View port_views[most_ports * Model::EachPort::coefficients];
-  for (std::size_t index = Model::coefficients; index < subgroup.varying.size(); ++index)
-    port_views[index - Model::coefficients] = subgroup.varying[index].view();
+  constexpr std::size_t most = Model::coefficients + most_ports * Model::EachPort::coefficients;
+  View views[most];
+  HWY_ALIGN double constants[most * max_doubles];
+  view_coefficients(subgroup, {views, subgroup.coefficients}, constants);
   Events events;
   std::size_t first = 0;
   for (; first + lanes <= subgroup.size; first += lanes)
-    advance_vector_with_ports(subgroup, c, port_views, input, first, lanes, events);
+    advance_vector_with_ports<Model>(subgroup, views, input, first, lanes, events);
   if (first < subgroup.size)
-    advance_vector_with_ports(subgroup, c, port_views, input, first, subgroup.size - first, events);
+    advance_vector_with_ports<Model>(subgroup, views, input, first, subgroup.size - first, events);
   events.report(input.rows, output);
 }
 
@@ -383,7 +406,7 @@ constexpr Kernels kernels_of = {advance_usual_neurons<Model>,
                                 advance_neurons<Model, VaryingCoefficients, Input::any>};
 template <class Model>
 requires has_ports<Model>
-constexpr Kernels kernels_of<Model> = {nullptr, nullptr, advance_neurons_with_ports<Model>};
+constexpr Kernels kernels_of<Model> = {advance_neurons_with_ports<Model>, advance_neurons_with_ports<Model>, advance_neurons_with_ports<Model>};
 template <>
 constexpr Kernels kernels_of<ParrotNeuron> = {advance_parrots, advance_parrots, advance_parrots};
 
@@ -399,7 +422,7 @@ struct Undivided : Model {
 template <class Model>
 const Kernels& kernels_for(const Subgroup& subgroup) {
   if constexpr (requires { Model::substeps; }) {
-    if (subgroup.shared[Model::substeps] == 1) return kernels_of<Undivided<Model>>;
+    if (subgroup.numbers[Model::substeps] == 1) return kernels_of<Undivided<Model>>;
   }
   return kernels_of<Model>;
 }
@@ -410,7 +433,8 @@ SubgroupKernel choose_kernel(const Subgroup& subgroup, const Drive::Rows& drive)
   static constexpr auto by_model =
       for_each_neuron_model([](auto model) { return kernels_for<decltype(model)>; });
   const Kernels& kernels = by_model[subgroup.shape.model->number](subgroup);
-  if (!subgroup.varying.empty()) return kernels.varying;
+  const std::size_t varying = subgroup.lines - subgroup.variables;
+  if (varying > 1 || (varying == 1 && !subgroup.varies(coefficient::bias))) return kernels.varying;
   const bool has_sums =
       drive.excitatory != nullptr || drive.inhibitory != nullptr || drive.current != nullptr;
   return drive.counts != nullptr && !has_sums ? kernels.only_counts : kernels.shared;
@@ -425,48 +449,42 @@ namespace {
 
 HWY_EXPORT(choose_kernel);
 
-SubgroupValues values_of(std::span<const NeuronSetup> neurons, std::size_t index) {
-  std::array<double, max_subgroup_size> values;
-  for (std::size_t i = 0; i < neurons.size(); ++i) values[i] = neurons[i].coefficients[index];
-  return SubgroupValues({values.data(), neurons.size()});
-}
-
 }  // namespace
 
-Subgroup::Subgroup(NeuronShape neuron_shape, std::span<const NeuronSetup> neurons)
+Subgroup::Subgroup(NeuronShape neuron_shape, std::span<const NeuronSetup> neurons,
+                   std::vector<double>& storage)
     : shape(neuron_shape),
-      variables(shape.variables()),
       size(neurons.size()),
-      state(padded(size) * variables),
-      shared(neurons.front().coefficients) {
-  if (variables == 0) return;
-  for (std::size_t i = 0; i < size; ++i) {
-    for (std::size_t index = 0; index < variables; ++index) at(i, index) = neurons[i].state[index];
+      variables(shape.variables()),
+      coefficients(shape.coefficients()),
+      lines(variables) {
+  constexpr double nan = std::numeric_limits<double>::quiet_NaN();
+  std::vector<double> common = neurons.front().coefficients;
+  for (const NeuronSetup& neuron : neurons) {
+    for (std::size_t index = 0; index < coefficients; ++index) {
+      if (neuron.coefficients[index] != common[index]) common[index] = nan;
+    }
   }
-  // The padding never fires.
-  for (std::size_t i = size; i < padded(size); ++i)
-    at(i, variable::potential) = std::numeric_limits<double>::quiet_NaN();
+  lines += std::ranges::count_if(common, [](double value) { return std::isnan(value); });
+  storage.resize(storage.size() + number_count());
+  numbers = storage.data() + storage.size() - number_count();
+  std::ranges::copy(common, numbers);
 
-  const auto agrees = [&](const NeuronSetup& neuron) {
-    static_assert(coefficient::bias == 0);
-    return std::equal(shared.begin() + 1, shared.end(), neuron.coefficients.begin() + 1);
-  };
-  if (!shape.model->has_ports() && std::ranges::all_of(neurons, agrees)) {
-    bias = values_of(neurons, coefficient::bias);
-    return;
+  for (std::size_t i = 0; variables > 0 && i < padded(size); ++i) {
+    const NeuronSetup& neuron = neurons[i < size ? i : 0];
+    for (std::size_t index = 0; i < size && index < variables; ++index) at(i, index) = neuron.state[index];
+    if (i >= size) at(i, variable::potential) = nan;  // The padding never fires.
+    for (std::size_t index = 0, line = variables; line < lines; ++index) {
+      if (varies(index)) at(i, line++) = neuron.coefficients[index];
+    }
   }
-  for (std::size_t index = 0; index < shared.size(); ++index) varying.push_back(values_of(neurons, index));
 }
 
 double Subgroup::coefficient_of(std::size_t neuron, std::size_t index) const {
-  if (!varying.empty()) return *varying[index].view().at(neuron);
-  return index == coefficient::bias ? *bias.view().at(neuron) : shared[index];
-}
-
-std::size_t Subgroup::bytes() const {
-  std::size_t bytes = state.bytes() + bias.bytes() + shared.size() * sizeof(double);
-  for (const SubgroupValues& values : varying) bytes += sizeof values + values.bytes();
-  return bytes;
+  if (!varies(index)) return numbers[index];
+  std::size_t line = variables;
+  while (index-- > 0) line += varies(index) ? 1 : 0;
+  return at(neuron, line);
 }
 
 SubgroupKernel kernel_for(const Subgroup& subgroup, const Drive::Rows& drive) {

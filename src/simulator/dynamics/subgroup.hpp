@@ -1,6 +1,8 @@
 // Neighbouring neurons of one shape within a NeuronGroup, and the vector code that takes them through steps.
 #pragma once
 
+#include <cmath>
+
 #include "simulator/dynamics/drive.hpp"
 #include "simulator/dynamics/input_rows.hpp"
 #include "simulator/dynamics/subgroup_values.hpp"
@@ -9,41 +11,39 @@
 
 namespace spikemux::sim {
 
+/// Its numbers follow those of the subgroup before it, so a group is read from memory as one stream. First
+/// come the coefficients, with NaN for each that varies. Then comes a block for every max_doubles neurons,
+/// with a line for each variable and each varying coefficient.
 struct Subgroup {
-  Subgroup(NeuronShape neuron_shape, std::span<const NeuronSetup> neurons);
+  /// Appends its numbers to `storage`. The owner points `numbers` at them once they move no more.
+  Subgroup(NeuronShape neuron_shape, std::span<const NeuronSetup> neurons, std::vector<double>& storage);
 
-  /// The state is stored in blocks of max_doubles neurons, variable by variable, so it is read as one stream.
-  static constexpr std::size_t state_index(std::size_t variables, std::size_t neuron, std::size_t variable) {
-    return (neuron / max_doubles * variables + variable) * max_doubles + neuron % max_doubles;
+  /// A kernel asks for the numbers so far ahead, since delivery usually drives them out of the core's caches.
+  static constexpr std::size_t prefetched_numbers = 256;
+
+  std::size_t number_count() const { return padded(coefficients) + padded(size) * lines; }
+  double* blocks() const { return numbers + padded(coefficients); }
+  /// Of a neuron's first variable among the blocks.
+  std::size_t offset_of(std::size_t neuron) const {
+    return neuron / max_doubles * lines * max_doubles + neuron % max_doubles;
   }
-  double& at(std::size_t neuron, std::size_t index) { return state[state_index(variables, neuron, index)]; }
-  double at(std::size_t neuron, std::size_t index) const {
-    return state[state_index(variables, neuron, index)];
+  double& at(std::size_t neuron, std::size_t line) const {
+    return blocks()[offset_of(neuron) + line * max_doubles];
   }
+  bool varies(std::size_t index) const { return std::isnan(numbers[index]); }
   double coefficient_of(std::size_t neuron, std::size_t index) const;
   double read(std::size_t neuron, const Recordable& what) const {
     return shape.read(
         what, [&](std::size_t index) { return at(neuron, index); },
         [&](std::size_t index) { return coefficient_of(neuron, index); });
   }
-  std::size_t bytes() const;
-
-  /// A kernel asks for the state of the neurons so far ahead ...
-  static constexpr std::size_t prefetched_neurons = 32;
-  /// ... and this for that of the first.
-  void prefetch_start() const {
-    const std::size_t end = std::min(state.size(), prefetched_neurons * variables);
-    for (std::size_t i = 0; i < end; i += max_doubles) prefetch(&state[i]);
-  }
 
   NeuronShape shape;
-  std::size_t variables;
   std::size_t size;
-  LargeArray<double> state;
-  SubgroupValues bias;
-  std::vector<double> shared;  ///< The first neuron's coefficients.
-  /// All coefficients. Empty if the neurons differ in the bias at most, unless their model has ports.
-  std::vector<SubgroupValues> varying;
+  std::size_t variables;
+  std::size_t coefficients;
+  std::size_t lines;  ///< Of a block.
+  double* numbers = nullptr;
 };
 
 /// Where a step's input from other neurons is, and the step's number.
