@@ -37,6 +37,28 @@ class CountRows {
     return true;
   }
 
+  bool holds(Interval steps) const {
+    return steps.first / block_steps >= first_ && steps.last / block_steps < end_;
+  }
+
+  /// The rows of `steps`, which must fit. What it lacks is drawn into `scratch`, and only the last block is
+  /// kept. So a large network's counts do not go to memory and back.
+  template <class Draw>
+  const std::uint8_t* pass_through(Interval steps, std::uint8_t* scratch, Draw draw) {
+    const std::uint32_t first = steps.first / block_steps, last = steps.last / block_steps;
+    const std::size_t block_bytes = block_steps * stride_;
+    std::uint32_t block = first;
+    if (holds({steps.first, steps.first})) {
+      std::memcpy(scratch, row(first * block_steps), (end_ - first) * block_bytes);
+      block = end_;
+    }
+    for (; block <= last; ++block) draw(block, scratch + (block - first) * block_bytes);
+    std::memcpy(cells_.data(), scratch + (last - first) * block_bytes, block_bytes);
+    first_ = last;
+    end_ = last + 1;
+    return scratch + steps.first % block_steps * stride_;
+  }
+
   /// The rows of later steps follow it.
   std::uint8_t* row(Step step) { return &cells_[(step - first_ * block_steps) * stride_]; }
   std::size_t bytes() const { return cells_.bytes(); }

@@ -163,7 +163,7 @@ void Drive::single_out_background(std::size_t neurons, Step interval_steps) {
   background_counts_ = CountRows(stride_, background_blocks(interval_steps));
 }
 
-Drive::Rows Drive::rows(Interval steps) {
+Drive::Rows Drive::rows(Interval steps, Scratch* scratch) {
   const std::uint32_t block = steps.first / block_steps;
   Step last = steps.first + std::min(steps.last - steps.first, most_steps - 1);
   const auto end_before = [&](std::uint64_t end_block) {
@@ -179,15 +179,25 @@ Drive::Rows Drive::rows(Interval steps) {
     if (active_ && sums_[0].size() > 0) rows.excitatory = &sums_[0][row];
     if (active_ && sums_[1].size() > 0) rows.inhibitory = &sums_[1][row];
   }
-  if (background_ && next_arrival(*background_, steps.first) <= last) {
+  if (background_ && (background_counts_.holds({steps.first, last}) || next_arrival(*background_, steps.first) <= last)) {
     end_before(block + background_counts_.capacity());
-    while (draw_background(block, last / block_steps)) {
-    }
-    rows.counts = background_counts_.row(steps.first);
+    rows.counts = background_rows({steps.first, last}, scratch);
     rows.weights = background_->weights[0].view();
   }
   rows.steps = last - steps.first + 1;
   return rows;
+}
+
+const std::uint8_t* Drive::background_rows(Interval steps, Scratch* scratch) {
+  const std::uint32_t first = steps.first / block_steps, last = steps.last / block_steps;
+  if (scratch != nullptr && first < last && !background_counts_.holds(steps)) {
+    return background_counts_.pass_through(steps, scratch->data(), [&](std::uint32_t block, std::uint8_t* rows) {
+      count_poisson(*background_, block, rows, stride_);
+    });
+  }
+  while (draw_background(first, last)) {
+  }
+  return background_counts_.row(steps.first);
 }
 
 bool Drive::draw_ahead(Step step) {

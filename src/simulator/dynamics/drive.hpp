@@ -38,8 +38,12 @@ class Drive {
 
   Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, Port port);
 
-  /// For the first of `steps` and as many more as it can, up to most_steps. Valid until the next call.
-  Rows rows(Interval steps);
+  /// Room for the background's counts, which all subgroups use in turn.
+  using Scratch = std::array<std::uint8_t, CountRows::blocks_for(most_steps) * block_steps * (max_subgroup_size + max_doubles)>;
+
+  /// For the first of `steps` and as many more as it can, up to most_steps. Valid until the next call. Give
+  /// it `scratch` only if all of them will be used.
+  Rows rows(Interval steps, Scratch* scratch);
   /// Draws one block of what rows() will need from `step` on. False if there is no room for more.
   bool draw_ahead(Step step);
 
@@ -83,6 +87,7 @@ class Drive {
   void add_feed(const Model& model, PoissonTables& tables, std::uint32_t index);
   void add_spikes(Feed feed, StimulusSynapses synapses);
   void single_out_background(std::size_t neurons, Step interval_steps);
+  const std::uint8_t* background_rows(Interval steps, Scratch* scratch);
   bool draw_background(std::uint32_t first_block, std::uint32_t last_block);
   bool prepare_sums(Step step) { return step / block_steps != block_ && fill(step / block_steps); }
   bool fill(std::uint32_t block);

@@ -169,12 +169,13 @@ class NeuronGroup::Impl {
 
   void update(Part& part, Interval interval, std::span<const InputRows> input, const SubgroupOutput& output) {
     const std::span ports(port_inputs_.data(), part.subgroup.shape.ports);
+    alignas(64) Drive::Scratch scratch;  // On the stack, it stays in the worker's cache.
     for (std::span<const StepRow> rest = rows_; !rest.empty();) {
       const Step first = interval.last + 1 - rest.size();
       const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
       Interval steps = {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})};
       for (Port port = 0; port < ports.size(); ++port) {
-        ports[port] = {input[port].from(part.first), drives_[part.first_drive + port].rows(steps)};
+        ports[port] = {input[port].from(part.first), drives_[part.first_drive + port].rows(steps, ports.size() == 1 ? &scratch : nullptr)};
         steps.last = first + ports[port].drive.steps - 1;
       }
       kernel_for(part.subgroup, ports[0].drive)(part.subgroup, {rest.first(steps.steps()), ports}, output);
