@@ -6,8 +6,13 @@
 
 #include "simulator/dynamics/poisson.hpp"
 #include "spikemux/large_array.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
+
+inline void prefetch_range(const void* start, std::size_t bytes) {
+  for (std::size_t i = 0; i < bytes; i += line_bytes) prefetch(static_cast<const std::byte*>(start) + i);
+}
 
 class CountRows {
  public:
@@ -57,6 +62,12 @@ class CountRows {
     first_ = last;
     end_ = last + 1;
     return scratch + steps.first % block_steps * stride_;
+  }
+
+  /// Asks for what it holds of `steps`, or else for the block that it will keep.
+  void prefetch_for(Interval steps) {
+    if (holds(steps)) return prefetch_range(row(steps.first), steps.steps() * stride_);
+    prefetch_range(cells_.data(), block_steps * stride_);
   }
 
   /// The rows of later steps follow it.

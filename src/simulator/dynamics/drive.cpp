@@ -179,7 +179,8 @@ Drive::Rows Drive::rows(Interval steps, Scratch* scratch) {
     if (active_ && sums_[0].size() > 0) rows.excitatory = &sums_[0][row];
     if (active_ && sums_[1].size() > 0) rows.inhibitory = &sums_[1][row];
   }
-  if (background_ && (background_counts_.holds({steps.first, last}) || next_arrival(*background_, steps.first) <= last)) {
+  if (background_ &&
+      (background_counts_.holds({steps.first, last}) || next_arrival(*background_, steps.first) <= last)) {
     end_before(block + background_counts_.capacity());
     rows.counts = background_rows({steps.first, last}, scratch);
     rows.weights = background_->weights[0].view();
@@ -191,13 +192,20 @@ Drive::Rows Drive::rows(Interval steps, Scratch* scratch) {
 const std::uint8_t* Drive::background_rows(Interval steps, Scratch* scratch) {
   const std::uint32_t first = steps.first / block_steps, last = steps.last / block_steps;
   if (scratch != nullptr && first < last && !background_counts_.holds(steps)) {
-    return background_counts_.pass_through(steps, scratch->data(), [&](std::uint32_t block, std::uint8_t* rows) {
-      count_poisson(*background_, block, rows, stride_);
-    });
+    return background_counts_.pass_through(
+        steps, scratch->data(),
+        [&](std::uint32_t block, std::uint8_t* rows) { count_poisson(*background_, block, rows, stride_); });
   }
   while (draw_background(first, last)) {
   }
   return background_counts_.row(steps.first);
+}
+
+void Drive::prefetch_for(Interval steps) {
+  if (!background_) return;
+  prefetch(background_->weights[0].view().values);
+  background_counts_.prefetch_for(steps);
+  if (!background_counts_.holds(steps)) prefetch_range(neurons_.data(), background_->size * sizeof(SourceId));
 }
 
 bool Drive::draw_ahead(Step step) {

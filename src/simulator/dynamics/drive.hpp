@@ -39,11 +39,14 @@ class Drive {
   Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, Port port);
 
   /// Room for the background's counts, which all subgroups use in turn.
-  using Scratch = std::array<std::uint8_t, CountRows::blocks_for(most_steps) * block_steps * (max_subgroup_size + max_doubles)>;
+  using Scratch = std::array<std::uint8_t, CountRows::blocks_for(most_steps) *
+                                               block_steps*(max_subgroup_size + max_doubles)>;
 
   /// For the first of `steps` and as many more as it can, up to most_steps. Valid until the next call. Give
   /// it `scratch` only if all of them will be used.
   Rows rows(Interval steps, Scratch* scratch);
+  /// Asks memory for what rows() will need of the background.
+  void prefetch_for(Interval steps);
   /// Draws one block of what rows() will need from `step` on. False if there is no room for more.
   bool draw_ahead(Step step);
 

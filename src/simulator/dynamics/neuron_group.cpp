@@ -75,7 +75,8 @@ class NeuronGroup::Impl {
     numbers_ = LargeArray<double>(numbers.size(), RaggedEnd::thrifty);
     std::ranges::copy(numbers, numbers_.begin());
     double* next = numbers_.data();
-    for (Part& part : parts_) part.subgroup.numbers = std::exchange(next, next + part.subgroup.number_count());
+    for (Part& part : parts_)
+      part.subgroup.numbers = std::exchange(next, next + part.subgroup.number_count());
     parts_.shrink_to_fit();
     drives_.shrink_to_fit();
     inherited_.assign(ports, InheritedInput(neurons_.size()));
@@ -162,7 +163,12 @@ class NeuronGroup::Impl {
     for (std::size_t i = 0; i < std::min(numbers_.size(), Subgroup::prefetched_numbers); i += max_doubles)
       prefetch(&numbers_[i]);
     Spike overflow;
-    for (Part& part : parts_) update(part, interval, input, {&neurons_[part.first], fired, overflow});
+    for (Part& part : parts_) {
+      const std::size_t next_drive = part.first_drive + part.subgroup.shape.ports;
+      if (next_drive < drives_.size()) drives_[next_drive].prefetch_for(interval);
+      if (next_drive + 1 < drives_.size()) prefetch_range(&drives_[next_drive + 1], sizeof(Drive));
+      update(part, interval, input, {&neurons_[part.first], fired, overflow});
+    }
     drawn_ahead_ = 0;
     return overflow;
   }
@@ -175,7 +181,8 @@ class NeuronGroup::Impl {
       const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
       Interval steps = {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})};
       for (Port port = 0; port < ports.size(); ++port) {
-        ports[port] = {input[port].from(part.first), drives_[part.first_drive + port].rows(steps, ports.size() == 1 ? &scratch : nullptr)};
+        ports[port] = {input[port].from(part.first),
+                       drives_[part.first_drive + port].rows(steps, ports.size() == 1 ? &scratch : nullptr)};
         steps.last = first + ports[port].drive.steps - 1;
       }
       kernel_for(part.subgroup, ports[0].drive)(part.subgroup, {rest.first(steps.steps()), ports}, output);
@@ -190,7 +197,7 @@ class NeuronGroup::Impl {
   PoissonTables poisson_tables_;
   std::vector<InheritedInput> inherited_;  ///< By port.
   std::vector<Part> parts_;
-  LargeArray<double> numbers_;  ///< Of all subgroups.
+  LargeArray<double> numbers_;          ///< Of all subgroups.
   std::vector<Drive> drives_;           ///< By part, and then by port.
   std::vector<PortInput> port_inputs_;  ///< Of the part that is being updated.
   std::vector<StepRow> rows_;           ///< Of the interval's steps.

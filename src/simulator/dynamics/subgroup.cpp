@@ -19,8 +19,8 @@ using V = hn::Vec<D>;
 using Mask = hn::Mask<D>;
 constexpr D d;
 constexpr std::size_t lanes = hn::MaxLanes(d);
-/// So many vectors go through the steps side by side, since each step waits for the one before. With AVX2 they
-/// share one block's addresses.
+/// So many vectors go through the steps side by side, since each step waits for the one before. With AVX2
+/// they share one block's addresses.
 constexpr std::size_t together = lanes < 4 && HWY_ARCH_X86 ? 1 : 2;
 /// How far ahead each row of input is fetched.
 constexpr std::size_t prefetch_bytes = 256;
@@ -87,7 +87,8 @@ HWY_INLINE void prefetch_after(const double* numbers, std::size_t count) {
 HWY_INLINE V load_cells(const double* cells) { return hn::LoadU(d, cells); }
 /// Into the low bits of each lane.
 HWY_INLINE V load_cells(const std::uint32_t* cells) {
-  return hn::BitCast(d, hn::PromoteTo(hn::RebindToUnsigned<D>(), hn::LoadU(hn::Rebind<std::uint32_t, D>(), cells)));
+  return hn::BitCast(
+      d, hn::PromoteTo(hn::RebindToUnsigned<D>(), hn::LoadU(hn::Rebind<std::uint32_t, D>(), cells)));
 }
 
 /// Reads and zeroes the first `used` cells of a vector. The others belong to the next subgroup.
@@ -223,11 +224,12 @@ HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup,
 #pragma GCC unroll 2
     for (std::size_t vector = 0; vector < vectors; ++vector) {
       const std::size_t first = first_neuron + vector * lanes, lane = vector * lanes % max_doubles;
-      const VectorCoefficients<C> c = {coefficients, offset + subgroup.offset_of(vector * lanes - lane), lane};
+      const VectorCoefficients<C> c = {coefficients, offset + subgroup.offset_of(vector * lanes - lane),
+                                       lane};
       V network_excitatory, network_inhibitory;
       take_input<kind>(input.network, input.rows[row].offset + first, used,
-                       vector == 0 || (lanes == max_doubles && !has_units<kind>(input.network)), network_excitatory,
-                       network_inhibitory);
+                       vector == 0 || (lanes == max_doubles && !has_units<kind>(input.network)),
+                       network_excitatory, network_inhibitory);
       V excitatory = network_excitatory, inhibitory = network_inhibitory;
       add_drive<any_drive>(input.drive, row, first, excitatory, inhibitory);
       const bool has_current = any_drive && input.drive.current != nullptr;
@@ -406,7 +408,8 @@ constexpr Kernels kernels_of = {advance_usual_neurons<Model>,
                                 advance_neurons<Model, VaryingCoefficients, Input::any>};
 template <class Model>
 requires has_ports<Model>
-constexpr Kernels kernels_of<Model> = {advance_neurons_with_ports<Model>, advance_neurons_with_ports<Model>, advance_neurons_with_ports<Model>};
+constexpr Kernels kernels_of<Model> = {advance_neurons_with_ports<Model>, advance_neurons_with_ports<Model>,
+                                       advance_neurons_with_ports<Model>};
 template <>
 constexpr Kernels kernels_of<ParrotNeuron> = {advance_parrots, advance_parrots, advance_parrots};
 

@@ -61,9 +61,8 @@ HWY_INLINE Words swapped_upper_halves(Words words, Words factor) {
 /// All rounds with words in all lanes, which takes a fifth fewer instructions and half the registers. The
 /// lanes of w0 and w2 are always swapped against those of w1 and w3.
 HWY_INLINE void philox_in_words(std::uint64_t key, Words& w0, Words& w1, Words& w2, Words& w3) {
-  const auto all = [](std::uint64_t word) HWY_ATTR {
-    return hn::Set(hn::DFromV<Words>(), static_cast<std::uint32_t>(word));
-  };
+  const auto all = [](std::uint64_t word)
+                       HWY_ATTR { return hn::Set(hn::DFromV<Words>(), static_cast<std::uint32_t>(word)); };
   w0 = swap_middle(w0);
   w2 = swap_middle(w2);
 #pragma GCC unroll 16
