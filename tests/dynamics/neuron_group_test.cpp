@@ -289,6 +289,27 @@ TEST(NeuronGroup, ReportsTheFirstInputAtTheLimit) {
   });
 }
 
+TEST(NeuronGroup, ReportsCountedInputOnlyWhereItReachesTheLimit) {
+  const Model model = model_of(population("a", 21, "iaf_psc_exp") + poisson("a", 1000));
+  constexpr std::size_t stride = 32;
+  constexpr Step steps = 3;
+  for_every_vector_target([&] {
+    for (const double units_at_limit : {0x1p32 - 1, 0x1p32}) {
+      std::vector<std::uint32_t> excitatory(steps * stride), inhibitory(steps * stride);
+      inhibitory[stride + 13] = ~0U;
+      const InputRows input = {.stride = stride,
+                               .rows = steps,
+                               .limit = units_at_limit / 4,
+                               .excitatory_units = excitatory.data(),
+                               .inhibitory_units = inhibitory.data(),
+                               .unit = 0.25};
+      std::vector<Spike> fired;
+      const Spike overflow = NeuronGroup(model, all_neurons(model)).update({1, steps}, {&input, 1}, fired);
+      EXPECT_EQ(overflow, (units_at_limit < 0x1p32 ? Spike{2, 13} : Spike{}));
+    }
+  });
+}
+
 TEST(NeuronGroup, SilentNeuronsNeitherTurnDenormalNorReachAThresholdAtRest) {
   const Model model = model_of(
       population("a", 1, "iaf_psc_alpha", "tau_m = 1, tau_syn_in = 1, V_th = -70, V_reset = -80, V_m = -75") +
