@@ -59,6 +59,12 @@ def test_a_call_gives_nests_value_or_nests_error(call):
         ("a.set(I_e={0: 1.0, 1: 2.0, 2: 3.0})", "go by label"),
         ("nest.Connect(a, b, syn_spec={'delay': 7000.0})", "a delay of 7000"),
         ("nest.Connect([1], [1], {'rule': 'one_to_one', 'allow_autapses': False})", "which NEST ignores"),
+        (
+            "nest.ResetKernel(); nest.local_num_threads = 2; n = nest.Create('iaf_psc_exp', 2); "
+            "g = nest.Create('poisson_generator'); nest.CopyModel('static_synapse', 'own'); "
+            "nest.Connect(g, n[0], syn_spec='own'); nest.Connect(g, n[1])",
+            "different synapse models",
+        ),
         ("nest.GetConnections().disconnect()", "disconnect"),
         ("nest.ResetKernel(); nest.set(resolution=0.0625, tics_per_ms=1024)", "tics_per_ms"),
         ("nest.NESTErrors.BadDelay", "BadDelay"),
@@ -69,6 +75,15 @@ def test_what_only_nest_takes_is_a_refusal_that_cannot_be_swallowed(call, named)
         result_of(call, spikemux.nest)
     assert not isinstance(caught.value, spikemux.nest.NESTError)
     assert list(refusals) == [str(caught.value)]
+
+
+def test_connect_takes_a_sorted_tables_columns_by_position():
+    pandas, nest = pytest.importorskip("pandas"), spikemux.nest
+    table = pandas.DataFrame({"ids": [1, 2, 3], "w": [3.0, 1.0, 2.0]}).sort_values("w")
+    nest.Create("iaf_psc_exp", 3)
+    nest.Connect(table.ids, table.ids, "one_to_one", {"weight": table.w})
+    made = nest.GetConnections()
+    assert dict(zip(made.source, made.weight, strict=True)) == {1: 3.0, 2: 1.0, 3: 2.0}
 
 
 def test_collections_of_other_models_differ_although_their_ids_agree():

@@ -15,6 +15,7 @@ from ..nest_rules.synapses import connection_obstacle, synapse_rules
 from . import ports
 from .catalog import Catalog, NestModel
 from .conn_spec import check_sizes, connects_nothing
+from .conversion import without_labels
 from .devices import Devices, recordables
 from .errors import NESTError, WrongType, script_line, unaccessed, unsupported
 from .links import Link, Piece
@@ -103,7 +104,9 @@ class Connector:
         common = synapse_rules()[synapse.original].common
         for key in given.keys() & common:
             raise NESTError(f"all connections of {synapse.name} share {key}; use SetDefaults or CopyModel")
-        values = synapse.defaults | synapse.checked(given)
+        values = synapse.defaults | synapse.checked(
+            {key: without_labels(each) for key, each in given.items()}
+        )
         return synapse, {
             key: values[key] for key in values if key not in synapse.rules.fixed and key not in common
         }
@@ -231,8 +234,11 @@ class Connector:
     def _note_driving(self, links: list[Link]) -> None:
         for link in links:
             for node in self._nodes.present(link.sources).tolist():
-                if self._synapse_of.setdefault(node, link.synapse) is not link.synapse:
-                    raise NESTError(f"all connections of generator {node} must have the same synapse model")
+                if self._synapse_of.setdefault(node, link.synapse) is link.synapse:
+                    continue
+                if self._settings.values["local_num_threads"] > 1:  # NEST minds it only within a thread.
+                    raise unsupported(f"connections of generator {node} with different synapse models")
+                raise NESTError(f"all connections of generator {node} must have the same synapse model")
 
     def _note_metered(self, links: list[Link]) -> None:
         for link in links:

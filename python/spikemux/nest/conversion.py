@@ -38,6 +38,11 @@ def by_position(value: Any) -> Any:
     return np.asarray(value) if hasattr(value, "__array__") else list(value)
 
 
+def without_labels(value: Any) -> Any:
+    """For a Series of pandas where NEST goes by position."""
+    return value.reset_index(drop=True) if hasattr(value, "iloc") else value
+
+
 def converted(key: str, value: Any, default: Any, is_signed: bool = False) -> Any:
     """A flag or a number may also be an array of them, and a float a Parameter that varies."""
     if isinstance(default, str):
