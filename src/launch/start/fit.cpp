@@ -9,11 +9,14 @@
 #include "launch/system/cores.hpp"
 #include "launch/system/limits.hpp"
 #include "simulator/engine/plan.hpp"
+#include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::launch {
 namespace {
 
-constexpr std::uint64_t least_neurons_per_thread = 1000;
+constexpr double least_neurons_per_thread = 1000;
+/// At a usual rate, so many synapses take as long as one neuron.
+constexpr double synapses_per_neuron = 500;
 constexpr double typical_rate_hz = 5;
 /// Limits on a rank's memory with --shares auto: against an equal share's, and against its part of the
 /// machine's.
@@ -49,9 +52,12 @@ double largest_peak_rss(const sim::Model& model, const Settings& settings, const
 }  // namespace
 
 Thread default_threads(const sim::Model& model, Rank processes, const Group& group) {
-  const std::uint64_t worthwhile = model.neurons() / processes / least_neurons_per_thread;
+  auto neurons = static_cast<double>(model.neurons());
+  for (const sim::Projection& projection : model.projections)
+    neurons += sim::bounds_of(model, projection).expected_connections / synapses_per_neuron;
+  const double worthwhile = neurons / processes / least_neurons_per_thread;
   const auto by_cores =
-      static_cast<Thread>(std::clamp<std::uint64_t>(worthwhile, 1, cores_per_rank(processes, group)));
+      static_cast<Thread>(std::clamp<double>(worthwhile, 1, cores_per_rank(processes, group)));
   return std::min(group.threads.value_or(by_cores), max_threads);
 }
 
