@@ -24,18 +24,29 @@ bool fits_address(unsigned target_bits, const InputGeometry::Process& process) {
   return target_bits < 32 && target_bits + delay_bits(process) <= 32;
 }
 
-/// Short windows would make many short queues of long delays, and long ones many small tiles.
-Step window_for(Step interval_steps) {
-  constexpr Step best = 15;
-  if (interval_steps <= best) return best / interval_steps * interval_steps;
-  return divide_up(interval_steps, divide_up(interval_steps, 2 * best));
+bool fits_block(Step window_steps, std::uint32_t neurons, const InputGrid& grid,
+                const DeliveryLimits& limits) {
+  const std::size_t cells =
+      std::min(limits.block_bytes, InputGeometry::largest_block_bytes) / InputGeometry::cell_bytes(grid);
+  return std::size_t{2} * window_steps * padded_row(neurons) <= cells;
 }
 
-unsigned tile_bits_for(Step window_steps, const InputGrid& grid, std::size_t block_bytes) {
-  const std::size_t cells =
-      std::min(block_bytes, InputGeometry::largest_block_bytes) / InputGeometry::cell_bytes(grid);
+/// Short windows would make many short queues of long delays, and long ones many small tiles. A block whose
+/// window spans several intervals must outlast them, and stays in the cache only if it is its worker's only
+/// one.
+Step window_for(const InputGeometry::Process& process, const InputGrid& grid, const DeliveryLimits& limits) {
+  constexpr Step best = 15;
+  const Step interval = process.interval_steps;
+  if (interval > best) return divide_up(interval, divide_up(interval, 2 * best));
+  Step window = best / interval * interval;
+  while (window > interval && !fits_block(window, 1U << bits_for(process.neurons_per_worker), grid, limits))
+    window -= interval;
+  return window;
+}
+
+unsigned tile_bits_for(Step window_steps, const InputGrid& grid, const DeliveryLimits& limits) {
   unsigned bits = 3;
-  while (std::size_t{2} * window_steps * padded_row(2U << bits) <= cells) ++bits;
+  while (fits_block(window_steps, 2U << bits, grid, limits)) ++bits;
   return bits;
 }
 
@@ -65,8 +76,8 @@ bool InputGeometry::Process::ring_fits(const InputGrid& grid, const DeliveryLimi
 
 double InputGeometry::Process::open_queues(double delay_steps, const InputGrid& grid,
                                            const DeliveryLimits& limits) const {
-  const Step window = window_for(interval_steps);
-  const double tiles = divide_up(neurons_per_worker, 1U << tile_bits_for(window, grid, limits.block_bytes));
+  const Step window = window_for(*this, grid, limits);
+  const double tiles = divide_up(neurons_per_worker, 1U << tile_bits_for(window, grid, limits));
   return ports.mean * tiles * workers * std::ceil(delay_steps / window);
 }
 
@@ -80,13 +91,12 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
       is_direct(!shares_work && process.ring_fits(grid, limits)),
       min_delay(process.interval_steps),
       max_delay(std::max(process.longest_delay, min_delay)),
-      window_steps(is_direct ? max_delay : window_for(min_delay)),
+      window_steps(is_direct ? max_delay : window_for(process, grid, limits)),
       // The present step may lie anywhere in its window.
       window_bits(is_direct ? 0 : bits_for(divide_up(max_delay + window_steps - 1, window_steps))),
       index_bits(bits_for(process.neurons_per_worker)),
       target_bits(index_bits + (shares_work ? bits_for(process.workers) : 0)),
-      tile_bits(is_direct ? index_bits
-                          : std::min(index_bits, tile_bits_for(window_steps, grid, limits.block_bytes))),
+      tile_bits(is_direct ? index_bits : std::min(index_bits, tile_bits_for(window_steps, grid, limits))),
       tiles(first_tile(process.workers)),
       sign_cells(padded_row(std::min(process.neurons_per_worker, tile_size()))) {
   if (!fits_address(target_bits, process)) {
