@@ -9,8 +9,6 @@ namespace {
 
 /// A queue may take this many times the memory of its block. Beyond that, its writers add it up.
 constexpr std::size_t queue_allowance = 6;
-/// The share of all synapses that pass a spike in a step: 6 Hz at 0.1 ms. It only sizes the chunks.
-constexpr double usual_activity = 6e-4;
 
 QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synapses) {
   const Worker writers = geometry.shares_work ? workers : 1;

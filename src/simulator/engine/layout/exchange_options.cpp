@@ -27,10 +27,15 @@ double handover_cost(const InputGeometry::Process& process, double synapses, dou
   constexpr double most_cheap_queues = 2048;
   const double chunks = process.workers * process.open_queues(2 * mean_delay, grid, limits);
   if (!process.may_share_rows() || !affords_chunks(chunks, synapses)) return prohibitive;
-  // Where no ring fits, every delivery is queued anyway, and among a few queues any is as cheap as another.
-  const bool is_free = !process.ring_fits(grid, limits) &&
-                       process.open_queues(process.longest_delay, grid, limits) <= most_cheap_queues;
-  return is_free ? 0 : 1;
+  // Where no ring fits, every delivery is queued anyway, and only its way to another core is extra.
+  constexpr double of_queued_delivery = 0.3;
+  const bool is_queued = !process.ring_fits(grid, limits) &&
+                         process.open_queues(process.longest_delay, grid, limits) <= most_cheap_queues;
+  // In each interval a tile reads one lane of each worker, however few deliveries that holds.
+  constexpr double of_lane = 130;
+  const double lanes = process.workers * process.open_queues(1, grid, limits);
+  const double deliveries = usual_activity * std::max(1.0, synapses) * process.interval_steps;
+  return std::min(prohibitive, (is_queued ? of_queued_delivery : 1) + of_lane * lanes / deliveries);
 }
 
 }  // namespace

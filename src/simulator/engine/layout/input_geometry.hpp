@@ -21,6 +21,9 @@
 
 namespace spikemux::sim {
 
+/// The share of all synapses that pass a spike in a step: 6 Hz at 0.1 ms. Only speed depends on it.
+inline constexpr double usual_activity = 6e-4;
+
 /// A sum's place in its block.
 using Cell = std::uint32_t;
 
