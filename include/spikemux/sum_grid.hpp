@@ -84,8 +84,9 @@ class SumGrid {
   /// hold any multiple of the last quantum.
   void normalise(double* sum, std::size_t stride) const;
 
-  /// Turns `count` consecutive sums into their correctly rounded totals, in the first plane, and zeroes the
-  /// other planes. A total that is not exact is NaN or not below the limit.
+  /// Turns `count` consecutive sums into their totals, in the first plane, and zeroes the other planes. A
+  /// total is its sum rounded to twice a double's digits and then to a double, however the planes hold it.
+  /// One that is not exact is NaN or not below the limit.
   void add_up(double* sums, std::size_t count, std::size_t stride) const {
     add_up(sums, count, stride, planes());
   }

@@ -64,12 +64,22 @@ double rounded_sum(std::span<const double> terms) {
   return is_past_tie && (sum + 2 * error) - sum == 2 * error ? sum + 2 * error : sum;
 }
 
-/// For a sum of which add_plane() has left something in the planes. It zeroes those.
+/// For a sum of which add_plane() has left something in the planes. It zeroes those. The result depends on
+/// the sum's value alone.
 [[gnu::cold, gnu::noinline]] double total_with_rests(double* sum, double lost, std::size_t planes,
                                                      std::size_t stride) {
   std::vector<double> terms = {lost};
   for (std::size_t plane = 0; plane < planes; ++plane) terms.push_back(std::exchange(sum[plane * stride], 0));
-  return rounded_sum(terms);
+  const auto beyond = [&](double first, double second) {
+    std::vector<double> all = terms;
+    all.insert(all.end(), {-first, -second});
+    return rounded_sum(all);
+  };
+  const double nearest = beyond(0, 0), rest = beyond(nearest, 0);
+  if (!std::isfinite(nearest) || beyond(nearest, rest) == 0) return nearest;
+  // Records rest on adding with two doubles, in which digits beyond both do not decide a tie.
+  const double other = std::nextafter(nearest, std::copysign(HUGE_VAL, rest));
+  return other + beyond(other, 0);
 }
 
 /// The same for the only further plane: what one addition rounds away cannot change its result.

@@ -40,14 +40,19 @@ TEST(SumGrid, CarriesExactlyAndAlikeInAnyOrder) {
   }
 }
 
-TEST(SumGrid, ATinyTermDecidesATie) {
+TEST(SumGrid, OnlyDigitsWithinTwoDoublesDecideATieHoweverThePlanesHoldThem) {
   const SumGrid grid(0x1p20, 0x1p16, -126);
   for (const double sign : {1.0, -1.0}) {
-    for (const double tiny : {0.0, 0x1p-120}) {
-      std::vector<double> planes = planes_of(grid, {sign, sign * 0x1p-53, sign * tiny});
-      grid.add_up(planes.data(), 1, 1);
-      EXPECT_EQ(planes[0], sign * (tiny == 0 ? 1 : 1 + 0x1p-52));
-      EXPECT_EQ(std::ranges::count(planes, 0.0), grid.planes() - 1);
+    for (const double tiny : {0.0, 0x1p-120, 0x1p-100}) {
+      std::vector<double> dealt = planes_of(grid, {sign, sign * 0x1p-53, sign * tiny});
+      std::vector<double> whole =
+          planes_of(grid, {sign * 0x1p-53, sign * tiny, sign * 0x1p-10 * (1 + 0x1p-40)});
+      whole[0] += sign * (1 - 0x1p-10 * (1 + 0x1p-40));
+      for (std::vector<double> planes : {dealt, whole}) {
+        grid.add_up(planes.data(), 1, 1);
+        EXPECT_EQ(planes[0], sign * (tiny == 0x1p-100 ? 1 + 0x1p-52 : 1));
+        EXPECT_EQ(std::ranges::count(planes, 0.0), grid.planes() - 1);
+      }
     }
   }
 }
