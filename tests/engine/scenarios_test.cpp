@@ -333,8 +333,8 @@ TEST(Plan, SharesNoRowsWhereVeryLongDelaysWouldScatterTheQueues) {
   EXPECT_EQ(bytes(Sharing::automatic), bytes(Sharing::by_target));
 }
 
-TEST(Plan, SharesLongRowsOnlyAmongFewQueues) {
-  const auto shares_rows = [](const std::string& longest_delay_ms) {
+TEST(Plan, SharesLongRowsOnlyAmongFewQueuesAndCloseWorkers) {
+  const auto shares_rows = [](const std::string& longest_delay_ms, Worker workers = 8) {
     const Model model = model_from(R"(
       [[population]]
       name = "n"
@@ -350,13 +350,14 @@ TEST(Plan, SharesLongRowsOnlyAmongFewQueues) {
                                        longest_delay_ms + " }",
                                    100);
     const auto bytes = [&](Sharing sharing) {
-      return plan(model, 1, 8, {.threads = 8, .sharing = sharing}, 20).table_bytes;
+      return plan(model, 1, workers, {.threads = workers, .sharing = sharing}, 20).table_bytes;
     };
     EXPECT_NE(bytes(Sharing::by_source), bytes(Sharing::by_target));
     return bytes(Sharing::automatic) == bytes(Sharing::by_source);
   };
   EXPECT_TRUE(shares_rows("6.0"));
   EXPECT_FALSE(shares_rows("90.0"));
+  EXPECT_FALSE(shares_rows("12.0", 32));
 }
 
 }  // namespace

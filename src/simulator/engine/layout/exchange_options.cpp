@@ -27,8 +27,9 @@ double handover_cost(const InputGeometry::Process& process, double synapses, dou
   constexpr double most_cheap_queues = 2048;
   const double chunks = process.workers * process.open_queues(2 * mean_delay, grid, limits);
   if (!process.may_share_rows() || !affords_chunks(chunks, synapses)) return prohibitive;
-  // Where no ring fits, every delivery is queued anyway, and only its way to another core is extra.
-  constexpr double of_queued_delivery = 0.3;
+  // Where no ring fits, every delivery is queued anyway, and only a way to another cache is extra.
+  constexpr double workers_per_cache = 8;
+  const double of_queued_delivery = 0.4 * std::max(0.0, 1 - workers_per_cache / process.workers);
   const bool is_queued = !process.ring_fits(grid, limits) &&
                          process.open_queues(process.longest_delay, grid, limits) <= most_cheap_queues;
   // In each interval a tile reads one lane of each worker, however few deliveries that holds.
