@@ -122,7 +122,7 @@ void add_to_copy(const Path& folder, const Path& draft, std::span<const std::str
   const auto disk = make_system_disk();
   launch::replace_file(staged_file(folder), to_text(manifest));  // first, since it tells what to take back
   for (const std::string& name : names) {
-    disk->open(draft / name)->sync();
+    launch::sync_file(draft / name);
     disk->rename(draft / name, copy / name);
   }
   disk->sync_folder(copy);

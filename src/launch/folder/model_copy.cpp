@@ -8,6 +8,7 @@
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/folder/spares.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/recordings.hpp"
@@ -23,7 +24,7 @@ void remove_tree(const Path& path) {
 
 void sync_files(const Path& folder) {
   const auto disk = make_system_disk();
-  for (const std::string& name : disk->list(folder)) disk->open(folder / name)->sync();
+  for (const std::string& name : disk->list(folder)) sync_file(folder / name);
   disk->sync_folder(folder);
 }
 

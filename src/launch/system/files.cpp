@@ -41,6 +41,12 @@ void replace_file(const Path& file, const std::function<std::string(const Path&)
 
 // NFS asks the server whenever a folder is opened, and drops the names that it knows if the folder has
 // changed.
+void sync_file(const Path& file) {
+  const auto opened = make_system_disk()->open(file);
+  if (!opened) throw DiskError("cannot sync " + file.string() + ": it has been removed");
+  opened->sync();
+}
+
 void forget_missing_names(const Path& folder) {
   if (DIR* opened = opendir(folder.empty() ? "." : folder.c_str())) closedir(opened);
 }

@@ -18,6 +18,9 @@ void replace_file(const Path& file, std::string_view text);
 /// For a text that depends on the file that it is written into, which has another name until then.
 void replace_file(const Path& file, const std::function<std::string(const Path& draft)>& text_for);
 
+/// Throws DiskError, also if the file is gone.
+void sync_file(const Path& file);
+
 /// Makes this machine see what others have added to `folder`. NFS otherwise remembers for up to a minute that
 /// a name was missing.
 void forget_missing_names(const Path& folder);
