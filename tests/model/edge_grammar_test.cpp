@@ -133,6 +133,26 @@ TEST_F(EdgeGrammar, SkipsNoRowThatBeginsLikeAComment) {
   EXPECT_EQ(read("label," + header + "\"#1f77b4\",3,4,1,1"), "3>4 1 10;");
 }
 
+TEST_F(EdgeGrammar, SkipsNoRowThatLacksOnlyAFurtherCell) {
+  expect_refused({{"source,target,weight,delay,note\n1,2,5,1,a\n#N/A,3,5,1\n",
+                   "3: this line may be a comment or a row"}});
+}
+
+TEST_F(EdgeGrammar, SkipsNoRowThatIsJoinedToAHeader) {
+  const std::string marked = "# source target weight delay\n";
+  for (const char* row : {"3 4 5 1", "3 4 5 1 "})
+    expect_refused({{marked + "1 2 5 1\n" + row + marked + marked + "5 6 5 1\n", "3: this may be a row"}});
+}
+
+TEST_F(EdgeGrammar, RefusesACommentThatListsTheColumnsInAnotherOrder) {
+  const std::string first = "# source target weight delay\n1 2 1 1\n";
+  for (const char* list : {"columns: target source weight delay", "Order=Target,Source,Weight (pA),Delay"})
+    expect_refused({{fmt::format("{}# {}\n3 4 1 1\n", first, list), "3: this comment lists the columns"}});
+  for (const char* comment :
+       {"columns: source target weight delay", "the delay and weight, by target and source"})
+    EXPECT_EQ(read(fmt::format("{}# {}\n3 4 1 1\n", first, comment)), "1>2 1 10;3>4 1 10;");
+}
+
 TEST_F(EdgeGrammar, SkipsCommentsAndRowsThatWereCommentedOut) {
   for (const char* comment : {"#3,4,1,1", "## 3,4,1,1", "%3.0,4,1,1", "#\"3\",4,1,1", "#", "####",
                               "\t# indented", "#inhibitory,,,", "#one, two, and, 3", "# a \"quote"})

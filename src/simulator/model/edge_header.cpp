@@ -147,6 +147,10 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
   for (; !texts.empty() && texts.back().empty(); texts.pop_back()) ++header.padding;
   std::ranges::transform(texts, std::back_inserter(header.titles), title_from);
   find_columns(header);
+  const auto before = std::span(header.titles).first(std::ranges::min(header.positions));
+  const auto is_number = [](const EdgeTitle& title) { return number_in_cell(title.text).has_value(); };
+  if (header.lacking == 0 && std::ranges::count_if(before, is_number) >= 3)
+    header.fault = "this may be a row with a header behind it; give each a line of its own";
   return header;
 }
 
@@ -188,6 +192,29 @@ EdgeHeader read_edge_header(std::string_view line, std::uint64_t number) {
   if (follows_tab && best.separator == '\t')
     best.fault = "the tab before the mark may end an empty title, or indent the line; remove the mark";
   return best;
+}
+
+ColumnOrder EdgeHeader::order() const {
+  ColumnOrder order = edge_columns;
+  std::ranges::sort(order, {}, [&](std::string_view name) {
+    return positions[std::ranges::find(edge_columns, name) - edge_columns.begin()];
+  });
+  return order;
+}
+
+std::optional<ColumnOrder> listed_columns(std::string_view text) {
+  constexpr std::string_view between = " \t,;|:=#%\"'()[]";
+  ColumnOrder last = {};
+  while (!text.empty()) {
+    const std::size_t end = std::min(text.find_first_of(between), text.size());
+    const std::string word(text.substr(0, end));
+    text.remove_prefix(std::min(end + 1, text.size()));
+    if (word.empty() || is_one_of(plain_name(word), units)) continue;
+    std::shift_left(last.begin(), last.end(), 1);
+    last.back() = title_from(word).name;
+    if (std::ranges::is_permutation(last, edge_columns)) return last;
+  }
+  return {};
 }
 
 std::vector<EdgeHeader> layouts_under(const EdgeHeader& header) {

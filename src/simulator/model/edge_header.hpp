@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "simulator/model/cells.hpp"
@@ -12,6 +13,7 @@ namespace spikemux::sim {
 /// The columns that every edge file has, in the order of EdgeRow.
 inline constexpr std::array<std::string_view, 4> edge_columns = {"source", "target", "weight", "delay"};
 enum EdgeColumn : std::uint8_t { source_column, target_column, weight_column, delay_column };
+using ColumnOrder = std::array<std::string_view, 4>;  ///< The edge_columns from left to right.
 
 struct EdgeTitle {
   std::string text;
@@ -38,10 +40,14 @@ struct EdgeHeader {
   bool has_width(std::span<const Cell> cells) const;
   /// Whether a row would mean the same under both.
   bool agrees_with(const EdgeHeader& other) const;
+  ColumnOrder order() const;
 };
 
 /// The nearest that the line comes to a header.
 EdgeHeader read_edge_header(std::string_view line, std::uint64_t number);
+
+/// Empty unless the four names follow each other somewhere in `text`.
+std::optional<ColumnOrder> listed_columns(std::string_view text);
 
 /// The header itself, and then the other ways in which programs write rows below such a one.
 std::vector<EdgeHeader> layouts_under(const EdgeHeader& header);

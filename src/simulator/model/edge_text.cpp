@@ -42,7 +42,8 @@ EdgeText::EdgeText(std::filesystem::path file, std::optional<ByteRange> part)
 
 bool EdgeText::next(EdgeRow& row) {
   while (const auto line = lines_.next()) {
-    if (!has_header() || !offers_.empty() || is_marked(*line) || !read_numbers(*line, header_)) {
+    if (!has_header() || !offers_.empty() || !listed_orders_.empty() || is_marked(*line) ||
+        !read_numbers(*line, header_)) {
       if (!may_hold_row(*line)) continue;
       choose_header(*line);
       if (!read_numbers(*line, header_)) refuse_row(*line);
@@ -80,6 +81,7 @@ bool EdgeText::may_hold_row(std::string_view line) {
   if (is_marked(line)) {
     const auto fits = [&](const EdgeHeader& header) { return may_be_row(line, header); };
     if ((has_header() && fits(header_)) || std::ranges::any_of(offers_, fits)) lines_.refuse(comment_or_row);
+    if (const auto order = listed_columns(line)) listed_orders_.emplace(*order, lines_.line_number());
   } else if (std::ranges::any_of(offers_, [&](const EdgeHeader& each) { return read_numbers(line, each); })) {
     return true;
   }
@@ -101,6 +103,7 @@ void EdgeText::offer(const EdgeHeader& header) {
     if (!header.fault.empty()) lines_.refuse(header.fault);
     header_ = {};
     offers_.clear();
+    listed_orders_.clear();
   }
   const auto is_repeated = [&](const EdgeHeader& earlier) {
     return std::ranges::equal(header.titles, earlier.titles, {}, &EdgeTitle::text, &EdgeTitle::text);
@@ -134,6 +137,13 @@ void EdgeText::choose_header(std::string_view row) {
     }
     header_.line = other.line;
   }
+  for (const auto& [order, line] : std::exchange(listed_orders_, {})) {
+    if (order == header_.order()) continue;
+    lines_.refuse_at(line,
+                     fmt::format("this comment lists the columns in another order than the header in line "
+                                 "{}; remove it, or write it as a header",
+                                 header_.line));
+  }
   if (!std::exchange(has_rows_, true)) check_lines_above();
 }
 
@@ -141,7 +151,9 @@ void EdgeText::choose_header(std::string_view row) {
 /// mark before one of the four numbers can only make a comment.
 bool EdgeText::may_be_row(std::string_view comment, const EdgeHeader& header) {
   split_cells(comment, header.separator, cells_);
-  if (!header.has_width(cells_) || header.has_row_names) return false;
+  const bool lacks_further_cells =
+      cells_.size() < width_of(header) && cells_.size() > std::ranges::max(header.positions);
+  if (!(header.has_width(cells_) || lacks_further_cells) || header.has_row_names) return false;
   bool has_values = false;
   for (const std::size_t position : header.positions) {
     const std::string_view text = cells_[position].text;

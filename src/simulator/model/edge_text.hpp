@@ -1,6 +1,8 @@
 // Reads an edge file that is text, by the grammar in docs/model-file.md.
 #pragma once
 
+#include <map>
+
 #include "simulator/model/edge_header.hpp"
 #include "simulator/model/edge_rows.hpp"
 #include "simulator/model/line_reader.hpp"
@@ -39,6 +41,7 @@ class EdgeText {
   EdgeHeader header_;
   /// The layouts of the lines since the latest row that may be headers. The next row shows which is.
   std::vector<EdgeHeader> offers_;
+  std::map<ColumnOrder, std::uint64_t> listed_orders_;  // by the comments since the last row, with a line
   EdgeHeader nearest_ = {.line = 1, .lacking = edge_columns.size(), .fault = "there is no header"};
   std::uint64_t titles_above_ = 0;
   bool has_rows_ = false;
