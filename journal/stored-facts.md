@@ -75,4 +75,3 @@ in outages of 11.5 s and 10.4 s, a rank gave up 0.1 ms and 0.3 s before the 10 s
 It looks like a relative of [bug 457](bug-457-step-between-two-cuts.md), and was not traced further.
 
 Of the planted bugs, two are new: a recovery that removes segments before its mark, and a mark that does not list a copy. Both are caught.
-`empty-disk-votes` was missed at that time; it belongs to the simulation of generations.
