@@ -141,7 +141,7 @@ TEST_F(EdgeGrammar, SkipsNoRowThatLacksOnlyAFurtherCell) {
 TEST_F(EdgeGrammar, SkipsNoRowThatIsJoinedToAHeader) {
   const std::string marked = "# source target weight delay\n";
   for (const char* row : {"3 4 5 1", "3 4 5 1 "})
-    expect_refused({{marked + "1 2 5 1\n" + row + marked + marked + "5 6 5 1\n", "3: this may be a row"}});
+    expect_refused({{fmt::format("{0}1 2 5 1\n{1}{0}{0}5 6 5 1\n", marked, row), "3: this may be a row"}});
 }
 
 TEST_F(EdgeGrammar, RefusesACommentThatListsTheColumnsInAnotherOrder) {
