@@ -1,0 +1,40 @@
+# Cliffs: models that are far slower than their work explains
+
+## How they were found
+
+`bench/suite` writes balanced networks from a few traits, and sets each one's rate by Siegert's formula. It compares the time with a cost model: 3 core-ns for a static
+delivery, 4 for a depressing and 8 for a learning one, 1.2 for a neuron's step, and 15 µs for an interval. Those are a Zen 5's costs. All runs here were on 32
+vCPUs of a Zen 3, on which the best models take 1.3 to 2 times that. So a cliff there is a ratio above about 4.
+
+In 0.5.1, 29 of 44 drawn models (seeds 100 to 143) were above 4.4, and the worst at 35. A number below is such a seed.
+Figures are real-time factors. Unless they have a range they are single runs, which differ by up to a third on that machine.
+
+## The cliffs that were mended
+
+| Cliff | Cause | Before → after, with this change alone |
+| --- | --- | --- |
+| Wide weights beside any plastic synapse | Each delivery went through four planes: see [wide weights](wide-weights.md). | `cortex_62k_stdp` at a fifth of its size with lognormal weights, 4 × 8: 4.33–4.71 → 0.66–0.70, where 0.4.0 has 0.73–0.84. `sparse_learning` 11.5 → 3.0; `learning_areas` 15.6 → 4.6; 120: 10.5 → 0.9; 102: 0.69 → 0.08 |
+| Wide static weights | The same with two planes. | `wide_static` 1.61 → 1.04 |
+| Given weights onto `iaf_psc_delta` with plasticity | The same for doubles. | 109: 1.08 → 0.42 |
+| Few neurons with many synapses | The default gave a thread to each 1,000 neurons, so 12,500 neurons with 137M synapses got 12 cores. Now 500 synapses count as a neuron. | `wide_learning` 0.73–0.84 → 0.44–0.48 |
+| Sharing by source on many workers | It was taken to be free wherever no ring fits. That was measured on 8 workers with one cache. On 32, deliveries cross caches, and each tile reads 32 lanes in each interval, at about 0.6 µs a lane, however empty. | 140: 4.1 → 2.1; 115: 14.1 → 8.5; 106: 3.6 → 2.2; `areas` 2.2 → 1.8; but `sparse_learning` 3.0 → 3.2 |
+| Short intervals with many neurons | A window of 15 steps spanned several intervals, so every tile kept its block, and each delivery went to memory. Now the window shrinks until a worker has one tile, or to one interval. Tiles grow by as much, so the queues stay as many. | 115: 8.5 → 6.0; 106: 2.2 → 1.4; 103: 12.2 → 8.4; 140: 2.1 → 1.8 |
+
+Forced to one way, sharing by target won or tied on 29 of 33 models. Sharing by source stays for short rows, as in a rank of 256.
+
+[Large updates](large-updates.md) has the work on the neurons' own time.
+
+## What did not work
+
+A ring of at most 1 MB in place of 3, for a Zen 3's smaller cache, made 120 a quarter faster, but `one_weight` and `bursting_hubs` 1.5 to 1.9 times as slow. The limit stays.
+
+## What remains
+
+| Cliff | Seen | Likely cause |
+| --- | --- | --- |
+| The default layout | One process is 20 to 45% behind the better of 4 × 8 and 32 × 1 on `wide_static`, `areas`, `learning_areas`, `sparse_learning` and `large_quiet`. The aim is 15%. | Not found. It is also there when both share by target. |
+| Many areas | `areas` and `many_areas` take 4 to 5.5 times the cost model. | Every worker has a few neurons of every area, and looks up every spike. |
+| Over a million neurons with an interval of one step | 124: 20 times | All state goes through memory in each step. |
+| Long delays with few synapses for each source | 103: 8 times | Thousands of short queues. |
+| Learning at high rates over long delays | 138: 8 times | `stdp::search` has a fifth of the profile. |
+| Weights that stay doubles, with plasticity | 109: 5 times; 125, with a million neurons and long delays: 20 | Two sums for each delivery, and three parts in a queue. |
