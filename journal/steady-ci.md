@@ -34,6 +34,12 @@ A test of the command line keeps 0.46 cores busy on average, but held three of t
 | A cache of `clang-tidy`'s passes | A file takes 8 s on average, and its digest about 0.3 s. The digest needs the files' own text beside the preprocessor's output, which lacks `NOLINT` comments and macro definitions. |
 | `ccache` for the conda build | The build lay in a new temporary folder with a newly installed compiler, so no other checkout found its objects. See the table below. |
 
+## Half of the fault tests without an audit
+
+The first form gained nothing. A model that checked it planted a lost delivery on the plain path, and all 22 cases of `test_crashes.py` passed:
+parrots were among the targets of the test model's only static type, which keeps a type off that path. The parrots now have a type of their own.
+Of seven cases that kill ranks, the three without an audit then fail on the plant.
+
 ## What failed by chance
 
 No test of the command line did, in three passes with 1.7 to 4 tests for each core. Two of the Python tests did, at a load of 124 on 32 cores: they
@@ -46,3 +52,19 @@ whose timeout they had to outlast was listening, so on a slow machine they prove
 A few tests must act inside a real timeout, such as a machine that wakes 4.5 s into an `--evict-after` of 6 s. Only a simulated clock in the launcher can end that.
 
 ## The stages
+
+These are the CPU seconds that `scripts/test` prints for each step, on a busy machine. *Cold* means that the caches had little or nothing of that build,
+and *warm* is a new clone in another folder.
+
+| Step | Cold | Warm |
+| --- | --- | --- |
+| `build_release` | not measured | 107 s |
+| `build_thread` | 1,848 s | not measured |
+| `build_address` | 4,296 s | not measured |
+| `build_conda` | 1,629 s | 24 s |
+| `build_aarch64` | 1,294 s | 26 s |
+| `build_install` | not measured | 52 s |
+| `build_lint` | 4,219 s | 934 s, with 76 of 561 files changed |
+| `test_python` | 573 to 663 s | the same |
+
+On 7 cores, with other tests beside them, the release stage's tests took 419 and 523 s with 16 slots, and the thread stage's 712 s with 7.
