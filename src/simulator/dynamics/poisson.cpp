@@ -31,11 +31,7 @@ constexpr std::size_t few_tails = 4;
 
 HWY_NOINLINE void make_words(const RandomKey key, std::span<const SourceId> neurons, std::uint32_t block,
                              RandomWords* HWY_RESTRICT words) {
-#pragma GCC unroll 2
-  for (std::size_t i = 0; i < neurons.size(); i += lanes, ++words) {
-    auto& [w0, w1, w2, w3] = *words;
-    random_words(d, key, hn::LoadU(d, &neurons[i]), hn::Set(d, block), w0, w1, w2, w3);
-  }
+  random_words(d, key, neurons, block, words);
 }
 
 std::uint32_t upper_half(std::uint64_t tail) { return static_cast<std::uint32_t>(tail >> 32); }

@@ -8,6 +8,10 @@
 
 #include <hwy/highway.h>
 
+#include <array>
+#include <span>
+#include <utility>
+
 #include "simulator/numerics/random.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -59,25 +63,28 @@ HWY_INLINE Words swapped_upper_halves(Words words, Words factor) {
 }
 
 /// All rounds with words in all lanes, which takes a fifth fewer instructions and half the registers. The
-/// lanes of w0 and w2 are always swapped against those of w1 and w3.
-HWY_INLINE void philox_in_words(std::uint64_t key, Words& w0, Words& w1, Words& w2, Words& w3) {
+/// lanes of words 0 and 2 are always swapped against those of words 1 and 3. Only words 0 and 1 are given.
+template <std::size_t size>
+HWY_INLINE void philox_in_words(const RandomKey& key, std::array<std::array<Words, 4>, size>& blocks) {
   const auto all = [](std::uint64_t word)
                        HWY_ATTR { return hn::Set(hn::DFromV<Words>(), static_cast<std::uint32_t>(word)); };
-  w0 = swap_middle(w0);
-  w2 = swap_middle(w2);
+  for (auto& block : blocks)
+    block = {swap_middle(block[0]), block[1] - all(key.first_neuron), all(key.index), all(key.tag())};
 #pragma GCC unroll 16
   for (int round = 0; round < philox_rounds; ++round) {
-    const Words first = w0, second = w2;
-    w0 = swapped_upper_halves(second, all(philox_multipliers[1])) ^
-         (w1 ^ all(key + round * philox_key_steps[0]));
-    w2 = swapped_upper_halves(first, all(philox_multipliers[0])) ^
-         (w3 ^ all((key >> 32) + round * philox_key_steps[1]));
-    w1 = second * all(philox_multipliers[1]);
-    w3 = first * all(philox_multipliers[0]);
+#pragma GCC unroll 4
+    for (auto& [w0, w1, w2, w3] : blocks) {
+      const Words first = w0, second = w2;
+      w0 = swapped_upper_halves(second, all(philox_multipliers[1])) ^
+           (w1 ^ all(key.philox_key() + round * philox_key_steps[0]));
+      w2 = swapped_upper_halves(first, all(philox_multipliers[0])) ^
+           (w3 ^ all((key.philox_key() >> 32) + round * philox_key_steps[1]));
+      w1 = second * all(philox_multipliers[1]);
+      w3 = first * all(philox_multipliers[0]);
+    }
   }
   static_assert(philox_rounds % 2 == 1);
-  w1 = swap_middle(w1);
-  w3 = swap_middle(w3);
+  for (auto& block : blocks) block = {block[0], swap_middle(block[1]), block[2], swap_middle(block[3])};
 }
 #endif
 
@@ -107,11 +114,12 @@ HWY_INLINE void random_words(D d, const RandomKey& key, V neurons, V counters, V
     w3 = hn::Set(d, block[3]);
 #if HWY_TARGET == HWY_AVX2
   } else if constexpr (hn::MaxLanes(D()) == 8) {
-    w0 = counters;
-    w1 = hn::Sub(neurons, hn::Set(d, key.first_neuron));
-    w2 = hn::Set(d, key.index);
-    w3 = hn::Set(d, key.tag());
-    random_detail::philox_in_words(key.philox_key(), w0, w1, w2, w3);
+    std::array<std::array<V, 4>, 1> blocks = {{{counters, neurons}}};
+    random_detail::philox_in_words(key, blocks);
+    w0 = blocks[0][0];
+    w1 = blocks[0][1];
+    w2 = blocks[0][2];
+    w3 = blocks[0][3];
 #endif
   } else {
     using random_detail::join;
@@ -130,6 +138,26 @@ HWY_INLINE void random_words(D d, const RandomKey& key, V neurons, V counters, V
     w1 = hn::BitCast(d, join(d64, even1, odd1));
     w2 = hn::BitCast(d, join(d64, even2, odd2));
     w3 = hn::BitCast(d, join(d64, even3, odd3));
+  }
+}
+
+/// The same for whole vectors of neurons and one counter.
+template <class D>
+HWY_INLINE void random_words(D d, const RandomKey& key, std::span<const std::uint32_t> neurons,
+                             std::uint32_t counter, std::array<hn::Vec<D>, 4>* HWY_RESTRICT words) {
+  constexpr std::size_t lanes = hn::MaxLanes(D());
+  std::size_t i = 0;
+#if HWY_TARGET == HWY_AVX2  // One vector's rounds wait for each other, so four go side by side.
+  for (std::array<std::array<hn::Vec<D>, 4>, 4> blocks; i + blocks.size() * lanes <= neurons.size();) {
+    for (auto& block : blocks)
+      block = {hn::Set(d, counter), hn::LoadU(d, &neurons[std::exchange(i, i + lanes)])};
+    random_detail::philox_in_words(key, blocks);
+    for (const auto& block : blocks) *words++ = {block[0], block[1], block[2], block[3]};
+  }
+#endif
+  for (; i < neurons.size(); i += lanes, ++words) {
+    auto& [w0, w1, w2, w3] = *words;
+    random_words(d, key, hn::LoadU(d, &neurons[i]), hn::Set(d, counter), w0, w1, w2, w3);
   }
 }
 
