@@ -72,9 +72,9 @@ struct VaryingCoefficients {
 /// The coefficients of one vector of neurons, as the equations index them.
 template <class C>
 struct VectorCoefficients {
-  HWY_INLINE V operator[](std::size_t index) const { return all.at(offset, lane, index); }
+  HWY_INLINE V operator[](std::size_t index) const { return all->at(offset, lane, index); }
 
-  const C& all;
+  const C* all;
   std::size_t offset;
   std::size_t lane;  ///< From there, within the line.
 };
@@ -191,8 +191,21 @@ struct OnePort : PortInput {
   std::span<const StepRow> rows;
 };
 
+/// Over several steps, a copy of the coefficients saves finding those that vary again.
+template <class Model, bool is_one_step, class C>
+HWY_INLINE auto for_all_steps(const VectorCoefficients<C>& c) {
+  if constexpr (is_one_step) {
+    return c;
+  } else {
+    std::array<V, Model::coefficients> copy;
+#pragma GCC unroll 32
+    for (std::size_t index = 0; index < copy.size(); ++index) copy[index] = c[index];
+    return copy;
+  }
+}
+
 /// Takes some vectors of neurons through all steps, with their state in registers. Each has `used` neurons.
-template <class Model, Input kind, std::size_t vectors, class C>
+template <class Model, Input kind, std::size_t vectors, bool is_one_step = false, class C>
 HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup, const OnePort& input,
                                 std::size_t first_neuron, std::size_t used, Events& events) {
   constexpr bool any_drive = kind == Input::any;
@@ -217,25 +230,35 @@ HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup,
     prefetch_after(state + known, padded(vectors * lanes) * subgroup.lines - known);
   }
 
+  std::array<decltype(for_all_steps<Model, is_one_step, C>({})), vectors> own;
+  std::array<V, vectors> current, bias;
+#pragma GCC unroll 2
+  for (std::size_t vector = 0; vector < vectors; ++vector) {
+    const std::size_t lane = vector * lanes % max_doubles;
+    own[vector] = for_all_steps<Model, is_one_step, C>(
+        {&coefficients, offset + subgroup.offset_of(vector * lanes - lane), lane});
+    const bool has_current = any_drive && input.drive.current != nullptr;
+    current[vector] =
+        has_current ? hn::Load(d, input.drive.current + first_neuron + vector * lanes) : hn::Zero(d);
+    bias[vector] = has_current ? bias_with(own[vector], current[vector]) : own[vector][coefficient::bias];
+  }
+
   const V limit = hn::Set(d, input.network.limit);
   std::size_t row = 0;
   do {
     const V step = hn::Set(d, input.rows[row].step);
 #pragma GCC unroll 2
     for (std::size_t vector = 0; vector < vectors; ++vector) {
-      const std::size_t first = first_neuron + vector * lanes, lane = vector * lanes % max_doubles;
-      const VectorCoefficients<C> c = {coefficients, offset + subgroup.offset_of(vector * lanes - lane),
-                                       lane};
+      const std::size_t first = first_neuron + vector * lanes;
+      const auto& c = own[vector];
       V network_excitatory, network_inhibitory;
       take_input<kind>(input.network, input.rows[row].offset + first, used,
                        vector == 0 || (lanes == max_doubles && !has_units<kind>(input.network)),
                        network_excitatory, network_inhibitory);
       V excitatory = network_excitatory, inhibitory = network_inhibitory;
       add_drive<any_drive>(input.drive, row, first, excitatory, inhibitory);
-      const bool has_current = any_drive && input.drive.current != nullptr;
-      const V current = has_current ? hn::Load(d, input.drive.current + first) : hn::Zero(d);
-      const V bias = has_current ? bias_with(c, current) : c[coefficient::bias];
-      const Mask fires = advance_neuron<Model>(d, c, x[vector], step, excitatory, inhibitory, current, bias);
+      const Mask fires =
+          advance_neuron<Model>(d, c, x[vector], step, excitatory, inhibitory, current[vector], bias[vector]);
       // One comparison rules out both overflows.
       const Mask far_from_limit = hn::Lt(network_excitatory - network_inhibitory, limit);
       if (HWY_UNLIKELY(may_overflow ? !hn::AllTrue(d, hn::AndNot(fires, far_from_limit))
@@ -281,7 +304,7 @@ void advance_neurons(Subgroup& subgroup, const SubgroupInput& shared_input, cons
     one_step.rows = {&row, 1};
     constexpr std::size_t vectors = std::min(together, max_doubles / lanes);
     for (; first + vectors * lanes <= size; first += vectors * lanes)
-      advance_vectors<Model, kind, vectors>(c, own, one_step, first, lanes, events);
+      advance_vectors<Model, kind, vectors, true>(c, own, one_step, first, lanes, events);
   }
   for (; first + together * lanes <= size; first += together * lanes)
     advance_vectors<Model, kind, together>(c, own, input, first, lanes, events);
