@@ -52,8 +52,11 @@ bool varies(const NeuronValue& value) {
 
 class NeuronGroup::Impl {
  public:
-  Impl(const Model& model, std::span<const SourceId> neurons, SampleStore* samples)
-      : model_(model), samples_(samples), neurons_(neurons.begin(), neurons.end()) {
+  Impl(const Model& model, std::span<const SourceId> neurons, SampleStore* samples, bool stays_cached)
+      : model_(model),
+        samples_(samples),
+        stays_cached_(stays_cached),
+        neurons_(neurons.begin(), neurons.end()) {
     reset();
   }
 
@@ -153,6 +156,12 @@ class NeuronGroup::Impl {
            parts_.begin() - 1;
   }
 
+  /// Also asks for the drive after it, which says where its own arrays are.
+  void prefetch_drive(std::size_t drive, Interval interval) {
+    if (drive < drives_.size()) drives_[drive].prefetch_for(interval);
+    if (drive + 1 < drives_.size()) prefetch_range(&drives_[drive + 1], sizeof(Drive));
+  }
+
   Spike update_parts(Interval interval, std::span<const InputRows> input, std::vector<Spike>& fired) {
     const InputRows& layout = input.front();
     rows_.resize(interval.steps());
@@ -164,9 +173,7 @@ class NeuronGroup::Impl {
       prefetch(&numbers_[i]);
     Spike overflow;
     for (Part& part : parts_) {
-      const std::size_t next_drive = part.first_drive + part.subgroup.shape.ports;
-      if (next_drive < drives_.size()) drives_[next_drive].prefetch_for(interval);
-      if (next_drive + 1 < drives_.size()) prefetch_range(&drives_[next_drive + 1], sizeof(Drive));
+      if (!stays_cached_) prefetch_drive(part.first_drive + part.subgroup.shape.ports, interval);
       update(part, interval, input, {&neurons_[part.first], fired, overflow});
     }
     drawn_ahead_ = 0;
@@ -193,6 +200,7 @@ class NeuronGroup::Impl {
 
   const Model& model_;
   SampleStore* samples_;
+  bool stays_cached_;
   std::vector<SourceId> neurons_;
   PoissonTables poisson_tables_;
   std::vector<InheritedInput> inherited_;  ///< By port.
@@ -204,8 +212,9 @@ class NeuronGroup::Impl {
   std::size_t drawn_ahead_ = 0;         ///< Drives, since the last update.
 };
 
-NeuronGroup::NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples)
-    : impl_(std::make_unique<Impl>(model, neurons, samples)) {}
+NeuronGroup::NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples,
+                         bool stays_cached)
+    : impl_(std::make_unique<Impl>(model, neurons, samples, stays_cached)) {}
 NeuronGroup::~NeuronGroup() = default;
 
 Port NeuronGroup::ports() const { return impl_->ports(); }

@@ -20,7 +20,9 @@ class NeuronGroup {
  public:
   /// At step 0. Keeps `model` by reference. `neurons` ascend. Throws InputError if drawn parameters break a
   /// condition of their model. update() writes what multimeters measure to `samples`, if that is given.
-  NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples = nullptr);
+  /// `stays_cached` says that little else passes through the core's caches between two updates.
+  NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples = nullptr,
+              bool stays_cached = false);
   ~NeuronGroup();
 
   /// The most that one of its neurons has.

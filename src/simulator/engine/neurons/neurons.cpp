@@ -5,6 +5,9 @@
 namespace spikemux::sim {
 namespace {
 
+/// A worker with no more keeps their state and stimuli in its second-level cache.
+constexpr std::size_t most_cached_neurons = 4096;
+
 std::vector<SourceId> by_worker(const Share& share) {
   std::vector<SourceId> neurons;
   for (Worker worker = 0; worker < share.workers(); ++worker)
@@ -35,7 +38,8 @@ Neurons::Neurons(Network& network, Workers& workers, PortInputs& input)
     workers_[worker].input.resize(input.size());
     for (std::uint32_t nth = 0; nth < workers_[worker].tiles; ++nth) {
       const std::uint32_t tile = geometry_.first_tile(worker) + nth;
-      tiles_[tile] = std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_);
+      tiles_[tile] =
+          std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_, neurons <= most_cached_neurons);
     }
   });
 }
