@@ -191,10 +191,10 @@ struct OnePort : PortInput {
   std::span<const StepRow> rows;
 };
 
-/// Over several steps, a copy of the coefficients saves finding those that vary again.
+/// Over several steps, a copy of varying coefficients saves finding each of them again.
 template <class Model, bool is_one_step, class C>
 HWY_INLINE auto for_all_steps(const VectorCoefficients<C>& c) {
-  if constexpr (is_one_step) {
+  if constexpr (is_one_step || std::is_same_v<C, SharedCoefficients<Model>>) {
     return c;
   } else {
     std::array<V, Model::coefficients> copy;
