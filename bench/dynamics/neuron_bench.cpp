@@ -50,7 +50,7 @@ benchmark::Counter time_for_each(std::uint64_t items) {
 void update(benchmark::State& state, const Workload& load) {
   use_vector_target_from_environment();
   const Model model = model_of(load);
-  NeuronGroup group(model, neurons_of(model));
+  NeuronGroup group(model, neurons_of(model), nullptr, true);
   const Step rows = load.interval_steps;
   const std::size_t stride = ((model.neurons() / 8 + 2) | 1) * 8;  // Odd lines spread over the cache's sets.
   LargeArray<double> cells(2 * stride * rows);

@@ -189,7 +189,8 @@ class NeuronGroup::Impl {
       Interval steps = {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})};
       for (Port port = 0; port < ports.size(); ++port) {
         ports[port] = {input[port].from(part.first),
-                       drives_[part.first_drive + port].rows(steps, ports.size() == 1 ? &scratch : nullptr)};
+                       drives_[part.first_drive + port].rows(
+                           steps, ports.size() == 1 && !stays_cached_ ? &scratch : nullptr)};
         steps.last = first + ports[port].drive.steps - 1;
       }
       kernel_for(part.subgroup, ports[0].drive)(part.subgroup, {rest.first(steps.steps()), ports}, output);
