@@ -119,17 +119,17 @@ HWY_INLINE V count_common_tails(const PoissonCounts& poisson, std::span<const Ra
   const V least_count = hn::Set(d, poisson.least());
   V least = hn::Set(d, ~0U);
   for (const RandomWords& words : batch) {
-    RandomWords above = {least_count, least_count, least_count, least_count};
+    RandomWords above = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
     if (has_few_tails) {
       for (const V bound : few_bounds) compare_tail(bound, words, above);
     } else if (HWY_LIKELY(tails.size() <= 6 * lanes)) {
-      for (Step row = 0; row < block_steps; ++row) above[row] += search_lanes<half>(bounds, words[row]);
+      for (Step row = 0; row < block_steps; ++row) above[row] = search_lanes<half>(bounds, words[row]);
       for (const std::uint64_t tail : tails.subspan(in_lanes))
         compare_tail(hn::Set(d, upper_half(tail)), words, above);
     } else {
-      const RandomWords found = search_tails(tails, words);
-      for (Step row = 0; row < block_steps; ++row) above[row] += found[row];
+      above = search_tails(tails, words);
     }
+    for (V& count : above) count += least_count;
     store_counts(above, counts, stride);
     least = hn::Min(least, least_word(words));
     counts += lanes;

@@ -210,7 +210,8 @@ HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup,
                                 std::size_t first_neuron, std::size_t used, Events& events) {
   constexpr bool any_drive = kind == Input::any;
   constexpr bool may_overflow = kind != Input::counts_and_units;
-  const std::size_t offset = subgroup.offset_of(first_neuron);
+  const bool starts_block = vectors * lanes % max_doubles == 0 || first_neuron % max_doubles == 0;
+  const std::size_t offset = starts_block ? first_neuron * subgroup.lines : subgroup.offset_of(first_neuron);
   double* const state = subgroup.blocks() + offset;
   const auto state_of = [&](std::size_t vector, std::size_t index) {
     return state + subgroup.offset_of(vector * lanes) + index * max_doubles;
@@ -223,11 +224,12 @@ HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup,
       x[vector][index] = hn::Load(d, state_of(vector, index));
   }
 
-  if (first_neuron % max_doubles == 0) {
+  if (starts_block) {
     constexpr std::size_t known = padded(vectors * lanes) * Model::variables;
 #pragma GCC unroll 16
     for (std::size_t i = 0; i < known; i += max_doubles) prefetch_after(state + i, 1);
-    prefetch_after(state + known, padded(vectors * lanes) * subgroup.lines - known);
+    if (HWY_UNLIKELY(subgroup.lines > Model::variables))
+      prefetch_after(state + known, padded(vectors * lanes) * subgroup.lines - known);
   }
 
   std::array<decltype(for_all_steps<Model, is_one_step, C>({})), vectors> own;
