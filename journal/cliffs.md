@@ -20,7 +20,7 @@ Figures are real-time factors. Unless they have a range they are single runs, wh
 | Sharing by source on many workers | It was taken to be free wherever no ring fits. That was measured on 8 workers with one cache. On 32, deliveries cross caches, and each tile reads 32 lanes in each interval, at about 0.6 µs a lane, however empty. | 140: 4.1 → 2.1; 115: 14.1 → 8.5; 106: 3.6 → 2.2; `areas` 2.2 → 1.8; but `sparse_learning` 3.0 → 3.2 |
 | Short intervals with many neurons | A window of 15 steps spanned several intervals, so every tile kept its block, and each delivery went to memory. Now the window shrinks until a worker has one tile, or to one interval. Tiles grow by as much, so the queues stay as many. | 115: 8.5 → 6.0; 106: 2.2 → 1.4; 103: 12.2 → 8.4; 140: 2.1 → 1.8 |
 
-Forced to one way, sharing by target won or tied on 29 of 33 models. Sharing by source stays for short rows, as in a rank of 256.
+Forced to one way, sharing by target won on 28 of 33 models. Sharing by source stays for short rows, as in a rank of 256.
 
 [Large updates](large-updates.md) has the work on the neurons' own time.
 
