@@ -70,7 +70,7 @@ class Cluster:
         commands[-1].stop()
         assert [command.end() for command in commands] == [3] * len(commands)
 
-    def finish(self, *options, at_least=0):
+    def finish(self, *options, at_least=0, model=MODEL):
         folders = [folder for folder in self.folders if self.lab.status(folder)]
         saved = max(at_least, *(self.lab.status(folder)["last_saved_step"] for folder in folders))
         duration = self.lab.soon(*folders)
@@ -79,7 +79,7 @@ class Cluster:
         assert self.lab.report()["first_step"] >= saved
         reports = map(self.lab.report, self.folders)
         assert len({(report["record_digest"], report.get("delivery_digest")) for report in reports}) == 1
-        self.lab.check()
+        self.lab.check(model=model)
 
 
 class Cable:

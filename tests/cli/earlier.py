@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from lab import ROOT
+from lab import MODEL, ROOT
 from trees import snapshot
 
 DATA = ROOT / "tests/data"
@@ -24,6 +24,12 @@ CONTINUED = json.loads((DATA / "release-0.5.1/continued.json").read_text())
 
 def stored(lab, name, to="run"):
     return shutil.copytree(DATA / f"release-{name}", lab.path / to)
+
+
+def earlier_model(lab):
+    """MODEL as the stored folders hold it, with no synapse type for the relay."""
+    shutil.copy(MODEL.with_name("plastic_edges.csv"), lab.path)
+    return shutil.copy(DATA / "release-0.5.1/brief/model/given.toml", lab.path / "earlier.toml")
 
 
 def files_of(folder):

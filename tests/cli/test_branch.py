@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
-from earlier import ACCEPT
+from earlier import ACCEPT, earlier_model
 from lab import ENDLESS, MODEL, ROOT
 
 LATE_STIMULI = """
@@ -206,7 +206,9 @@ def test_an_old_folder_as_of_an_evicted_machine_passes_no_option_on(lab):
     lab.check("run-2")
 
 
-def test_from_a_folder_of_the_last_release(lab, stimulated):
+def test_from_a_folder_of_the_last_release(lab):
+    stimulated = earlier_model(lab)
+    stimulated.write_text(stimulated.read_text() + LATE_STIMULI)
     shutil.copytree(ROOT / "tests/data/release-0.2.1/saved", lab.path / "warm")
     lab.call("branch", "warm", "--out", "run", "--model", stimulated, ACCEPT)
     assert lab.report()["first_step"] == 602

@@ -8,7 +8,7 @@ import subprocess
 import tomllib
 
 import pytest
-from earlier import ACCEPT, ALL, CONTINUED, DOUBT, SAFE, files_of, manifest_of, stored
+from earlier import ACCEPT, ALL, CONTINUED, DOUBT, SAFE, earlier_model, files_of, manifest_of, stored
 from gates import Gates, needs_gates
 from lab import MODEL
 from trees import snapshot
@@ -112,7 +112,7 @@ def test_a_branch_goes_on_without_its_origin(lab, release):
 
 @pytest.mark.parametrize("name", ["0.4.0/static", "0.5.0/brief", "0.5.1/brief", "0.4.0/round-jumps"])
 def test_the_command_that_began_a_run_goes_on_with_it(lab, name):
-    model = MODEL if name.endswith("brief") else stored(lab, name, "other") / "model/given.toml"
+    model = earlier_model(lab) if name.endswith("brief") else stored(lab, name, "other") / "model/given.toml"
     stored(lab, name)
     for duration in 120, 150:
         saved = lab.report()["last_step"]

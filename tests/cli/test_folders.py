@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from cluster import Cluster
-from earlier import ACCEPT
+from earlier import ACCEPT, earlier_model
 from lab import ENDLESS, MODEL, ROOT, send, until
 
 
@@ -177,7 +177,7 @@ def test_folders_of_the_last_release_open_whole(lab, name, first_step):
         assert old == new
     assert "lost" not in lab.call("resume", "run", "--duration", 200, ACCEPT).stderr
     assert lab.report()["first_step"] == first_step
-    lab.check()
+    lab.check(model=earlier_model(lab))
 
 
 @pytest.mark.parametrize("kept", [(0, 1), (1,)])
@@ -185,4 +185,4 @@ def test_machines_go_on_from_the_last_release(lab, kept):
     cluster = Cluster(lab, 2)
     for machine in kept:
         copy_from_the_release(lab, f"host{machine}", cluster.folders[machine])
-    cluster.finish(ACCEPT, at_least=602)
+    cluster.finish(ACCEPT, at_least=602, model=earlier_model(lab))

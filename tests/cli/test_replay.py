@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
-from earlier import ACCEPT
+from earlier import ACCEPT, earlier_model
 from lab import MODEL, ROOT
 
 BRIEF = ("--checkpoint-every", 30, "--weights-every")
@@ -66,12 +66,12 @@ def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
     next(damaged.glob("checkpoints/step0000000602*/copy1.state")).unlink()
     assert "missing or damaged" in lab.call("weights", damaged, "--synapse-type", "learning", expect=2).stderr
     assert "builds on that of step 602" in lab.call("resume", damaged, "--duration", 300).stderr
-    lab.check("damaged")
+    lab.check("damaged", earlier_model(lab))
 
     lab.call("resume", "run", "--duration", 300, "--processes", 3)
     assert (lab.report()["first_step"], saving(lab)["replayed_steps"]) == (2000, 2000 - 602)
     assert checkpoint_steps(lab, "run") == [2000, 2700, 3000]
-    lab.check()
+    lab.check(model=earlier_model(lab))
 
 
 @pytest.mark.parametrize("base_every", [30, 100, 1000])

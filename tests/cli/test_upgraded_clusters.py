@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
-from earlier import ACCEPT, CONTINUED, DOUBT, files_of, manifest_of, stored
+from earlier import ACCEPT, CONTINUED, DOUBT, earlier_model, files_of, manifest_of, stored
 from gates import Gates, needs_gates
 from lab import until
 from test_identity import ends
@@ -117,7 +117,7 @@ def test_a_disk_of_an_early_release_rejoins_with_every_file_damaged(lab):
     cluster = Cluster(lab, 2)
     for each in cluster.all:
         stored(lab, f"0.2.1/host{each}", cluster.folders[each])
-    cluster.finish(ACCEPT, at_least=602)
+    cluster.finish(ACCEPT, at_least=602, model=earlier_model(lab))
     for file in (lab.path / "disk1").rglob("*"):
         if file.is_file():
             file.write_bytes(bytes(file.stat().st_size))
@@ -125,4 +125,4 @@ def test_a_disk_of_an_early_release_rejoins_with_every_file_damaged(lab):
     first = cluster.resume(0, "--duration", 200)
     assert second.end() == 0 and first.end() == 0
     assert lab.report()["first_step"] > 602
-    lab.check()
+    lab.check(model=earlier_model(lab))
