@@ -138,6 +138,12 @@ TEST_F(EdgeGrammar, SkipsNoRowThatLacksOnlyAFurtherCell) {
                    "3: this line may be a comment or a row"}});
 }
 
+TEST_F(EdgeGrammar, SkipsNoRowThatHasOnlyAnError) {
+  for (const char* error : {"#N/A", "#NV", "#DIV/0!"})
+    expect_refused(
+        {{fmt::format("{}1,2,5,1\n{},,,\n", header, error), "3: this line may be a comment or a row"}});
+}
+
 TEST_F(EdgeGrammar, SkipsNoRowThatIsJoinedToAHeader) {
   const std::string marked = "# source target weight delay\n";
   for (const char* row : {"3 4 5 1", "3 4 5 1 "})
@@ -236,7 +242,8 @@ std::string with_column(std::string_view title, std::string_view cell) {
 }
 
 TEST_F(EdgeGrammar, IgnoresNoParameterOfAnySynapseModel) {
-  std::vector<std::string_view> titles = {"Wmax", "mu_plus", "tau_psc", "receptor_type", "synapse_model"};
+  std::vector<std::string_view> titles = {"Wmax",    "U.1",           "mu_plus",
+                                          "tau_psc", "receptor_type", "synapse_model"};
   for (const SynapseModel& model : synapse_models)
     for_each_parameter(model, [&](std::string_view name, auto...) { titles.push_back(name); });
   for (const std::string_view title : titles) {

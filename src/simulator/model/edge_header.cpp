@@ -78,6 +78,12 @@ std::string_view known_name(std::string_view text) {
 /// A unit stands in brackets or after a slash, or else it is a known one at the end.
 EdgeTitle title_from(const std::string& text) {
   if (const std::string_view name = known_name(text); !name.empty()) return {text, name};
+  // pandas and R number a repeated title, as in U.1.
+  if (const std::size_t dot = text.find_last_not_of("0123456789");
+      dot != std::string::npos && dot + 1 < text.size() && text[dot] == '.') {
+    const std::string_view name = known_name(text.substr(0, dot));
+    if (!name.empty() && !is_one_of(name, edge_columns)) return {text, name};
+  }
   if (const std::size_t opening = text.find_first_of("([/"); opening != std::string::npos) {
     const std::string unit = plain_name(text.substr(opening));
     return is_one_of(unit, lengths) ? EdgeTitle{text}

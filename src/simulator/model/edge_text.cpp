@@ -33,6 +33,12 @@ bool may_group_thousands(std::string_view number) {
          number.find_first_not_of("0123456789,") == none;
 }
 
+/// Such as #N/A or #REF!, whose other cells may all be empty.
+bool is_like_an_error(std::string_view cell) {
+  return cell.size() > 2 && cell.front() == '#' &&
+         cell.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ/0!?", 1) == none;
+}
+
 std::size_t width_of(const EdgeHeader& header) { return header.titles.size(); }
 
 }  // namespace
@@ -160,6 +166,7 @@ bool EdgeText::may_be_row(std::string_view comment, const EdgeHeader& header) {
     if (position == 0) {
       const std::size_t after = std::min(text.find_first_not_of("#% \""), text.size());
       if (number_in_cell(text.substr(after, text.find('"', after) - after))) return false;
+      has_values = has_values || is_like_an_error(text);
     } else if (!text.empty()) {
       if (!number_in_cell(text) && !is_marked(text)) return false;
       has_values = true;
