@@ -85,6 +85,16 @@ def test_compare_does_not_call_records_equal_if_only_one_has_samples(lab, synaps
     lab.call("compare", "bare", "late")
 
 
+def test_compare_does_not_call_records_equal_that_have_no_sample_in_common(lab):
+    bare = MODEL.partition("[[recorder]]")[0]
+    run(lab, "potential", model=bare + METER.format("V", ["V_m"]))
+    run(lab, "current", model=bare + METER.format("V", ["I_syn_ex"]))
+    run(lab, "third", "recorder.W.neurons=[3]")
+    run(lab, "fourth", "recorder.W.neurons=[4]")
+    for pair in ("potential", "current"), ("third", "fourth"), ("third", "potential"):
+        assert "no sample in common" in lab.call("compare", *pair, expect=1).stdout
+
+
 def test_branches_keep_their_origins_samples_of_fixed_weights(lab):
     """As they keep the stored samples of a type that could learn, but does not."""
     stages = [

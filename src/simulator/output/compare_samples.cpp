@@ -5,6 +5,7 @@
 #include <bit>
 #include <unordered_map>
 
+#include "simulator/output/compare_names.hpp"
 #include "simulator/output/sample_table.hpp"
 
 namespace spikemux::sim {
@@ -66,7 +67,8 @@ class NeuronValues {
   std::vector<Value> values_;
 };
 
-std::optional<Difference> differing_neuron(const Selection& a, const Selection& b, Step last_step) {
+std::optional<Difference> differing_neuron(const Selection& a, const Selection& b, Step last_step,
+                                           bool& share_any) {
   NeuronValues of_a(a), of_b(b);
   while (std::max(of_a.step(), of_b.step()) <= last_step) {
     const auto step = static_cast<Step>(std::min(of_a.step(), of_b.step()));
@@ -75,6 +77,7 @@ std::optional<Difference> differing_neuron(const Selection& a, const Selection& 
     for (const NeuronValues::Value& one : of_a.take(step)) {
       while (first != in_b.end() && first->key < one.key) ++first;
       for (auto other = first; other != in_b.end() && other->key == one.key; ++other) {
+        share_any = true;
         if (have_equal_bits(one.value, other->value)) continue;
         return Difference{step, fmt::format("recorder {} has {} for neuron {}'s {} in {}, and {} in {}",
                                             name_both(*one.recorder, *other->recorder), one.value,
@@ -128,7 +131,7 @@ class SampledWeights {
 };
 
 std::optional<Difference> differing_weight(const Selection& a, const Recorder& in_a, const Selection& b,
-                                           const Recorder& in_b, Step last_step) {
+                                           const Recorder& in_b, Step last_step, bool& share_any) {
   SampledWeights of_a(a, in_a), of_b(b, in_b);
   while (true) {
     const auto [step, target] = SampledWeights::Place(std::min(of_a.place(), of_b.place()));
@@ -136,6 +139,7 @@ std::optional<Difference> differing_weight(const Selection& a, const Recorder& i
     const auto* ones = of_a.take({step, target});
     const auto* others = of_b.take({step, target});
     if (ones == nullptr || others == nullptr) continue;
+    share_any = true;
     const auto [one, other] = std::ranges::mismatch(*ones, *others, [](const auto& x, const auto& y) {
       return x.source == y.source && have_equal_bits(x.weight, y.weight);
     });
@@ -179,14 +183,18 @@ std::optional<std::string> differing_sample(const Selection& a, const Selection&
                        (has_samples(a, last_step) ? a : b).folder().string());
   }
   if (a.model().recorders.empty() || b.model().recorders.empty()) return {};
-  std::optional<Difference> first = differing_neuron(a, b, last_step);
+  bool share_any = false;
+  std::optional<Difference> first = differing_neuron(a, b, last_step, share_any);
   for (const Recorder& in_a : a.model().recorders) {
     for (const Recorder& in_b : b.model().recorders) {
       if (!may_share_weights(a.model(), in_a, b.model(), in_b)) continue;
-      if (auto earlier = differing_weight(a, in_a, b, in_b, first ? first->step - 1 : last_step))
+      if (auto earlier = differing_weight(a, in_a, b, in_b, first ? first->step - 1 : last_step, share_any))
         first = std::move(earlier);
     }
   }
+  // Equal recorders may both have found nothing to sample.
+  if (!share_any && has_samples(a, last_step) && !note_on_recorders(a.model(), b.model()).empty())
+    return "the spikes agree, but the runs have no sample in common";
   if (!first) return {};
   return fmt::format("the spikes agree, but at step {} {}", first->step, first->text);
 }
