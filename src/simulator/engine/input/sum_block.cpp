@@ -54,7 +54,8 @@ void SumBlock::list_if_new(Cell cell) {
     if (doubles_[plane * plane_cells_ + cell] != 0) return;
   }
   std::vector<Cell>& listed = fine_cells_[row_at(cell)];
-  if (listed.size() <= most_listed(geometry_)) listed.push_back(cell);
+  if (listed.size() <= most_listed(geometry_)) return listed.push_back(cell);
+  has_wide_weights_ = true;
 }
 
 void SumBlock::deal_out(Cell cell, double weight) {
@@ -138,6 +139,7 @@ void SumBlock::copy_from(const SumBlock& other) {
   std::ranges::copy(other.counts_, counts_.begin());
   if (!doubles_.empty()) std::ranges::copy(other.doubles_, doubles_.begin());
   fine_cells_ = other.fine_cells_;
+  has_wide_weights_ = other.has_wide_weights_;
 }
 
 void SumBlock::clear() {

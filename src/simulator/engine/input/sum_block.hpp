@@ -53,6 +53,16 @@ class SumBlock {
         grid_.sums().add_part(1, rest, fine + cell, plane_cells_);
       });
     }
+    if (!has_wide_weights_) {
+      // A float32 of this size has all its digits in the first plane, which is cheaper to check.
+      const auto coarse = static_cast<float>(grid_.quanta().front() * 0x1p23);
+      return for_each(sums, [this, sums, coarse](Cell cell, Amount amount) {
+        const auto weight = std::bit_cast<float>(amount);
+        if (std::abs(weight) < coarse && weight != 0) [[unlikely]]
+          return deal_out(cell, weight);
+        sums[cell] += weight;
+      });
+    }
     for_each(sums, [this, sums](Cell cell, Amount amount) {
       const double weight = std::bit_cast<float>(amount), before = sums[cell], after = before + weight;
       // Taking the larger term away again is exact, and shows what the smaller has lost.
@@ -95,6 +105,7 @@ class SumBlock {
   const InputGrid& grid_;
   std::size_t plane_cells_;
   std::size_t usual_planes_;
+  bool has_wide_weights_ = false;  // Until many cells have been listed, the first plane keeps to its quantum.
   std::span<std::uint32_t> counts_;
   std::span<double> doubles_;                  // plane by plane
   std::vector<double> rests_;                  // of the last take(), if that asked for them
