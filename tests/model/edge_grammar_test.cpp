@@ -124,7 +124,7 @@ TEST_F(EdgeGrammar, SkipsNoRowThatBeginsLikeAComment) {
     for (const char* rest : {";3;87,5;1,5", ";#NV;#NV;#NV", ";3;;;;"})
       expect_refused({{fmt::format("{}1;2;0,5;1\n{}{}\n", semicolons, cell, rest), cause}});
   }
-  for (const char* label : {"#1f77b4", "#000000", "#1", "%a", "# 0"})
+  for (const char* label : {"#1f77b4", "#000000", "#1", "%a", "# 0", "#1, left", "%a,b,c"})
     expect_refused({{fmt::format("label,{}red,1,2,1,1\n{},3,4,1,1", header, label), cause}});
   expect_refused({{"# source target weight delay\n\n#NV 3 1 1\n1 2 1 1", cause},
                   {tabs + "\n1\t2\t5\t1\n\t#NV\t5\t1\n", cause},

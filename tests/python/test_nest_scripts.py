@@ -97,6 +97,11 @@ def swallowing(call, then=""):
     [
         ("nest.Create('hh_psc_alpha')", "", "the model hh_psc_alpha"),
         ("nest.Create('iaf_psc_exp').t_spike", "raise SystemExit(0)", "reading t_spike of iaf_psc_exp"),
+        (
+            "nest.Create('hh_psc_alpha')",
+            "print(end='', flush=True); __import__('os')._exit(0)",
+            "the model hh_psc_alpha",
+        ),
         ("import nest.visualization", "raise SystemExit(7)", "nest.visualization"),
         ("assert hasattr(nest, 'Disconnect')", "1 / 0", "nest.Disconnect"),
         ("nest.Install('script.py')", "nest.ResetKernel()", "the extension module script.py"),
@@ -106,6 +111,14 @@ def test_a_swallowed_refusal_is_listed_at_the_end(call, then, named, tmp_path):
     result = run_text(swallowing(call, then), folder=tmp_path)
     assert (result.returncode, result.stdout) == (2, "caught\n")
     assert result.stderr.endswith(f"\n  script.py:3: spikemux.nest does not support {named}\n")
+
+
+@pytest.mark.parametrize("later", ["atexit.register(create)", "threading.Timer(0.2, create).start()"])
+def test_a_refusal_after_the_scripts_last_line_is_listed(later, tmp_path):
+    create = "create = lambda create=nest.Create: create('hh_psc_alpha')"
+    result = run_text(f"import atexit, threading, nest\n{create}\n{later}", folder=tmp_path)
+    assert result.returncode == 2
+    assert result.stderr.endswith(": spikemux.nest does not support the model hh_psc_alpha\n")
 
 
 @pytest.mark.parametrize(

@@ -1,13 +1,17 @@
 """`python -m spikemux.nest SCRIPT`: runs a PyNEST script, in which `import nest` gives this package."""
 
 import argparse
+import atexit
 import glob
 import os
 import runpy
 import sys
+import threading
 import traceback
+from contextlib import ExitStack
 from itertools import dropwhile, takewhile
 from pathlib import Path
+from typing import NoReturn
 
 from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from ..program import call
@@ -162,14 +166,31 @@ def carry_out(options: Options, command: list[str]) -> tuple[int, str]:
 
 def main() -> int:
     options, command = parse_arguments()
-    with noting_refusals() as refusals:
+    noting = ExitStack()
+    refusals = noting.enter_context(noting_refusals())
+
+    def judge(status: int, last_words: str = "") -> int:
+        noting.close()
+        refusals.pop(last_words, None)
+        if not refusals:
+            return status
+        lines = "".join(f"\n  {line}: {message}" for message, line in refusals.items())
+        say(f"the script went on after these refusals, so its results may not be NEST's:{lines}")
+        return 3 if status == 3 else 2
+
+    process, leave = os.getpid(), os._exit
+
+    def judge_and_leave(status: int) -> NoReturn:
+        leave(judge(status) if os.getpid() == process else status)
+
+    with noting:
+        os._exit = judge_and_leave
         status, last_words = carry_out(options, command)
-    refusals.pop(last_words, None)
-    if not refusals:
-        return status
-    lines = "".join(f"\n  {line}: {message}" for message, line in refusals.items())
-    say(f"the script went on after these refusals, so its results may not be NEST's:{lines}")
-    return 3 if status == 3 else 2
+        # The interpreter would do both next, but then their refusals could not change the status.
+        threading._shutdown()  # type: ignore[attr-defined]
+        atexit._run_exitfuncs()
+    os._exit = leave
+    return judge(status, last_words)
 
 
 if __name__ == "__main__":
