@@ -24,6 +24,30 @@ Forced to one way, sharing by target won on 28 of 33 models. Sharing by source s
 
 [Large updates](large-updates.md) has the work on the neurons' own time.
 
+## The suite beside both releases
+
+Default options, seed 11, on which nothing was tuned; medians and ranges of three turns. The machine's neighbours were busy, as the wide ranges show. The records were
+equal, but for 0.4.0's of `conductances`. Rows with a star are of five turns with seed 12, after the last change to the sums and on a quieter machine; their column for 0.4.0 is from the first series.
+
+| Model | 0.6.0 | 0.5.1 | 0.4.0 |
+| --- | --- | --- | --- |
+| `narrow` | 0.72 (0.70–0.96) | 0.68 (0.66–0.70) | 0.70 (0.69–0.70) |
+| `one_weight` | 0.85 (0.85–0.90) | 0.82 (0.80–0.83) | 0.84 (0.82–0.90) |
+| `wide_static` * | 0.74 (0.72–0.81) | 1.39 (1.33–1.56) | 1.42 (1.39–1.54) |
+| `narrow_learning` * | 1.46 (1.39–1.52) | 1.43 (1.40–1.47) | 1.50 (1.45–1.69) |
+| `wide_learning` * | 0.46 (0.44–0.60) | 0.93 (0.90–1.09) | 1.00 (0.88–1.05) |
+| `sparse_learning` | 3.78 (3.68–4.94) | 10.7 (9.65–10.9) | 3.67 (3.43–3.93) |
+| `depressing` * | 1.13 (0.97–1.19) | 1.13 (0.93–1.15) | 1.08 (0.96–2.73) |
+| `areas` | 1.79 (1.79–2.95) | 2.15 (2.13–2.52) | 2.23 (2.14–2.45) |
+| `learning_areas` | 4.14 (3.93–4.14) | 16.8 (14.0–17.3) | 5.35 (4.70–5.67) |
+| `many_areas` | 1.58 (1.19–2.05) | 1.36 (1.32–3.45) | 1.20 (1.17–1.21) |
+| `large_quiet` | 2.79 (2.63–2.93) | 3.22 (2.92–3.42) | 2.94 (2.80–3.34) |
+| `bursting_hubs` | 1.87 (0.93–2.40) | 1.57 (0.88–2.08) | 1.00 (0.97–1.12) |
+| `conductances` | 0.69 (0.68–0.70) | 1.15 (0.65–8.97) | 0.62 (0.61–0.64) |
+
+So it is not shown that no model is slower. `narrow` and `one_weight` are 4 to 6% behind 0.5.1, `conductances` is 11% behind 0.4.0's less exact solver, and
+`many_areas` and `bursting_hubs` were too noisy to judge. An earlier series had `bursting_hubs` at 0.90, 0.87 and 0.86.
+
 ## What did not work
 
 A ring of at most 1 MB in place of 3, for a Zen 3's smaller cache, made 120 a quarter faster, but `one_weight` and `bursting_hubs` 1.5 to 1.9 times as slow. The limit stays.

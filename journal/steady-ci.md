@@ -68,3 +68,19 @@ and *warm* is a new clone in another folder.
 | `test_python` | 573 to 663 s | the same |
 
 On 7 cores, with other tests beside them, the release stage's tests took 419 and 523 s with 16 slots, and the thread stage's 712 s with 7.
+
+A whole `.ci/run` on 32 cores of a Zen 5 took 673 s, with caches that were half an hour of commits old. The two runs before these changes kept no times by stage.
+
+| Step | From (s) | For (s) | CPU time (s) |
+| --- | ---: | ---: | ---: |
+| `build_release` | 1 | 15 | 107 |
+| `build_aarch64` | 16 | 75 | 493 |
+| `build_thread` | 16 | 99 | 708 |
+| `build_conda` | 16 | 168 | 671 |
+| `build_lint` | 92 | 129 | 480 |
+| `build_address` | 115 | 93 | 1,261 |
+| `build_install` | 185 | 19 | 56 |
+| `test_python` | 222 | 157 | 631 |
+| `test_release` | 222 | 165 | 2,632 |
+| `test_thread` | 388 | 132 | 3,074 |
+| `test_address` | 521 | 151 | 3,245 |

@@ -26,6 +26,9 @@ them. The check is two subtractions and two comparisons, and needs no knowledge 
 digits dealt out to the planes as before, and is listed in its row. So a tiny or huge weight costs only its own cell. A row with many
 listed cells is added up whole, with vectors, and planes without digits are skipped.
 
+That check cost narrow plastic models 3 to 6%: `narrow_learning` took 1.55 (1.50–1.57) where 0.5.1 has 1.43 (1.40–1.47). So a block first checks only
+that a weight is large enough for the first plane, and turns to the other check for good once a row has many listed cells. That gave 1.46 (1.39–1.52).
+
 Weights that stay doubles, onto `iaf_psc_delta`, never fit one plane. They use the first two, and only digits beyond those
 list a cell. Before, a plastic one visited all planes.
 
