@@ -1,6 +1,7 @@
 """Models that differ only in the names of their sections are different models."""
 
 import pytest
+from cluster import Cluster
 
 MODEL = """
 simulation.duration_ms = 50
@@ -54,3 +55,23 @@ def test_compare_says_that_a_recorder_has_a_new_name(lab):
     lab.call("reference", "a.toml", "--out", "a")
     lab.call("reference", "a.toml", "--out", "b", "--set", "recorder.recorder1.name=other")
     assert "the recorders have different names" in lab.call("compare", "a", "b").stdout
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_run_goes_on_only_under_its_own_names(lab, kind):
+    write(lab, kind)
+    lab.call("run", "a.toml", "--out", "run", "--resume", "--duration", 20)
+    said = lab.call("run", "b.toml", "--out", "run", "--resume", expect=2).stderr
+    assert "is not what this command asks for" in said
+    lab.call("run", "a.toml", "--out", "run", "--resume")
+    assert lab.report()["first_step"] == 200
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("kind", ["population", "stimulus"])
+def test_a_machine_with_other_names_is_turned_away(lab, kind, is_shared):
+    write(lab, kind)
+    cluster = Cluster(lab, 2, is_shared)
+    first = cluster.run(0, model="a.toml")
+    assert cluster.run(1, model="b.toml").end() == 2
+    assert [cluster.run(1, "--resume", model="a.toml").end(), first.end()] == [0, 0]
