@@ -3,7 +3,7 @@
 from .errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from .model import Model, lognormal, normal, uniform
 from .nest_import import NestModel, from_nest
-from .runs import Comparison, Run, Status, branch, compare, plan, reference, rehearse, resume, run
+from .runs import Comparison, Run, Status, branch, compare, plan, reference, rehearse, resume, run, verify
 from .spikes import Population, Spikes
 
 __all__ = [
@@ -28,5 +28,6 @@ __all__ = [
     "rehearse",
     "resume",
     "run",
+    "verify",
     "uniform",
 ]

@@ -234,7 +234,18 @@ def rehearse(
 
 def compare(first: PathLike, second: PathLike) -> Comparison:
     """True if the records are equal."""
-    result = attempt("compare", Run(first), Run(second))
+    return _verdict("compare", Run(first), Run(second))
+
+
+def verify(
+    folder: PathLike, *, neurons: int | None = None, seed: int | None = None, to_ms: float | None = None
+) -> Comparison:
+    """True if the reference gives a sample of the neurons their recorded spikes."""
+    return _verdict("verify", Run(folder), *as_options({"neurons": neurons, "seed": seed, "to": to_ms}))
+
+
+def _verdict(*arguments: PathLike) -> Comparison:
+    result = attempt(*arguments)
     if not result.stdout:  # A failure has status 1 too, but gives no verdict.
         raise error_for(result.returncode, result.stderr)
     pass_on_notes(result.stderr)

@@ -15,6 +15,8 @@ struct Arguments {
   sim::SpikeFilter filter;
   std::string synapse_type;
   std::string recorder;
+  std::uint32_t sample_size = 256;
+  std::uint64_t sample_seed = 0;
   sim::TraceFormat trace_format = sim::TraceFormat::csv;
   sim::WeightFormat weight_format = sim::WeightFormat::csv;
   std::optional<double> rate_hz;
@@ -27,6 +29,7 @@ struct Arguments {
 using Command = int (*)(const Arguments&);
 
 int compare(const Arguments& arguments);
+int verify(const Arguments& arguments);
 int spikes(const Arguments& arguments);
 int traces(const Arguments& arguments);
 int weights(const Arguments& arguments);

@@ -66,6 +66,7 @@ class CommandLine {
     app_.footer("Exit status: 0 finished, 2 bad input, 3 stopped and resumable, 1 anything else.");
     add_simulating_commands();
     add_reading_commands();
+    add_verify();
     add_plan();
     add_rehearse();
     add_command("models", "List the models with their parameters and defaults, as JSON", models);
@@ -203,6 +204,22 @@ class CommandLine {
     CLI::App& watching = add_command("status", "Show a run's state, without disturbing it", status);
     add_folder(watching);
     watching.add_flag("--json", arguments_.json, "For programs");
+  }
+
+  void add_verify() {
+    CLI::App& verifying = add_command(
+        "verify", "Simulate a sample of neurons again with the reference; exits 1 if their spikes differ",
+        verify);
+    add_folder(verifying);
+    add_text(verifying, "--neurons", "N",
+             fmt::format("How many to sample (default: {})", arguments_.sample_size),
+             [this](const std::string& text) {
+               arguments_.sample_size = whole_number<std::uint32_t>("--neurons", text);
+             });
+    add_text(verifying, "--seed", "N", "Picks the sample (default: 0)", [this](const std::string& text) {
+      arguments_.sample_seed = whole_number<std::uint64_t>("--seed", text);
+    });
+    verifying.add_option("--to", arguments_.filter.to_ms, "The last time to check")->type_name("MS");
   }
 
   void add_plan() {

@@ -130,7 +130,7 @@ Bytes as_saved(const NeuronModel* model, std::span<const double> state) {
 void expect_as_reference(Model model, SourceId pitch, Step interval_steps) {
   model.interval_steps = interval_steps;
   constexpr Step steps = 420;
-  reference::Neurons reference(model, limit);
+  reference::Neurons reference(model, reference::Subset(model), limit);
   std::vector<Spike> expected;
   std::vector<reference::Input> input(model.neurons());
   for (Step step = 1; step <= steps; ++step) {

@@ -92,7 +92,7 @@ std::vector<Source> make_sources(const SynapseTypeSpec& type, Step shared_delay)
 
 std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& type, Step shared_delay) {
   std::vector<Source> sources = make_sources(type, shared_delay);
-  reference::Stdp stdp(model);
+  reference::Stdp stdp(model, reference::Subset(model));
   for (Step step = 1; step <= last_step; ++step) {
     for (SourceId target = 0; target < targets; ++target) {
       for (int n = spikes_of(target, step); n > 0; --n) stdp.note({step, target});

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "engine/harness.hpp"
+#include "engine/verifying.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "support/sanitizer.hpp"
 
@@ -268,6 +269,23 @@ TEST(RandomModels, EqualTheReferenceOnAnyLayout) {
     const Layout layout = generator.layout();
     RC_LOG() << layout;
     RC_ASSERT(simulate(model, layout) == reference_outcome(model));
+  });
+}
+
+TEST(RandomModels, PassVerificationUnlessASampledSpikeIsMissing) {
+  for_random_seeds([](Generator& generator) {
+    Model model = generator.model();
+    for (Population& population : model.populations) population.recorded = population.neurons.size;
+    std::vector<Spike> record = reference_outcome(model).record;
+    const std::uint32_t size = generator.between(1, 30);
+    const std::vector<SourceId> sample = sample_to_verify(model, size, size).neurons;
+    const auto verdict = [&] { return verdict_on(record, model, sample, generator.between(1, 3)); };
+    RC_ASSERT(!verdict().difference.has_value());
+    const auto sampled = std::ranges::find_first_of(record, sample, {}, &Spike::source);
+    if (sampled == record.end()) return;
+    const Spike missing = *sampled;
+    record.erase(sampled);
+    RC_ASSERT(verdict().difference.value_or(Verdict::Difference()).spike == missing);
   });
 }
 

@@ -67,6 +67,10 @@ def test_an_extended_run_on_another_layout_has_the_samples_of_the_reference(mode
     for recorder in "V", "w":
         assert run.traces(recorder).tobytes() == reference.traces(recorder).tobytes()
     assert spikemux.compare(run, reference)
+    with pytest.warns(UserWarning, match="recorded together with all their sources"):
+        verdict = spikemux.verify(run, neurons=5, seed=1, to_ms=100)
+    assert verdict
+    assert " 5 neurons" in verdict.summary
 
 
 def test_compare_finds_a_potential_that_differs(tmp_path):

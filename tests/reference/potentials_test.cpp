@@ -15,7 +15,7 @@ struct Trace {
 };
 
 std::vector<Trace> traces_of(const Model& model) {
-  reference::Neurons neurons(model, infinity);
+  reference::Neurons neurons(model, reference::Subset(model), infinity);
   const std::vector<reference::Input> no_network(model.neurons());
   std::vector<Trace> traces(model.neurons());
   std::vector<Spike> fired;
@@ -160,7 +160,7 @@ TEST(InitialValues, AreWhatAMultimeterWouldReadAtStep0) {
     for (const Recordable& what : kind.recordables) {
       if (what.sums_ports) continue;  // As in NEST, a port starts at 0.
       const Model model = model_of(population("a", 2, kind.name, fmt::format("{} = [-3.5, 2]", what.name)));
-      const reference::Neurons neurons(model, infinity);
+      const reference::Neurons neurons(model, reference::Subset(model), infinity);
       EXPECT_EQ(neurons.read(0, what), -3.5) << kind.name << ' ' << what.name;
       EXPECT_EQ(neurons.read(1, what), 2) << kind.name << ' ' << what.name;
     }

@@ -5,10 +5,18 @@
 
 namespace spikemux::sim::reference {
 
-Adjacency::Adjacency(const Model& model, const InputGrid& grid) : starts_(model.neurons() + 1) {
-  std::vector<SourceId> neurons(model.neurons());
-  std::iota(neurons.begin(), neurons.end(), 0);
-  const Wiring wiring(model, [](SourceId) { return true; });
+Adjacency::Adjacency(const Model& model, const InputGrid& grid, const Wiring& wiring, const Subset& targets)
+    : numbers_(model.neurons()) {
+  const std::span<const SourceId> neurons = targets.neurons();
+  const auto add = [&](std::span<const SourceId> sources) {
+    for (const SourceId source : sources) numbers_.add(source);
+  };
+  if (neurons.size() == model.neurons()) {
+    add(neurons);  // Nearly all are sources, and a further draw would take long.
+  } else {
+    wiring.draw(neurons, Detail::sources, [&](const ConnectionBatch& batch) { add(batch.sources); });
+  }
+  starts_.resize(numbers_.finish() + 1);
   allocate(model, grid, wiring, neurons);
   std::vector<Position> next = starts_;
   wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) { place(model, grid, batch, next); });
@@ -19,8 +27,8 @@ void Adjacency::allocate(const Model& model, const InputGrid& grid, const Wiring
   wiring.draw(neurons, Detail::sources, [&](const ConnectionBatch& batch) {
     const std::uint64_t states = has_state(model, grid, batch.type) ? 1 : 0;
     for (const SourceId source : batch.sources) {
-      starts_[source + 1].synapse += 1;
-      starts_[source + 1].state += states;
+      starts_[numbers_[source] + 1].synapse += 1;
+      starts_[numbers_[source] + 1].state += states;
     }
   });
   std::partial_sum(starts_.begin(), starts_.end(), starts_.begin(), [](Position a, Position b) {
@@ -39,12 +47,12 @@ void Adjacency::place(const Model& model, const InputGrid& grid, const Connectio
   std::vector<float> effective(size);
   grid.round(batch.weights, 1, effective.data());
   for (std::size_t i = 0; i < size; ++i) {
-    __builtin_prefetch(&next[batch.sources[std::min(i + 2 * prefetch_distance, size - 1)]]);
-    const Position ahead = next[batch.sources[std::min(i + prefetch_distance, size - 1)]];
+    __builtin_prefetch(&next[numbers_[batch.sources[std::min(i + 2 * prefetch_distance, size - 1)]]]);
+    const Position ahead = next[numbers_[batch.sources[std::min(i + prefetch_distance, size - 1)]]];
     __builtin_prefetch(synapses_.data() + ahead.synapse);
     if (with_state) __builtin_prefetch(states_.data() + ahead.state);
 
-    Position& at = next[batch.sources[i]];
+    Position& at = next[numbers_[batch.sources[i]]];
     if (batch.port > 0) ports_[at.synapse] = static_cast<std::uint8_t>(batch.port);
     synapses_[at.synapse++] = {batch.targets[i], effective[i], static_cast<std::uint16_t>(batch.delays[i]),
                                static_cast<std::uint16_t>(batch.type)};

@@ -6,14 +6,16 @@
 
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/synapses.hpp"
+#include "simulator/reference/source_numbers.hpp"
+#include "simulator/reference/subset.hpp"
 #include "simulator/wiring/wiring.hpp"
 #include "spikemux/large_array.hpp"
 
 namespace spikemux::sim::reference {
 
 struct Synapse {
-  SourceId target;
-  float weight;  ///< A static synapse's effective weight.
+  std::uint32_t target;  ///< Its position.
+  float weight;          ///< A static synapse's effective weight.
   std::uint16_t delay;
   std::uint16_t type;
 };
@@ -36,13 +38,16 @@ inline bool has_state(const Model& model, const InputGrid& grid, SynapseType typ
 
 class Adjacency {
  public:
-  Adjacency(const Model& model, const InputGrid& grid);
+  Adjacency(const Model& model, const InputGrid& grid, const Wiring& wiring, const Subset& targets);
+
+  bool has_synapses(SourceId source) const { return numbers_.contains(source); }
 
   std::span<const Synapse> synapses_of(SourceId source) const {
-    return {synapses_.data() + starts_[source].synapse, synapses_.data() + starts_[source + 1].synapse};
+    return {synapses_.data() + starts_[numbers_[source]].synapse,
+            synapses_.data() + starts_[numbers_[source + 1]].synapse};
   }
   /// A state for each of the source's synapses that has one, in their order.
-  SynapseState* states_of(SourceId source) { return states_.data() + starts_[source].state; }
+  SynapseState* states_of(SourceId source) { return states_.data() + starts_[numbers_[source]].state; }
 
   /// For one of those of synapses_of().
   Port port_of(const Synapse& synapse) const {
@@ -64,7 +69,8 @@ class Adjacency {
   void place(const Model& model, const InputGrid& grid, const ConnectionBatch& batch,
              std::span<Position> next);
 
-  std::vector<Position> starts_;
+  SourceNumbers numbers_;
+  std::vector<Position> starts_;  ///< By those numbers.
   LargeArray<Synapse> synapses_;
   LargeArray<std::uint8_t> ports_;  ///< By synapse. Empty if no neuron has several.
   LargeArray<SynapseState> states_;

@@ -71,10 +71,13 @@ constexpr auto advance_by_model =
 
 }  // namespace
 
-Neurons::Neurons(const Model& model, double limit) : limit_(limit), stimuli_(model), ports_(ports_of(model)) {
-  neurons_.reserve(model.neurons());
+Neurons::Neurons(const Model& model, const Subset& subset, double limit)
+    : limit_(limit), stimuli_(model, subset), ports_(ports_of(model)) {
+  neurons_.reserve(subset.size());
   for (const Population& population : model.populations) {
-    for (const NeuronSetup& setup : set_up_neurons(model, population, all_of(population.neurons))) {
+    const std::vector<SourceId> neurons = subset.within(population.neurons);
+    if (neurons.empty()) continue;
+    for (const NeuronSetup& setup : set_up_neurons(model, population, neurons)) {
       neurons_.push_back({setup, population.shape()});
     }
   }

@@ -9,8 +9,9 @@ namespace spikemux::sim::reference {
 
 class Neurons {
  public:
-  /// Keeps `model` by reference. Input from the network must stay below `limit`.
-  Neurons(const Model& model, double limit);
+  /// Keeps `model` by reference. Input from the network must stay below `limit`. Its calls name a neuron by
+  /// its position.
+  Neurons(const Model& model, const Subset& subset, double limit);
 
   /// `network` is by port, and then by neuron. Makes one step and appends its spikes, ascending. Returns the
   /// first neuron whose input reached the limit, with the step; otherwise step 0.

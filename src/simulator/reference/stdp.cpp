@@ -1,7 +1,6 @@
 #include "simulator/reference/stdp.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
@@ -10,12 +9,11 @@ namespace spikemux::sim::reference {
 
 namespace equations = sim::HWY_NAMESPACE;
 
-Stdp::Stdp(const Model& model) : step_ms_(model.step_ms), spikes_(model.neurons()) {
-  std::vector<SourceId> neurons(model.neurons());
-  std::iota(neurons.begin(), neurons.end(), 0);
-  trace_exponents_ = trace_exponents(model, neurons);
-  adding_exponents_ = trace_exponents(model, neurons, TraceUse::adding);
-}
+Stdp::Stdp(const Model& model, const Subset& subset)
+    : step_ms_(model.step_ms),
+      trace_exponents_(trace_exponents(model, subset.neurons())),
+      adding_exponents_(trace_exponents(model, subset.neurons(), TraceUse::adding)),
+      spikes_(subset.size()) {}
 
 void Stdp::note(Spike spike) {
   std::vector<PastSpike>& past = spikes_[spike.source];

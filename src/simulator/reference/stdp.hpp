@@ -4,12 +4,14 @@
 #include <vector>
 
 #include "simulator/dynamics/synapses.hpp"
+#include "simulator/reference/subset.hpp"
 
 namespace spikemux::sim::reference {
 
 class Stdp {
  public:
-  explicit Stdp(const Model& model);
+  /// Its calls name a neuron by its position.
+  Stdp(const Model& model, const Subset& subset);
 
   /// In step order.
   void note(Spike spike);

@@ -1,7 +1,6 @@
 #include "simulator/reference/stimuli.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 namespace spikemux::sim::reference {
 namespace {
@@ -14,28 +13,25 @@ std::size_t spikes_within(const ListedSpikes& spikes, std::int64_t first, std::i
 
 }  // namespace
 
-std::vector<SourceId> all_of(NeuronRange range) {
-  std::vector<SourceId> neurons(range.size);
-  std::iota(neurons.begin(), neurons.end(), range.first);
-  return neurons;
-}
-
-Stimuli::Stimuli(const Model& model) : model_(model), stimulated_(ports_of(model) * model.neurons()) {
-  for (const Stimulus& stimulus : model.stimuli)
-    generators_.push_back({stimulus, {model, stimulus, all_of(stimulus.targets.range)}});
+Stimuli::Stimuli(const Model& model, const Subset& subset)
+    : model_(model), neurons_(subset.size()), stimulated_(ports_of(model) * neurons_) {
+  for (const Stimulus& stimulus : model.stimuli) {
+    const std::vector<SourceId> targets = subset.within(stimulus.targets.range);
+    if (targets.empty()) continue;
+    generators_.push_back({stimulus, targets, subset.position_of(targets[0]), {model, stimulus, targets}});
+  }
 }
 
 void Stimuli::add_spikes(const Generator& generator, std::uint32_t nth, double factor) {
   const double weight = factor * generator.synapses.weights[nth];
   const Stimulus& stimulus = generator.stimulus;
-  Input& input =
-      stimulated_[port_of(stimulus.receptor) * model_.neurons() + stimulus.targets.range.first + nth];
+  Input& input = stimulated_[port_of(stimulus.receptor) * neurons_ + generator.first_position + nth];
   (weight > 0 ? input.excitatory : input.inhibitory) += weight;
 }
 
 void Stimuli::add(Generator& generator, const ListedSpikes& spikes, Step step) {
   if (spikes_within(spikes, std::int64_t{step} - generator.synapses.max_delay, step) == 0) return;
-  for (std::uint32_t nth = 0; nth < generator.stimulus.targets.range.size; ++nth) {
+  for (std::uint32_t nth = 0; nth < generator.targets.size(); ++nth) {
     const std::int64_t sent = std::int64_t{step} - generator.synapses.delays[nth];
     const std::size_t count = spikes_within(spikes, sent, sent);
     if (spikes.factors.empty()) {
@@ -48,9 +44,8 @@ void Stimuli::add(Generator& generator, const ListedSpikes& spikes, Step step) {
 }
 
 void Stimuli::add(Generator& generator, const PoissonSpikes& spikes, Step step) {
-  const NeuronRange range = generator.stimulus.targets.range;
-  generator.drawn.resize(range.size);
-  for (std::uint32_t nth = 0; nth < range.size; ++nth) {
+  generator.drawn.resize(generator.targets.size());
+  for (std::uint32_t nth = 0; nth < generator.targets.size(); ++nth) {
     const Stretch* rate = stretch_at(spikes.rate_hz, std::int64_t{step} - generator.synapses.delays[nth]);
     if (rate == nullptr) continue;
     Drawn& drawn = generator.drawn[nth];
@@ -60,7 +55,7 @@ void Stimuli::add(Generator& generator, const PoissonSpikes& spikes, Step step) 
         table =
             generator.tables.emplace(rate->value, stimulus_counts(model_, generator.stimulus, rate->value))
                 .first;
-      drawn = {rate, table->second.draw(range.first + nth, step / block_steps)};
+      drawn = {rate, table->second.draw(generator.targets[nth], step / block_steps)};
     }
     add_spikes(generator, nth, drawn.counts[step % block_steps]);
   }
@@ -68,37 +63,34 @@ void Stimuli::add(Generator& generator, const PoissonSpikes& spikes, Step step) 
 
 void Stimuli::add(Generator& generator, const ModulatedSpikes& /*spikes*/, Step step) {
   const ModulatedCounts counts(model_, generator.stimulus);
-  const NeuronRange range = generator.stimulus.targets.range;
-  for (std::uint32_t nth = 0; nth < range.size; ++nth)
-    add_spikes(generator, nth, counts.draw(range.first + nth, step, generator.synapses.delays[nth]));
+  for (std::uint32_t nth = 0; nth < generator.targets.size(); ++nth)
+    add_spikes(generator, nth, counts.draw(generator.targets[nth], step, generator.synapses.delays[nth]));
 }
 
 void Stimuli::add_correlated(Generator& generator, const Current& current, Step step) {
-  const NeuronRange range = generator.stimulus.targets.range;
   constexpr CorrelatedNoise::Run alone = {0, 1};
-  for (std::uint32_t nth = 0; nth < range.size; ++nth) {
-    const SourceId neuron = range.first + nth;
+  for (std::uint32_t nth = 0; nth < generator.targets.size(); ++nth) {
+    const SourceId neuron = generator.targets[nth];
     if (nth == generator.correlated.size())
       generator.correlated.emplace_back(model_, generator.stimulus, std::span(&neuron, 1),
                                         std::span(&alone, 1));
     const CurrentLevel level(current, std::int64_t{step} - generator.synapses.delays[nth] - 1);
     double amplitude = level.mean;
     generator.correlated[nth].add({&level.noise_draw, 1}, {&amplitude, 1});
-    stimulated_[neuron].current += amplitude * generator.synapses.weights[nth];
+    stimulated_[generator.first_position + nth].current += amplitude * generator.synapses.weights[nth];
   }
 }
 
 void Stimuli::add(Generator& generator, const Current& current, Step step) {
   if (current.is_correlated()) return add_correlated(generator, current, step);
-  const NeuronRange range = generator.stimulus.targets.range;
-  generator.noise.resize(range.size);
-  for (std::uint32_t nth = 0; nth < range.size; ++nth) {
+  generator.noise.resize(generator.targets.size());
+  for (std::uint32_t nth = 0; nth < generator.targets.size(); ++nth) {
     const CurrentLevel level(current, std::int64_t{step} - generator.synapses.delays[nth] - 1);
     Noise& noise = generator.noise[nth];
     if (level.noise_draw != 0 && level.noise_draw != noise.draw) {
       Sites site;
       site.size = 1;
-      site.neurons[0] = range.first + nth;
+      site.neurons[0] = generator.targets[nth];
       site.counters[0] = level.noise_draw;
       site.pad();
       Column<double> value;
@@ -106,7 +98,7 @@ void Stimuli::add(Generator& generator, const Current& current, Step step) {
       noise = {level.noise_draw, value[0]};
     }
     const double amplitude = level.mean + (level.noise_draw != 0 ? current.std * noise.value : 0);
-    stimulated_[range.first + nth].current += amplitude * generator.synapses.weights[nth];
+    stimulated_[generator.first_position + nth].current += amplitude * generator.synapses.weights[nth];
   }
 }
 

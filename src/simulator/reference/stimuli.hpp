@@ -7,6 +7,7 @@
 #include "simulator/dynamics/correlated_noise.hpp"
 #include "simulator/dynamics/modulated_counts.hpp"
 #include "simulator/dynamics/stimulus_draws.hpp"
+#include "simulator/reference/subset.hpp"
 
 namespace spikemux::sim::reference {
 
@@ -24,9 +25,9 @@ struct StimulusInput : Input {
 class Stimuli {
  public:
   /// Keeps `model` by reference.
-  explicit Stimuli(const Model& model);
+  Stimuli(const Model& model, const Subset& subset);
 
-  /// By port, and then by neuron. Currents count with the first port. The steps come in order, from 1.
+  /// By port, and then by position. Currents count with the first port. The steps come in order, from 1.
   std::span<const StimulusInput> input_at(Step step);
 
  private:
@@ -43,6 +44,8 @@ class Stimuli {
 
   struct Generator {
     const Stimulus& stimulus;
+    std::vector<SourceId> targets;  ///< Those within its range ...
+    std::size_t first_position;     ///< ... and where they begin.
     StimulusSynapses synapses;
     std::map<double, PoissonCounts> tables = {};  ///< By rate.
     std::vector<Drawn> drawn = {};
@@ -58,10 +61,9 @@ class Stimuli {
   void add_spikes(const Generator& generator, std::uint32_t nth, double factor);
 
   const Model& model_;
+  std::size_t neurons_;
   std::vector<Generator> generators_;
   std::vector<StimulusInput> stimulated_;  ///< In the present step.
 };
-
-std::vector<SourceId> all_of(NeuronRange range);
 
 }  // namespace spikemux::sim::reference

@@ -1,0 +1,86 @@
+#include "simulator/reference/network.hpp"
+
+namespace spikemux::sim::reference {
+
+Network::Network(const Model& model, const InputGrid& grid, const Wiring& wiring, Subset subset, bool audit)
+    : model_(model),
+      grid_(grid),
+      subset_(std::move(subset)),
+      audit_(audit),
+      neurons_(model, subset_, grid.limit()),
+      adjacency_(model, grid, wiring, subset_),
+      pending_(grid, subset_, ports_of(model), adjacency_.max_delay()) {
+  for (const SourceId neuron : subset_.neurons())
+    is_parrot_.push_back(population_of(model, neuron).model->counts_spikes);
+  if (std::ranges::any_of(model.synapse_types, learns)) stdp_.emplace(model, subset_);
+}
+
+std::span<const Spike> Network::advance(Step step) {
+  fired_.clear();
+  const Spike overflow = neurons_.advance(step, pending_.take_next(), fired_);
+  if (overflow.step != 0) throw InputError(overflow_message(model_, {step, subset_[overflow.source]}));
+  for (Spike& spike : fired_) {
+    if (stdp_) stdp_->note(spike);
+    spike.source = subset_[spike.source];
+  }
+  return fired_;
+}
+
+void Network::deliver(std::span<const Spike> spikes) {
+  for (const Spike spike : spikes) {
+    if (adjacency_.has_synapses(spike.source)) deliver(spike);
+  }
+}
+
+void Network::deliver(Spike spike) {
+  SynapseState* state = adjacency_.states_of(spike.source);
+  const std::span<const Synapse> synapses = adjacency_.synapses_of(spike.source);
+  for (std::size_t i = 0; i < synapses.size(); ++i) {
+    const Synapse& ahead = synapses[std::min(i + prefetch_distance, synapses.size() - 1)];
+    pending_.prefetch(ahead.delay, adjacency_.port_of(ahead), ahead.target, ahead.weight);
+
+    const Synapse& synapse = synapses[i];
+    const Port port = adjacency_.port_of(synapse);
+    const auto [rounded, weight] = has_state(model_, grid_, synapse.type)
+                                       ? transmit(synapse, spike.step, *state++)
+                                       : Weight{synapse.weight, synapse.weight};
+    if (is_parrot_[synapse.target]) {
+      pending_.add_spike(synapse.delay, synapse.target);
+    } else {
+      pending_.add_weight(synapse.delay, port, synapse.target, weight);
+    }
+    if (!audit_) continue;
+    delivery_digest_ +=
+        sim::delivery_digest(spike.source, subset_[synapse.target], digest_key(synapse.type, port),
+                             spike.step + synapse.delay, rounded);
+  }
+  deliveries_ += synapses.size();
+}
+
+Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseState& state) const {
+  const SynapseTypeSpec& type = model_.synapse_types[synapse.type];
+  const auto* rule = std::get_if<StdpSynapse>(&type.model);
+  if (rule != nullptr)
+    state.weight = stdp_->learn(*rule, state.trace, step, synapse.target, synapse.delay, state.weight);
+  advance_trace(type, model_.step_ms, step, state.trace);
+  const double factor = plasticity_of(type) == Plasticity::release ? release(state.trace) : 1;
+  const double weight = rule != nullptr ? state.weight : static_cast<float>(state.weight) * factor;
+  const float rounded = has_trace(type) ? grid_.effective_plastic(weight) : grid_.effective(weight);
+  return {rounded, state.is_double ? grid_.effective_double(state.weight * factor) : rounded};
+}
+
+std::optional<Digest> Network::weights_digest() {
+  if (!stdp_) return std::nullopt;
+  Digest sum = 0;
+  for (SourceId source = 0; source < model_.neurons(); ++source) {
+    const SynapseState* state = adjacency_.states_of(source);
+    for (const Synapse& synapse : adjacency_.synapses_of(source)) {
+      if (learns(model_.synapse_types[synapse.type]))
+        sum += weight_digest(source, subset_[synapse.target], state->weight);
+      if (has_state(model_, grid_, synapse.type)) ++state;
+    }
+  }
+  return sum;
+}
+
+}  // namespace spikemux::sim::reference
