@@ -13,6 +13,9 @@
 // In place of 4, the exchange can run beside the host's work. Each worker then calls contribute(), deliver()
 // and end_exchange() in every interval, with no barrier of the host's and without leaving its parallel
 // region.
+//
+// An application that keeps rows of its own calls subscribe() before finish(), and pull() in each
+// interval. It may have other rows in the library's tables as well.
 #pragma once
 
 #include <functional>
@@ -23,6 +26,7 @@
 #include "spikemux/communicator.hpp"
 #include "spikemux/detail/handover.hpp"
 #include "spikemux/placement.hpp"
+#include "spikemux/pulled_spikes.hpp"
 #include "spikemux/row.hpp"
 #include "spikemux/workers.hpp"
 
@@ -163,6 +167,9 @@ class Exchange {
   /// once for each type that it has. finish() and connect() then need no other worker, so one thread may call
   /// them inside a parallel region.
   void index(Worker worker, SynapseType type, Slot synapses, const SourceOf& source_of);
+  /// Asks for the spikes of `ranges`, which may overlap, for pull(). Any number of calls, one at a time,
+  /// may come before finish(). Not with Compression::off.
+  void subscribe(std::span<const SourceRange> ranges);
   void finish();
 
   /// Calls `visit` for the rows of `type` that hold synapses of `worker`'s targets, by ascending source.
@@ -232,6 +239,13 @@ class Exchange {
   /// the host takes the deliveries to their targets, say through SharedQueues. It returns when no row is
   /// left to begin, while other workers may still be reading theirs.
   Duration read_rows(Worker worker, RowReader& reader);
+  /// The subscribed spikes of the worker's latest exchange. It relays and waits until all have come. The
+  /// workers that call it first then unpack them together, and none waits for one that has not called. The
+  /// view stays valid until the exchange after the next begins, or until connect().
+  ///
+  /// A process with subscriptions gets the rows of its tables only once all spikes have come too. If it has
+  /// no such rows, it need not call deliver().
+  PulledSpikes pull(Worker worker);
 
   /// Collective: the closing round, after the last delivery.
   void close();

@@ -10,32 +10,65 @@
 
 namespace spikemux {
 
+/// The sources from `first` up to, but without, `end`.
+struct SourceRange {
+  SourceId first = 0;
+  SourceId end = 0;
+  friend bool operator==(const SourceRange&, const SourceRange&) = default;
+};
+
 /// Cheap to copy.
 class Placement {
  public:
+  /// So many processes even out the load of dozens of areas; see journal/placement-by-blocks.md.
+  static constexpr Rank usual_group_size = 256;
+
   /// Source s lives on process s mod P. Needs no memory.
   static Placement round_robin(std::uint64_t sources, Rank processes);
   /// Deals sources out in turn too, but gives each process about its part of all `shares`: for machines of
   /// uneven speed. Needs a few hundred bytes for each process.
   static Placement weighted(std::uint64_t sources, std::span<const double> shares);
-  /// Any other placement. `rank_of` is asked here, and must answer alike on all processes.
+  /// Deals out blocks of `block_size` consecutive sources in turn. A process's n-th block begins at its index
+  /// n * block_size, and only the last block of all may be shorter.
+  ///
+  /// The turns go round within groups of about `group_size` consecutive ranks, and each group has one stretch
+  /// of consecutive sources. So in a network of areas, a process hears no more areas as the run grows.
+  static Placement blocks(std::uint64_t sources, Rank processes, std::uint32_t block_size,
+                          Rank group_size = usual_group_size);
+  /// The same, but each process gets about its part of all `shares`, in whole blocks.
+  static Placement blocks(std::uint64_t sources, std::span<const double> shares, std::uint32_t block_size,
+                          Rank group_size = usual_group_size);
+  /// Any other placement. `rank_of` is asked here, and must answer alike on all processes. Needs 10 bytes for
+  /// each source.
   static Placement custom(std::uint64_t sources, Rank processes,
                           const std::function<Rank(SourceId)>& rank_of);
 
   std::uint64_t sources() const { return sources_; }
   Rank processes() const { return processes_; }
+  /// 1 unless it was made by blocks().
+  std::uint32_t block_size() const { return block_size_; }
   std::uint32_t count_on(Rank rank) const;
   std::uint32_t largest_count() const;
   Rank rank_of(SourceId source) const;
   std::uint32_t index_of(SourceId source) const;
   SourceId source_at(Rank rank, std::uint32_t index) const;
+  /// How many of the rank's sources are below `source`, which may be any up to sources().
+  std::uint32_t count_below(Rank rank, SourceId source) const;
   Digest digest() const;
 
  private:
-  struct Pattern;
+  struct Group;
+  struct Groups;
+  std::uint32_t block_count() const;
+  Group group_of_rank(Rank rank) const;
+  Group group_of_block(std::uint32_t block) const;
+  /// No `shares` are equal ones.
+  void form_groups(std::span<const double> shares, Rank group_size);
+
   std::uint64_t sources_ = 0;
   Rank processes_ = 1;
-  std::shared_ptr<const Pattern> pattern_;  // null for round robin
+  std::uint32_t block_size_ = 1;
+  std::shared_ptr<const Groups> groups_;  // null for one group with equal shares
 };
 
 }  // namespace spikemux

@@ -4,63 +4,134 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <numeric>
 #include <vector>
 
 namespace spikemux {
+namespace detail {
 
-/// The places of the first sources. Further ones repeat it.
-struct Placement::Pattern {
-  Pattern(std::vector<std::uint16_t> ranks, Rank processes)
-      : rank_of(std::move(ranks)), sources_on(processes) {
-    index_of.reserve(rank_of.size());
-    for (SourceId source = 0; source < rank_of.size(); ++source) {
-      std::vector<SourceId>& sources = sources_on[rank_of[source]];
-      index_of.push_back(static_cast<std::uint32_t>(sources.size()));
-      sources.push_back(source);
+/// Which of a group's members get its first blocks. Further ones repeat that.
+struct Turns {
+  Turns(std::vector<std::uint16_t> its_members, Rank members)
+      : member_of(std::move(its_members)), blocks_of(members) {
+    index_of.reserve(member_of.size());
+    for (std::uint32_t block = 0; block < member_of.size(); ++block) {
+      std::vector<std::uint32_t>& blocks = blocks_of[member_of[block]];
+      index_of.push_back(static_cast<std::uint32_t>(blocks.size()));
+      blocks.push_back(block);
     }
   }
 
-  std::uint32_t length() const { return static_cast<std::uint32_t>(rank_of.size()); }
-  std::uint32_t length_on(Rank rank) const { return static_cast<std::uint32_t>(sources_on[rank].size()); }
+  std::uint32_t length() const { return static_cast<std::uint32_t>(member_of.size()); }
+  std::uint32_t length_of(Rank member) const { return static_cast<std::uint32_t>(blocks_of[member].size()); }
 
-  std::vector<std::uint16_t> rank_of;
+  std::vector<std::uint16_t> member_of;
   std::vector<std::uint32_t> index_of;
-  std::vector<std::vector<SourceId>> sources_on;
+  std::vector<std::vector<std::uint32_t>> blocks_of;
+};
+
+}  // namespace detail
+
+namespace {
+
+double sum_of(std::span<const double> shares) { return std::accumulate(shares.begin(), shares.end(), 0.0); }
+
+/// Each member's turns lie evenly among all, so that it gets its part of small populations too.
+std::vector<std::uint16_t> turns_by(std::span<const double> shares) {
+  constexpr double mean_turns = 64;
+  const double sum = sum_of(shares);
+  std::vector<std::pair<double, std::uint16_t>> turns;
+  for (Rank member = 0; member < shares.size(); ++member) {
+    const auto count =
+        std::max(1L, std::lround(shares[member] / sum * mean_turns * static_cast<double>(shares.size())));
+    for (long turn = 0; turn < count; ++turn) {
+      turns.emplace_back((static_cast<double>(turn) + 0.5) / static_cast<double>(count), member);
+    }
+  }
+  std::sort(turns.begin(), turns.end());
+  std::vector<std::uint16_t> members(turns.size());
+  std::transform(turns.begin(), turns.end(), members.begin(), [](auto turn) { return turn.second; });
+  return members;
+}
+
+}  // namespace
+
+/// Consecutive ranks, and the consecutive blocks that they take turns at. An index counts one rank's blocks.
+struct Placement::Group {
+  Rank rank_of(std::uint32_t block) const {
+    const std::uint32_t nth = block - first_block;
+    return first_rank + (turns != nullptr ? turns->member_of[nth % turns->length()] : nth % ranks);
+  }
+
+  std::uint32_t index_of(std::uint32_t block) const {
+    const std::uint32_t nth = block - first_block;
+    if (turns == nullptr) return nth / ranks;
+    const std::uint32_t turn = nth % turns->length();
+    return nth / turns->length() * turns->length_of(turns->member_of[turn]) + turns->index_of[turn];
+  }
+
+  std::uint32_t block_at(Rank rank, std::uint32_t index) const {
+    const Rank member = rank - first_rank;
+    if (turns == nullptr) return first_block + index * ranks + member;
+    const std::uint32_t length = turns->length_of(member);
+    return first_block + index / length * turns->length() + turns->blocks_of[member][index % length];
+  }
+
+  std::uint32_t count_below(Rank rank, std::uint32_t block) const {
+    const Rank member = rank - first_rank;
+    const std::uint32_t nth = std::clamp(block, first_block, end_block) - first_block;
+    if (turns == nullptr) return (nth + ranks - 1 - member) / ranks;
+    const std::vector<std::uint32_t>& own = turns->blocks_of[member];
+    const auto in_last_round = std::ranges::lower_bound(own, nth % turns->length()) - own.begin();
+    return static_cast<std::uint32_t>(nth / turns->length() * own.size() + in_last_round);
+  }
+
+  Rank first_rank;
+  Rank ranks;
+  std::uint32_t first_block;
+  std::uint32_t end_block;
+  const detail::Turns* turns = nullptr;  ///< Null for equal shares.
+};
+
+struct Placement::Groups {
+  std::vector<Group> each;
+  std::deque<detail::Turns> turns;
 };
 
 Placement Placement::round_robin(std::uint64_t sources, Rank processes) {
+  return blocks(sources, processes, 1, max_processes);
+}
+
+Placement Placement::weighted(std::uint64_t sources, std::span<const double> shares) {
+  return blocks(sources, shares, 1, max_processes);
+}
+
+Placement Placement::blocks(std::uint64_t sources, Rank processes, std::uint32_t block_size,
+                            Rank group_size) {
   if (sources > max_sources)
     throw UsageError(fmt::format("{} sources are more than {}", sources, max_sources));
   if (processes == 0 || processes > max_processes) {
     throw UsageError(fmt::format("a run has 1 to {} processes, not {}", max_processes, processes));
   }
+  if (block_size == 0 || group_size == 0)
+    throw UsageError("a block needs at least one source, and a group at least one process");
   Placement placement;
   placement.sources_ = sources;
   placement.processes_ = processes;
+  placement.block_size_ = block_size;
+  placement.form_groups({}, group_size);
   return placement;
 }
 
-Placement Placement::weighted(std::uint64_t sources, std::span<const double> shares) {
-  constexpr double mean_turns = 64;
-  Placement placement =
-      round_robin(sources, static_cast<Rank>(std::min<std::size_t>(shares.size(), ~Rank{0})));
-  const double sum = std::accumulate(shares.begin(), shares.end(), 0.0);
-  if (!std::isfinite(sum) || *std::min_element(shares.begin(), shares.end()) <= 0) {
+Placement Placement::blocks(std::uint64_t sources, std::span<const double> shares, std::uint32_t block_size,
+                            Rank group_size) {
+  const auto processes = static_cast<Rank>(std::min<std::size_t>(shares.size(), ~Rank{0}));
+  Placement placement = blocks(sources, processes, block_size, group_size);
+  if (!std::isfinite(sum_of(shares)) || *std::min_element(shares.begin(), shares.end()) <= 0) {
     throw UsageError("every share must be a positive number");
   }
-  // Each process's turns lie evenly over the pattern, so that it gets its part of small populations too.
-  std::vector<std::pair<double, std::uint16_t>> turns;
-  for (Rank rank = 0; rank < shares.size(); ++rank) {
-    const auto count = std::max(1L, std::lround(shares[rank] / sum * mean_turns * placement.processes_));
-    for (long turn = 0; turn < count; ++turn) {
-      turns.emplace_back((static_cast<double>(turn) + 0.5) / static_cast<double>(count), rank);
-    }
-  }
-  std::sort(turns.begin(), turns.end());
-  std::vector<std::uint16_t> ranks(turns.size());
-  std::transform(turns.begin(), turns.end(), ranks.begin(), [](auto turn) { return turn.second; });
-  placement.pattern_ = std::make_shared<Pattern>(std::move(ranks), placement.processes_);
+  placement.form_groups(shares, group_size);
   return placement;
 }
 
@@ -75,16 +146,54 @@ Placement Placement::custom(std::uint64_t sources, Rank processes,
     }
     ranks[source] = static_cast<std::uint16_t>(rank);
   }
-  if (sources > 0) placement.pattern_ = std::make_shared<Pattern>(std::move(ranks), processes);
+  if (sources == 0) return placement;
+  auto groups = std::make_shared<Groups>();
+  groups->each.push_back(placement.group_of_rank(0));
+  groups->each[0].turns = &groups->turns.emplace_back(std::move(ranks), processes);
+  placement.groups_ = std::move(groups);
   return placement;
 }
 
+void Placement::form_groups(std::span<const double> shares, Rank group_size) {
+  const std::uint64_t count = std::max<Rank>(1, (processes_ + group_size / 2) / group_size);
+  if (count == 1 && shares.empty()) return;
+  auto groups = std::make_shared<Groups>();
+  const double all = shares.empty() ? processes_ : sum_of(shares);
+  double dealt = 0;
+  Group group{};
+  for (std::uint64_t nth = 1; nth <= count; ++nth) {
+    group.first_rank += group.ranks;
+    group.ranks = static_cast<Rank>(processes_ * nth / count) - group.first_rank;
+    if (shares.empty()) {
+      dealt += group.ranks;
+    } else {
+      const std::span<const double> own = shares.subspan(group.first_rank, group.ranks);
+      dealt = std::accumulate(own.begin(), own.end(), dealt);
+      group.turns = &groups->turns.emplace_back(turns_by(own), group.ranks);
+    }
+    group.first_block = group.end_block;
+    group.end_block = static_cast<std::uint32_t>(std::llround(dealt / all * block_count()));
+    groups->each.push_back(group);
+  }
+  groups_ = std::move(groups);
+}
+
+std::uint32_t Placement::block_count() const {
+  return static_cast<std::uint32_t>((sources_ + block_size_ - 1) / block_size_);
+}
+
+Placement::Group Placement::group_of_rank(Rank rank) const {
+  if (!groups_) return {0, processes_, 0, block_count()};
+  return groups_->each[((rank + std::uint64_t{1}) * groups_->each.size() - 1) / processes_];
+}
+
+Placement::Group Placement::group_of_block(std::uint32_t block) const {
+  if (!groups_) return group_of_rank(0);
+  return std::ranges::upper_bound(groups_->each, block, {}, &Group::first_block)[-1];
+}
+
 std::uint32_t Placement::count_on(Rank rank) const {
-  if (!pattern_) return static_cast<std::uint32_t>((sources_ + processes_ - 1 - rank) / processes_);
-  const std::vector<SourceId>& own = pattern_->sources_on[rank];
-  const auto in_last_round =
-      std::lower_bound(own.begin(), own.end(), sources_ % pattern_->length()) - own.begin();
-  return static_cast<std::uint32_t>(sources_ / pattern_->length() * own.size() + in_last_round);
+  return count_below(rank, static_cast<SourceId>(sources_));
 }
 
 std::uint32_t Placement::largest_count() const {
@@ -94,25 +203,35 @@ std::uint32_t Placement::largest_count() const {
 }
 
 Rank Placement::rank_of(SourceId source) const {
-  return pattern_ ? pattern_->rank_of[source % pattern_->length()] : source % processes_;
+  const std::uint32_t block = source / block_size_;
+  return group_of_block(block).rank_of(block);
 }
 
 std::uint32_t Placement::index_of(SourceId source) const {
-  if (!pattern_) return source / processes_;
-  const std::uint32_t round = source / pattern_->length();
-  const SourceId first = source % pattern_->length();
-  return round * pattern_->length_on(pattern_->rank_of[first]) + pattern_->index_of[first];
+  const std::uint32_t block = source / block_size_;
+  return group_of_block(block).index_of(block) * block_size_ + source % block_size_;
 }
 
 SourceId Placement::source_at(Rank rank, std::uint32_t index) const {
-  if (!pattern_) return index * processes_ + rank;
-  const std::uint32_t length = pattern_->length_on(rank);
-  return index / length * pattern_->length() + pattern_->sources_on[rank][index % length];
+  return group_of_rank(rank).block_at(rank, index / block_size_) * block_size_ + index % block_size_;
+}
+
+std::uint32_t Placement::count_below(Rank rank, SourceId source) const {
+  const std::uint32_t in_block = source % block_size_;
+  return group_of_rank(rank).count_below(rank, source / block_size_) * block_size_ +
+         (in_block > 0 && rank_of(source - 1) == rank ? in_block : 0);
 }
 
 Digest Placement::digest() const {
-  const Digest sizes = mix(sources_ << 20 | processes_);
-  return pattern_ ? checksum(std::as_bytes(std::span(pattern_->rank_of)), sizes) : sizes;
+  Digest digest = mix(sources_ << 20 | processes_);
+  if (block_size_ > 1) digest = mix(digest + block_size_);
+  if (!groups_) return digest;
+  for (const Group& group : groups_->each) {
+    if (group.first_rank > 0)
+      digest = mix(digest + (std::uint64_t{group.first_rank} << 32 | group.first_block));
+    if (group.turns != nullptr) digest = checksum(std::as_bytes(std::span(group.turns->member_of)), digest);
+  }
+  return digest;
 }
 
 }  // namespace spikemux

@@ -165,7 +165,8 @@ class Exchange::Impl {
 
   bool all_delivered() const {
     const std::uint64_t last = driver->begun();
-    return std::ranges::all_of(readers, [&](const Reader& reader) { return reader.delivered == last; });
+    return only_pulls ||
+           std::ranges::all_of(readers, [&](const Reader& reader) { return reader.delivered == last; });
   }
 
   bool is_connected() const { return phase == Phase::connected && joins == communicator.impl().joins; }
@@ -173,7 +174,7 @@ class Exchange::Impl {
   /// Whether the host has just forgotten the last exchange. If only some workers have left it out, they
   /// threw.
   bool is_forgotten() const {
-    return is_connected() && !driver->has_failed() &&
+    return is_connected() && !only_pulls && !driver->has_failed() &&
            std::ranges::none_of(readers,
                                 [&](const Reader& reader) { return reader.delivered >= driver->begun(); });
   }
@@ -227,6 +228,8 @@ class Exchange::Impl {
   Phase phase = Phase::counting;
   std::optional<tables::Builder> builder;
   tables::Tables tables;
+  routing::SourceRanges subscribed;  // in any order until finish()
+  bool only_pulls = false;           // so that deliver() is not due
   std::unique_ptr<tables::Inbox> inbox;
   std::optional<detail::Handover> handover;
   std::vector<Reader> readers;  // by worker
@@ -304,6 +307,19 @@ void Exchange::index(Worker worker, SynapseType type, Slot synapses, const Sourc
   impl_->tables.sorted->add(worker, type, synapses, source_of);
 }
 
+void Exchange::subscribe(std::span<const SourceRange> ranges) {
+  Impl& self = *impl_;
+  self.require(self.phase < Phase::finished, "subscribe() must come before finish()");
+  self.require(self.options.compression != Compression::off, "subscribe() does not go with Compression::off");
+  for (const SourceRange range : ranges) {
+    if (range.first <= range.end && range.end <= self.options.placement.sources()) continue;
+    throw UsageError(fmt::format("{} up to {} is no range among {} sources", range.first, range.end,
+                                 self.options.placement.sources()));
+  }
+  self.subscribed.insert(self.subscribed.end(), ranges.begin(), ranges.end());
+  self.only_pulls = true;
+}
+
 void Exchange::finish() {
   Impl& self = *impl_;
   if (self.phase == Phase::indexing) {
@@ -313,9 +329,12 @@ void Exchange::finish() {
     if (self.builder) self.builder->check_placed(self.tables);
     self.builder.reset();
   }
-  self.inbox = self.options.compression == Compression::off
-                   ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)
-                   : make_compressed_inbox(self.tables, self.router, self.options, self.workers);
+  self.subscribed = routing::union_of(std::move(self.subscribed));
+  if (self.tables.slots() > 0) self.only_pulls = false;
+  self.inbox =
+      self.options.compression == Compression::off
+          ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)
+          : make_compressed_inbox(self.tables, self.router, self.options, self.workers, self.subscribed);
   const Worker workers = self.tables.workers;
   self.readers.reserve(workers);
   for (Worker worker = 0; worker < workers; ++worker) self.readers.emplace_back(self.tables);
@@ -384,7 +403,9 @@ void Exchange::contribute(Worker worker, Interval interval, std::span<const Spik
   try {
     const std::uint64_t last = self.exchange_of(worker);
     Reader& reader = self.readers[worker];
-    self.require(reader.delivered == last, "a worker must deliver() before it contributes again");
+    if (self.only_pulls) end_exchange(worker);
+    self.require(self.only_pulls || reader.delivered == last,
+                 "a worker must deliver() before it contributes again");
     self.check_spikes(interval, fired);
     reader.fired.assign(fired.begin(), fired.end());
     group::shrink_after_burst(reader.fired);
@@ -438,6 +459,15 @@ Duration Exchange::read_rows(Worker worker, RowReader& reader) {
   begin_reading(worker);
   read_all(worker, reader, nullptr);
   return end_delivery(worker);
+}
+
+PulledSpikes Exchange::pull(Worker worker) {
+  Impl& self = *impl_;
+  const std::uint64_t exchange = self.exchange_of(worker);
+  const Duration before = self.driver->time_of(worker);
+  self.driver->await_end(worker, exchange);
+  self.driver->throw_if_failed();
+  return {self.inbox->pull(worker), self.subscribed, self.driver->time_of(worker) - before};
 }
 
 void Exchange::read_all(Worker worker, RowReader& reader, detail::Handover* handover) {

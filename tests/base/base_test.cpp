@@ -60,10 +60,14 @@ TEST(Placement, IndexesEachRanksSourcesInOrder) {
   for (const Placement& placement :
        {Placement::round_robin(23, 5), Placement::custom(23, 5, [](SourceId s) { return s * s % 5; }),
         Placement::weighted(23, std::vector{1.0, 3.0, 0.001, 1.0, 2.0}),
-        Placement::weighted(2345, std::vector{1.0, 3.0, 0.001, 1.0, 2.0})}) {
+        Placement::weighted(2345, std::vector{1.0, 3.0, 0.001, 1.0, 2.0}), Placement::blocks(23, 5, 100),
+        Placement::blocks(2345, 5, 7), Placement::blocks(2346, 5, 7, 2), Placement::blocks(23, 5, 10, 1),
+        Placement::blocks(23456, std::vector{1.0, 3.0, 0.001, 1.0, 2.0}, 7, 3)}) {
     std::vector<std::uint32_t> seen(5);
     for (SourceId source = 0; source < placement.sources(); ++source) {
       const Rank rank = placement.rank_of(source);
+      for (Rank any = 0; any < 5; ++any) EXPECT_EQ(placement.count_below(any, source), seen[any]);
+      EXPECT_EQ(placement.rank_of(source - source % placement.block_size()), rank);
       EXPECT_EQ(placement.index_of(source), seen[rank]);
       EXPECT_EQ(placement.source_at(rank, seen[rank]++), source);
     }
@@ -81,6 +85,31 @@ TEST(Placement, WeightedGivesEachRankItsShareOfAnyStretch) {
   }
   EXPECT_THROW(Placement::weighted(10, std::vector{1.0, 0.0}), UsageError);
   EXPECT_THROW(Placement::weighted(10, {}), UsageError);
+}
+
+TEST(Placement, DealsBlocksInTurnWithinGroups) {
+  const Placement placement = Placement::blocks(120, 4, 10, 2);
+  std::vector<Rank> ranks;
+  for (SourceId source = 0; source < 120; source += 10) ranks.push_back(placement.rank_of(source));
+  EXPECT_THAT(ranks, testing::ElementsAre(0, 1, 0, 1, 0, 1, 2, 3, 2, 3, 2, 3));
+  EXPECT_NE(placement.digest(), Placement::blocks(120, 4, 10).digest());
+  EXPECT_NE(Placement::blocks(120, 4, 10).digest(), Placement::round_robin(120, 4).digest());
+  EXPECT_THROW(Placement::blocks(120, 4, 0), UsageError);
+  EXPECT_THROW(Placement::blocks(120, 4, 10, 0), UsageError);
+}
+
+TEST(Placement, GivesEachRankItsShareInBlocksAtAnySize) {
+  std::vector<double> shares(3000, 0.5);
+  std::fill_n(shares.begin(), 1000, 2.0);
+  const Placement placement = Placement::blocks(max_sources, shares, 15'000);
+  std::uint64_t all = 0;
+  for (Rank rank = 0; rank < shares.size(); ++rank) {
+    const std::uint32_t count = placement.count_on(rank);
+    EXPECT_NEAR(count, shares[rank] * max_sources / 3000, 2 * 15'000);
+    EXPECT_EQ(placement.rank_of(placement.source_at(rank, count - 1)), rank);
+    all += count;
+  }
+  EXPECT_EQ(all, max_sources);
 }
 
 TEST(ThreadPool, KeepsWorkersInStepAtABarrier) {

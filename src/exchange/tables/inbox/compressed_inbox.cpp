@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "exchange/tables/inbox/inbox.hpp"
-#include "exchange/tables/inbox/part.hpp"
+#include "exchange/tables/inbox/pulled_part.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
@@ -23,7 +23,8 @@ double spikes_for(double deliveries_per_worker, const Tables& tables, const Plac
 
 class CompressedInbox final : public Inbox {
  public:
-  CompressedInbox(const Tables& tables, SpikeRouter& router, const ExchangeOptions& options, Workers& workers)
+  CompressedInbox(const Tables& tables, SpikeRouter& router, const ExchangeOptions& options, Workers& workers,
+                  const routing::SourceRanges& subscribed)
       : tables_(tables),
         router_(router),
         readers_(tables.workers),
@@ -31,9 +32,27 @@ class CompressedInbox final : public Inbox {
         sources_(options.placement.sources()),
         fewest_early_spikes_(spikes_for(options.fewest_early_deliveries, tables, options.placement)),
         workers_(workers),
+        subscribed_(subscribed),
         parts_(options.placement.processes()) {}
 
-  void connect() override { router_.subscribe(tables_.wanted(sources_, workers_).words()); }
+  void connect() override {
+    SourceBitmap wanted = tables_.wanted(sources_, workers_);
+    for (const SourceRange range : subscribed_) {
+      for (SourceId source = range.first; source < range.end; ++source) wanted.insert(source);
+    }
+    router_.subscribe(wanted.words());
+    clear();
+    if (subscribed_.empty()) return;
+    routing::SourceRanges heard;
+    for (std::uint64_t first = 0; first < sources_; first += 64) {
+      if (wanted.words()[first / 64] != 0)
+        routing::append(
+            heard, {static_cast<SourceId>(first), static_cast<SourceId>(std::min(first + 64, sources_))});
+    }
+    auto part = std::make_unique<PulledPart>(tables_, router_, sources_, heard);
+    pulled_ = part.get();
+    parts_[0] = std::move(part);
+  }
 
   void clear() override {
     admitted_.store(0, std::memory_order_relaxed);
@@ -52,7 +71,7 @@ class CompressedInbox final : public Inbox {
     const std::size_t spikes = counted_spikes_ - admitted_spikes_;
     if (router_.is_complete()) {
       last_spikes_.store(counted_spikes_, std::memory_order_relaxed);
-    } else if (static_cast<double>(spikes) < fewest_early_spikes_) {
+    } else if (pulled_ != nullptr || static_cast<double>(spikes) < fewest_early_spikes_) {
       return;
     }
     if (spikes == 0) return;
@@ -71,7 +90,8 @@ class CompressedInbox final : public Inbox {
   std::size_t parts() const override { return admitted_.load(); }
 
   bool fills_parts(unsigned parts) const override {
-    return static_cast<double>(last_spikes_.load(std::memory_order_relaxed)) >= parts * fewest_early_spikes_;
+    return pulled_ == nullptr &&
+           static_cast<double>(last_spikes_.load(std::memory_order_relaxed)) >= parts * fewest_early_spikes_;
   }
 
   void prefetch_for_begin() const override {
@@ -110,6 +130,10 @@ class CompressedInbox final : public Inbox {
     return true;
   }
 
+  const PulledSpikes::Index* pull(Worker worker) override {
+    return pulled_ != nullptr && parts() > 0 ? &pulled_->make(readers_[worker]) : nullptr;
+  }
+
   std::uint64_t entries() const override {
     std::uint64_t total = admitter_.entries;
     for (const InboxReader& reader : readers_) total += reader.entries;
@@ -136,6 +160,8 @@ class CompressedInbox final : public Inbox {
   std::uint64_t sources_;
   double fewest_early_spikes_;
   Workers& workers_;
+  const routing::SourceRanges& subscribed_;
+  PulledPart* pulled_ = nullptr;  // the only part, if there are subscriptions
   // There is room for one part for each process, so that readers see no move.
   std::vector<std::unique_ptr<AdmittedPart>> parts_;
 
@@ -152,8 +178,9 @@ class CompressedInbox final : public Inbox {
 }  // namespace
 
 std::unique_ptr<Inbox> make_compressed_inbox(const Tables& tables, SpikeRouter& router,
-                                             const ExchangeOptions& options, Workers& workers) {
-  return std::make_unique<CompressedInbox>(tables, router, options, workers);
+                                             const ExchangeOptions& options, Workers& workers,
+                                             const routing::SourceRanges& subscribed) {
+  return std::make_unique<CompressedInbox>(tables, router, options, workers, subscribed);
 }
 
 }  // namespace spikemux::tables

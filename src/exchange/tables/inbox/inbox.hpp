@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "exchange/routing/source_ranges.hpp"
 #include "exchange/routing/spike_router.hpp"
 #include "exchange/tables/delivery/batcher.hpp"
 #include "exchange/tables/lookup/tables.hpp"
@@ -36,6 +37,8 @@ class Inbox {
   virtual bool has_unread(Worker worker) const = 0;
   /// Restarts `batcher` with this worker's next rows. False if none are left of those admitted.
   virtual bool gather(Worker worker, Batcher& batcher) = 0;
+  /// Once the exchange is complete. Null without spikes or subscriptions.
+  virtual const PulledSpikes::Index* pull(Worker /*worker*/) { return nullptr; }
 
   /// Of all intervals that were delivered.
   virtual std::uint64_t entries() const = 0;
@@ -59,7 +62,8 @@ class Inbox {
 
 /// One entry for each spike and process. It names the source.
 std::unique_ptr<Inbox> make_compressed_inbox(const Tables& tables, SpikeRouter& router,
-                                             const ExchangeOptions& options, Workers& workers);
+                                             const ExchangeOptions& options, Workers& workers,
+                                             const routing::SourceRanges& subscribed);
 
 /// One entry for each spike, thread and type. It names the row, which the sender looks up in a table.
 std::unique_ptr<Inbox> make_addressed_inbox(const Tables& tables, SpikeRouter& router,
