@@ -109,7 +109,7 @@ std::size_t QueueChunks::full_bytes(std::uint32_t queue) const {
 void QueueChunks::walk_full_chunks(PerWorker& own, std::uint32_t queue) {
   own.collected.clear();
   own.walks.clear();
-  for (LargeArray<Lane>& lanes : lanes_) prefetch_to_write(&lanes[queue]);
+  for (LargeArray<Lane>& lanes : lanes_) prefetch(&lanes[queue]);
   for (LargeArray<Lane>& lanes : lanes_) {
     const std::uint32_t full = full_chunks_of(lanes[queue]);
     own.walks.push_back({full > 0 ? lanes[queue].first : nullptr, full, &lanes[queue]});
@@ -138,7 +138,10 @@ std::span<const QueueChunks::Items> QueueChunks::collect_all(Worker reader, std:
   PerWorker& own = workers_[reader];
   share_surplus(own, own.used_before);
   for (const Items items : collect_copy(reader, queue)) own.spare.push_back(items.data());
-  for (const Walk& walk : own.walks) *walk.lane = {};
+  // A lane that stays empty stays in all its readers' caches.
+  for (const Walk& walk : own.walks) {
+    if (walk.lane->end != nullptr) *walk.lane = {};
+  }
   return own.collected;
 }
 

@@ -37,10 +37,11 @@ std::ostream& operator<<(std::ostream& out, const Layout& layout) {
                             layout.threads, layout.workers, static_cast<int>(layout.compression),
                             static_cast<int>(layout.sharing))
              << fmt::format(
-                    ", rings of {} bytes, blocks of {}, split from {}, {} late rows, saves at {}, apart {}",
+                    ", rings of {} bytes, blocks of {}, split from {}, {} late rows, saves at {}, apart {}, "
+                    "{} neurons a block, pieces of {}",
                     layout.delivery.ring_bytes, layout.delivery.block_bytes,
                     layout.delivery.synapses_to_split, layout.delivery.late_rows, layout.saves_at,
-                    layout.apart);
+                    layout.apart, layout.delivery.block_neurons, layout.delivery.piece_deliveries);
 }
 
 std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {

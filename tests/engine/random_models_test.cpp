@@ -37,7 +37,9 @@ class Generator {
              .block_bytes = one_of<std::size_t>({0, 16 << 10, 512 << 10}),
              .shortest_stretch = one_of({0.0, 2.0}),
              .synapses_to_split = one_of({0.0, 0.0, 1e7}),
-             .late_rows = one_of<std::size_t>({8, 1 << 16})},
+             .late_rows = one_of<std::size_t>({8, 1 << 16}),
+             .block_neurons = one_of<std::uint32_t>({0, 1, 1, 2, 13, 64, 150}),
+             .piece_deliveries = one_of({0.1, 4096.0})},
             static_cast<Step>(between(0, 600)),
             between(0, 2) > 0};
   }

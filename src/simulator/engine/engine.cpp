@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/engine/delivery/block_reader.hpp"
 #include "simulator/engine/delivery/deliverer.hpp"
 #include "simulator/engine/neurons/history_trim.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
@@ -41,6 +42,8 @@ class Engine::Impl final : public Replayer {
                    options.delivery.late_rows),
         deliverers_(workers.size()),
         times_(workers.size()) {
+    if (network_.blocks() != nullptr)
+      block_reader_ = std::make_unique<BlockReader>(network_, options.delivery);
     // Memory that a worker allocates itself lies on other pages than its neighbours'.
     workers.run([&](Worker worker) {
       deliverers_[worker] =
@@ -170,7 +173,14 @@ class Engine::Impl final : public Replayer {
     Duration deliver{};
   };
 
-  ExchangeStats exchange_stats() const { return network_.exchange().stats(); }
+  ExchangeStats exchange_stats() const {
+    ExchangeStats stats = network_.exchange().stats();
+    if (block_reader_) {
+      stats.deliveries += block_reader_->deliveries();
+      stats.table_bytes += network_.blocks()->bytes();
+    }
+    return stats;
+  }
 
   void stop_idling() const {
     workers_.run([](Worker) {});
@@ -179,6 +189,7 @@ class Engine::Impl final : public Replayer {
   void start_at(Step step) {
     workers_.run([&](Worker worker) {
       deliverers_[worker]->clear();
+      if (block_reader_) block_reader_->clear(worker);
       neurons_.offer_tiles(worker);
     });
     input_.restart_at(step);
@@ -193,7 +204,7 @@ class Engine::Impl final : public Replayer {
     changed_ = true;
     interval_ = interval;
     ballot_ = ballot;
-    const bool overlaps = network_.geometry().shares_work || exchange.overlap_pays();
+    const bool overlaps = block_reader_ || network_.geometry().shares_work || exchange.overlap_pays();
     if (overlaps) {
       workers_.run(update_and_contribute_);
     } else {
@@ -219,9 +230,11 @@ class Engine::Impl final : public Replayer {
     return tally;
   }
 
+  void offer_rows(Worker worker) { block_reader_ ? block_reader_->offer(worker) : late_rows_.offer(worker); }
+
   void update(Worker worker) {
     if (undelivered_) deliver(worker);
-    late_rows_.offer(worker);
+    offer_rows(worker);
     const Stopwatch stopwatch(times_[worker].update);
     neurons_.update(worker, interval_);
   }
@@ -239,7 +252,8 @@ class Engine::Impl final : public Replayer {
   void deliver(Worker worker) {
     const TimePoint start = std::chrono::steady_clock::now();
     neurons_.offer_tiles(worker);
-    const Duration in_exchange = network_.exchange().read_rows(worker, *deliverers_[worker]);
+    const Duration in_exchange = block_reader_ ? block_reader_->read(worker, *deliverers_[worker])
+                                               : network_.exchange().read_rows(worker, *deliverers_[worker]);
     times_[worker].deliver += std::chrono::steady_clock::now() - start - in_exchange;
   }
 
@@ -251,9 +265,10 @@ class Engine::Impl final : public Replayer {
   /// The late rows too.
   void deliver_all() {
     deliver_last_exchange();
-    workers_.run([&](Worker worker) { late_rows_.offer(worker); });
+    workers_.run([&](Worker worker) { offer_rows(worker); });
     workers_.run([&](Worker worker) {
       const Stopwatch stopwatch(times_[worker].deliver);
+      if (block_reader_) block_reader_->read_late(worker, *deliverers_[worker]);
       while (deliverers_[worker]->catch_up()) continue;
     });
   }
@@ -292,6 +307,7 @@ class Engine::Impl final : public Replayer {
   NeuronItems items_;
   WeightSamplers weight_samplers_;
   LateRows late_rows_;
+  std::unique_ptr<BlockReader> block_reader_;           // null unless there are blocks
   std::vector<std::unique_ptr<Deliverer>> deliverers_;  // by worker
   std::vector<Times> times_;
   std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(workers_.size());

@@ -25,6 +25,10 @@ struct DeliveryLimits {
   double synapses_to_split = 1e7;
   /// A worker keeps so many late rows for the next exchange. In a burst it reads the others at once.
   std::size_t late_rows = 1 << 17;
+  /// The neurons of a block, or 1 to deal them out one by one. With 0 the engine chooses.
+  std::uint32_t block_neurons = 0;
+  /// A block's rows are claimed in pieces that usually bring so many deliveries in an interval.
+  double piece_deliveries = 4096;
 };
 
 struct EngineOptions {
@@ -37,10 +41,7 @@ struct EngineOptions {
   DeliveryLimits delivery = {};
   std::vector<Machine> hubs = {};
 
-  Placement placement(const Model& model, Rank processes) const {
-    return shares.empty() ? Placement::round_robin(model.neurons(), processes)
-                          : Placement::weighted(model.neurons(), shares);
-  }
+  Placement placement(const Model& model, Rank processes) const;
 };
 
 /// Positions in RunResult::totals.

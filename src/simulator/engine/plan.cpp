@@ -320,7 +320,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
 
   const PortCounts ports(model);
   const auto geometry_for = [&](Step longest_delay) {
-    return InputGeometry({Share::largest(most_neurons, options.threads, workers), workers,
+    return InputGeometry({Share::largest(most_neurons, 1, options.threads, workers), workers,
                           model.interval_steps, longest_delay, ports},
                          exchange.sharing, grid, options.delivery);
   };

@@ -1,6 +1,7 @@
 #include "simulator/engine/delivery/deliverer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "simulator/engine/input/input_writer.hpp"
 
@@ -35,7 +36,8 @@ void Deliverer::read(SynapseType type, std::span<const RowSpike> rows) {
 
 void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
   if (!audit_ && network_.has_plain_weights(type))
-    return add_rows(input_of(type), worker_, network_.stores()[type], rows);
+    return add_rows(input_of(type), worker_, network_.stores()[type], rows,
+                    network_.first_target(worker_, type, rows));
   transmitter_.transmit(type, rows,
                         [this, type](DeliveryBatch& batch) { add_batch(input_of(type), worker_, batch); });
 }
@@ -71,12 +73,17 @@ void Deliverer::pass_again(std::span<const Volley> volleys) {
       rows.clear();
     };
     auto next = volleys.begin();
+    SourceId last_source = 0;
     network_.for_own_rows(worker_, type, [&](const Row& row) {
+      if (row.source < std::exchange(last_source, row.source)) next = volleys.begin();  // in the next block
       if (next != volleys.end() && next->source < row.source)
         next = std::ranges::lower_bound(next, volleys.end(), row.source, {}, &Volley::source);
       for (auto volley = next; volley != volleys.end() && volley->source == row.source; ++volley) {
         for (std::uint32_t spike = 0; spike < volley->count; ++spike) {
-          rows.push_back({row, volley->step});
+          const RowSpike more = {row, volley->step};
+          if (network_.first_target(worker_, type, {&more, 1}) != network_.first_target(worker_, type, rows))
+            pass_rows();
+          rows.push_back(more);
           if (rows.size() == rows_at_once) pass_rows();
         }
       }

@@ -4,6 +4,7 @@
 
 #include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/rows/row_batches.hpp"
+#include "simulator/engine/rows/short_rows.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/engine/input/input_writer.cpp"
@@ -230,7 +231,7 @@ template <class Way>
 HWY_NOINLINE std::size_t stage_rows(Way& way, const SynapseStore& store, std::span<const RowSpike> rows,
                                     std::uint32_t first_target) {
   std::size_t size = 0;
-  for_each_vector(store, rows, first_target,
+  for_each_vector(store.format(), store.record(0), rows, first_target,
                   [&size, stage = way.stager()](std::size_t used, WordVector position, WordVector delay,
                                                 WordVector sent, hn::Vec<Floats> weight)
                       SPIKEMUX_INLINE_LAMBDA {
@@ -262,6 +263,23 @@ void write_rows_through(Way&& way, const SynapseStore& store, std::span<const Ro
   write(pieces);
 }
 
+HWY_NOINLINE void write_short_rows(Queued&& way, const SynapseStore& store, std::span<const RowSpike> rows,
+                                   std::uint32_t first_target) {
+  ShortRows short_rows(store, rows);
+  while (const std::uint32_t size = short_rows.next()) {
+    std::size_t at = 0;
+    const RowSpike copies = {{.count = size}};
+    for_each_vector(store.format(), short_rows.records(), {&copies, 1}, first_target,
+                    [&at, sent = short_rows.sent(), stage = way.stager()](
+                        std::size_t used, WordVector position, WordVector delay, WordVector /*sent*/,
+                        hn::Vec<Floats> weight) SPIKEMUX_INLINE_LAMBDA {
+                      stage(at, position, hn::LoadU(words, sent + at) + delay, weight);
+                      at += used;
+                    });
+    way.flush(size);
+  }
+}
+
 template <class Way>
 void write_batch_through(Way&& way, const DeliveryBatch& batch) {
   for (std::size_t first = 0; first < batch.size; first += most_staged) {
@@ -281,9 +299,10 @@ void write_batch_through(Way&& way, const DeliveryBatch& batch) {
 
 }  // namespace
 
-void write_rows(PendingInput& input, Worker worker, const SynapseStore& store,
-                std::span<const RowSpike> rows) {
-  const std::uint32_t first_target = input.geometry().first_target(worker);
+void write_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
+                std::uint32_t first_target) {
+  if (!input.geometry().is_direct && ShortRows::suit(rows))
+    return write_short_rows(Queued(input, worker, false), store, rows, first_target);
   if (!input.geometry().is_direct)
     return write_rows_through(Queued(input, worker, store.has_stretches()), store, rows, first_target);
   write_rows_through(Direct(input, worker), store, rows, first_target);
@@ -303,8 +322,9 @@ namespace spikemux::sim {
 HWY_EXPORT(write_rows);
 HWY_EXPORT(write_batch);
 
-void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows) {
-  HWY_DYNAMIC_DISPATCH(write_rows)(input, worker, store, rows);
+void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
+              std::uint32_t first_target) {
+  HWY_DYNAMIC_DISPATCH(write_rows)(input, worker, store, rows, first_target);
 }
 
 void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {

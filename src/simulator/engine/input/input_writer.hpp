@@ -8,7 +8,8 @@ namespace spikemux::sim {
 
 /// For synapses whose records hold just what their targets are to add. It opens each record once, in
 /// registers.
-void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows);
+void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
+              std::uint32_t first_target);
 
 /// For any others. The batch's weights are what the targets are to add, and are overwritten.
 void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch);

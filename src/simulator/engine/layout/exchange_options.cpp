@@ -96,9 +96,9 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
     if (own > 0) delay_steps += own * mean_delay_steps(model, projection);
   }
   const double synapses = connections / placement.processes();
-  const InputGeometry::Process process = {Share::largest(placement.largest_count(), options.threads, workers),
-                                          workers, model.interval_steps, delay_bound(model),
-                                          PortCounts(model)};
+  const InputGeometry::Process process = {
+      Share::largest(placement.largest_count(), 1, options.threads, workers), workers, model.interval_steps,
+      delay_bound(model), PortCounts(model)};
   return {.placement = placement,
           .threads = options.threads,
           .synapse_types = row_types.size(),

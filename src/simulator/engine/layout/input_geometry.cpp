@@ -87,18 +87,22 @@ bool InputGeometry::Process::may_share_rows() const {
 
 InputGeometry::InputGeometry(const Process& process, Sharing sharing, const InputGrid& grid,
                              const DeliveryLimits& limits)
-    : shares_work(sharing == Sharing::by_source && process.workers > 1),
-      is_direct(!shares_work && process.ring_fits(grid, limits)),
+    : shares_work((sharing == Sharing::by_source || process.block_neurons > 1) && process.workers > 1),
+      shares_rows(shares_work && process.block_neurons == 1),
+      is_direct(!shares_work && process.block_neurons == 1 && process.ring_fits(grid, limits)),
       min_delay(process.interval_steps),
       max_delay(std::max(process.longest_delay, min_delay)),
       window_steps(is_direct ? max_delay : window_for(process, grid, limits)),
       // The present step may lie anywhere in its window.
       window_bits(is_direct ? 0 : bits_for(divide_up(max_delay + window_steps - 1, window_steps))),
       index_bits(bits_for(process.neurons_per_worker)),
-      target_bits(index_bits + (shares_work ? bits_for(process.workers) : 0)),
-      tile_bits(is_direct ? index_bits : std::min(index_bits, tile_bits_for(window_steps, grid, limits))),
+      target_bits(process.block_neurons > 1 ? std::min(index_bits, bits_for(process.block_neurons))
+                                            : index_bits + (shares_rows ? bits_for(process.workers) : 0)),
+      tile_bits(is_direct ? index_bits
+                          : std::min({index_bits, target_bits, tile_bits_for(window_steps, grid, limits)})),
       tiles(first_tile(process.workers)),
-      sign_cells(padded_row(std::min(process.neurons_per_worker, tile_size()))) {
+      sign_cells(padded_row(std::min(
+          process.block_neurons > 1 ? process.block_neurons : process.neurons_per_worker, tile_size()))) {
   if (!fits_address(target_bits, process)) {
     throw InputError(
         fmt::format("{} neurons for each worker with delays of up to {} steps are too many: "

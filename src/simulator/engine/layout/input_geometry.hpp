@@ -50,6 +50,7 @@ struct InputGeometry {
     Step interval_steps;
     Step longest_delay;
     PortCounts ports = {};
+    std::uint32_t block_neurons = 1;  ///< See Placement::block_size().
 
     bool ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const;
     /// How many of the process's queues hold deliveries, if delays reach so far.
@@ -63,13 +64,15 @@ struct InputGeometry {
 
   /// Any worker reads any row and updates any tile. Otherwise each has rows and tiles of its own.
   bool shares_work;
+  /// A row holds all of the process's targets. Otherwise it holds a worker's or a block's.
+  bool shares_rows;
   bool is_direct;
   Step min_delay;
   Step max_delay;
   Step window_steps;
   unsigned window_bits;
   unsigned index_bits;
-  unsigned target_bits;  ///< Of a synapse's address: a position if work is shared, else an index.
+  unsigned target_bits;  ///< Of a synapse's address: a position, or an index among a worker's or a block's.
   unsigned tile_bits;
   std::uint32_t tiles;       ///< Some may be empty.
   std::uint32_t sign_cells;  ///< From a neuron's excitatory cell to its inhibitory one.
@@ -81,8 +84,8 @@ struct InputGeometry {
   std::uint32_t windows() const { return 1U << window_bits; }
   std::uint32_t queues() const { return tiles << window_bits; }
   std::uint32_t first_tile(Worker worker) const { return worker << (index_bits - tile_bits); }
-  /// What a reader adds to the targets in its rows to get positions.
-  std::uint32_t first_target(Worker reader) const { return shares_work ? 0 : reader << index_bits; }
+  /// What a reader adds to the targets in its rows to get positions, unless those are a block's.
+  std::uint32_t first_target(Worker reader) const { return shares_rows ? 0 : reader << index_bits; }
 
   /// From `first` to the end of its window, or to `last` if that is earlier.
   Interval part_of_window(Step first, Step last) const {

@@ -10,8 +10,11 @@ constexpr std::size_t most_cached_neurons = 4096;
 
 std::vector<SourceId> by_worker(const Share& share) {
   std::vector<SourceId> neurons;
-  for (Worker worker = 0; worker < share.workers(); ++worker)
-    neurons.insert(neurons.end(), share.of_worker(worker).begin(), share.of_worker(worker).end());
+  for (Worker worker = 0; worker < share.workers(); ++worker) {
+    for (std::uint32_t index = 0; const SourceId neuron : share.of_worker(worker)) {
+      if (share.has_neuron(index++)) neurons.push_back(neuron);
+    }
+  }
   return neurons;
 }
 
@@ -23,6 +26,7 @@ Neurons::Neurons(Network& network, Workers& workers, PortInputs& input)
       input_(input),
       samples_(network.model(), by_worker(network.share())),
       tiles_(geometry_.tiles),
+      tile_neurons_(geometry_.tiles),
       // With one tile each, none is ever left.
       claims_(workers.size(), geometry_.shares_work && geometry_.first_tile(1) > 1),
       results_(workers.size()),
@@ -32,24 +36,31 @@ Neurons::Neurons(Network& network, Workers& workers, PortInputs& input)
   if (std::ranges::any_of(model.synapse_types, learns))
     history_ = std::make_unique<SpikeHistory>(model, network.share().neurons());
   workers_.resize(workers.size(), {TraceBatch(model.step_ms)});
+  deal_tiles();
+  const bool stay_cached = network.share().size() <= workers.size() * most_cached_neurons;
   workers.run([&](Worker worker) {
-    const std::size_t neurons = network.share().of_worker(worker).size();
-    workers_[worker].tiles = (neurons + geometry_.tile_size() - 1) >> geometry_.tile_bits;
     workers_[worker].input.resize(input.size());
-    for (std::uint32_t nth = 0; nth < workers_[worker].tiles; ++nth) {
-      const std::uint32_t tile = geometry_.first_tile(worker) + nth;
-      tiles_[tile] =
-          std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_, neurons <= most_cached_neurons);
-    }
+    for (const std::uint32_t tile : workers_[worker].tiles)
+      tiles_[tile] = std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_, stay_cached);
   });
 }
 
-std::span<const SourceId> Neurons::neurons_of(std::uint32_t tile) const {
+void Neurons::deal_tiles() {
   const Share& share = network_.share();
-  const std::uint32_t first = tile << geometry_.tile_bits;
-  const Worker owner = share.worker_at(first);
-  const std::span<const SourceId> rest = share.of_worker(owner).subspan(first - share.first_position(owner));
-  return rest.first(std::min<std::size_t>(rest.size(), geometry_.tile_size()));
+  const auto cut = [&](std::span<const SourceId> neurons, const auto& home_of) {
+    for (std::size_t first = 0; first < neurons.size(); first += geometry_.tile_size()) {
+      const auto tile =
+          static_cast<std::uint32_t>((&neurons[first] - share.neurons().data()) >> geometry_.tile_bits);
+      tile_neurons_[tile] =
+          neurons.subspan(first, std::min<std::size_t>(geometry_.tile_size(), neurons.size() - first));
+      workers_[home_of(static_cast<double>(first) / static_cast<double>(neurons.size()))].tiles.push_back(
+          tile);
+    }
+  };
+  for (std::uint32_t block = 0; block < share.blocks(); ++block)
+    cut(share.of_block(block), [&](double part) { return share.home_of(block, part); });
+  for (Worker worker = 0; share.blocks() == 0 && worker < share.workers(); ++worker)
+    cut(share.of_worker(worker), [&](double /*part*/) { return worker; });
 }
 
 void Neurons::update(Worker worker, Interval interval) {
@@ -61,7 +72,7 @@ void Neurons::update(Worker worker, Interval interval) {
   input_.begin_taking(worker);
 
   while (const std::optional<Claims::Claim> claim = claims_.claim(worker))
-    update_tile(worker, geometry_.first_tile(claim->owner) + claim->piece, interval);
+    update_tile(worker, workers_[claim->owner].tiles[claim->piece], interval);
   in_flight_.add(worker, results.fired, interval.last);
   if (traces_.any()) remember_spikes(worker);
 }
@@ -90,15 +101,13 @@ void Neurons::remember_spikes(Worker worker) {
 
 bool Neurons::draw_ahead(Worker worker) {
   PerWorker& own = workers_[worker];
-  if (own.drawing_tile == workers_[worker].tiles) return false;
-  if (!tiles_[geometry_.first_tile(worker) + own.drawing_tile]->draw_ahead(own.next_interval))
-    ++own.drawing_tile;
+  if (own.drawing_tile == own.tiles.size()) return false;
+  if (!tiles_[own.tiles[own.drawing_tile]]->draw_ahead(own.next_interval)) ++own.drawing_tile;
   return true;
 }
 
 void Neurons::reset(Worker worker) {
-  for (std::uint32_t nth = 0; nth < workers_[worker].tiles; ++nth)
-    tiles_[geometry_.first_tile(worker) + nth]->reset();
+  for (const std::uint32_t tile : workers_[worker].tiles) tiles_[tile]->reset();
   for (std::uint32_t index = 0; history_ && index < network_.share().of_worker(worker).size(); ++index)
     history_->clear(network_.share().first_position(worker) + index);
 }

@@ -25,7 +25,7 @@ class Neurons {
   Neurons(Network& network, Workers& workers, PortInputs& input);
 
   /// Before each update, while no worker is in one.
-  void offer_tiles(Worker worker) { claims_.offer(worker, workers_[worker].tiles); }
+  void offer_tiles(Worker worker) { claims_.offer(worker, workers_[worker].tiles.size()); }
   /// Called by all workers. Each takes its own tiles, and then, where work is shared, those that are left.
   void update(Worker worker, Interval interval);
   /// For the worker's own tiles, and the interval after the last update. See NeuronGroup::draw_ahead.
@@ -35,6 +35,7 @@ class Neurons {
   void reset(Worker worker);
 
   NeuronGroup& tile_at(std::uint32_t position) { return *tiles_[position >> geometry_.tile_bits]; }
+  std::span<const SourceId> neurons_of(std::uint32_t tile) const { return tile_neurons_[tile]; }
   /// Null if no synapse learns.
   SpikeHistory* history() const { return history_.get(); }
   SampleStore& samples() { return samples_; }
@@ -45,13 +46,13 @@ class Neurons {
  private:
   struct alignas(64) PerWorker {
     TraceBatch trace_batch;
-    std::uint32_t tiles = 0;
+    std::vector<std::uint32_t> tiles = {};
     Interval next_interval = {};
     std::uint32_t drawing_tile = 0;
     std::vector<InputRows> input = {};  ///< By port, of the tile that is being updated.
   };
 
-  std::span<const SourceId> neurons_of(std::uint32_t tile) const;
+  void deal_tiles();
   void update_tile(Worker worker, std::uint32_t tile, Interval interval);
   void remember_spikes(Worker worker);
 
@@ -60,6 +61,7 @@ class Neurons {
   PortInputs& input_;
   SampleStore samples_;
   std::vector<std::unique_ptr<NeuronGroup>> tiles_;
+  std::vector<std::span<const SourceId>> tile_neurons_;
   Claims claims_;
   std::vector<PerWorker> workers_;
   std::vector<Results> results_;

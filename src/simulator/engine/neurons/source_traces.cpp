@@ -93,7 +93,11 @@ void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
   // Rows come in the lists' order, so they only move a cursor on.
   workers.run([&](Worker worker) {
     std::vector<ByteReader> cursors(all.begin(), all.end());
+    std::pair<SynapseType, SourceId> last;
     for_own_rows(worker, [&](SynapseType type, const Row& row) {
+      // Each block begins anew.
+      if (std::pair(type, row.source) < std::exchange(last, {type, row.source}))
+        cursors = {all.begin(), all.end()};
       ByteReader& cursor = cursors[network_.placement().rank_of(row.source)];
       for (ByteReader in = cursor; !in.empty(); cursor = in) {
         const auto row_type = static_cast<SynapseType>(in.varint());

@@ -12,7 +12,7 @@ namespace spikemux::sim::HWY_NAMESPACE {
 void unpack_rows(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target,
                  DeliveryBatch& batch) {
   std::size_t at = 0;
-  for_each_vector(store, rows, first_target,
+  for_each_vector(store.format(), store.record(0), rows, first_target,
                   [&at, positions = batch.positions.data(), delays = batch.delays.data(),
                    steps = batch.sent.data(), weights = batch.weights.data()](
                       std::size_t used, WordVector position, WordVector delay, WordVector sent, auto weight)

@@ -24,31 +24,100 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       share_(placement_, communicator.rank(), options.threads, workers.size()),
       grid_(model),
       wiring_(model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }),
-      row_types_(model, options, communicator.machines().count() > 1, communicator.size(), workers.size()),
+      row_types_(model, options, communicator.machines().count() > 1 && placement_.block_size() == 1,
+                 communicator.size(), workers.size()),
       bounds_(bounds_by_type(model, row_types_)),
       exchange_(communicator, workers,
                 exchange_options(model, placement_, workers.size(), row_types_, options)),
       learning_onto_(share_.neurons().size()) {
-  std::optional<SourceBins> bins(std::in_place, model, row_types_, share_);
-  const Step longest_delay = count_connections(workers, *bins);
-  exchange_.assign_slots();
-  geometry_.emplace(InputGeometry::Process{share_.largest(), workers.size(), model.interval_steps,
-                                           longest_delay, PortCounts(model)},
+  placement_.block_size() > 1 ? build_blocks(workers, options) : build_in_exchange(workers, options);
+  exchange_.finish();
+}
+
+void Network::make_stores(Step longest_delay, const EngineOptions& options) {
+  geometry_.emplace(InputGeometry::Process{share_.largest(), share_.workers(), model_.interval_steps,
+                                           longest_delay, PortCounts(model_), placement_.block_size()},
                     exchange_.sharing(), grid_, options.delivery);
   for (SynapseType type = 0; type < row_types_.size(); ++type) {
     const SynapseType model_type = row_types_.model_type(type);
-    const SynapseTypeSpec& spec = model.synapse_types[model_type];
-    stores_.emplace_back(spec, RecordFormat(spec, bounds_[type], grid_, *geometry_),
-                         exchange_.slot_count(type), exchange_.row_count(type),
+    const SynapseTypeSpec& spec = model_.synapse_types[model_type];
+    stores_.emplace_back(spec, RecordFormat(spec, bounds_[type], grid_, *geometry_), slot_count(type),
+                         blocks_ ? blocks_->row_count(type) : exchange_.row_count(type),
                          options.audit && row_types_.is_mixed(type), grid_.has_doubles(model_type));
   }
+}
 
+void Network::build_blocks(Workers& workers, const EngineOptions& options) {
+  blocks_ = std::make_unique<BlockRows>(share_, row_types_.size());
+  std::vector<SourceCounters> counters(workers.size());
+  const Step longest_delay = count_in_blocks(workers, counters);
+  blocks_->assign_slots(workers);
+  std::vector<SourceRange> sources;
+  for (std::uint32_t block = 0; block < share_.blocks(); ++block) {
+    for (const Feed& feed : blocks_->feeds(block)) sources.push_back(feed.sources);
+  }
+  exchange_.subscribe(sources);
+  exchange_.assign_slots();
+  make_stores(longest_delay, options);
+  std::atomic<Digest> digest = 0;
+  workers.run([&](Worker worker) {
+    for (std::uint32_t block = worker; block < share_.blocks(); block += workers.size())
+      digest += store_in_block(block, counters[worker]);
+  });
+  digest_ = digest;
+  std::vector<StretchMeter> stretches(stores_.size());
+  sort_rows(workers, options, stretches);
+  for (SynapseType type = 0; type < stores_.size(); ++type) {
+    if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
+  }
+}
+
+Step Network::count_in_blocks(Workers& workers, std::span<SourceCounters> counters) {
+  const Step bound = delay_bound(model_);
+  const bool measure = bound > trusted_delay_bound;
+  std::vector<Step> longest(workers.size(), measure ? 0 : bound);
+  workers.run([&](Worker worker) {
+    for (std::uint32_t block = worker; block < share_.blocks(); block += workers.size()) {
+      const std::span<const SourceId> neurons = share_.of_block(block);
+      const std::vector<Feed> feeds =
+          feeds_of(model_, row_types_, {neurons.front(), static_cast<std::uint32_t>(neurons.size())});
+      counters[worker].start(feeds);
+      wiring_.draw(
+          neurons, measure ? Detail::sources_and_delays : Detail::sources, [&](const ConnectionBatch& batch) {
+            counters[worker].for_each(row_types_.of(batch.type, batch.port), batch.sources,
+                                      [](std::size_t, std::size_t, std::uint32_t& length) { ++length; });
+            if (measure) longest[worker] = std::max(longest[worker], std::ranges::max(batch.delays));
+          });
+      blocks_->add(block, feeds, counters[worker]);
+    }
+  });
+  return std::ranges::max(longest);
+}
+
+Digest Network::store_in_block(std::uint32_t block, SourceCounters& counters) {
+  counters.start(blocks_->feeds(block));
+  const std::span<const RowIndex> indices = blocks_->indices(block);
+  return store_synapses(
+      {share_.of_block(block), share_.position_of_block(block)},
+      [&](SynapseType type, const ConnectionBatch& batch, Slot* slots, std::uint32_t* bits) {
+        counters.for_each(type, batch.sources, [&](std::size_t i, std::size_t feed, std::uint32_t& placed) {
+          slots[i] = indices[feed].row_of(batch.sources[i]).first + placed++;
+        });
+        std::ranges::copy(batch.targets, bits);
+      });
+}
+
+void Network::build_in_exchange(Workers& workers, const EngineOptions& options) {
+  std::optional<SourceBins> bins(std::in_place, model_, row_types_, share_);
+  const Step longest_delay = count_connections(workers, *bins);
+  exchange_.assign_slots();
+  make_stores(longest_delay, options);
   if (bins->lay_out(exchange_, *geometry_, stores_, workers)) {
     exchange_.skip_placing();
   } else {
     bins.reset();
   }
-  if (geometry_->shares_work) map_pages(workers);
+  if (geometry_->shares_rows) map_pages(workers);
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) { digest += bins ? store_in_bins(worker, *bins) : store_in_rows(worker); });
   digest_ = digest;
@@ -57,8 +126,6 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   for (SynapseType type = 0; type < stores_.size(); ++type) {
     if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
   }
-  bins.reset();
-  exchange_.finish();
 }
 
 void Network::connect(Communicator& communicator) {
@@ -185,7 +252,7 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOp
     std::vector<Row> rows;
     // Workers that share a table pass the same bins in the same order, and claim them by that order.
     std::uint32_t passed = 0;
-    std::uint32_t claimed = geometry_->shares_work ? unclaimed++ : 0;
+    std::uint32_t claimed = geometry_->shares_rows ? unclaimed++ : 0;
     for (SynapseType type = 0; type < stores_.size(); ++type) {
       const bool by_delay = may_have_stretches(type, options);
       const auto end_bin = [&] {
@@ -193,7 +260,7 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOp
         bin_sorter.sort(type, stores_[type], rows, by_delay);
         if (by_delay) stretches[type].add(stores_[type], *geometry_, rows.front());
         rows.clear();
-        claimed = geometry_->shares_work ? unclaimed++ : passed;
+        claimed = geometry_->shares_rows ? unclaimed++ : passed;
       };
       std::optional<std::uint32_t> bin;
       exchange_.for_each_row(worker, type, [&](const Row& row) {
@@ -223,7 +290,14 @@ void Network::sort_rows(Workers& workers, const EngineOptions& options, std::spa
 
 void Network::for_own_rows(Worker worker, SynapseType type,
                            const std::function<void(const Row&)>& visit) const {
-  if (!geometry_->shares_work) return exchange_.for_each_row(worker, type, visit);
+  if (blocks_) {
+    return blocks_->for_own_indices(worker, type, [&](const RowIndex& index) {
+      for (SourceId source = index.sources().first; source < index.sources().end; ++source) {
+        if (const Row row = index.row_of(source); row.count > 0) visit(row);
+      }
+    });
+  }
+  if (!geometry_->shares_rows) return exchange_.for_each_row(worker, type, visit);
   // Every worker is shown all rows. It takes some neighbours at a time, whose state shares cache lines.
   constexpr unsigned neighbour_bits = 8;
   exchange_.for_each_row(worker, type, [&](const Row& row) {
@@ -233,14 +307,14 @@ void Network::for_own_rows(Worker worker, SynapseType type,
 
 std::uint64_t Network::synapses() const {
   std::uint64_t sum = 0;
-  for (SynapseType type = 0; type < stores_.size(); ++type) sum += exchange_.slot_count(type);
+  for (SynapseType type = 0; type < stores_.size(); ++type) sum += slot_count(type);
   return sum;
 }
 
 std::vector<double> Network::synapses_by_port() const {
   std::vector<double> sums(ports_of(model_));
   for (SynapseType type = 0; type < stores_.size(); ++type)
-    sums[row_types_.port(type)] += static_cast<double>(exchange_.slot_count(type));
+    sums[row_types_.port(type)] += static_cast<double>(slot_count(type));
   return sums;
 }
 

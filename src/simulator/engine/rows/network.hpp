@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "simulator/engine/layout/share.hpp"
+#include "simulator/engine/rows/block_rows.hpp"
 #include "simulator/engine/rows/delivery_batch.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -27,6 +27,8 @@ class Network {
   const Wiring& wiring() const { return wiring_; }
   Exchange& exchange() { return exchange_; }
   const Exchange& exchange() const { return exchange_; }
+  /// Null unless the placement has blocks. The exchange then has no rows.
+  const BlockRows* blocks() const { return blocks_.get(); }
   const InputGeometry& geometry() const { return *geometry_; }
   /// In any process, from connect() on.
   Step longest_delay() const { return longest_delay_; }
@@ -37,14 +39,19 @@ class Network {
 
   /// Whether a row type's records hold just what their targets are to add.
   bool has_plain_weights(SynapseType type) const;
-  /// For rows that the exchange gave to `reader`.
+  /// For rows that the exchange gave to `reader`, or those of one block.
   void unpack(Worker reader, SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch) const {
-    batch.unpack(stores_[type], rows, geometry_->first_target(reader));
+    batch.unpack(stores_[type], rows, first_target(reader, type, rows));
+  }
+  /// What the targets in such rows lack of being positions.
+  std::uint32_t first_target(Worker reader, SynapseType type, std::span<const RowSpike> rows) const {
+    return blocks_ && !rows.empty() ? blocks_->first_position(type, rows.front().first)
+                                    : geometry_->first_target(reader);
   }
   /// The number of learning synapses onto the neuron at a position.
   std::uint32_t learning_onto(std::uint32_t position) const { return learning_onto_[position]; }
-  /// The rows of a type that `worker` is to look after, by ascending source. All workers together see each
-  /// row once.
+  /// The rows of a type that `worker` is to look after, by ascending source within each block. All workers
+  /// together see each row once.
   void for_own_rows(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
 
   /// This process's term of the wiring's digest.
@@ -65,10 +72,19 @@ class Network {
   /// Gives each connection a slot, and the target's bits of its record.
   using Locate = std::function<void(SynapseType row_type, const ConnectionBatch&, Slot*, std::uint32_t*)>;
 
-  /// Returns the longest delay.
+  /// Both set the geometry, and make and fill the stores.
+  void build_in_exchange(Workers& workers, const EngineOptions& options);
+  void build_blocks(Workers& workers, const EngineOptions& options);
+  void make_stores(Step longest_delay, const EngineOptions& options);
+  Slot slot_count(SynapseType type) const {
+    return blocks_ ? blocks_->slot_count(type) : exchange_.slot_count(type);
+  }
+  /// Both return the longest delay.
+  Step count_in_blocks(Workers& workers, std::span<SourceCounters> counters);
   Step count_connections(Workers& workers, SourceBins& bins);
   void map_pages(Workers& workers);
-  /// These three return their term of the digest.
+  /// These four return their term of the digest.
+  Digest store_in_block(std::uint32_t block, SourceCounters& counters);
   Digest store_in_bins(Worker worker, SourceBins& bins);
   Digest store_in_rows(Worker worker);
   Digest store_synapses(const Targets& targets, const Locate& locate);
@@ -86,6 +102,7 @@ class Network {
   RowTypes row_types_;
   std::vector<TypeBounds> bounds_;
   Exchange exchange_;
+  std::unique_ptr<BlockRows> blocks_;
   Step longest_delay_ = 0;
   std::optional<InputGeometry> geometry_;
   std::vector<SynapseStore> stores_;

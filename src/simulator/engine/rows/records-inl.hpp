@@ -79,11 +79,9 @@ inline constexpr RecordLoader loaders[] = {RecordLoader(0), RecordLoader(1), Rec
 /// Calls take(used, positions, delays, sent, weights) for each vector of the rows'
 /// synapses, whose first `used` lanes count. All that it reads are copies, which no store can alias.
 template <class Take>
-HWY_INLINE void for_each_vector(const SynapseStore& store, std::span<const RowSpike> rows,
-                                std::uint32_t first_target, Take take) {
-  const RecordFormat& format = store.format();
+HWY_INLINE void for_each_vector(const RecordFormat& format, const std::byte* records,
+                                std::span<const RowSpike> rows, std::uint32_t first_target, Take take) {
   const RecordLoader loader = loaders[format.bytes];
-  const std::byte* records = store.record(0);
   const int target_bits = static_cast<int>(format.target_bits);
   const WordVector target_mask = hn::Set(words, (1U << target_bits) - 1);
   const WordVector delay_mask = hn::Set(words, (1U << format.delay_bits) - 1);

@@ -58,7 +58,7 @@ class WeightLists {
       longest = std::max(longest, synapses_onto(index, index + 1));
     const double budget = workers.size() * weight_list_bytes(synapses / workers.size()) / sizeof(double);
     weights_ = LargeArray<double>(static_cast<std::size_t>(budget) + longest);
-    if (network.geometry().shares_work && synapses > 0) count_by_reader();
+    if (network.geometry().shares_rows && synapses > 0) count_by_reader();
   }
 
   /// Moves on to the next indices. False after the last.
@@ -150,7 +150,7 @@ class WeightLists {
     const std::size_t end = std::min<std::size_t>(first_ + width_, share_.of_worker(worker).size());
     for (std::uint32_t index = first_; index < end; ++index) {
       const std::span list(start, network_.learning_onto(share_.first_position(worker) + index));
-      visit(index, list);
+      if (share_.has_neuron(index)) visit(index, list);
       start += list.size();
     }
     return start;
@@ -158,7 +158,7 @@ class WeightLists {
 
   /// Where the reader's part of each list starts, by worker and then by index.
   std::vector<double*> cursors_of(Worker reader) const {
-    const bool shared = network_.geometry().shares_work;
+    const bool shared = network_.geometry().shares_rows;
     std::vector<double*> cursors(std::size_t{workers_.size()} * width_);
     for (Worker owner = shared ? 0 : reader; owner < (shared ? workers_.size() : reader + 1); ++owner) {
       for_own_lists(owner, [&](std::uint32_t index, std::span<double> list) {
@@ -203,8 +203,9 @@ void read_learned_weights(Network& network, Workers& workers, const WeightList& 
 
 void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit) {
   workers.run([&](Worker worker) {
-    for (std::uint32_t index = 0; index < network.share().of_worker(worker).size(); ++index)
-      visit(worker, index, {});
+    for (std::uint32_t index = 0; index < network.share().of_worker(worker).size(); ++index) {
+      if (network.share().has_neuron(index)) visit(worker, index, {});
+    }
   });
 }
 

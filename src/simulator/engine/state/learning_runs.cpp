@@ -16,7 +16,7 @@ constexpr std::uint64_t synapses_per_kept_run = 512;
 Worker count_readers(const Network& network, std::uint64_t synapses) {
   const std::uint64_t indegree = synapses / std::max<std::size_t>(1, network.share().size());
   const Worker workers = network.share().workers();
-  return network.geometry().shares_work ? std::min<std::uint64_t>(workers, 1 + indegree / synapses_per_reader)
+  return network.geometry().shares_rows ? std::min<std::uint64_t>(workers, 1 + indegree / synapses_per_reader)
                                         : workers;
 }
 
@@ -49,12 +49,18 @@ void LearningRuns::read(Worker reader, const Visit& visit) {
 }
 
 void LearningRuns::find_runs(Worker reader, const std::function<void(const SlotRun&)>& take) const {
-  const bool shared = network_.geometry().shares_work;
+  const bool shared = network_.geometry().shares_rows;
   const std::uint64_t first = shared ? synapses_ * reader / readers() : 0;
   const std::uint64_t end = shared ? synapses_ * (reader + 1) / readers() : synapses_;
   std::uint64_t next_type = 0;
   for (SynapseType type = 0; type < network_.stores().size(); ++type) {
     if (!learns(network_.stores()[type].type())) continue;
+    if (const BlockRows* blocks = network_.blocks()) {
+      blocks->for_own_indices(reader, type, [&](const RowIndex& index) {
+        take({type, index.first_slot(), index.first_slot() + index.synapses()});
+      });
+      continue;
+    }
     std::uint64_t at = std::exchange(next_type, next_type + network_.exchange().slot_count(type));
     if (next_type <= first || at >= end) continue;
     SlotRun run{type, 0, 0};

@@ -48,8 +48,7 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
     if (in_tile == 0) {
       tile_input.resize(neurons_.tile_at(position).ports());
       for (Port port = 0; port < tile_input.size(); ++port) {
-        tile_input[port].resize(
-            std::min<std::size_t>(geometry.tile_size(), share_.of_worker(worker).size() - index));
+        tile_input[port].resize(neurons_.neurons_of(position >> geometry.tile_bits).size());
         stored_input_[port].save(worker, position >> geometry.tile_bits, tile_input[port]);
       }
     }

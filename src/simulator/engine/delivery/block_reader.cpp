@@ -1,0 +1,117 @@
+#include "simulator/engine/delivery/block_reader.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace spikemux::sim {
+namespace {
+
+/// Looking a source up costs as much as so many deliveries.
+constexpr double look_up_work = 2;
+/// The rows of a burst are read so many at a time.
+constexpr std::size_t rows_at_once = 2048;
+
+}  // namespace
+
+BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
+    : network_(network), workers_(network.share().workers()), claims_(network.share().workers(), true) {
+  const double work_per_piece = limits.piece_deliveries / usual_activity / network.model().interval_steps;
+  for (std::uint32_t block = 0; block < network.share().blocks(); ++block) {
+    const std::vector<Piece> pieces = cut(block, work_per_piece);
+    for (std::size_t nth = 0; nth < pieces.size(); ++nth) {
+      const double part = static_cast<double>(nth) / static_cast<double>(pieces.size());
+      workers_[network.share().home_of(block, part)].pieces.push_back(pieces[nth]);
+    }
+  }
+  for (PerWorker& own : workers_) {
+    std::ranges::stable_partition(own.pieces, &Piece::is_late);
+    own.rows.resize(rows_at_once);
+  }
+}
+
+std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double work_per_piece) const {
+  std::vector<Piece> pieces;
+  double work_of_last = 0;
+  const RowIndex* index = network_.blocks()->indices(block).data();
+  for (const Feed& feed : network_.blocks()->feeds(block)) {
+    const std::uint64_t sources = feed.sources.end - feed.sources.first;
+    const double work = static_cast<double>(index->synapses()) + look_up_work * static_cast<double>(sources);
+    const bool is_late = feed.min_delay >= RowTypes::late_delay(network_.model()) &&
+                         !learns(network_.stores()[feed.type].type());
+    if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late &&
+        work_of_last + work <= work_per_piece) {
+      pieces.back().indices = {pieces.back().indices.data(), index + 1};
+      pieces.back().sources.end = feed.sources.end;
+      work_of_last += work;
+    } else {
+      const auto parts = std::clamp<std::uint64_t>(std::llround(work / work_per_piece), 1, sources);
+      const auto start = [&](std::uint64_t part) {
+        return static_cast<SourceId>(feed.sources.first + sources * part / parts);
+      };
+      for (std::uint64_t part = 0; part < parts; ++part)
+        pieces.push_back({{index, 1}, {start(part), start(part + 1)}, feed.type, is_late});
+      work_of_last = work / static_cast<double>(parts);
+    }
+    ++index;
+  }
+  return pieces;
+}
+
+Duration BlockReader::read(Worker worker, RowReader& reader) {
+  Exchange& exchange = network_.exchange();
+  PerWorker& own = workers_[worker];
+  std::optional<PulledSpikes> latest;
+  const auto pull = [&]() -> const PulledSpikes& {
+    while (!latest && !exchange.progress(worker) && reader.work_ahead()) continue;
+    return latest ? *latest : latest.emplace(exchange.pull(worker));
+  };
+  while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
+    const Piece& piece = workers_[claim->owner].pieces[claim->piece];
+    read_piece(own, piece, piece.is_late ? own.earlier : pull(), reader);
+    if (!latest) exchange.progress(worker);
+  }
+  own.earlier = pull();
+  return own.earlier.waited();
+}
+
+void BlockReader::read_late(Worker worker, RowReader& reader) {
+  PerWorker& own = workers_[worker];
+  while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
+    const Piece& piece = workers_[claim->owner].pieces[claim->piece];
+    if (piece.is_late) read_piece(own, piece, own.earlier, reader);
+  }
+  clear(worker);
+}
+
+void BlockReader::read_piece(PerWorker& own, const Piece& piece, const PulledSpikes& spikes,
+                             RowReader& reader) const {
+  if (spikes.all().empty()) return;
+  RowSpike* end = own.rows.data();
+  const auto pass_on = [&] {
+    const std::span<const RowSpike> rows(own.rows.data(), std::exchange(end, own.rows.data()));
+    std::uint64_t deliveries = 0;
+    for (const RowSpike& row : rows) deliveries += row.count;
+    own.deliveries += deliveries;
+    if (!rows.empty()) reader.read(piece.type, rows);
+  };
+  for (const RowIndex& index : piece.indices) {
+    std::span<const Spike> rest = spikes.of({std::max(piece.sources.first, index.sources().first),
+                                             std::min(piece.sources.end, index.sources().end)});
+    while (!rest.empty()) {
+      const std::size_t some = std::min<std::size_t>(rest.size(), own.rows.data() + rows_at_once - end);
+      end = index.look_up(rest.first(some), end);
+      rest = rest.subspan(some);
+      if (!rest.empty()) pass_on();
+    }
+  }
+  pass_on();
+}
+
+std::uint64_t BlockReader::deliveries() const {
+  std::uint64_t sum = 0;
+  for (const PerWorker& own : workers_) sum += own.deliveries;
+  return sum;
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,50 @@
+// Finds the rows of the spikes that blocks pull, and shares that work out.
+//
+// A block's feeds are cut into *pieces* of about equal work. A worker takes those of its own blocks, and then
+// any that are left, so a block whose area bursts is read by many. A piece is *late* if all its delays are
+// two intervals or more. The next update cannot need it, so it is read during the next exchange.
+#pragma once
+
+#include "simulator/engine/layout/claims.hpp"
+#include "simulator/engine/rows/network.hpp"
+
+namespace spikemux::sim {
+
+class BlockReader {
+ public:
+  BlockReader(Network& network, const DeliveryLimits& limits);
+
+  /// Before each read() or read_late(), while no worker is in one.
+  void offer(Worker worker) { claims_.offer(worker, workers_[worker].pieces.size()); }
+  /// Called by all workers, after their contributions. Returns the time spent in the exchange.
+  Duration read(Worker worker, RowReader& reader);
+  /// Called by all workers, for the late pieces that would wait for the next exchange.
+  void read_late(Worker worker, RowReader& reader);
+  /// Forgets those.
+  void clear(Worker worker) { workers_[worker].earlier = {}; }
+
+  std::uint64_t deliveries() const;
+
+ private:
+  struct Piece {
+    std::span<const RowIndex> indices;  ///< Of one block and type.
+    SourceRange sources;                ///< It may begin and end within one of them.
+    SynapseType type;
+    bool is_late;
+  };
+  struct alignas(64) PerWorker {
+    std::vector<Piece> pieces;  // the late ones first
+    alignas(64) PulledSpikes earlier;
+    std::vector<RowSpike> rows;
+    std::uint64_t deliveries = 0;
+  };
+
+  std::vector<Piece> cut(std::uint32_t block, double work_per_piece) const;
+  void read_piece(PerWorker& own, const Piece& piece, const PulledSpikes& spikes, RowReader& reader) const;
+
+  Network& network_;
+  std::vector<PerWorker> workers_;
+  Claims claims_;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,88 @@
+#include "simulator/engine/rows/block_rows.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+
+void SourceCounters::start(std::span<const Feed> feeds) {
+  feeds_ = feeds;
+  firsts_.assign(1, 0);
+  for (const Feed& feed : feeds) firsts_.push_back(firsts_.back() + feed.sources.end - feed.sources.first);
+  if (counters_.size() < firsts_.back()) {
+    counters_ = LargeArray<std::uint32_t>(firsts_.back(), RaggedEnd::thrifty);
+  } else {
+    std::fill_n(counters_.data(), firsts_.back(), 0);
+  }
+}
+
+std::size_t SourceCounters::feed_of(SynapseType type, SourceId source) const {
+  const auto found = std::ranges::upper_bound(feeds_, std::pair(type, source), {}, [](const Feed& feed) {
+    return std::pair(feed.type, feed.sources.end);
+  });
+  if (found == feeds_.end() || found->type != type || source < found->sources.first)
+    throw Error("a connection was drawn outside its block's feeds");
+  return found - feeds_.begin();
+}
+
+void BlockRows::add(std::uint32_t block, std::span<const Feed> feeds, SourceCounters& lengths) {
+  Block& own = blocks_[block];
+  for (std::size_t nth = 0; nth < feeds.size(); ++nth) {
+    std::span<const std::uint32_t> used = lengths.of(nth);
+    SourceId first = feeds[nth].sources.first;
+    for (; !used.empty() && used.front() == 0; ++first) used = used.subspan(1);
+    if (used.empty()) continue;
+    while (used.back() == 0) used = used.first(used.size() - 1);
+    const RowIndex& index = own.indices.emplace_back(first, used);
+    own.feeds.emplace_back(feeds[nth]).sources = index.sources();
+    own.words.resize(own.words.size() + index.words());
+    index.fill(used, &own.words[own.words.size() - index.words()]);
+  }
+}
+
+void BlockRows::assign_slots(Workers& workers) {
+  std::vector<std::size_t> first_words = {0};
+  for (const Block& block : blocks_) first_words.push_back(first_words.back() + block.words.size());
+  words_ = LargeArray<std::uint64_t>(first_words.back());
+  for (std::uint32_t block = 0; block < blocks_.size(); ++block) {
+    const std::uint64_t* words = words_.data() + first_words[block];
+    for (std::size_t nth = 0; nth < feeds(block).size(); ++nth) {
+      RowIndex& index = blocks_[block].indices[nth];
+      OfType& type = types_[feeds(block)[nth].type];
+      if (type.starts.empty() || type.starts.back().block != block)
+        type.starts.push_back({type.slots, block});
+      index.attach(std::exchange(words, words + index.words()), type.slots, type.rows);
+      type.slots += index.synapses();
+      type.rows += index.sources().end - index.sources().first;
+    }
+  }
+  workers.run([&](Worker worker) {
+    for (std::uint32_t block = worker; block < blocks_.size(); block += workers.size())
+      std::ranges::copy(std::exchange(blocks_[block].words, {}), words_.data() + first_words[block]);
+  });
+}
+
+std::uint32_t BlockRows::first_position(SynapseType type, Slot slot) const {
+  const auto after = std::ranges::upper_bound(types_[type].starts, slot, {}, &Start::slot);
+  return share_.position_of_block(std::prev(after)->block);
+}
+
+void BlockRows::for_own_indices(Worker worker, SynapseType type,
+                                const std::function<void(const RowIndex&)>& visit) const {
+  for (std::uint32_t block = worker; block < blocks_.size(); block += share_.workers()) {
+    const std::span<const Feed> all = feeds(block);
+    for (auto feed = std::ranges::lower_bound(all, type, {}, &Feed::type);
+         feed != all.end() && feed->type == type; ++feed)
+      visit(indices(block)[feed - all.begin()]);
+  }
+}
+
+std::size_t BlockRows::bytes() const {
+  std::size_t sum = words_.bytes();
+  for (const Block& block : blocks_) sum += block.feeds.size() * (sizeof(Feed) + sizeof(RowIndex));
+  return sum;
+}
+
+}  // namespace spikemux::sim

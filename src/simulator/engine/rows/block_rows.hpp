@@ -1,0 +1,88 @@
+// The rows of a process whose neurons come in blocks: each block has its own, for each of its feeds.
+//
+// A type's slots lie block by block, and within a block by source. The exchange knows only the feeds' ranges.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "simulator/engine/layout/feeds.hpp"
+#include "simulator/engine/layout/share.hpp"
+#include "simulator/engine/rows/row_index.hpp"
+#include "spikemux/large_array.hpp"
+
+namespace spikemux::sim {
+
+/// A number for each source of a block's feeds. One worker's, for one block after another.
+class SourceCounters {
+ public:
+  /// All are 0.
+  void start(std::span<const Feed> feeds);
+  std::span<std::uint32_t> of(std::size_t feed) {
+    return {counters_.data() + firsts_[feed], firsts_[feed + 1] - firsts_[feed]};
+  }
+
+  /// Calls visit(i, feed, counter) for each of the sources.
+  template <class Visit>
+  void for_each(SynapseType type, std::span<const SourceId> sources, Visit visit) {
+    for (std::size_t i = 0; i < sources.size();) {
+      const std::size_t feed = feed_of(type, sources[i]);
+      const std::span<std::uint32_t> counters = of(feed);
+      for (const SourceId first = feeds_[feed].sources.first;
+           i < sources.size() && sources[i] - first < counters.size(); ++i)
+        visit(i, feed, counters[sources[i] - first]);
+    }
+  }
+
+ private:
+  std::size_t feed_of(SynapseType type, SourceId source) const;
+
+  std::span<const Feed> feeds_;
+  std::vector<std::size_t> firsts_;  // by feed, and one more
+  LargeArray<std::uint32_t> counters_;
+};
+
+class BlockRows {
+ public:
+  BlockRows(const Share& share, SynapseType types) : share_(share), blocks_(share.blocks()), types_(types) {}
+
+  /// Once for each block, by any workers at once, with the lengths of its rows.
+  void add(std::uint32_t block, std::span<const Feed> feeds, SourceCounters& lengths);
+  void assign_slots(Workers& workers);
+
+  /// Without those that have no synapse, and cut to the sources from the first to the last that has one.
+  std::span<const Feed> feeds(std::uint32_t block) const { return blocks_[block].feeds; }
+  /// By feed.
+  std::span<const RowIndex> indices(std::uint32_t block) const { return blocks_[block].indices; }
+  Slot slot_count(SynapseType type) const { return types_[type].slots; }
+  std::uint32_t row_count(SynapseType type) const { return types_[type].rows; }
+  /// That of the first neuron of the block whose synapse this is.
+  std::uint32_t first_position(SynapseType type, Slot slot) const;
+  /// Those of the worker's blocks, block by block and then by source.
+  void for_own_indices(Worker worker, SynapseType type,
+                       const std::function<void(const RowIndex&)>& visit) const;
+  std::size_t bytes() const;
+
+ private:
+  struct Block {
+    std::vector<Feed> feeds;
+    std::vector<RowIndex> indices;
+    std::vector<std::uint64_t> words;  // until assign_slots()
+  };
+  struct Start {
+    Slot slot;
+    std::uint32_t block;
+  };
+  struct OfType {
+    Slot slots = 0;
+    std::uint32_t rows = 0;
+    std::vector<Start> starts;  // of the blocks that have some
+  };
+
+  const Share& share_;
+  std::vector<Block> blocks_;
+  std::vector<OfType> types_;
+  LargeArray<std::uint64_t> words_;
+};
+
+}  // namespace spikemux::sim
