@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,8 @@ struct Liveness {
   bool datagrams_blocked = false;
   bool are_only_slow = false;  ///< All of `waiting_for` answer, and no link is cut.
   Duration has_held_up{};  ///< For so long, others have waited for this process while it lacked no message.
+  /// While `waiting_for` names silent ranks: a peer on another machine that does not answer this process.
+  std::optional<Rank> unreachable = {};
 };
 
 class StandIns;

@@ -64,6 +64,7 @@ struct StoredSteps {
   bool ended = false;    ///< The run finished, or stopped on request.
   Digest label = 0;      ///< From RunOptions, or 0 if it is not known.
   std::uint64_t id = 0;  ///< Likewise.
+  std::uint64_t epoch = 0;  ///< The newest in which the folder shows that all processes have worked.
 };
 
 StoredSteps stored_steps(Disk& disk, const Path& folder);

@@ -287,6 +287,7 @@ Liveness Member::liveness() const {
       liveness.waiting_for = watch_.culprits();
       liveness.waited = watch_.waited();
       liveness.are_only_slow = watch_.silent().empty();
+      liveness.unreachable = watch_.unreachable();
     }
   }
   return liveness;

@@ -142,7 +142,17 @@ bool Watch::has_alarm_lasted() const {
   return alarmed_since_ && clock_ - *alarmed_since_ >= with_slack(missing_after);
 }
 
-Duration Watch::unanswered_for(Rank rank) { return clock_ - peers_[rank].unanswered_since.value_or(clock_); }
+Duration Watch::unanswered_for(Rank rank) const {
+  const auto peer = peers_.find(rank);
+  return peer == peers_.end() ? Duration() : clock_ - peer->second.unanswered_since.value_or(clock_);
+}
+
+std::optional<Rank> Watch::unreachable() const {
+  const auto peer = std::ranges::find_if(needed_, [&](Rank rank) {
+    return !roster_.shares_machine(rank) && unanswered_for(rank) >= with_slack(missing_after);
+  });
+  return silent_.empty() || peer == needed_.end() ? std::nullopt : std::optional(*peer);
+}
 
 void Watch::judge_links() {
   links_ = RankState::quiet;

@@ -76,6 +76,8 @@ class Watch {
   std::vector<Rank> culprits() const;
   /// The missing ranks and the ends of cut links, ascending.
   const std::vector<Rank>& silent() const { return silent_; }
+  /// See Liveness.
+  std::optional<Rank> unreachable() const;
   /// The ranks that this process probes.
   std::vector<Rank> watched() const;
   bool are_datagrams_blocked() const;
@@ -110,7 +112,7 @@ class Watch {
   void send_status(Rank to, bool wants_reply);
   std::optional<Expiry> check_limits();
   bool has_alarm_lasted() const;
-  Duration unanswered_for(Rank rank);
+  Duration unanswered_for(Rank rank) const;
   /// How long signs may take to get round.
   Duration with_slack(Duration usual) const;
 
