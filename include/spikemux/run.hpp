@@ -74,6 +74,10 @@ class Simulation {
   /// For a host with state that follows from the spikes: see replay.hpp. Asked after connect(), and null on
   /// all processes or on none.
   virtual Replayer* replayer() { return nullptr; }
+  /// For a host that learns on the way where its run ends: the run finishes at this step, if that is before
+  /// RunOptions::last_step. It may change in reset(), load() and advance(), alike on all processes. An
+  /// advance() in which it falls makes only the steps up to it, and at least one.
+  virtual Step last_step() const { return max_step; }
 
  private:
   friend PortionedSimulation;

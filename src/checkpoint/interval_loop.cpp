@@ -79,7 +79,7 @@ IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule
 Counts IntervalLoop::run() {
   std::exception_ptr error;
   try {
-    while (step_ < options_.last_step && advance()) {
+    while (step_ < last_step() && advance()) {
     }
     const Counts counts = end();
     return start_.repeats_from ? repeat(*start_.repeats_from, counts) : counts;
@@ -94,12 +94,11 @@ Counts IntervalLoop::run() {
 Ballot IntervalLoop::simulate_interval() {
   const std::uint64_t boundary =
       (step_ / options_.interval_steps + std::uint64_t{1}) * options_.interval_steps;
-  const Interval interval = {step_ + 1,
-                             static_cast<Step>(std::min<std::uint64_t>(boundary, options_.last_step))};
+  Interval interval = {step_ + 1, static_cast<Step>(std::min<std::uint64_t>(boundary, last_step()))};
   const Ballot ballot = cast_ballot();
   const When when = options_.checkpoints.when;
   const bool is_due =
-      interval.last == options_.last_step || (when == When::periodic && interval.last % period_steps_ == 0);
+      interval.last == last_step() || (when == When::periodic && interval.last % period_steps_ == 0);
   context_.communicator.impl().save_guard.set_rule([when, is_due](const Ballot& tally) {
     return is_due || (tally.any & vote_stop) != 0 ||
            (when == When::automatic && (tally.any & vote_not_yet) == 0);
@@ -107,6 +106,7 @@ Ballot IntervalLoop::simulate_interval() {
   const Ballot tally = simulation_.advance(interval, ballot, record_);
   if (const std::uint32_t cast = ballot.any | roll_call_of(context_.communicator); (tally.any & cast) != cast)
     throw UsageError("advance() must pass its ballot to the exchange, and return the tally");
+  interval.last = std::min(interval.last, last_step());
   samples_.take_from(simulation_, interval);
   if (log_) log_->add(simulation_.replayer()->fired());
   step_ = interval.last;
@@ -115,7 +115,7 @@ Ballot IntervalLoop::simulate_interval() {
 }
 
 bool IntervalLoop::is_last(const Ballot& tally) const {
-  return (tally.any & vote_stop) != 0 || step_ == options_.last_step;
+  return (tally.any & vote_stop) != 0 || step_ == last_step();
 }
 
 bool IntervalLoop::advance() {
@@ -173,7 +173,7 @@ void IntervalLoop::require_repeated(bool is_equal) const {
   throw InputError(fmt::format(
       "the run in {} has finished at step {} with another record than this program now gives, so its state "
       "cannot be had again; its record is kept, and needs_final_state = false gives its result",
-      context_.folder.string(), options_.last_step));
+      context_.folder.string(), last_step()));
 }
 
 Ballot IntervalLoop::cast_ballot() {
@@ -194,7 +194,7 @@ Ballot IntervalLoop::cast_ballot() {
 
 /// Spills come sooner towards the end, so that few spikes are left for the final save to collect.
 bool IntervalLoop::is_spill_due() const {
-  const bool nears_end = options_.last_step - step_ <= (step_ - cut_step_) / 4;
+  const bool nears_end = last_step() - step_ <= (step_ - cut_step_) / 4;
   const std::size_t divisor = nears_end ? 16 : 1;
   return record_.size() >= spill_spikes_ / divisor ||
          samples_.count() >= spill_samples_of(context_.communicator.size()) / divisor;
@@ -231,7 +231,7 @@ TimePoint IntervalLoop::close(bool has_advanced) {
   RunResult& result = so_far_.result;
   result.simulate = closed - *so_far_.first_interval;
   result.last_step = step_;
-  result.finished = step_ == options_.last_step;
+  result.finished = step_ == last_step();
   return closed;
 }
 

@@ -26,6 +26,7 @@ class IntervalLoop {
   Counts run();
 
  private:
+  Step last_step() const { return std::min(options_.last_step, simulation_.last_step()); }
   /// False if the processes agreed to stop.
   bool advance();
   /// Returns the tally.

@@ -70,7 +70,7 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
     throw InputError(
         fmt::format("{} neurons are too many for one process with STDP: use more processes", neurons.size()));
   }
-  impl_->reach = longest_learning_delay(model) + 2 * model.interval_steps;
+  impl_->reach = longest_learning_delay(model) + 2 * model.interval_steps + model.held_steps;
   impl_->past.resize(neurons.size());
   impl_->is_branch = model.is_branch;
   if (model.origin) impl_->origin_exponents = trace_exponents(model.origin->model, neurons, TraceUse::adding);

@@ -191,7 +191,8 @@ struct Model {
   double step_ms = 0.1;
   Step last_step = 0;
   Step interval_steps = 1;
-  double longest_tau_plus = 0;                 ///< Of any branch to come: see kept_horizon().
+  Step held_steps = 0;          ///< For so many, a run may hold spikes back: see Engine::hold().
+  double longest_tau_plus = 0;  ///< Of any branch to come: see kept_horizon().
   std::vector<SynapseTypeSpec> synapse_types;  ///< Type 0 is the built-in static_synapse.
   std::vector<Population> populations;
   std::vector<Projection> projections;
