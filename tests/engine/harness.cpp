@@ -11,10 +11,30 @@
 namespace spikemux::sim::test {
 namespace {
 
-void advance(Engine& engine, Step interval_steps, Step after, Step last, Outcome& outcome) {
+/// Makes the first steps of the interval in two halves, and returns the rest.
+Interval hold_some(Engine& engine, const Model& model, Interval interval, Outcome& outcome) {
+  const Interval held = {interval.first,
+                         static_cast<Step>(interval.last - mix(interval.first) % interval.steps())};
+  std::vector<Spike> fired;
+  for (const Interval part : {Interval{held.first, held.first}, Interval{held.first + 1, held.last}}) {
+    if (part.first > part.last) continue;
+    engine.hold(part, fired);
+    engine.take_samples(outcome.samples);
+    const bool all = mix(part.last) % 4 == 0;
+    engine.change([] {}, {all, all, true, all});
+  }
+  engine.pass(held, fired, {});
+  std::ranges::copy_if(fired, std::back_inserter(outcome.record),
+                       [&](Spike spike) { return is_recorded(model, spike.source); });
+  return {held.last + 1, interval.last};
+}
+
+void advance(Engine& engine, const Model& model, bool holds, Step after, Step last, Outcome& outcome) {
+  const Step interval_steps = model.interval_steps;
   while (after < last) {
     const Interval interval{after + 1, std::min(last, (after / interval_steps + 1) * interval_steps)};
-    engine.advance(interval, {}, outcome.record);
+    const Interval rest = holds ? hold_some(engine, model, interval, outcome) : interval;
+    if (rest.first <= rest.last) engine.advance(rest, {}, outcome.record);
     engine.take_samples(outcome.samples);
     after = interval.last;
   }
@@ -68,7 +88,7 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
           engine.connect();
           engine.reset();
           Outcome lost;
-          advance(engine, model_.interval_steps, 0, detour, lost);
+          advance(engine, model_, layout.holds, 0, detour, lost);
           rejoin(communicator);
         }
         const Digest digest = engine.connect();
@@ -79,9 +99,9 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
         }
         const Step pause = layout.saves_at > step_ && layout.saves_at < last ? layout.saves_at : step_;
         Outcome own;
-        advance(engine, model_.interval_steps, step_, pause, own);
+        advance(engine, model_, layout.holds, step_, pause, own);
         if (Items unused; pause > step_) engine.save(unused);
-        advance(engine, model_.interval_steps, pause, last, own);
+        advance(engine, model_, layout.holds, pause, last, own);
         engine.close();
         engine.save(*saved);
         communicator.leave();

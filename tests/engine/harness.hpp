@@ -18,6 +18,7 @@ struct Layout {
   DeliveryLimits delivery = {};
   Step saves_at = 0;   ///< It saves after this step, and goes on.
   bool apart = false;  ///< Each process is on a machine of its own, so late rows wait.
+  bool holds = false;  ///< It holds the spikes of some steps back, and renews all meanwhile.
 };
 
 std::ostream& operator<<(std::ostream& out, const Layout& layout);

@@ -301,6 +301,20 @@ TEST(RandomModels, EqualTheReferenceWithoutAnAudit) {
   });
 }
 
+TEST(RandomModels, EqualTheReferenceIfSpikesAreHeldBack) {
+  for_random_seeds([](Generator& generator) {
+    Model model = generator.model();
+    model.is_branch = true;
+    std::erase_if(model.recorders,
+                  [](const Recorder& each) { return std::holds_alternative<WeightSampler>(each.model); });
+    Layout layout = generator.layout();
+    layout.holds = true;
+    const bool audit = generator.between(0, 1) == 0;
+    RC_LOG() << layout;
+    RC_ASSERT(simulate(model, layout, audit) == reference_outcome(model, audit));
+  });
+}
+
 TEST(RandomModels, EqualTheReferenceAtEveryVectorWidth) {
   for_random_seeds([](Generator& generator) {
     const Model model = generator.model();

@@ -62,17 +62,14 @@ class NeuronGroup::Impl {
 
   void reset() {
     parts_.clear();
-    drives_.clear();
     std::vector<double> numbers;
     Port ports = 1;
     for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().subgroup.size) {
       const NeuronShape shape = population_of(model_, neurons_[first]).shape();
       const std::vector<NeuronSetup> setups = set_up_subgroup(model_, neurons_, first);
       const std::span<const SourceId> neurons(&neurons_[first], setups.size());
-      parts_.push_back({first, drives_.size(), Subgroup(shape, setups, numbers),
+      parts_.push_back({first, 0, Subgroup(shape, setups, numbers),
                         samples_ != nullptr ? Probes(*samples_, neurons) : Probes()});
-      for (Port port = 0; port < shape.ports; ++port)
-        drives_.emplace_back(model_, poisson_tables_, neurons, port);
       ports = std::max(ports, shape.ports);
     }
     numbers_ = LargeArray<double>(numbers.size(), RaggedEnd::thrifty);
@@ -81,9 +78,39 @@ class NeuronGroup::Impl {
     for (Part& part : parts_)
       part.subgroup.numbers = std::exchange(next, next + part.subgroup.number_count());
     parts_.shrink_to_fit();
-    drives_.shrink_to_fit();
+    make_drives();
     inherited_.assign(ports, InheritedInput(neurons_.size()));
     port_inputs_.resize(ports);
+  }
+
+  void renew(const Renewal& renewal) {
+    const auto is_here = [&](const auto& entry) {
+      const NeuronRange range = model_.populations[entry.first].neurons;
+      const auto first = std::ranges::lower_bound(neurons_, range.first);
+      return first != neurons_.end() && range.contains(*first);
+    };
+    if (!renewal.recorders && std::ranges::none_of(renewal.populations, is_here)) {
+      if (renewal.stimuli) make_drives();
+      return;
+    }
+    std::vector<SavedNeuron> states(neurons_.size());
+    for (std::uint32_t index = 0; index < neurons_.size(); ++index) states[index] = state_of(index);
+    reset();
+    for (std::uint32_t index = 0; index < neurons_.size(); ++index) {
+      const auto renewed = renewal.populations.find(find_population(model_.populations, neurons_[index]));
+      if (renewed != renewal.populations.end() && !renewed->second.empty()) {
+        const SavedNeuron initial = state_of(index);
+        if (initial.resting) states[index].set_resting(*initial.resting);
+        for (const std::size_t each : renewed->second)
+          states[index].variables[each] = initial.variables[each];
+      }
+      set_state(index, std::move(states[index]));
+    }
+  }
+
+  double read(std::uint32_t index, const Recordable& what) const {
+    const Part& part = parts_[part_of(index)];
+    return part.subgroup.read(index - part.first, what);
   }
 
   Port ports() const { return static_cast<Port>(inherited_.size()); }
@@ -109,7 +136,7 @@ class NeuronGroup::Impl {
     return false;
   }
 
-  void save(std::uint32_t index, ByteWriter& out) const {
+  SavedNeuron state_of(std::uint32_t index) const {
     const Part& part = parts_[part_of(index)];
     const NeuronShape shape = part.subgroup.shape;
     SavedNeuron saved{std::vector<double>(shape.variables())};
@@ -119,13 +146,14 @@ class NeuronGroup::Impl {
       saved.resting = part.subgroup.coefficient_of(index - part.first, coefficient::resting);
     for (Port port = 0; has_inherited_input() && port < shape.ports; ++port)
       saved.inherited.push_back(inherited_[port].of(index));
-    saved.write(shape, out);
+    return saved;
   }
 
-  void load(std::uint32_t index, ByteReader& in) {
+  NeuronShape shape_of(std::uint32_t index) const { return parts_[part_of(index)].subgroup.shape; }
+
+  void set_state(std::uint32_t index, SavedNeuron saved) {
     Part& part = parts_[part_of(index)];
     const NeuronShape shape = part.subgroup.shape;
-    SavedNeuron saved = SavedNeuron::read(shape, in);
     if (saved.resting)
       saved.set_resting(part.subgroup.coefficient_of(index - part.first, coefficient::resting));
     for (std::size_t i = 0; i < shape.variables(); ++i)
@@ -149,6 +177,19 @@ class NeuronGroup::Impl {
     Subgroup subgroup;
     Probes probes;
   };
+
+  void make_drives() {
+    drives_.clear();
+    poisson_tables_.clear();
+    drawn_ahead_ = 0;
+    for (Part& part : parts_) {
+      part.first_drive = drives_.size();
+      for (Port port = 0; port < part.subgroup.shape.ports; ++port)
+        drives_.emplace_back(model_, poisson_tables_, std::span(&neurons_[part.first], part.subgroup.size),
+                             port);
+    }
+    drives_.shrink_to_fit();
+  }
 
   std::size_t part_of(std::uint32_t index) const {
     return std::partition_point(parts_.begin(), parts_.end(),
@@ -226,8 +267,16 @@ Spike NeuronGroup::update(Interval interval, std::span<const InputRows> input, s
 
 bool NeuronGroup::has_inherited_input() const { return impl_->has_inherited_input(); }
 bool NeuronGroup::draw_ahead(Interval interval) { return impl_->draw_ahead(interval); }
-void NeuronGroup::save(std::uint32_t index, ByteWriter& out) const { impl_->save(index, out); }
-void NeuronGroup::load(std::uint32_t index, ByteReader& in) { impl_->load(index, in); }
+void NeuronGroup::save(std::uint32_t index, ByteWriter& out) const {
+  impl_->state_of(index).write(impl_->shape_of(index), out);
+}
+void NeuronGroup::load(std::uint32_t index, ByteReader& in) {
+  impl_->set_state(index, SavedNeuron::read(impl_->shape_of(index), in));
+}
+void NeuronGroup::renew(const Renewal& renewal) { impl_->renew(renewal); }
+double NeuronGroup::read(std::uint32_t index, const Recordable& what) const {
+  return impl_->read(index, what);
+}
 void NeuronGroup::reset() { impl_->reset(); }
 std::size_t NeuronGroup::bytes() const { return impl_->bytes(); }
 

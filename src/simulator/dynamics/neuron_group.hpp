@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulator/dynamics/input_rows.hpp"
+#include "simulator/dynamics/renewal.hpp"
 #include "simulator/dynamics/sample_store.hpp"
 #include "simulator/model/model.hpp"
 #include "spikemux/bytes.hpp"
@@ -45,6 +46,10 @@ class NeuronGroup {
   void load(std::uint32_t index, ByteReader& in);
   /// Back to step 0.
   void reset();
+  /// After the model was edited. The state stays, but for the variables that `renewal` names.
+  void renew(const Renewal& renewal);
+  /// `what` is one of the recordables of that neuron's model.
+  double read(std::uint32_t index, const Recordable& what) const;
 
   std::size_t bytes() const;
   /// bytes() of a group that has this share (0 ... 1) of every population.

@@ -5,6 +5,7 @@
 #include "simulator/engine/delivery/block_reader.hpp"
 #include "simulator/engine/delivery/deliverer.hpp"
 #include "simulator/engine/neurons/history_trim.hpp"
+#include "simulator/engine/state/chosen_synapses.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/engine/state/neuron_items.hpp"
 #include "simulator/engine/state/weight_replay.hpp"
@@ -44,11 +45,7 @@ class Engine::Impl final : public Replayer {
         times_(workers.size()) {
     if (network_.blocks() != nullptr)
       block_reader_ = std::make_unique<BlockReader>(network_, options.delivery);
-    // Memory that a worker allocates itself lies on other pages than its neighbours'.
-    workers.run([&](Worker worker) {
-      deliverers_[worker] =
-          std::make_unique<Deliverer>(network_, neurons_, input_, late_rows_, worker, audit_);
-    });
+    make_deliverers();
     neurons_.traces().reset_rows(workers);
   }
 
@@ -124,6 +121,53 @@ class Engine::Impl final : public Replayer {
     }
   }
 
+  void hold(Interval interval, std::vector<Spike>& fired) {
+    const Stopwatch stopwatch(advance_time_);
+    deliver_all();
+    changed_ = true;
+    neurons_.samples().begin(interval);
+    workers_.run([&](Worker worker) {
+      const Stopwatch updating(times_[worker].update);
+      neurons_.update(worker, interval, true);
+    });
+    workers_.run([&](Worker worker) { neurons_.offer_tiles(worker); });
+    input_.advance_to(interval.last);
+    const Spike overflow = gather_spikes();
+    if (all_reduce(communicator_, Channel::main, {overflow.step}, Reduction::max)[0] != 0) fail_on(overflow);
+    fired.insert(fired.end(), fired_.begin(), fired_.end());
+  }
+
+  Ballot pass(Interval interval, std::span<const Spike> fired, Ballot ballot) {
+    const Stopwatch stopwatch(advance_time_);
+    trim_if_due(interval);
+    neurons_.note_sent(0, fired, input_.now());
+    workers_.run([&](Worker worker) { offer_rows(worker); });
+    const Ballot tally = network_.exchange().exchange(interval, fired, ballot);
+    undelivered_ = true;
+    deliver_all();
+    return tally;
+  }
+
+  std::uint64_t spikes_fired() const { return spikes_fired_; }
+
+  void change(const std::function<void()>& edit, const Renewal& renewal) {
+    deliver_all();
+    edit();
+    records_all_ = records_all();
+    neurons_.renew(workers_, renewal);
+    if (!renewal.synapse_types && !renewal.tau_minus) return;
+    for (const auto& deliverer : deliverers_) earlier_digest_ += deliverer->digest();
+    make_deliverers();
+  }
+
+  double read(SourceId neuron, const Recordable& what) { return neurons_.read(neuron, what); }
+
+  void visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {
+    deliver_all();
+    changed_ = true;
+    visit_chosen(network_, workers_, choice, visit);
+  }
+
   bool take_portion(std::vector<Sample>& into) {
     if (!neurons_.samples().has_more()) return false;
     const Stopwatch stopwatch(advance_time_), sampling(sample_time_);
@@ -139,6 +183,7 @@ class Engine::Impl final : public Replayer {
   Totals totals() const {
     Totals totals(total_count);
     totals[total_synaptic_events] = exchange_stats().deliveries - deliveries_at_start_;
+    totals[total_delivery_digest] = earlier_digest_;
     for (const auto& deliverer : deliverers_) totals[total_delivery_digest] += deliverer->digest();
     if (!audit_ && communicator_.rank() == 0) totals[total_unaudited_steps] = input_.now() - first_step_;
     return totals;
@@ -182,6 +227,26 @@ class Engine::Impl final : public Replayer {
     return stats;
   }
 
+  bool records_all() const {
+    return std::ranges::all_of(model_.populations, [](const Population& population) {
+      return population.recorded == population.neurons.size;
+    });
+  }
+
+  void make_deliverers() {
+    // Memory that a worker allocates itself lies on other pages than its neighbours'.
+    workers_.run([&](Worker worker) {
+      deliverers_[worker] =
+          std::make_unique<Deliverer>(network_, neurons_, input_, late_rows_, worker, audit_);
+    });
+  }
+
+  /// Before the interval's spikes are delivered.
+  void trim_if_due(Interval interval) {
+    if (learns() && interval.last / steps_between_trims != (interval.first - 1) / steps_between_trims)
+      trim_history(network_, workers_, interval.first, *neurons_.history());
+  }
+
   void stop_idling() const {
     workers_.run([](Worker) {});
   }
@@ -195,6 +260,7 @@ class Engine::Impl final : public Replayer {
     input_.restart_at(step);
     neurons_.in_flight().restart(network_.longest_delay());
     first_step_ = step;
+    earlier_digest_ = 0;
     undelivered_ = false;
     deliveries_at_start_ = exchange_stats().deliveries;
   }
@@ -212,8 +278,7 @@ class Engine::Impl final : public Replayer {
     }
     undelivered_ = false;
     input_.advance_to(interval.last);
-    if (learns() && interval.last / steps_between_trims != (interval.first - 1) / steps_between_trims)
-      trim_history(network_, workers_, interval.first, *neurons_.history());
+    trim_if_due(interval);
     if (overlaps) workers_.run(exchange_and_deliver_);
 
     const Spike overflow = gather_spikes();
@@ -283,6 +348,7 @@ class Engine::Impl final : public Replayer {
       fired_.insert(fired_.end(), results.fired.begin(), results.fired.end());
       overflow = first_overflow(overflow, results.overflow);
     }
+    spikes_fired_ += fired_.size();
     return overflow;
   }
 
@@ -298,9 +364,7 @@ class Engine::Impl final : public Replayer {
   Communicator& communicator_;
   Workers& workers_;
   bool audit_;
-  bool records_all_ = std::ranges::all_of(model_.populations, [](const Population& population) {
-    return population.recorded == population.neurons.size;
-  });
+  bool records_all_ = records_all();
   Network network_;
   PortInputs input_;
   Neurons neurons_;
@@ -341,6 +405,8 @@ class Engine::Impl final : public Replayer {
   Step first_step_ = 0;
   bool changed_ = false;  // since step 0
   std::uint64_t deliveries_at_start_ = 0;
+  std::uint64_t spikes_fired_ = 0;
+  Digest earlier_digest_ = 0;  // of deliverers that a change has replaced
   Duration advance_time_{};
   Duration sample_time_{};
 };
@@ -363,5 +429,17 @@ std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }
 Replayer* Engine::replayer() { return impl_->learns() ? impl_.get() : nullptr; }
 std::optional<Digest> Engine::weights_digest(Step step) const { return impl_->weights_digest(step); }
 EngineStats Engine::stats() const { return impl_->stats(); }
+void Engine::hold(Interval interval, std::vector<Spike>& fired) { impl_->hold(interval, fired); }
+Ballot Engine::pass(Interval interval, std::span<const Spike> fired, Ballot ballot) {
+  return impl_->pass(interval, fired, ballot);
+}
+std::uint64_t Engine::spikes_fired() const { return impl_->spikes_fired(); }
+void Engine::change(const std::function<void()>& edit, const Renewal& renewal) {
+  impl_->change(edit, renewal);
+}
+double Engine::read(SourceId neuron, const Recordable& what) { return impl_->read(neuron, what); }
+void Engine::visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {
+  impl_->visit_learned(choice, visit);
+}
 
 }  // namespace spikemux::sim

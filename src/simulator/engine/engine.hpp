@@ -3,7 +3,9 @@
 
 #include <memory>
 
+#include "simulator/dynamics/renewal.hpp"
 #include "simulator/model/model.hpp"
+#include "simulator/model/synapse_choice.hpp"
 #include "spikemux/exchange.hpp"
 #include "spikemux/run.hpp"
 
@@ -64,6 +66,14 @@ struct EngineStats {
   ExchangeStats exchange;
 };
 
+struct LearningSynapse {
+  SourceId source = 0;
+  SourceId target = 0;
+  Port port = 0;
+  Step delay = 0;
+};
+using LearnedVisitor = std::function<void(Worker, const LearningSynapse&, double& weight)>;
+
 class Engine final : public PortionedSimulation {
  public:
   /// Builds the neurons and their incoming synapses, without communicating. Keeps all three references.
@@ -86,6 +96,24 @@ class Engine final : public PortionedSimulation {
   std::optional<Digest> weights_digest(Step step) const;
 
   EngineStats stats() const;
+
+  // The rest is for a run that is read and changed between two steps.
+
+  /// Collective: the first half of advance(). It makes the steps and their samples, and appends all of this
+  /// process's spikes to `fired`. Only pass() takes them through the synapses, so until then, no step may be
+  /// made in which they would arrive. A save() in between leaves them out.
+  void hold(Interval interval, std::vector<Spike>& fired);
+  /// Collective: the second half, for the earliest steps that are held.
+  Ballot pass(Interval interval, std::span<const Spike> fired, Ballot ballot);
+  /// This process's, recorded or not, since the engine was built.
+  std::uint64_t spikes_fired() const;
+  /// Lets `edit` change the model, which must have `is_branch`, in what `renewal` names.
+  void change(const std::function<void()>& edit, const Renewal& renewal);
+  /// Of one of this process's neurons.
+  double read(SourceId neuron, const Recordable& what);
+  /// Visits this process's chosen synapses, whose type must learn, on any workers. Those of one source,
+  /// target and port come to one worker, in the order of the wiring.
+  void visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit);
 
  private:
   class Impl;

@@ -63,7 +63,7 @@ void Neurons::deal_tiles() {
     cut(share.of_worker(worker), [&](double /*part*/) { return worker; });
 }
 
-void Neurons::update(Worker worker, Interval interval) {
+void Neurons::update(Worker worker, Interval interval, bool are_held) {
   Results& results = results_[worker];
   results.fired.clear();
   results.overflow = {};
@@ -73,8 +73,12 @@ void Neurons::update(Worker worker, Interval interval) {
 
   while (const std::optional<Claims::Claim> claim = claims_.claim(worker))
     update_tile(worker, workers_[claim->owner].tiles[claim->piece], interval);
-  in_flight_.add(worker, results.fired, interval.last);
-  if (traces_.any()) remember_spikes(worker);
+  if (!are_held) note_sent(worker, results.fired, interval.last);
+  if (!history_) return;
+  for (const Spike spike : results.fired) {
+    const std::uint32_t position = network_.share().position_of(spike.source);
+    if (network_.learning_onto(position) > 0) history_->add(position, spike.step);
+  }
 }
 
 void Neurons::update_tile(Worker worker, std::uint32_t tile, Interval interval) {
@@ -91,12 +95,11 @@ void Neurons::update_tile(Worker worker, std::uint32_t tile, Interval interval) 
   }
 }
 
-void Neurons::remember_spikes(Worker worker) {
-  for (const Spike spike : results_[worker].fired) {
-    const std::uint32_t position = network_.share().position_of(spike.source);
-    traces_.add(position, spike.step, workers_[worker].trace_batch);
-    if (network_.learning_onto(position) > 0) history_->add(position, spike.step);
-  }
+void Neurons::note_sent(Worker worker, std::span<const Spike> fired, Step now) {
+  in_flight_.add(worker, fired, now);
+  if (!traces_.any()) return;
+  for (const Spike spike : fired)
+    traces_.add(network_.share().position_of(spike.source), spike.step, workers_[worker].trace_batch);
 }
 
 bool Neurons::draw_ahead(Worker worker) {
@@ -110,6 +113,31 @@ void Neurons::reset(Worker worker) {
   for (const std::uint32_t tile : workers_[worker].tiles) tiles_[tile]->reset();
   for (std::uint32_t index = 0; history_ && index < network_.share().of_worker(worker).size(); ++index)
     history_->clear(network_.share().first_position(worker) + index);
+}
+
+void Neurons::renew(Workers& workers, const Renewal& renewal) {
+  if (renewal.recorders) samples_ = SampleStore(network_.model(), by_worker(network_.share()));
+  workers.run([&](Worker worker) {
+    for (const std::uint32_t tile : workers_[worker].tiles) tiles_[tile]->renew(renewal);
+  });
+  if (renewal.tau_minus && history_) renew_history();
+}
+
+void Neurons::renew_history() {
+  auto renewed = std::make_unique<SpikeHistory>(network_.model(), network_.share().neurons());
+  for (std::uint32_t position = 0; position < network_.share().neurons().size(); ++position) {
+    Bytes saved;
+    ByteWriter out(saved);
+    history_->save(position, out);
+    ByteReader in(saved);
+    renewed->load(position, in);
+  }
+  history_ = std::move(renewed);
+}
+
+double Neurons::read(SourceId neuron, const Recordable& what) {
+  const std::uint32_t position = network_.share().position_of(neuron);
+  return tile_at(position).read(position % geometry_.tile_size(), what);
 }
 
 std::size_t Neurons::bytes() const {

@@ -27,12 +27,19 @@ class Neurons {
   /// Before each update, while no worker is in one.
   void offer_tiles(Worker worker) { claims_.offer(worker, workers_[worker].tiles.size()); }
   /// Called by all workers. Each takes its own tiles, and then, where work is shared, those that are left.
-  void update(Worker worker, Interval interval);
+  /// If the spikes `are_held`, note_sent() must follow before they are exchanged.
+  void update(Worker worker, Interval interval, bool are_held = false);
+  /// Each neuron's spikes come in step order, and `now` is the last step that was updated.
+  void note_sent(Worker worker, std::span<const Spike> fired, Step now);
   /// For the worker's own tiles, and the interval after the last update. See NeuronGroup::draw_ahead.
   bool draw_ahead(Worker worker);
   const Results& results(Worker worker) const { return results_[worker]; }
   /// The worker's own go back to step 0.
   void reset(Worker worker);
+  /// After the model was edited. A new tau_minus replaces the history().
+  void renew(Workers& workers, const Renewal& renewal);
+  /// Of one of this process's neurons.
+  double read(SourceId neuron, const Recordable& what);
 
   NeuronGroup& tile_at(std::uint32_t position) { return *tiles_[position >> geometry_.tile_bits]; }
   std::span<const SourceId> neurons_of(std::uint32_t tile) const { return tile_neurons_[tile]; }
@@ -54,7 +61,7 @@ class Neurons {
 
   void deal_tiles();
   void update_tile(Worker worker, std::uint32_t tile, Interval interval);
-  void remember_spikes(Worker worker);
+  void renew_history();
 
   Network& network_;
   const InputGeometry& geometry_;
