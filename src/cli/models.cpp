@@ -19,8 +19,10 @@ Json describe(const sim::NeuronModel& model) {
   Json parameters = Json::object(), recordables = Json::array();
   for (const sim::NeuronParameter& parameter : model.parameters) {
     const bool is_flag = parameter.form == sim::NeuronParameter::Form::flag;
-    parameters[std::string(parameter.name)] =
-        is_flag ? Json(parameter.default_value != 0) : Json(parameter.default_value);
+    Json& value = parameters[std::string(parameter.name)];
+    if (parameter.list_length == 0)
+      value = is_flag ? Json(parameter.default_value != 0) : Json(parameter.default_value);
+    if (parameter.list_position < parameter.list_length) value.push_back(parameter.default_value);
   }
   for (const sim::NeuronParameter& parameter : model.each_port.parameters)
     parameters[std::string(parameter.name)] = Json::array({parameter.default_value});

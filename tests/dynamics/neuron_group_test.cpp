@@ -171,6 +171,23 @@ TEST(NeuronGroup, HasThemWithSubsteps) {
   expect_as_reference(model_of(population("a", 21, "iaf_cond_exp") + drive, 420, 1), 1, 3);
 }
 
+TEST(NeuronGroup, HasThemWhereEachLaneChoosesItsSpans) {
+  const std::string adaptive =
+      fmt::format(", Delta_T = {}, t_ref = {}", "{ distribution = 'normal', mean = 1, std = 1, min = 0.01 }",
+                  uniform(0, 0.001));
+  for (const double step_ms : {0.1, 1.0}) {
+    std::string text;
+    for (const std::string name :
+         {"iaf_cond_alpha", "iaf_cond_exp_sfa_rr", "aeif_cond_exp", "aeif_cond_alpha"}) {
+      const std::string own = name == "aeif_cond_alpha" ? adaptive : "";
+      text += population(name, 21, name,
+                         "E_L = -70, I_e = { distribution = 'lognormal', mean = 7, std = 2 }" + own) +
+              poisson(name, 500, "weight = " + uniform(-300, 300));
+    }
+    expect_as_reference(model_of(text, 420, step_ms), 1, 3);
+  }
+}
+
 TEST(NeuronGroup, HasThemInLongIntervals) { expect_as_reference(varied_model(), 2, 42); }
 
 TEST(NeuronGroup, SamplesAbsolutePotentialsAfterStartUpToStop) {

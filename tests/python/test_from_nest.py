@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 import spikemux
-from spikemux.nest_rules.nodes import node_rules
+from spikemux.nest_rules.nodes import neuron_recordables, node_rules
 from spikemux.nest_rules.synapses import synapse_rules
 
 nest = pytest.importorskip("nest")
@@ -301,7 +301,7 @@ def test_every_synapse_model_has_the_defaults_of_nest():
 def test_every_neuron_model_has_the_defaults_of_nest():
     for name, model in spikemux.program.known_models()["neurons"].items():
         in_nest = nest.GetDefaults(name)
-        assert set(model["recordables"]) == set(in_nest.get("recordables", []))
+        assert set(neuron_recordables(name)) == set(in_nest.get("recordables", []))
         for key, default in model["parameters"].items():
             if key in (
                 "I_syn_ex",
@@ -334,6 +334,24 @@ def test_ports_and_izhikevich_give_the_spikes_that_nest_gives(tmp_path):
     model = spikemux.from_nest(duration_ms=300)
     expected = nest_spikes(recorder, 300)
     assert len(expected) > 150
+    assert own_spikes(model, tmp_path / "run") == expected
+
+
+def test_adapting_neurons_give_the_spikes_that_nest_gives(tmp_path):
+    glif = nest.Create("glif_psc", 2, {"after_spike_currents": True})
+    glif[1].set(asc_amps=[-30.0], asc_decay=[0.02], asc_r=[0.5], asc_init=[0.0], ASCurrents=[0.0])
+    neurons = glif + nest.Create("aeif_cond_alpha", 2, {"w": [0.0, 90.0], "dg_ex": 50.0})
+    neurons += nest.Create("iaf_cond_exp_sfa_rr", params={"g_sfa": 20.0})
+    nest.Connect(nest.Create("dc_generator", params={"amplitude": 900.0}), neurons)
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(neurons, recorder)
+    model = spikemux.from_nest(duration_ms=300)
+    glif[1].ASCurrents = [3.0]
+    with pytest.raises(spikemux.UnsupportedError, match="ASCurrents of glif_psc"):
+        spikemux.from_nest(duration_ms=300)
+    glif[1].ASCurrents = [0.0]
+    expected = nest_spikes(recorder, 300)
+    assert len(expected) > 80
     assert own_spikes(model, tmp_path / "run") == expected
 
 

@@ -145,6 +145,17 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
             "allow_autapses",
         ),
         ("nest.SetDefaults('noise_generator', {'std_mod': 1})", "std_mod of noise_generator"),
+        ("nest.Create('glif_psc', {'asc_r': [1.0] * 5})", "more than 4 entries in asc_r"),
+        (
+            "nest.Create('glif_psc', {'after_spike_currents': True, 'asc_r': [1.0]}); nest.Simulate(1)",
+            "differ in length",
+        ),
+        (
+            "nest.Create('glif_psc', {'after_spike_currents': True, 'ASCurrents': [1, 0]}); nest.Simulate(1)",
+            "other than zeros",
+        ),
+        ("g = nest.Create('glif_psc'); nest.Simulate(1); g.ASCurrents = [0, 0]", "ASCurrents after"),
+        ("g = nest.Create('glif_psc'); nest.Simulate(1); g.get('ASCurrents')", "reading ASCurrents"),
         ("nest.Create('spike_generator', {'precise_times': True, 'spike_times': [1.0001]})", "precise_times"),
         ("nest.Create('voltmeter', {'offset': 1})", "offset of voltmeter"),
         ("nest.Create('spike_recorder', {'record_to': 'sionlib'})", "sionlib"),
@@ -178,7 +189,7 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
 )
 def test_what_it_cannot_do_is_refused_by_name(call, named):
     with pytest.raises(spikemux.UnsupportedError, match=named):
-        eval(call, {"nest": nest, "a": nest.Create("iaf_psc_exp", 2)})
+        exec(call, {"nest": nest, "a": nest.Create("iaf_psc_exp", 2)})
 
 
 @pytest.mark.parametrize(

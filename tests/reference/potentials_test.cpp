@@ -156,13 +156,17 @@ TEST(Conductances, ThatTurnANeuronBackJustAboveItsThresholdGiveNestsSpike) {
 }
 
 TEST(InitialValues, AreWhatAMultimeterWouldReadAtStep0) {
+  constexpr std::string_view only_recorded[] = {"I_syn", "I", "ASCurrents_sum", "threshold",
+                                                "t_ref_remaining"};
   for (const NeuronModel& kind : neuron_models()) {
     for (const Recordable& what : kind.recordables) {
-      if (what.sums_ports) continue;  // As in NEST, a port starts at 0.
-      const Model model = model_of(population("a", 2, kind.name, fmt::format("{} = [-3.5, 2]", what.name)));
+      // As in NEST, a port starts at 0, and what follows from other variables cannot be set.
+      if (std::ranges::count(only_recorded, what.name) > 0) continue;
+      const Model model =
+          model_of(population("a", 2, kind.name, fmt::format("{} = [-63.5, -62]", what.name)));
       const reference::Neurons neurons(model, reference::Subset(model), infinity);
-      EXPECT_EQ(neurons.read(0, what), -3.5) << kind.name << ' ' << what.name;
-      EXPECT_EQ(neurons.read(1, what), 2) << kind.name << ' ' << what.name;
+      EXPECT_EQ(neurons.read(0, what), -63.5) << kind.name << ' ' << what.name;
+      EXPECT_EQ(neurons.read(1, what), -62) << kind.name << ' ' << what.name;
     }
   }
 }

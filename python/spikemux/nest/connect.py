@@ -211,9 +211,8 @@ class Connector:
             if link.roles[1] == "generator" and not known:
                 raise unsupported(f"a multimeter on a {creation.model.name}")
             if isinstance(creation, Neurons) and creation.ports:
-                known = ports.recordables(
-                    creation.ports.counts[link.targets[part] - creation.first_node].min()
-                )
+                fewest = creation.ports.counts[link.targets[part] - creation.first_node].min()
+                known = ports.facts(creation.model, fewest)["recordables"]
             for node in np.unique(link.sources[part]).tolist():
                 meters = self._nodes.creation_of(node)
                 assert isinstance(meters, Devices)

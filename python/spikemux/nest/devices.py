@@ -8,9 +8,8 @@ from numpy.typing import NDArray
 
 from ..model import Table
 from ..nest_rules.names import RECORDING_BACKENDS
-from ..nest_rules.nodes import UNLIMITED
+from ..nest_rules.nodes import UNLIMITED, neuron_recordables
 from ..nest_rules.sections import require_on_grid, stimulus_keys
-from ..program import known_models
 from .catalog import NestModel
 from .conversion import is_sequence
 from .errors import NESTError, script_line, unsupported
@@ -121,7 +120,7 @@ def stimulus_of(model: NestModel, values: Table) -> Table:
 def recordables(model: NestModel) -> list[str]:
     if model.original in GENERATOR_RECORDABLES:
         return [GENERATOR_RECORDABLES[model.original]]
-    return list(known_models()["neurons"].get(model.original, {}).get("recordables", []))
+    return neuron_recordables(model.original)
 
 
 def _steps(times_ms: NDArray[Any], key: str, values: Table, settings: Settings) -> NDArray[np.int64]:

@@ -97,7 +97,7 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
         if isinstance(params[key], Parameter) or is_sequence(value) != is_sequence(model.defaults[key]):
             raise NESTError(f"a default must be a single value, which that of {key} is not")
     if PORT_LIST in values:
-        checked_lists(model, values[PORT_LIST], values.get("tau_m", model.defaults["tau_m"]))
+        checked_lists(model, values, values.get("tau_m", model.defaults.get("tau_m")))
     if "weight" in values and kernel.settings.step > 0:
         for link in kernel.connector.links:
             if link.synapse is model and link.joins_neurons and "weight" in link.rules.common:

@@ -17,7 +17,20 @@ from .parameters import Parameter
 from .ports import Ports
 from .settings import Settings
 
-STATE = ("V_m", "g_ex", "g_in", "U_m")  # The values that a simulation changes.
+# The values that a simulation changes.
+STATE = (
+    "V_m",
+    "g_ex",
+    "g_in",
+    "U_m",
+    "dg_ex",
+    "dg_in",
+    "g_sfa",
+    "g_rr",
+    "w",
+    "threshold_spike",
+    "threshold_voltage",
+)
 # Up to so many random values are drawn at once and listed, so that reading them starts no program.
 MOST_DRAWN_AT_ONCE = 20_000
 
@@ -32,7 +45,7 @@ class Neurons:
         self.first_id = first_id  # In the model's ids.
         self.name = name
         self.values = dict(model.defaults)
-        self.ports = Ports(self.values[PORT_LIST], size) if PORT_LIST in self.values else None
+        self.ports = Ports(model, size) if PORT_LIST in self.values else None
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
 
@@ -55,7 +68,7 @@ class Neurons:
         return changed
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
-        if self.ports and key == PORT_LIST:
+        if self.ports and key in self.ports.lists:
             return self.ports.get(offsets, key)
         value = self.values[key]
         if draws := self.draws(key, settings):
@@ -80,11 +93,14 @@ class Neurons:
         """For the model file: the initial state, and all else that differs from the built-in defaults."""
         params = {}
         for key, value in neuron_params(self.model.original, self.values).items():
-            if key == PORT_LIST:
+            if self.ports and key in self.ports.lists:
                 continue
             value = merged(value.copy()) if isinstance(value, np.ndarray) else value
             if isinstance(value, Parameter) and value.law:
                 params[key] = value.law.table()
             elif isinstance(value, np.ndarray) or key in STATE or value != self.model.rules.carried[key]:
                 params[key] = value
-        return params | (self.ports.params() if self.ports else {})
+        if not self.ports:
+            return params
+        self.ports.check_after_spike_currents(self.values.get("after_spike_currents", False))
+        return params | self.ports.params()

@@ -9,12 +9,12 @@ from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
 from ..model import Table
-from ..nest_rules.nodes import PORT_LIST, shares_train
+from ..nest_rules.nodes import PORT_LIST, UNSEEN_STATE, shares_train
 from . import ports
 from .catalog import NestModel
 from .conversion import by_position, is_sequence
 from .devices import Devices, recordables
-from .errors import NESTError, missing_name, script_line, unaccessed
+from .errors import NESTError, missing_name, script_line, unaccessed, unsupported
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
@@ -33,8 +33,7 @@ def facts_of(model: NestModel) -> Table:
         "local": True,
     }
     if PORT_LIST in model.defaults:  # Those of a node follow its own list.
-        count = len(model.defaults[PORT_LIST])
-        return facts | {"n_synapses": count, "recordables": ports.recordables(count)}
+        return facts | ports.facts(model, len(model.defaults[PORT_LIST]))
     return facts | ({"recordables": names} if (names := sorted(recordables(model))) else {})
 
 
@@ -97,8 +96,8 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
         is_dealt_out = isinstance(creation, Neurons) or shares_train(creation.tables[0])
         threads = settings.values["local_num_threads"] if is_dealt_out else 1
         return list((ids % threads).tolist())
-    if isinstance(creation, Neurons) and creation.ports and key in ports.FACTS:
-        return creation.ports.get(offsets, key)
+    if isinstance(creation, Neurons) and creation.ports and key in ports.facts(creation.model, 1):
+        return [ports.facts(creation.model, count)[key] for count in creation.ports.counts[offsets].tolist()]
     if key in (facts := facts_of(creation.model)):
         return [facts[key]] * len(ids)
     if creation.first_node not in kernel.recorders.of_node:
@@ -116,8 +115,8 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
 
 
 def _is_lost(kernel: Kernel, key: str) -> bool:
-    """NEST's spikes change the calcium, which is not simulated here."""
-    return key == "Ca" and kernel.settings.step > 0
+    """NEST's spikes change the calcium, which is not simulated here, and currents that are not recorded."""
+    return key in ("Ca", UNSEEN_STATE) and kernel.settings.step > 0
 
 
 def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
@@ -154,19 +153,20 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
 def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -> None:
     offsets, given = ids - population.first_node, values
     values = population.model.checked(
-        {key: given[key] for key in given if key != PORT_LIST or not population.ports}
+        {key: given[key] for key in given if not (population.ports and key in population.ports.lists)}
     )
     for key, value in values.items():
         if np.ndim(value) > 1:
             raise NESTError(f"{key} must be a number, or a list with one for each node")
-    lists = None
-    if population.ports and PORT_LIST in given:
-        tau_m = values["tau_m"] if "tau_m" in values else population.values["tau_m"]
-        is_column = "tau_m" not in values and isinstance(tau_m, np.ndarray)
-        lists = ports.checked_lists(
-            population.model, given[PORT_LIST], tau_m[offsets] if is_column else tau_m
-        )
-        population.ports.check_counts(offsets, lists, kernel.settings.step > 0)
+    lists = {}
+    if population.ports:
+        before = population.values.get("tau_m")
+        tau_m = values.get("tau_m", before[offsets] if isinstance(before, np.ndarray) else before)
+        lists = ports.checked_lists(population.model, given, tau_m)
+        if PORT_LIST in lists:
+            population.ports.check_counts(offsets, lists[PORT_LIST], kernel.settings.step > 0)
+        if UNSEEN_STATE in lists and kernel.settings.step > 0:
+            raise unsupported(f"setting {UNSEEN_STATE} after Simulate")
     if kernel.preparation:
         kernel.preparation.note_set(population, given)
     restarted = [key for key in values if _is_in_run(kernel, population, key)]

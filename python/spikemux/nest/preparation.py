@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..nest_rules.nodes import PORT_LIST, UNLIMITED
+from ..nest_rules.nodes import IDLE_ENTRIES, PORT_LIST, UNLIMITED
 from .devices import Devices
 from .errors import script_line, unsupported
 from .nodes import Creation
@@ -17,8 +17,18 @@ WINDOW_KEYS = ("origin", "start", "stop")
 # NEST computes what it needs of these in Prepare, unless it solves the neuron's equation numerically.
 PREPARED_KEYS = ("C_m", "tau_m", "tau_syn_ex", "tau_syn_in", PORT_LIST, "t_ref", "rate", "dt", *WINDOW_KEYS)
 WAVE_KEYS = ("amplitude", "frequency", "phase", *WINDOW_KEYS)
+PEAK_KEYS = ("V_peak", "V_th", "Delta_T")
 OWN_PREPARED_KEYS = {
     "iaf_cond_exp": ("t_ref",),
+    "iaf_cond_exp_sfa_rr": ("t_ref",),
+    "iaf_cond_alpha": ("t_ref", "tau_syn_ex", "tau_syn_in"),
+    "aeif_cond_exp": ("t_ref", *PEAK_KEYS),
+    "aeif_cond_alpha": ("t_ref", "tau_syn_ex", "tau_syn_in", *PEAK_KEYS),
+    "glif_psc": (
+        *("C_m", "g", "t_ref", PORT_LIST, "asc_decay", "asc_r"),
+        *("th_spike_decay", "th_voltage_decay", "th_voltage_index"),
+        *("spike_dependent_threshold", "after_spike_currents", "adapting_threshold"),
+    ),
     "ac_generator": WAVE_KEYS,
     "sinusoidal_poisson_generator": WAVE_KEYS,
     "ou_noise_generator": ("mean", "std", "tau", "dt", *WINDOW_KEYS),
@@ -55,7 +65,7 @@ class Preparation:
 
     def _column(self, creation: Creation, key: str) -> list[Any]:
         column = creation.get(np.arange(creation.size), key, self._settings)
-        return [each.tolist() for each in column] if key == PORT_LIST else column
+        return [each.tolist() for each in column] if key in IDLE_ENTRIES else column
 
     def _sends_the_same_spikes(self, creation: Creation, steps: Window) -> bool:
         if not isinstance(creation, Devices):

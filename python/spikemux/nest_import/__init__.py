@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from ..errors import InputError, UnsupportedError
 from ..model import Model, Table
-from ..nest_rules.nodes import PORT_LIST
-from ..nest_rules.sections import port_entries, stimulus_targets, synapse_type_names
+from ..nest_rules.nodes import IDLE_ENTRIES
+from ..nest_rules.sections import list_params, stimulus_targets, synapse_type_names
 from ..nest_rules.synapses import by_receptor
 from ..program import PathLike
 from ..runs import plan
@@ -147,7 +147,7 @@ def _add_populations(model: NestModel, nodes: Nodes, connections: Connections, n
 def _merged(neurons: list[Table]) -> Table:
     """One number where all neurons agree, else one for each."""
     columns = {key: [params[key] for params in neurons] for key in neurons[0]}
-    lists = {PORT_LIST: port_entries(columns.pop(PORT_LIST))} if PORT_LIST in columns else {}
+    lists = list_params({key: columns.pop(key) for key in IDLE_ENTRIES if key in columns})
     return {key: values[0] if len(set(values)) == 1 else values for key, values in columns.items()} | lists
 
 

@@ -5,6 +5,7 @@ import sys
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import cache
+from typing import Any
 
 from ..model import Table
 from ..program import known_models
@@ -12,6 +13,9 @@ from .values import ValueRules
 
 UNLIMITED = sys.float_info.max  # How NEST spells an infinite time.
 PORT_LIST = "tau_syn"  # A model that has it has a receptor port for each of its entries.
+# The lists of a model file, each with an entry that changes nothing. All but the first have one length.
+IDLE_ENTRIES = {PORT_LIST: 1.0, "asc_amps": 0.0, "asc_decay": 1.0, "asc_r": 1.0}
+UNSEEN_STATE = "ASCurrents"  # A model starts it at 0, and cannot record it.
 
 _REPORTED = frozenset(
     [
@@ -33,6 +37,7 @@ _REPORTED = frozenset(
     ]
 )
 _NOT_IN_NEST = ("I_syn_ex", "I_syn_in")  # A model file can set these, but NEST only records them.
+_NOT_RECORDED_BY_NEST = ("dg_ex", "dg_in")
 
 # These serve synapse models, structural plasticity or switches that are themselves refused.
 _NEURON_HARMLESS = {
@@ -45,7 +50,18 @@ _NEURON_HARMLESS = {
 }
 _NEURON_FIXED = {"frozen": False, "ignore_and_spike": False, "synaptic_elements": {}}
 _NEURON_REPORTED = _REPORTED | {"t_spike", "post_trace", "archiver_length"}
-_OWN_HARMLESS = {"iaf_psc_exp": {"rho": 0.01}}  # It acts only if delta is above 0.
+_OWN_HARMLESS: dict[str, Table] = {
+    "iaf_psc_exp": {"rho": 0.01},  # It acts only if delta is above 0.
+    "aeif_cond_alpha": {"gsl_error_tol": 1e-6},  # It tunes NEST's solver.
+    "aeif_cond_exp": {"gsl_error_tol": 1e-6},
+    # NEST stores asc_init, and starts from 0 all the same.
+    "glif_psc": {"asc_init": [0.0, 0.0], UNSEEN_STATE: [0.0, 0.0]},
+}
+_OWN_REPORTED = {
+    "iaf_psc_alpha_multisynapse": {"has_connections", "n_synapses"},
+    "iaf_psc_exp_multisynapse": {"has_connections", "n_synapses"},
+    "glif_psc": {"has_connections"},
+}
 _OWN_FIXED = {"iaf_psc_exp": {"delta": 0.0}, "parrot_neuron": {"flush_event_send_interval": math.inf}}
 
 _WINDOW = {"origin": 0.0, "start": 0.0, "stop": UNLIMITED}
@@ -65,6 +81,21 @@ def shares_train(values: Mapping[str, object]) -> bool:
     return not values.get("individual_spike_trains", True)
 
 
+def neuron_recordables(model: str, ports: int = 1) -> list[str]:
+    names = set(known_models()["neurons"].get(model, {}).get("recordables", [])) - set(_NOT_RECORDED_BY_NEST)
+    numbered = {f"{name[:-1]}{port + 1}" for name in names if name.endswith("_1") for port in range(ports)}
+    return sorted(names | numbered)
+
+
+def unusable_lists(lists: Mapping[str, Any]) -> str | None:
+    """Of a glif_psc with after-spike currents. NEST goes by the length of ASCurrents alone."""
+    if any(lists[UNSEEN_STATE]):
+        return f"{UNSEEN_STATE} of glif_psc, other than zeros"
+    if any(len(lists[key]) != len(lists[UNSEEN_STATE]) for key in IDLE_ENTRIES.keys() - {PORT_LIST}):
+        return f"a glif_psc whose asc_amps, asc_decay, asc_r and {UNSEEN_STATE} differ in length"
+    return None
+
+
 def _neuron(model: str, parameters: Table) -> ValueRules:
     carried = {
         key: value if isinstance(value, bool | list) else -math.inf if value is None else float(value)
@@ -72,7 +103,7 @@ def _neuron(model: str, parameters: Table) -> ValueRules:
         if key not in _NOT_IN_NEST
     }
     harmless = _NEURON_HARMLESS | _OWN_HARMLESS.get(model, {})
-    reported = _NEURON_REPORTED | ({"n_synapses", "has_connections"} if PORT_LIST in carried else set())
+    reported = _NEURON_REPORTED | _OWN_REPORTED.get(model, set())
     return ValueRules("neuron", carried, harmless, _NEURON_FIXED | _OWN_FIXED.get(model, {}), reported)
 
 

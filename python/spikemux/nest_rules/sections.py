@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from ..errors import UnsupportedError
 from ..model import Table
-from .nodes import UNLIMITED, node_rules
+from .nodes import IDLE_ENTRIES, PORT_LIST, UNLIMITED, node_rules
 
 MOST_LISTED_SPIKES = 10_000_000
 
@@ -22,12 +22,17 @@ def neuron_params(model: str, values: Mapping[str, Any]) -> Table:
     return params
 
 
-def port_entries(lists: Sequence[Sequence[float] | NDArray[Any]]) -> list[Any]:
-    """A population's list parameter, from its neurons' lists. One with fewer ports gets idle ones."""
-    table = np.ones((len(lists), max(map(len, lists))))
-    for row, own in zip(table, lists, strict=True):
-        row[: len(own)] = own
-    return [merged(column) for column in table.T]
+def list_params(lists: Mapping[str, Sequence[Sequence[float] | NDArray[Any]]]) -> Table:
+    """A population's list parameters, from its neurons' lists. A shorter one gets idle entries."""
+    params = {}
+    for key, rows in lists.items():
+        alike = [other for other in lists if (other == PORT_LIST) == (key == PORT_LIST)]
+        length = max(len(own) for other in alike for own in lists[other])
+        table = np.full((len(rows), length), IDLE_ENTRIES[key])
+        for row, own in zip(table, rows, strict=True):
+            row[: len(own)] = own
+        params[key] = [merged(column) for column in table.T]
+    return params
 
 
 def window(values: Mapping[str, Any]) -> Table:

@@ -27,6 +27,7 @@ RANGES = {
     **dict.fromkeys(["spike_buffer_grow_extra", "spike_buffer_shrink_limit", "wfr_tol"], _NOT_NEGATIVE),
     **dict.fromkeys(["wfr_max_iterations", "wfr_comm_interval", "buffer_size_target_data"], _POSITIVE),
     **dict.fromkeys(["eprop_update_interval", "eprop_learning_window"], _POSITIVE),
+    "gsl_error_tol": _POSITIVE,
     "synapse_label": _NOT_NEGATIVE,
     "spike_buffer_shrink_spare": Range("from 0 to 1", lambda value: 0 <= value <= 1),
     "wfr_interpolation_order": Range("0, 1 or 3", lambda value: value in (0, 1, 3)),

@@ -45,6 +45,8 @@ class Drive {
   /// For the first of `steps` and as many more as it can, up to most_steps. Valid until the next call. Give
   /// it `scratch` only if all of them will be used.
   Rows rows(Interval steps, Scratch* scratch);
+  /// In pA, or null if all are 0. It ends the validity of rows().
+  const double* currents_at(Step step) { return currents_.at(step).values; }
   /// Asks memory for what rows() will need of the background.
   void prefetch_for(Interval steps);
   /// Draws one block of what rows() will need from `step` on. False if there is no room for more.

@@ -230,6 +230,12 @@ std::string overflow_message(const Model& model, Spike where) {
     return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
                        place, max_multiplicity);
   }
+  if (population.model->may_fail) {
+    return fmt::format(
+        "{} cannot be simulated further: its potential runs away or changes too fast, or its input is more "
+        "than can be summed exactly (up to {:.3g}); check its weights, currents and time constants",
+        place, InputGrid(model).limit());
+  }
   return fmt::format(
       "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown without "
       "bound",

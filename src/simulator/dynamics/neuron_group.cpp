@@ -235,7 +235,7 @@ class NeuronGroup::Impl {
         steps.last = first + ports[port].drive.steps - 1;
       }
       kernel_for(part.subgroup, ports[0].drive)(part.subgroup, {rest.first(steps.steps()), ports}, output);
-      if (!part.probes.empty()) part.probes.sample(part.subgroup, steps.last);
+      if (!part.probes.empty()) part.probes.sample(part.subgroup, drives_[part.first_drive], steps.last);
       rest = rest.subspan(steps.steps());
     }
   }

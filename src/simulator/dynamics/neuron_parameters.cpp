@@ -9,8 +9,8 @@
 
 #include "simulator/dynamics/fine_thresholds.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
-#include "simulator/model/time_grid.hpp"
 #include "simulator/numerics/distribution.hpp"
+#include "simulator/numerics/durations.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -44,6 +44,7 @@ std::string_view broken_condition(const NeuronParameter& parameter, double value
   const Form form = parameter.form;
   if (!std::isfinite(value) && value != parameter.allowed_infinity) return "finite";
   if ((form == Form::duration || form == Form::not_negative) && value < 0) return "at least 0";
+  if (form == Form::fraction && (value < 0 || value > 1)) return "from 0 to 1";
   return form == Form::positive && value <= 0 ? "above 0" : "";
 }
 
@@ -53,10 +54,6 @@ std::string_view broken_condition(const NeuronParameter& parameter, double value
       "{}: neuron {} of population '{}' drew {} = {:.6g}, which must be {}; "
       "limit the distribution with min or max",
       population.origin, population.id_of(neuron), population.name, parameter.name, value, condition));
-}
-
-double in_whole_steps(double ms, double step_ms) {
-  return std::min<double>(std::ceil(in_microseconds(ms) / in_microseconds(step_ms)), max_step);
 }
 
 /// One of a neuron's numbers: a parameter, or a port's entry of one.
@@ -92,13 +89,14 @@ std::vector<double> checked_parameters(const Model& model, const Population& pop
           parameter.form == Form::duration ? in_whole_steps(values[i], model.step_ms) : values[i];
     }
   }
-  for (const auto& [lower, upper] : population.model->conditions) {
+  for (const Below& condition : population.model->conditions) {
+    const NeuronParameter &lower = condition.lower, &upper = condition.upper;
     const std::vector<double> lows = parameter_values(model, population, lower, neurons);
     const std::vector<double> highs = parameter_values(model, population, upper, neurons);
     for (std::size_t i = 0; i < neurons.size(); ++i) {
-      if (!(lows[i] < highs[i]))
+      if (!condition.holds(lows[i], highs[i]))
         refuse(population, neurons[i], lower, lows[i],
-               fmt::format("below its {} of {:.6g}", upper.name, highs[i]));
+               fmt::format("{} its {} of {:.6g}", condition.relation(), upper.name, highs[i]));
     }
   }
   return all;
@@ -118,8 +116,8 @@ bool surely_valid(const Population& population) {
     if (!broken_condition(parameter, range.high).empty()) return false;
   }
   return std::ranges::all_of(population.model->conditions, [&](const Below& each) {
-    return range_of(population.parameters.at(each.lower.key)).high <
-           range_of(population.parameters.at(each.upper.key)).low;
+    return each.holds(range_of(population.parameters.at(each.lower.key)).high,
+                      range_of(population.parameters.at(each.upper.key)).low);
   });
 }
 

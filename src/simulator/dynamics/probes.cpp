@@ -13,12 +13,18 @@ Probes::Probes(SampleStore& store, std::span<const SourceId> neurons) {
   }
 }
 
-void Probes::sample(const Subgroup& subgroup, Step step) const {
+void Probes::sample(const Subgroup& subgroup, Drive& drive, Step step) const {
   for (const Probe& probe : probes_) {
     if (!probe.frames->recorder().samples_in(step)) continue;
     double* values = probe.frames->at(step);
     for (const Recordable* what : probe.meter->recordables) {
-      for (const auto [position, first] : probe.neurons) values[first] = subgroup.read(position, *what);
+      if (what->is_next_current) {
+        const double* currents = drive.currents_at(step + 1);
+        for (const auto [position, first] : probe.neurons)
+          values[first] = currents != nullptr ? currents[position] : 0;
+      } else {
+        for (const auto [position, first] : probe.neurons) values[first] = subgroup.read(position, *what);
+      }
       ++values;
     }
   }

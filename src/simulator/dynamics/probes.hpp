@@ -22,8 +22,8 @@ class Probes {
       stop = std::min(stop, probe.frames->recorder().next_sample(steps.first));
     return static_cast<Step>(stop);
   }
-  /// The subgroup has just made `step`.
-  void sample(const Subgroup& subgroup, Step step) const;
+  /// The subgroup has just made `step`. `drive` is its first port's.
+  void sample(const Subgroup& subgroup, Drive& drive, Step step) const;
   bool empty() const { return probes_.empty(); }
 
  private:

@@ -160,18 +160,30 @@ HWY_NOINLINE void note_overflow(std::uint32_t bits, std::size_t first, double st
 /// call from there would cost it its registers.
 class Events {
  public:
+  explicit Events(const SubgroupOutput& output) : output_(output) {}
+
+  /// Those beyond each neuron's first in a step.
+  HWY_NOINLINE void add_repeats(std::size_t first, double step, V spikes, std::size_t used) const {
+    HWY_ALIGN double counts[lanes];
+    hn::Store(spikes, d, counts);
+    for (std::size_t lane = 0; lane < used; ++lane) {
+      for (auto left = static_cast<int>(counts[lane]); left > 1; --left)
+        output_.fired.push_back({static_cast<Step>(step), output_.neurons[first + lane]});
+    }
+  }
+
   HWY_INLINE void add(std::size_t first, std::size_t row, std::uint32_t fires, std::uint32_t overflows) {
     list_[size_++] = {static_cast<std::uint8_t>(first), static_cast<std::uint8_t>(row),
                       static_cast<std::uint8_t>(fires), static_cast<std::uint8_t>(overflows)};
   }
 
-  HWY_INLINE void report(std::span<const StepRow> rows, const SubgroupOutput& output) const {
+  HWY_INLINE void report(std::span<const StepRow> rows) const {
     for (const Event event : std::span(list_).first(size_)) {
       const double step = rows[event.row].step;
-      if (event.overflows != 0) note_overflow(event.overflows, event.first, step, output);
+      if (event.overflows != 0) note_overflow(event.overflows, event.first, step, output_);
       for (unsigned bits = event.fires; bits != 0; bits &= bits - 1)
-        output.fired.push_back(
-            {static_cast<Step>(step), output.neurons[event.first + std::countr_zero(bits)]});
+        output_.fired.push_back(
+            {static_cast<Step>(step), output_.neurons[event.first + std::countr_zero(bits)]});
     }
   }
 
@@ -181,6 +193,7 @@ class Events {
     std::uint8_t first, row, fires, overflows;
   };
 
+  const SubgroupOutput& output_;
   // No std::array: GCC 12 folds its operator[] across vector targets, and then warns of another's size.
   Event list_[max_subgroup_size / lanes * Drive::most_steps];
   std::size_t size_ = 0;
@@ -263,12 +276,18 @@ HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup,
           advance_neuron<Model>(d, c, x[vector], step, excitatory, inhibitory, current[vector], bias[vector]);
       // One comparison rules out both overflows.
       const Mask far_from_limit = hn::Lt(network_excitatory - network_inhibitory, limit);
-      if (HWY_UNLIKELY(may_overflow ? !hn::AllTrue(d, hn::AndNot(fires, far_from_limit))
-                                    : !hn::AllFalse(d, fires))) {
+      const Mask failed = hn::IsNaN(x[vector][variable::potential]);
+      const Mask eventful = may_fail<Model> ? hn::Or(fires, failed) : fires;
+      if (HWY_UNLIKELY(may_overflow ? !hn::AllTrue(d, hn::AndNot(eventful, far_from_limit))
+                                    : !hn::AllFalse(d, eventful))) {
         Model::reset(c, x[vector], fires, step);
         hn::Store(x[vector][variable::refractory_until], d, state_of(vector, variable::refractory_until));
         const Mask exact = are_exact(network_excitatory, network_inhibitory, limit);
-        events.add(first, row, bits_of(d, fires, used), may_overflow ? bits_of(d, hn::Not(exact), used) : 0);
+        events.add(first, row, bits_of(d, fires, used),
+                   (may_overflow ? bits_of(d, hn::Not(exact), used) : 0) |
+                       (may_fail<Model> ? bits_of(d, failed, used) : 0));
+        if constexpr (may_fire_again<Model>)
+          events.add_repeats(first, input.rows[row].step, x[vector][Model::spikes], used);
       }
     }
   } while (++row < input.rows.size());
@@ -298,7 +317,7 @@ void advance_neurons(Subgroup& subgroup, const SubgroupInput& shared_input, cons
   prefetch_after(subgroup.numbers, Model::coefficients);
   HWY_ALIGN double constants[Model::coefficients * max_doubles];
   const C<Model> c(subgroup, constants);
-  Events events;
+  Events events(output);
   std::size_t first = 0;
   if (input.rows.size() == 1) {  // Knowing that, the compiler drops the loop over steps.
     OnePort one_step = input;
@@ -312,7 +331,7 @@ void advance_neurons(Subgroup& subgroup, const SubgroupInput& shared_input, cons
     advance_vectors<Model, kind, together>(c, own, input, first, lanes, events);
   for (; first < size; first += lanes)
     advance_vectors<Model, kind, 1>(c, own, input, first, std::min(lanes, size - first), events);
-  events.report(input.rows, output);
+  events.report(input.rows);
 }
 
 /// The coefficients of one vector of neurons with ports, or those of one port.
@@ -377,13 +396,13 @@ void advance_neurons_with_ports(Subgroup& subgroup, const SubgroupInput& input,
   View views[most];
   HWY_ALIGN double constants[most * max_doubles];
   view_coefficients(subgroup, {views, subgroup.coefficients}, constants);
-  Events events;
+  Events events(output);
   std::size_t first = 0;
   for (; first + lanes <= subgroup.size; first += lanes)
     advance_vector_with_ports<Model>(subgroup, views, input, first, lanes, events);
   if (first < subgroup.size)
     advance_vector_with_ports<Model>(subgroup, views, input, first, subgroup.size - first, events);
-  events.report(input.rows, output);
+  events.report(input.rows);
 }
 
 void advance_parrots(Subgroup& subgroup, const SubgroupInput& shared_input, const SubgroupOutput& output) {
@@ -435,6 +454,12 @@ template <class Model>
 requires has_ports<Model>
 constexpr Kernels kernels_of<Model> = {advance_neurons_with_ports<Model>, advance_neurons_with_ports<Model>,
                                        advance_neurons_with_ports<Model>};
+/// Beside their solver, a kernel for the usual input would gain little.
+template <class Model>
+requires may_fail<Model>
+constexpr Kernels kernels_of<Model> = {advance_neurons<Model, SharedCoefficients, Input::any>,
+                                       advance_neurons<Model, SharedCoefficients, Input::any>,
+                                       advance_neurons<Model, VaryingCoefficients, Input::any>};
 template <>
 constexpr Kernels kernels_of<ParrotNeuron> = {advance_parrots, advance_parrots, advance_parrots};
 

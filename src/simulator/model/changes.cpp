@@ -121,6 +121,14 @@ void add_synapse_types(const Model& origin, const Model& branch, const Documents
   }
 }
 
+/// The parameter's value, or those of the short list that it begins.
+std::vector<NeuronValue> entries_of(const Population& population, const NeuronParameter& first) {
+  std::vector<NeuronValue> values;
+  for (const NeuronParameter& each : std::span(&first, first.list_length > 0 ? most_entries : 1))
+    values.push_back(population.parameters.at(each.key));
+  return values;
+}
+
 void add_populations(const Model& origin, const Model& branch, const Documents& documents,
                      std::vector<Change>& changes) {
   for (std::size_t at = 0; at < branch.populations.size(); ++at) {
@@ -130,15 +138,17 @@ void add_populations(const Model& origin, const Model& branch, const Documents& 
       const Parameter parameter = {"population", at, at, now.name, each.name, each.is_initial};
       const auto describe = [&](const toml::table& document) {
         const toml::node* value = parameter.find_in(document);
-        return value != nullptr ? describe_value(value) : fmt::to_string(each.default_value);
+        if (value != nullptr) return describe_value(value);
+        return each.list_length > 0 ? "the default" : fmt::to_string(each.default_value);
       };
       if (!std::ranges::equal(before, after, {}, value_digest, value_digest) ||
           parameter.is_asked_for(documents))
         changes.push_back(parameter.change(describe(documents.origin), describe(documents.branch)));
     };
     const Population& before = origin.populations[at];
-    for (const NeuronParameter& each : now.model->parameters)
-      add(each, {&before.parameters.at(each.key), 1}, {&now.parameters.at(each.key), 1});
+    for (const NeuronParameter& each : now.model->parameters) {
+      if (each.list_position == 0) add(each, entries_of(before, each), entries_of(now, each));
+    }
     for (const NeuronParameter& each : now.model->each_port.parameters)
       add(each, before.port_parameters.at(each.key), now.port_parameters.at(each.key));
   }

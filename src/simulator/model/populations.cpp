@@ -20,6 +20,7 @@ double read_number(const Field& field, const NeuronParameter& parameter, double 
   const double value = field.number_or(parameter.allowed_infinity);
   if (form == Form::positive && value <= 0) field.must_be("above 0");
   if (form == Form::not_negative && value < 0) field.must_be("at least 0");
+  if (form == Form::fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
   if (form == Form::duration && (value < 0 || value > max_step * step_ms)) {
     field.must_be(fmt::format("from 0 to {:.13g} ms", max_step * step_ms));
   }
@@ -65,11 +66,14 @@ void check_condition(const Table& params, const Population& population, const Be
   for (std::size_t index = 0; index < (listed ? population.neurons.size : 1); ++index) {
     const double lower_mv = range_at(lower, index).low;
     const double upper_mv = range_at(upper, index).high;
-    if (lower_mv < upper_mv) continue;
-    params.get(params.find(condition.lower.name) ? condition.lower.name : condition.upper.name)
-        .refuse(fmt::format("{} ({} mV) must be below {} ({} mV){}", condition.lower.name, lower_mv,
-                            condition.upper.name, upper_mv,
-                            listed ? fmt::format(" for the population's neuron {}", index + 1) : ""));
+    if (condition.holds(lower_mv, upper_mv)) continue;
+    const std::string_view low = condition.lower.name, high = condition.upper.name;
+    const std::string demand = condition.lower.form == Form::flag
+                                   ? fmt::format("{} needs {} to be true", low, high)
+                                   : fmt::format("{} ({} mV) must be {} {} ({} mV)", low, lower_mv,
+                                                 condition.relation(), high, upper_mv);
+    params.get(params.find(low) ? low : high)
+        .refuse(demand + (listed ? fmt::format(" for the population's neuron {}", index + 1) : ""));
   }
 }
 
@@ -96,6 +100,34 @@ void read_port_parameters(const std::optional<Table>& params, Population& popula
   }
 }
 
+/// The lists that do not go by the ports. One that is left out keeps its default length.
+void read_short_lists(const Table& params, Population& population, double step_ms) {
+  const NeuronParameter* first_list = nullptr;
+  std::size_t length = 0;
+  for (const NeuronParameter& head : population.model->parameters) {
+    if (head.list_length == 0 || head.list_position != 0) continue;
+    const std::span list(&head, most_entries);
+    const std::optional<Field> field = params.find(head.name);
+    if (field && (!field->node().is_array() || field->elements().size() > most_entries))
+      field->must_be(fmt::format("an array of at most {} entries", most_entries));
+    const std::vector<Field> entries = field ? field->elements() : std::vector<Field>();
+    const std::size_t own_length = field ? entries.size() : head.list_length;
+    if (first_list == nullptr) {
+      first_list = &head;
+      length = own_length;
+    } else if (own_length != length) {
+      params.get(field ? head.name : first_list->name)
+          .refuse(fmt::format("{} has {} entries and {} has {}; give both the same number", first_list->name,
+                              length, head.name, own_length));
+    }
+    for (std::size_t i = 0; field && i < most_entries; ++i) {
+      population.parameters[list[i].key] =
+          i < length ? read_value(entries[i], list[i], population.neurons.size, step_ms)
+                     : Distribution::constant(list.back().default_value);
+    }
+  }
+}
+
 const NeuronModel* read_neuron_model(const Field& field) {
   std::vector<Named<const NeuronModel*>> models;
   for (const NeuronModel& model : neuron_models()) models.emplace_back(model.name, &model);
@@ -105,7 +137,7 @@ const NeuronModel* read_neuron_model(const Field& field) {
 void read_parameters(const Table& table, Population& population, double step_ms) {
   Names names;
   for (const NeuronParameter& parameter : population.model->parameters) {
-    names.push_back(parameter.name);
+    if (parameter.list_position == 0) names.push_back(parameter.name);
     population.parameters[parameter.key] = Distribution::constant(parameter.default_value);
   }
   for (const NeuronParameter& parameter : population.model->each_port.parameters)
@@ -114,10 +146,11 @@ void read_parameters(const Table& table, Population& population, double step_ms)
   const Table params = table.get("params").table();
   params.allow_only(names, "parameter of " + table.get("model").text());
   for (const NeuronParameter& parameter : population.model->parameters) {
-    if (const auto field = params.find(parameter.name)) {
+    if (const auto field = params.find(parameter.name); field && parameter.list_length == 0) {
       population.parameters[parameter.key] = read_value(*field, parameter, population.neurons.size, step_ms);
     }
   }
+  read_short_lists(params, population, step_ms);
   read_port_parameters(params, population, step_ms);
   for (const Below& condition : population.model->conditions) check_condition(params, population, condition);
 }

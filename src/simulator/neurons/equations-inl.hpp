@@ -32,6 +32,7 @@ template <class Part, class D>
 using Variables = std::array<hn::Vec<D>, Part::variables>;
 
 inline constexpr Recordable membrane_potential = {"V_m", "mV", variable::potential, coefficient::resting};
+inline constexpr Recordable stimulus_current = {.name = "I", .unit = "pA", .is_next_current = true};
 
 /// The bias while stimuli give a current. It has the bits of coefficient::bias where that is 0.
 template <class C, class V>
@@ -39,6 +40,21 @@ HWY_INLINE V bias_with(const C& c, V current) {
   const V bias = c[coefficient::bias];
   return hn::IfThenElse(hn::Eq(current, hn::Zero(hn::DFromV<V>())), bias,
                         bias + c[coefficient::current_gain] * current);
+}
+
+/// For a call that all kernels share, however they hold their coefficients.
+template <class Model, class C, class V>
+HWY_INLINE std::array<V, Model::coefficients> copy_with_bias(const C& c, V bias) {
+  std::array<V, Model::coefficients> copy;
+#pragma GCC unroll 32
+  for (std::size_t index = 0; index < copy.size(); ++index) copy[index] = c[index];
+  copy[coefficient::bias] = bias;
+  return copy;
+}
+
+template <class V>
+HWY_INLINE V at_most(V value, V highest) {
+  return hn::IfThenElse(hn::Gt(value, highest), highest, value);
 }
 
 template <class V>
@@ -59,6 +75,15 @@ HWY_INLINE hn::Mask<D> advance_neuron(D d, const C& c, Variables<Model, D>& x, V
                           current, bias,       hn::Le(step, x[variable::refractory_until])};
   return Model::fires(c, x, Model::advance(d, c, x, input, each_port...), input);
 }
+
+template <class Model>
+constexpr bool may_fire_again = requires {
+  Model::spikes;
+};
+template <class Model>
+constexpr bool may_fail = requires {
+  Model::may_fail;
+};
 
 /// Left alone, a silent neuron's variables would end as denormal numbers, which are slow, and stay there.
 /// A tiny current becomes 0. A tiny potential keeps its sign, since the threshold may be 0.

@@ -22,9 +22,6 @@ namespace spikemux::sim::HWY_NAMESPACE {
 struct IafCondExp : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_cond_exp";
   static constexpr WeightEffect weight_effect = WeightEffect::conductance;
-  static constexpr NeuronParameter g_L = {"g_L", 16.6667, not_negative};
-  static constexpr NeuronParameter E_ex = {"E_ex", 0};
-  static constexpr NeuronParameter E_in = {"E_in", -85};
   static constexpr std::array parameters = {C_m,
                                             g_L,
                                             t_ref,
@@ -121,10 +118,8 @@ struct IafCondExp : IntegrateAndFire {
 
   template <class D, class C, class X, class V = hn::Vec<D>>
   static HWY_INLINE std::array<V, 3> call_substeps(D d, const C& c, const X& x, V bias, hn::Mask<D> wanted) {
-    std::array<V, coefficients> copy;
-    for (std::size_t index = 0; index < coefficients; ++index) copy[index] = c[index];
-    copy[coefficient::bias] = bias;
-    return make_substeps(d, copy, {x[variable::potential], x[g_ex], x[g_in]}, wanted);
+    return make_substeps(d, copy_with_bias<IafCondExp>(c, bias), {x[variable::potential], x[g_ex], x[g_in]},
+                         wanted);
   }
 
   /// Two stages that ignore the threshold nearly always do. A neuron that they take above it fires in any

@@ -6,10 +6,8 @@
 #define SPIKEMUX_NEURONS_IAF_PSC_ALPHA_MULTISYNAPSE_INL
 #endif
 
-#include <numbers>
-
+#include "simulator/neurons/alpha_port-inl.hpp"
 #include "simulator/neurons/integrate_and_fire-inl.hpp"
-#include "simulator/neurons/propagators.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
@@ -20,30 +18,13 @@ struct IafPscAlphaMultisynapse : IntegrateAndFire {
   static constexpr std::array parameters = {C_m,     tau_m, t_ref, E_L,   V_th,
                                             V_reset, V_m,   I_e,   V_min, tau_minus};
 
-  struct EachPort {
-    static constexpr std::array parameters = {tau_syn};
-
-    enum Variable : std::size_t { current, slope, variables };
+  struct EachPort : AlphaPort {
     static constexpr std::array<Recordable, 1> recordables = {{{"I_syn", "pA", current}}};
-
-    enum Coefficient : std::size_t {
-      decay,
-      current_gain,
-      slope_gain,
-      jump,  ///< From a weight to the slope.
-      coefficients
-    };
 
     static GivenCoefficients coefficients_for(double h,
                                               ParameterValues<IafPscAlphaMultisynapse::parameters> p,
                                               ParameterValues<parameters> own) {
-      const SynapticPropagators synapse(h, p[tau_m], p[C_m], own[tau_syn]);
-      GivenCoefficients c;
-      c[decay] = synapse.decay;
-      c[current_gain] = synapse.current_gain;
-      c[slope_gain] = synapse.slope_gain;
-      c[jump] = std::numbers::e / own[tau_syn];
-      return c;
+      return propagators(h, p[tau_m], p[C_m], own[tau_syn]);
     }
   };
 
@@ -63,13 +44,10 @@ struct IafPscAlphaMultisynapse : IntegrateAndFire {
 
   template <class D, class C, class X, class Ports, class V = hn::Vec<D>>
   static HWY_INLINE V advance(D /*d*/, const C& c, X& x, const Arrivals<D>& input, const Ports& each_port) {
-    using P = EachPort;
     const V h = c[step_ms];
     V potential = c[leak] * x[variable::potential] + input.bias;
     each_port([&](const auto& own, auto& y, V excitatory, V inhibitory) HWY_ATTR {
-      potential = potential + (own[P::slope_gain] * y[P::slope] + own[P::current_gain] * y[P::current]);
-      y[P::current] = own[P::decay] * (y[P::current] + h * y[P::slope]);
-      y[P::slope] = own[P::decay] * y[P::slope] + own[P::jump] * (excitatory + inhibitory);
+      potential = potential + EachPort::advance(own, y, h, excitatory + inhibitory);
     });
     return at_least(potential, c[lowest]);
   }

@@ -43,8 +43,13 @@ struct IntegrateAndFire : CommonParameters {
 
   template <class C, class X, class M, class V>
   static HWY_INLINE void reset(const C& c, X& x, M fired, V step) {
-    using variable::potential, variable::refractory_until;
-    x[potential] = hn::IfThenElse(fired, c[reset_potential], x[potential]);
+    x[variable::potential] = hn::IfThenElse(fired, c[reset_potential], x[variable::potential]);
+    make_refractory(c, x, fired, step);
+  }
+
+  template <class C, class X, class M, class V>
+  static HWY_INLINE void make_refractory(const C& c, X& x, M fired, V step) {
+    using variable::refractory_until;
     x[refractory_until] = hn::IfThenElse(fired, step + c[refractory_steps], x[refractory_until]);
   }
 };

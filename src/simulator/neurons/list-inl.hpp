@@ -18,6 +18,8 @@
 // advance() takes a further argument: see advance_neuron().
 //
 // A model that divides long steps has a coefficient `substeps`, and advance_undivided() for where that is 1.
+// One that can fire several times in a step has a variable `spikes`, which says how often. One whose equation
+// may have no solution has a member `may_fail`, and then stops the run by a potential of NaN.
 #if defined(SPIKEMUX_NEURONS_LIST_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef SPIKEMUX_NEURONS_LIST_INL
 #undef SPIKEMUX_NEURONS_LIST_INL
@@ -27,7 +29,12 @@
 
 #include <tuple>
 
+#include "simulator/neurons/aeif_cond_alpha-inl.hpp"
+#include "simulator/neurons/aeif_cond_exp-inl.hpp"
+#include "simulator/neurons/glif_psc-inl.hpp"
+#include "simulator/neurons/iaf_cond_alpha-inl.hpp"
 #include "simulator/neurons/iaf_cond_exp-inl.hpp"
+#include "simulator/neurons/iaf_cond_exp_sfa_rr-inl.hpp"
 #include "simulator/neurons/iaf_psc_alpha-inl.hpp"
 #include "simulator/neurons/iaf_psc_alpha_multisynapse-inl.hpp"
 #include "simulator/neurons/iaf_psc_delta-inl.hpp"
@@ -41,7 +48,8 @@ namespace spikemux::sim::HWY_NAMESPACE {
 
 /// Digests and checkpoints hold a model's position, so a new one goes to the end.
 using NeuronModelList = std::tuple<IafPscExp, IafPscAlpha, IafPscDelta, ParrotNeuron, IafCondExp,
-                                   IafPscExpMultisynapse, IafPscAlphaMultisynapse, Izhikevich>;
+                                   IafPscExpMultisynapse, IafPscAlphaMultisynapse, Izhikevich, IafCondAlpha,
+                                   IafCondExpSfaRr, AeifCondExp, AeifCondAlpha, GlifPsc>;
 
 template <class Model>
 constexpr bool has_ports = requires {

@@ -44,10 +44,12 @@ template <class Model, class EachPort = typename Model::EachPort>
 constexpr auto numbered_recordables = [] {
   constexpr std::size_t each = EachPort::recordables.size();
   std::array<Recordable, most_ports * each> all{};
-  for (std::size_t i = 0; i < all.size(); ++i) {
-    const Recordable& what = EachPort::recordables[i % each];
-    all[i] = {numbered_names<EachPort>[i].data(), what.unit,
-              Model::variables + i / each * EachPort::variables + what.variable};
+  for (std::size_t port = 0, i = 0; port < most_ports; ++port) {
+    for (const Recordable& what : EachPort::recordables) {
+      all[i] = {numbered_names<EachPort>[i].data(), what.unit,
+                Model::variables + port * EachPort::variables + what.variable};
+      ++i;
+    }
   }
   return all;
 }();
@@ -74,7 +76,9 @@ template <class Model>
 void set_up(double step_ms, std::span<const double> values, std::span<NeuronSetup> neurons) {
   if constexpr (Model::variables > 0) {
     constexpr std::size_t size = Model::parameters.size();
-    constexpr std::size_t current = ParameterValues<Model::parameters>::position_of(Model::I_e);
+    constexpr std::size_t current =  // or `size`, if the model has none
+        std::ranges::find(Model::parameters, Model::I_e.key, &NeuronParameter::key) -
+        Model::parameters.begin();
     const std::size_t stride = values.size() / std::max<std::size_t>(1, neurons.size());
     const auto share_coefficients = [&](const double* a, const double* b) {
       for (std::size_t position = 0; position < size; ++position) {
@@ -91,7 +95,7 @@ void set_up(double step_ms, std::span<const double> values, std::span<NeuronSetu
       } else {
         set_coefficients<Model>(step_ms, own, c);
       }
-      c[coefficient::bias] = c[coefficient::current_gain] * own[current];
+      if constexpr (current < size) c[coefficient::bias] = c[coefficient::current_gain] * own[current];
       for (std::size_t position = 0; position < size; ++position) {
         if (const Recordable* what = initialized<Model>[position])
           neurons[i].state[what->variable] = own[position] - (what->offset ? c[*what->offset] : 0);
@@ -133,6 +137,7 @@ constexpr NeuronModel describe(Model /*model*/) {
           .number = 0,
           .weight_effect = Model::weight_effect,
           .counts_spikes = std::is_same_v<Model, ParrotNeuron>,
+          .may_fail = HWY_NAMESPACE::may_fail<Model>,
           .parameters = Model::parameters,
           .conditions = Model::conditions,
           .recordables = Model::recordables,

@@ -61,7 +61,8 @@ struct Recordable {
   std::string_view unit;
   std::size_t variable = 0;
   std::optional<std::size_t> offset = {};
-  bool sums_ports = false;  ///< Then `variable` is one of a port's.
+  bool sums_ports = false;       ///< Then `variable` is one of a port's.
+  bool is_next_current = false;  ///< No variable, but the stimuli's current in the step that follows.
 };
 
 /// What a synapse's weight is added to.
@@ -84,6 +85,7 @@ struct NeuronModel {
   /// A parrot: it has no state, its excitatory input is the number of spikes that arrive, and it fires as
   /// many.
   bool counts_spikes;
+  bool may_fail;  ///< Its equation may be beyond its solver.
   std::span<const NeuronParameter> parameters;
   std::span<const Below> conditions;
   std::span<const Recordable> recordables;

@@ -1,7 +1,10 @@
 // The parameters that several neuron models have, with NEST's names, units and defaults.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
+#include <span>
 #include <stdexcept>
 #include <string_view>
 
@@ -12,7 +15,7 @@ namespace spikemux::sim {
 struct NeuronParameter {
   /// The values that it may take. A flag is 0 or 1. A duration is in ms for users, and reaches the neuron
   /// model rounded up to whole steps.
-  enum class Form { any, positive, not_negative, duration, flag };
+  enum class Form { any, positive, not_negative, duration, flag, fraction };
 
   /// Set in every key that comes from a name. The other keys are positions in release 0.2.1's list.
   static constexpr std::uint32_t named_key = 1U << 31;
@@ -24,7 +27,9 @@ struct NeuronParameter {
   }
 
   /// For a model with another default. It takes only finite values.
-  constexpr NeuronParameter with_default(double value) const { return {name, value, form, key}; }
+  constexpr NeuronParameter with_default(double value) const {
+    return {name, value, form, key, 0, is_initial};
+  }
 
   /// The value at step 0 of the model's recordable of the same name.
   static constexpr NeuronParameter initial(std::string_view name, double default_value = 0) {
@@ -43,14 +48,51 @@ struct NeuronParameter {
   Form form = Form::any;
   /// Keys the parameter's random draws and its part of the model's digest, so it never changes.
   std::uint32_t key = key_of(name);
-  double allowed_infinity = 0;  ///< Any other value must be finite.
-  bool is_initial = false;      ///< It sets the state at step 0, or where a branch changes it.
+  double allowed_infinity = 0;     ///< Any other value must be finite.
+  bool is_initial = false;         ///< It sets the state at step 0, or where a branch changes it.
+  std::uint8_t list_length = 0;    ///< For an entry of a short_list(): how many that has by default ...
+  std::uint8_t list_position = 0;  ///< ... and which one this is.
 };
+
+/// The room in a short list.
+inline constexpr std::size_t most_entries = 4;
+
+/// A list whose length does not go by the ports, as a parameter for each entry. All such lists of a neuron
+/// have one length, beyond which the entries are `idle`.
+constexpr std::array<NeuronParameter, most_entries> short_list(std::string_view name,
+                                                               NeuronParameter::Form form,
+                                                               std::initializer_list<double> defaults,
+                                                               double idle) {
+  std::array<NeuronParameter, most_entries> entries;
+  for (std::uint32_t position = 0; position < most_entries; ++position) {
+    entries[position] =
+        NeuronParameter{name, position < defaults.size() ? defaults.begin()[position] : idle, form}.entry(
+            position);
+    entries[position].list_length = static_cast<std::uint8_t>(defaults.size());
+    entries[position].list_position = static_cast<std::uint8_t>(position);
+  }
+  return entries;
+}
+
+/// For recordables that start at 0 by default.
+constexpr auto initial_values(auto... names) { return std::array{NeuronParameter::initial(names)...}; }
+
+template <std::size_t... sizes>
+constexpr auto joined(const std::array<NeuronParameter, sizes>&... parts) {
+  std::array<NeuronParameter, (sizes + ...)> all;
+  auto end = all.begin();
+  ((end = std::copy(parts.begin(), parts.end(), end)), ...);
+  return all;
+}
 
 /// A condition that each neuron's parameters must meet.
 struct Below {
+  bool holds(double low, double high) const { return may_equal ? low <= high : low < high; }
+  std::string_view relation() const { return may_equal ? "at most" : "below"; }
+
   NeuronParameter lower;
   NeuronParameter upper;
+  bool may_equal = false;  ///< With two flags, the lower one then needs the upper.
 };
 
 struct CommonParameters {
@@ -70,6 +112,9 @@ struct CommonParameters {
   static constexpr NeuronParameter refractory_input = {"refractory_input", 0, flag, 11};
   static constexpr NeuronParameter tau_minus = {"tau_minus", 20, positive, 12, infinity};
   static constexpr NeuronParameter tau_syn = {"tau_syn", 2, positive};
+  static constexpr NeuronParameter g_L = {"g_L", 16.6667, not_negative};
+  static constexpr NeuronParameter E_ex = {"E_ex", 0};
+  static constexpr NeuronParameter E_in = {"E_in", -85};
   static constexpr NeuronParameter I_syn_ex = NeuronParameter::initial("I_syn_ex");
   static constexpr NeuronParameter I_syn_in = NeuronParameter::initial("I_syn_in");
 };
@@ -96,6 +141,8 @@ class ParameterValues {
 
   explicit ParameterValues(const double* values) : values_(values) {}
   double operator[](Position position) const { return values_[position.value]; }
+  /// Of a short_list(), by its first entry.
+  std::span<const double> list(Position first) const { return {values_ + first.value, most_entries}; }
 
  private:
   const double* values_;

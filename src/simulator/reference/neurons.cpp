@@ -1,5 +1,7 @@
 #include "simulator/reference/neurons.hpp"
 
+#include <cmath>
+
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/neurons/list-inl.hpp"
@@ -62,6 +64,8 @@ std::size_t advance_one(NeuronSetup& neuron, Step step, std::span<const Stimulus
     }
     Equations::reset(c, x, fires, now);
     x.store(state, 0);
+    if constexpr (equations::may_fire_again<Equations>)
+      return static_cast<std::size_t>(state[Equations::spikes]);
     return hn::CountTrue(d, fires);
   }
 }
@@ -84,6 +88,7 @@ Neurons::Neurons(const Model& model, const Subset& subset, double limit)
 }
 
 Spike Neurons::advance(Step step, std::span<const Input> network, std::vector<Spike>& fired) {
+  step_ = step;
   const std::span<const StimulusInput> stimulated = stimuli_.input_at(step);
   for (SourceId id = 0; id < neurons_.size(); ++id) {
     Neuron& neuron = neurons_[id];
@@ -99,12 +104,14 @@ Spike Neurons::advance(Step step, std::span<const Input> network, std::vector<Sp
     }
     const std::size_t spikes =
         advance_by_model[model.number](neuron, step, {ports_.data(), neuron.shape.ports});
+    if (model.may_fail && std::isnan(neuron.state[variable::potential])) return {step, id};
     fired.insert(fired.end(), spikes, {step, id});
   }
   return {};
 }
 
 double Neurons::read(SourceId neuron, const Recordable& what) const {
+  if (what.is_next_current) return stimuli_.input_at(step_ + 1)[neuron].current;
   const Neuron& own = neurons_[neuron];
   return own.shape.read(
       what, [&](std::size_t index) { return own.state[index]; },

@@ -14,7 +14,7 @@ class Neurons {
   Neurons(const Model& model, const Subset& subset, double limit);
 
   /// `network` is by port, and then by neuron. Makes one step and appends its spikes, ascending. Returns the
-  /// first neuron whose input reached the limit, with the step; otherwise step 0.
+  /// first neuron whose input reached the limit or whose solver failed, with the step; otherwise step 0.
   Spike advance(Step step, std::span<const Input> network, std::vector<Spike>& fired);
 
   /// The variables of the neuron's model, in their order.
@@ -29,7 +29,8 @@ class Neurons {
 
   double limit_;
   std::vector<Neuron> neurons_;
-  Stimuli stimuli_;
+  Step step_ = 0;
+  mutable Stimuli stimuli_;           ///< A reading may take them to the next step.
   std::vector<StimulusInput> ports_;  ///< Of the neuron that is making its step.
 };
 

@@ -1,6 +1,7 @@
 #include "simulator/reference/stimuli.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace spikemux::sim::reference {
 namespace {
@@ -103,6 +104,7 @@ void Stimuli::add(Generator& generator, const Current& current, Step step) {
 }
 
 std::span<const StimulusInput> Stimuli::input_at(Step step) {
+  if (std::exchange(step_, step) == step) return stimulated_;
   std::fill(stimulated_.begin(), stimulated_.end(), StimulusInput{});
   for (Generator& generator : generators_)
     std::visit([&](const auto& signal) { add(generator, signal, step); }, generator.stimulus.signal);

@@ -27,7 +27,8 @@ class Stimuli {
   /// Keeps `model` by reference.
   Stimuli(const Model& model, const Subset& subset);
 
-  /// By port, and then by position. Currents count with the first port. The steps come in order, from 1.
+  /// By port, and then by position. Currents count with the first port. The steps come in order, from 1, and
+  /// may be repeated.
   std::span<const StimulusInput> input_at(Step step);
 
  private:
@@ -63,6 +64,7 @@ class Stimuli {
   const Model& model_;
   std::size_t neurons_;
   std::vector<Generator> generators_;
+  Step step_ = 0;
   std::vector<StimulusInput> stimulated_;  ///< In the present step.
 };
 
