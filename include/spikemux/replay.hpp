@@ -1,8 +1,9 @@
 // Checkpoints that leave out what follows from the spikes, such as learned weights.
 //
-// A *whole* checkpoint has the items of Simulation::save(). A *brief* one lacks the replayable state, and
-// holds a log of every source's spikes since the last whole checkpoint, or since step 0. A *base* has whole
-// items too, but lies on each process's own disk alone: it shortens a replay, and nothing is lost with it.
+// A *whole* checkpoint has the items of Simulation::save(). A *brief* one has at most some *slices* of the
+// replayable state. It holds a log of every source's spikes since the last checkpoint that had any of that
+// state, or since step 0. A *base* has whole items too, but lies on each process's own disk alone: it
+// shortens a replay, and nothing is lost with it.
 #pragma once
 
 #include <functional>
@@ -16,6 +17,12 @@ namespace spikemux {
 
 class ItemReader;
 class ItemWriter;
+
+/// A set of the 64 slices into which a host cuts its replayable state, with one bit for each. The cut is the
+/// same on every layout, and gives a process about the same amount of each slice.
+using Slices = std::uint64_t;
+inline constexpr int slice_count = 64;
+inline constexpr Slices all_slices = ~Slices{0};
 
 /// All sources' spikes of some steps, in about 2 bytes a spike and 17 a source.
 class SpikeTrains {
@@ -36,14 +43,18 @@ class SpikeTrains {
   std::vector<ByteView> trains_;
 };
 
-/// What gives the replayable state of a brief checkpoint.
+/// What gives the replayable state of `step`. Slices that were stored at different steps are replayed in
+/// *stages*, each from one of those steps to the next. Otherwise there is one stage.
 struct Past {
-  Step step = 0;  ///< The checkpoint's.
+  Step step = 0;  ///< In the last stage, the checkpoint's.
   Step base_step = 0;
-  ItemReader* base = nullptr;  ///< Whole items of `base_step`. Null if that is 0.
+  ItemReader* base = nullptr;  ///< The items of `base_step`. Null if that is 0.
   /// The spikes after `base_step`, some steps at a time, and null after `step`. Each result is valid until
   /// the next call. In a run it is collective.
   std::function<const SpikeTrains*()> next_spikes;
+  Slices stored = all_slices;  ///< Those that `base` has. The others are as the stage before has left them.
+  Slices needed = all_slices;  ///< Those to bring forward. A later stage has the others stored.
+  const Past* next = nullptr;  ///< Only outside a run: the following stage.
 };
 
 /// What a host adds to its Simulation if much of its state is an exact function of an earlier state and of
@@ -58,13 +69,18 @@ class Replayer {
   virtual std::span<const Spike> fired() const = 0;
   /// As Simulation::save(), without the replayable state.
   virtual void save_brief(ItemWriter& items) = 0;
-  /// Collective: computes the replayable state of `past.step`. If that is a branch's first step, the spikes
-  /// count with the origin's parameters. One of the next two follows.
+  /// Collective, for each stage in turn: computes the replayable state of `past.step`. Up to a branch's first
+  /// step, the spikes count with the origin's parameters. One of the next two follows the last stage.
   virtual void replay(const Past& past) = 0;
   /// Collective: as Simulation::load(), and keeps what replay() has computed.
   virtual void load_brief(Step step, ItemReader& items) = 0;
   /// Gives the items that Simulation::save() would have given in place of `brief`.
   virtual void make_whole(ItemReader& brief, ItemWriter& whole) = 0;
+
+  /// Alike on all processes. Without slices, a run keeps its replay short with whole checkpoints.
+  virtual bool has_slices() const { return false; }
+  /// As save_brief(), but with these slices. load_brief() and make_whole() get such items too.
+  virtual void save_slices(Slices /*slices*/, ItemWriter& /*items*/) {}
 };
 
 }  // namespace spikemux

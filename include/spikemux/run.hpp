@@ -114,9 +114,12 @@ struct CheckpointPolicy {
   /// What becomes of a Replayer's state. `automatic` replays it if copying it would slow the run down.
   enum class Replayable { automatic, copied, replayed };
   Replayable replayable = Replayable::automatic;
-  /// The first brief checkpoint after each multiple of it comes with a base. With 0, bases take 2% of the
-  /// time.
+  /// Unless it is 0, the first brief checkpoint after each multiple of it comes with a base, and none has
+  /// slices. With `replayed`, a replay after a lost disk is then as long as the log.
   Step base_period = 0;
+  /// For a host with slices: so many go into each checkpoint. With 0, enough go in to keep a replay below
+  /// a minute's simulation.
+  int slices_at_once = 0;
 };
 
 /// Told of a run's course. Calls come from the thread that called run(), and must be quick.
@@ -206,6 +209,7 @@ struct RunResult {
   std::uint64_t brief_checkpoints = 0;
   std::uint64_t bases = 0;
   std::uint64_t part_bytes = 0;  ///< Of this process's file of the final checkpoint, if it wrote one.
+  Duration saving_cost{};  ///< An estimate of all that checkpoints took from `simulate`, also beside it.
 };
 
 /// The folder's run is beyond RunOptions::last_step. All processes get this from the same call, and the

@@ -5,8 +5,8 @@
 
 namespace spikemux::checkpoint {
 
-/// For an anchor in this layout. On one site, makes this process's part and its copy intact and durable, one
-/// from the other. Throws Damage if neither is. It asks nothing of other processes.
-void keep_anchor_twice(const Context& context, const CheckpointId& anchor);
+/// On one site, makes a part of an anchor and its copy intact and durable, one from the other. Throws Damage
+/// if neither is. It asks nothing of other processes.
+void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number);
 
 }  // namespace spikemux::checkpoint

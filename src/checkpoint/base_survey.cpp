@@ -37,4 +37,18 @@ std::optional<ReplayStart> find_replay_start(const Context& context, const Searc
   return start;
 }
 
+std::optional<ReplayStart> find_links(const Context& context, const SearchPath& folders, const Chain& chain,
+                                      const std::set<Path>& distrusted, RunObserver& observer, Step& lost) {
+  ReplayStart start;
+  for (const Link& link : chain.links) {
+    PartSurvey& parts = start.links.emplace_back();
+    if (link.id.step > 0) parts = survey_parts(context, folders, link.id, distrusted, observer);
+    if (parts.missing.empty()) continue;
+    lost = link.id.step;
+    return std::nullopt;
+  }
+  if (chain.links[0].id.step > 0) start.id = chain.links[0].id;
+  return start;
+}
+
 }  // namespace spikemux::checkpoint

@@ -1,11 +1,11 @@
-// Finds the whole items from which a brief checkpoint's replay can start.
+// Finds the stored state from which a brief checkpoint's replay can start.
 #pragma once
 
 #include "checkpoint/part_survey.hpp"
 
 namespace spikemux::checkpoint {
 
-/// Equal on all processes, but for `parts.supplied`.
+/// Equal on all processes, but for the paths.
 struct ReplayStart {
   std::optional<CheckpointId> id;  ///< None for step 0.
   StateKind kind = StateKind::checkpoint;
@@ -14,6 +14,7 @@ struct ReplayStart {
   bool has_safe_anchor = true;
   std::optional<CheckpointId> anchor = {};  ///< Unless it is step 0, or lost.
   bool has_doubled_anchor = false;
+  std::vector<PartSurvey> links = {};  ///< For a chain, in place of `parts`: of each of its links.
 
   Step step() const { return id ? id->step : 0; }
 };
@@ -27,5 +28,9 @@ std::optional<ReplayStart> find_anchor(const Context& context, const SearchPath&
 std::optional<ReplayStart> find_replay_start(const Context& context, const SearchPath& folders,
                                              StepRange logged, const std::set<Path>& distrusted,
                                              RunObserver& observer);
+
+/// Collective. For a checkpoint with a chain. None if a link lacks a part, and `lost` is then its step.
+std::optional<ReplayStart> find_links(const Context& context, const SearchPath& folders, const Chain& chain,
+                                      const std::set<Path>& distrusted, RunObserver& observer, Step& lost);
 
 }  // namespace spikemux::checkpoint

@@ -2,10 +2,26 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <optional>
 
 #include "spikemux/types.hpp"
 
 namespace spikemux::checkpoint {
+
+/// The median of the last three measurements, so that one which met a hiccup counts for nothing.
+class UsualCost {
+ public:
+  explicit UsualCost(Duration guess) : last_{guess, guess, guess} {}
+
+  void add(Duration cost) { last_ = {last_[1], last_[2], cost}; }
+  Duration value() const {
+    return std::clamp(last_[2], std::min(last_[0], last_[1]), std::max(last_[0], last_[1]));
+  }
+
+ private:
+  std::array<Duration, 3> last_;
+};
 
 /// A checkpoint's cost is the time that the simulation loses from its start until it is saved, against the
 /// pace before it. That covers the pause, and what syncing and copying take from the cores and the links.
@@ -17,32 +33,6 @@ class Cadence {
     Step step = 0;
   };
 
-  /// Until the first checkpoint has been timed, it assumes a fast copy of `state_bytes` into the page cache.
-  Cadence(Moment start, std::uint64_t state_bytes)
-      : saved_(start), due_(start.time + period_for(Duration(state_bytes / 3))) {}
-
-  bool due(TimePoint now) const { return now >= due_; }
-
-  void on_begun(Moment start, Duration held) {
-    begun_ = start;
-    held_ = held;
-    step_time_ = (start.time - saved_.time) / std::max<Step>(1, start.step - saved_.step);
-  }
-
-  /// Returns the cost.
-  Duration on_saved(Moment now) {
-    saved_ = now;
-    const Duration lost = now.time - begun_.time - (now.step - begun_.step) * step_time_;
-    const Duration cost = std::max(held_, lost);
-    due_ = begun_.time + period_for(cost);
-    return cost;
-  }
-
-  void expect_cheap() { due_ = begun_.time + shortest; }
-
-  /// Leaves a pause for something else out of the measurement.
-  void skip(Duration pause) { begun_.time += pause; }
-
   // Both leave time for the save itself within the promised 10 seconds and 5 minutes.
   static constexpr Duration shortest = std::chrono::seconds(9);
   static constexpr Duration longest = std::chrono::seconds(270);
@@ -50,15 +40,28 @@ class Cadence {
   /// Checkpoints that cost no more come as often as any.
   static constexpr Duration harmless_cost = shortest * budget_percent / 100;
 
- private:
-  static Duration period_for(Duration cost) {
-    return std::clamp<Duration>(cost * 100 / budget_percent, shortest, longest);
-  }
+  /// Until checkpoints have been timed, it assumes a fast copy of `state_bytes` into the page cache.
+  Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period = longest);
 
-  Moment begun_;
+  bool due(TimePoint now) const { return now >= due_; }
+  Duration longest_period() const { return longest_period_; }
+
+  void on_begun(Moment start, Duration held);
+  /// Returns the cost, or 0 if none was begun. Rarer checkpoints would spare only its `fixed_share`, so that
+  /// sets the period.
+  Duration on_saved(Moment now, double fixed_share = 1);
+  /// Leaves a pause for something else out of the measurement.
+  void skip(Duration pause) { begun_.value().time += pause; }
+
+ private:
+  Duration period() const;
+
+  Duration longest_period_;
+  UsualCost cost_;
+  std::optional<Moment> begun_;  // while one is under way
   Moment saved_;
   Duration held_{};
-  Duration step_time_{};  // between the last two checkpoints
+  Duration step_time_{};  // while no checkpoint was under way
   TimePoint due_;
 };
 

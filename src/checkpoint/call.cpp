@@ -36,6 +36,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"checkpoint periods", is_periodic ? policy.period : 0},
           {"policies for replayable state", static_cast<std::uint64_t>(policy.replayable)},
           {"periods of bases", policy.base_period},
+          {"slices at once", static_cast<std::uint64_t>(policy.slices_at_once)},
           {"needs for the final state", options.needs_final_state ? 1U : 0U},
           {"witnesses", options.witness != nullptr ? 1U : 0U},
           {"ids", options.id},

@@ -46,12 +46,16 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
       choice.doubts_later_record = true;
     } else if (!parts.anchor) {
       choose(id, std::move(parts), {});
-    } else if (auto start = find_replay_start(context, folders, {*parts.anchor, id.step}, options.distrusted,
-                                              observer)) {
-      choose(id, std::move(parts), std::move(*start));
     } else {
-      loss =
-          fmt::format("it builds on that of step {}, of which a part is missing or damaged", *parts.anchor);
+      Step lost = *parts.anchor;
+      auto start = parts.chain.empty()
+                       ? find_replay_start(context, folders, {lost, id.step}, options.distrusted, observer)
+                       : find_links(context, folders, parts.chain, options.distrusted, observer, lost);
+      if (start) {
+        choose(id, std::move(parts), std::move(*start));
+      } else {
+        loss = fmt::format("it builds on that of step {}, of which a part is missing or damaged", lost);
+      }
     }
     if (!loss.empty() && id.step == std::max(saved, context.origin_step())) choice.loss = loss;
   }

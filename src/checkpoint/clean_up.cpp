@@ -25,7 +25,7 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
                         later_than(choice.step())};
   const std::optional<SavedCheckpoint> older = best_before(choice.step());
   if (context_.leads()) throw_if_overtaken(context_);
-  SavedCheckpoint chosen{.id = *choice.id, .anchor = choice.replay.anchor};
+  SavedCheckpoint chosen{.id = *choice.id, .anchor = choice.replay.anchor, .chain = choice.parts.chain};
   if (choice.replay.kind == StateKind::base) chosen.base = choice.replay.id;
   remove_before(context_, chosen, older, reserve);
 }
@@ -68,7 +68,7 @@ void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mar
 std::vector<OtherCheckpoint> CleanUp::later_than(Step step) const {
   std::vector<OtherCheckpoint> later;
   for (const CheckpointId& id : list_checkpoints(context_, folders_)) {
-    if (may_be_brief_ && id.step > step) later.push_back({id, anchor_steps_of(context_, folders_, id)});
+    if (may_be_brief_ && id.step > step) later.push_back({id, ancestry_of(context_, folders_, id).steps});
   }
   if (!context_.leads()) return later;  // which alone removes what earlier epochs left
   for (const LossNote& note : parse_all<LossNote>(context_.disk.list(checkpoints_in(context_.folder)))) {
@@ -88,13 +88,14 @@ std::optional<SavedCheckpoint> CleanUp::best_before(Step step) const {
            survey_parts(context_, folders_, id, options_.distrusted, observer_).missing.empty();
   });
   const CheckpointId best = whole == all.end() ? all.front() : *whole;
-  return SavedCheckpoint{.id = best, .anchor = may_be_brief_ ? anchor_among(all, best) : std::nullopt};
+  if (!may_be_brief_) return SavedCheckpoint{best};
+  const auto [steps, chain] = ancestry_of(context_, folders_, best);
+  return SavedCheckpoint{
+      .id = best, .anchor = chain.empty() ? anchor_among(all, steps) : std::nullopt, .chain = chain};
 }
 
-/// The one that `id` builds on. An old disk can bring back another epoch's of the anchor's step.
-std::optional<CheckpointId> CleanUp::anchor_among(std::vector<CheckpointId> all,
-                                                  const CheckpointId& id) const {
-  const Interval steps = anchor_steps_of(context_, folders_, id);
+/// An old disk can bring back another epoch's checkpoint of the anchor's step.
+std::optional<CheckpointId> CleanUp::anchor_among(std::vector<CheckpointId> all, Interval steps) const {
   std::erase_if(all, [&](const CheckpointId& each) { return steps != Interval{each.step, each.step}; });
   if (all.empty()) return std::nullopt;
   if (all.size() == 1) return all.front();

@@ -25,7 +25,7 @@ class CleanUp {
   void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
   std::vector<OtherCheckpoint> later_than(Step step) const;
   std::optional<SavedCheckpoint> best_before(Step step) const;
-  std::optional<CheckpointId> anchor_among(std::vector<CheckpointId> all, const CheckpointId& id) const;
+  std::optional<CheckpointId> anchor_among(std::vector<CheckpointId> all, Interval steps) const;
 
   const Context& context_;
   const RecoveryOptions& options_;

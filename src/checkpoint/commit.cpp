@@ -10,22 +10,12 @@ namespace spikemux::checkpoint {
 namespace {
 
 Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_short) {
-  const auto next_chunk = [&, size = file.size(), offset = std::uint64_t{0}](Bytes& chunk) mutable {
-    is_cut_short = offset < size && copying.is_obsolete && copying.is_obsolete();
-    chunk.resize(is_cut_short ? 0 : std::min<std::uint64_t>(stream_chunk_bytes, size - offset));
-    if (!chunk.empty() && file.read(offset, chunk) != chunk.size()) {
-      throw DiskError("a checkpoint's file shrank while it was being copied");
-    }
-    offset += chunk.size();
+  const auto next_chunk = [&, next = chunks_of(file)](Bytes& chunk) {
+    next(chunk);
+    is_cut_short = !chunk.empty() && copying.is_obsolete && copying.is_obsolete();
+    if (is_cut_short) chunk.clear();
   };
   return {to, next_chunk, copying.window};
-}
-
-Inflow inflow_to(File& file, Rank from) {
-  return {from, [&file, offset = std::uint64_t{0}](ByteView chunk) mutable {
-            write_and_sync_early(file, offset, chunk);
-            offset += chunk.size();
-          }};
 }
 
 /// The disks write while the network copies. False if the checkpoint was given up.
@@ -64,11 +54,11 @@ std::vector<Name> of_earlier_epochs(const Context& context, const Path& folder) 
 }  // namespace
 
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor,
-                                       StateKind kind) {
+                                       Chain chain, StateKind kind) {
   const Path folder = context.folder_of(context.id_at(step), kind);
   context.disk.make_folder(folder);
   return std::make_unique<PartWriter>(context.disk, folder / PartName{context.rank()}.name(),
-                                      context.placement, context.rank(), anchor);
+                                      context.placement, context.rank(), anchor, std::move(chain));
 }
 
 PartHeader header_of(const Context& context, StepRange tail_range) {

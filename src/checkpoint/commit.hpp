@@ -11,7 +11,7 @@ namespace spikemux::checkpoint {
 
 /// With an `anchor`, for brief items.
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor = {},
-                                       StateKind kind = StateKind::checkpoint);
+                                       Chain chain = {}, StateKind kind = StateKind::checkpoint);
 /// For this process's part. `tail_range` ends at the checkpoint's step.
 PartHeader header_of(const Context& context, StepRange tail_range);
 

@@ -79,6 +79,11 @@ bool is_first_on_machine(const Communicator& communicator) {
   return machines.ranks_on(machines.of(communicator.rank())).front() == communicator.rank();
 }
 
+Rank rank_at(const Machines& sites, Rank rank, Machine distance) {
+  const std::span<const Rank> there = sites.ranks_on((sites.of(rank) + distance) % sites.count());
+  return there[position_in(sites.ranks_on(sites.of(rank)), rank) % there.size()];
+}
+
 Machines find_sites(const Context& context) {
   Communicator& communicator = context.communicator;
   Disk& disk = context.disk;

@@ -13,6 +13,9 @@ namespace spikemux::checkpoint {
 
 bool is_first_on_machine(const Communicator& communicator);
 
+/// The process that stands for `rank` on the site that comes so many later in the list, which wraps around.
+Rank rank_at(const Machines& sites, Rank rank, Machine distance);
+
 struct Context {
   Communicator& communicator;
   Disk& disk;

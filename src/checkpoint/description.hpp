@@ -1,6 +1,7 @@
 // What a sealed file says of itself: a part that its kind fixes, and then tagged fields.
 #pragma once
 
+#include "checkpoint/chain.hpp"
 #include "spikemux/origin.hpp"
 
 namespace spikemux::checkpoint {
@@ -8,9 +9,10 @@ namespace spikemux::checkpoint {
 struct Description {
   Bytes fixed;
   StoredRun run = {};  ///< Its digest is in `fixed`, where every version of the format has it.
+  Chain chain = {};    ///< Of a part.
 };
 
-Bytes encode_description(ByteView fixed, const StoredRun& run);
+Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain = {});
 /// Throws FormatError, or InputError if `file` has a field that must not be skipped and is not known.
 Description decode_description(ByteView bytes, const Path& file);
 

@@ -1,8 +1,8 @@
 #include "checkpoint/form_choice.hpp"
 
+#include <cmath>
 #include <utility>
 
-#include "checkpoint/cadence.hpp"
 #include "checkpoint/collectives.hpp"
 
 namespace spikemux::checkpoint {
@@ -12,23 +12,29 @@ using Replayable = CheckpointPolicy::Replayable;
 
 /// Less replayable state than this for each process is copied in a moment, however the machine is loaded.
 constexpr std::uint64_t least_replayable_bytes = 16 << 20;
-/// A whole checkpoint's cost and save time count as these until they have been measured.
+/// A whole checkpoint's cost counts as this until it has been measured.
 constexpr Duration cost_per_byte = std::chrono::nanoseconds(2);
-constexpr Duration save_time_per_byte = std::chrono::nanoseconds(10);
-/// A base is of no use once a disk is lost, so a whole checkpoint takes its place if it is saved within this
-/// time. Later checkpoints and the end of the run wait for it.
-constexpr Duration longest_whole_save = std::chrono::seconds(10);
+/// More slices than are owed shorten the replay, and may take this part of the time.
+constexpr double cheap_share = 0.02;
+/// Fewer would make the chain long, and each link costs a recovery its rounds.
+constexpr int least_width = 4;
+/// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
+constexpr int most_owed_width = 12;
 /// Every brief checkpoint repeats the log. A whole one begins it anew once it has this part of what it stands
 /// for ...
 constexpr std::uint64_t replayable_per_log_byte = 16;
 /// ... and so many bytes a process.
 constexpr std::uint64_t least_long_log_bytes = 1 << 20;
-/// Bases take about 2% of the time.
-constexpr int base_period_per_cost = 50;
 
 /// A recovery may have replayed a brief checkpoint and stored it as a whole one.
 bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) {
   return checkpoint && !checkpoint->is_brief;
+}
+
+std::vector<Link> links_after(const std::optional<SavedCheckpoint>& checkpoint) {
+  if (!checkpoint) return {Link()};
+  if (!checkpoint->chain.empty()) return checkpoint->chain.links_after(checkpoint->id);
+  return {{checkpoint->is_brief ? checkpoint->anchor.value_or(CheckpointId()) : checkpoint->id}};
 }
 
 }  // namespace
@@ -40,67 +46,99 @@ bool needs_log(const Context& context, const CheckpointPolicy& policy, const Rep
                         host->replayable_bytes() >= least_replayable_bytes);
 }
 
+bool bounds_recovery(const CheckpointPolicy& policy) {
+  return policy.replayable == Replayable::automatic || policy.base_period == 0;
+}
+
 FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
                        const StartingPoint& start)
     : context_(context),
       policy_(policy),
       replayable_bytes_(host.replayable_bytes()),
+      takes_slices_(host.has_slices() && policy.base_period == 0),
       whole_cost_(replayable_bytes_ * cost_per_byte),
-      whole_save_time_(replayable_bytes_ * save_time_per_byte),
-      replay_time_(is_whole(start.checkpoint) ? Duration() : start.replay),
+      timed_step_(start.step),
+      links_(links_after(start.checkpoint)),
+      chain_(start.checkpoint ? start.checkpoint->chain : Chain()),
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
-      whole_time_(context.communicator.scheduler().now()),
-      base_(start.checkpoint ? start.checkpoint->base : std::nullopt) {}
+      base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
 
 FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base) {
   const Votes votes = vote(step, log, is_storing_base);
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
   const bool has_own_anchor = !context_.origin || log.anchor() > context_.origin_step();
-  Form form = Form::brief;
-  if (!votes.is_whole_dear || !has_own_anchor || (votes.is_log_long && !ends_run)) {
-    form = Form::whole;
-  } else if (votes.is_base_due && !votes.is_storing_base && !ends_run) {
-    form = votes.is_copy_slow || context_.sites.count() == 1 ? Form::brief_and_base : Form::whole;
+  const bool leaves_chain = !takes_slices_ && !chain_.empty();
+  width_ = has_own_anchor && !leaves_chain ? width_for(votes, ends_run) : slice_count;
+  if (width_ == slice_count) {
+    chain_ = {};
+    links_ = {{context_.id_at(step)}};
+  } else if (takes_slices_) {
+    chain_ = Chain::following(links_, width_);
+    links_ = chain_.links_after(context_.id_at(step));
   }
-
-  // Even a base that is no longer of use is named once, since Retention removes only those that it knows.
-  if (unfinished_base_ && !votes.is_storing_base) {
-    base_ = std::exchange(unfinished_base_, {});
-  } else if (form == Form::whole || (base_ && base_->step < log.anchor())) {
-    base_.reset();
+  if (width_ > 0) {
+    simulated_ = {};
+    timed_step_ = step;
   }
-  if (form == Form::brief) return form;
-  if (form == Form::brief_and_base) unfinished_base_ = context_.id_at(step);
-  whole_step_ = step;
-  whole_time_ = context_.communicator.scheduler().now();
-  replay_time_ = {};
-  return form;
+  if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
+  return width_ == slice_count ? Form::whole : Form::brief;
 }
 
 FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base) const {
-  const bool must_replay = policy_.replayable == Replayable::replayed;
-  const auto count = [](bool holds) -> std::uint64_t { return holds ? 1 : 0; };
-  const std::vector<std::uint64_t> sums =
-      all_reduce(context_.communicator, Channel::main,
-                 {log.bytes(), replayable_bytes_, count(must_replay || whole_cost_ > Cadence::harmless_cost),
-                  count(must_replay || whole_save_time_ > longest_whole_save), count(!is_base_due(step)),
-                  count(is_storing_base)},
-                 Reduction::sum);
-  const std::uint64_t long_log =
-      std::max(sums[1] / replayable_per_log_byte, least_long_log_bytes * context_.communicator.size());
-  return {.is_log_long = sums[0] > long_log,
-          .is_whole_dear = sums[2] > 0,
-          .is_copy_slow = sums[3] > 0,
-          .is_base_due = sums[4] == 0,
-          .is_storing_base = sums[5] > 0};
+  // Steps that an earlier epoch has logged count at this one's pace.
+  const auto age =
+      simulated_ * (static_cast<double>(step - log.anchor()) / std::max<Step>(1, step - timed_step_));
+  const auto width_of = [](double share) {
+    return static_cast<int>(std::lround(std::min(share, 1.0) * slice_count));
+  };
+  const Duration cost = whole_cost_.value();
+  const Votes own{
+      .log_bytes = log.bytes(),
+      .replayable_bytes = replayable_bytes_,
+      .owed_width = width_of(age / cycle),
+      .cheap_width = cost <= Cadence::harmless_cost ? slice_count : width_of(simulated_ * cheap_share / cost),
+      .storing_bases = is_storing_base ? 1U : 0U};
+  return reduce_lists(
+      context_.communicator, Channel::main, std::vector{own}, [](auto& total, const auto& other) {
+        const Votes& a = total.at(0);
+        const Votes& b = other.at(0);
+        total[0] = {a.log_bytes + b.log_bytes, a.replayable_bytes + b.replayable_bytes,
+                    std::max(a.owed_width, b.owed_width), std::min(a.cheap_width, b.cheap_width),
+                    a.storing_bases + b.storing_bases};
+      })[0];
 }
 
-/// A run that is always resumed before a base is due would otherwise replay more and more.
-bool FormChoice::is_base_due(Step step) const {
-  if (policy_.base_period > 0) return step / policy_.base_period > whole_step_ / policy_.base_period;
-  const Duration age = context_.communicator.scheduler().now() - whole_time_;
-  return age >= base_period_per_cost * whole_cost_ || replay_time_ > 2 * whole_cost_;
+int FormChoice::width_for(const Votes& votes, bool ends_run) const {
+  if (takes_slices_ && policy_.slices_at_once > 0) return std::min(policy_.slices_at_once, slice_count);
+  const bool is_free = policy_.replayable == Replayable::automatic;
+  if (is_free && votes.cheap_width == slice_count) return slice_count;
+  if (!takes_slices_) {
+    const std::uint64_t long_log = std::max(votes.replayable_bytes / replayable_per_log_byte,
+                                            least_long_log_bytes * context_.communicator.size());
+    const bool is_old = bounds_recovery(policy_) && votes.owed_width >= slice_count / 2;
+    return is_old || (votes.log_bytes > long_log && !ends_run) ? slice_count : 0;
+  }
+  int width = votes.owed_width;
+  if (policy_.when == CheckpointPolicy::When::automatic) width = std::min(width, most_owed_width);
+  if (is_free && !ends_run) width = std::max(width, votes.cheap_width);
+  return width < least_width ? 0 : width;
+}
+
+/// True if one is to be written at this step.
+bool FormChoice::renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base) {
+  const bool is_whole = width_ == slice_count;
+  // Even a base that is no longer of use is named once, since Retention removes only those that it knows.
+  if (unfinished_base_ && !is_storing_base) {
+    base_ = std::exchange(unfinished_base_, {});
+  } else if (is_whole || (base_ && base_->step < anchor)) {
+    base_.reset();
+  }
+  if (is_whole) whole_step_ = step;
+  const Step period = policy_.base_period;
+  if (period == 0 || step / period == whole_step_ / period || is_storing_base || ends_run) return false;
+  unfinished_base_ = context_.id_at(whole_step_ = step);
+  return true;
 }
 
 }  // namespace spikemux::checkpoint

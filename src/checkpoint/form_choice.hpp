@@ -1,54 +1,72 @@
-// Decides which checkpoints are brief, and when a base is due. journal/saving-spikes.md has the measurements.
+// Decides how much of the replayable state each checkpoint takes, and when a base is due.
+// journal/weights-in-slices.md has the measurements.
 #pragma once
 
+#include "checkpoint/cadence.hpp"
 #include "checkpoint/recovery.hpp"
 
 namespace spikemux::checkpoint {
 
 /// Collective. Whether any checkpoint of the epoch may be brief, so that the spikes must be logged.
 bool needs_log(const Context& context, const CheckpointPolicy& policy, const Replayer* host);
+/// Whether a run that logs keeps its recovery short, whatever saving then costs.
+bool bounds_recovery(const CheckpointPolicy& policy);
 
 /// Only an epoch that logs its spikes has a choice.
 class FormChoice {
  public:
   enum class Form { whole, brief, brief_and_base };
 
+  /// Each slice is stored once in so much simulating, and so is half as old on average.
+  static constexpr Duration cycle = std::chrono::seconds(115);
+  /// For a bounded recovery, checkpoints come so often, and the simulation waits for one that takes longer.
+  static constexpr Duration longest_period = std::chrono::seconds(18);
+
   FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
              const StartingPoint& start);
 
+  /// What an interval took. A replay of it is taken to be no slower.
+  void on_simulated(Duration time) { simulated_ += time; }
   /// Collective, once the checkpoint before is saved.
   Form choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base);
+  /// Of the checkpoint that was chosen last.
+  const Chain& chain() const { return chain_; }
+  /// The replayable state in it.
+  std::uint64_t chosen_bytes() const { return replayable_bytes_ / slice_count * width_; }
   /// The newest that all processes have stored, as far as the last choose() knew.
   const std::optional<CheckpointId>& base() const { return base_; }
 
-  /// `cost` is the time that the simulation lost.
-  void on_base(Duration cost) { whole_cost_ = cost; }
-  void on_whole(Duration cost, Duration save_time) {
-    whole_cost_ = cost;
-    whole_save_time_ = save_time;
+  /// `cost` is the time that the simulation lost: to a base, or to chosen_bytes().
+  void on_base(Duration cost) { whole_cost_.add(cost); }
+  void on_saved(Duration cost) {
+    if (width_ > 0) whole_cost_.add(cost * slice_count / width_);
   }
 
  private:
-  /// What the processes have found together.
+  /// What the processes have found together. A *width* is a number of slices.
   struct Votes {
-    bool is_log_long;
-    bool is_whole_dear;
-    bool is_copy_slow;
-    bool is_base_due;
-    bool is_storing_base;
+    std::uint64_t log_bytes;
+    std::uint64_t replayable_bytes;
+    int owed_width;
+    int cheap_width;
+    std::uint64_t storing_bases;
   };
 
   Votes vote(Step step, const SpikeLog& log, bool is_storing_base) const;
-  bool is_base_due(Step step) const;
+  int width_for(const Votes& votes, bool ends_run) const;
+  bool renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base);
 
   const Context& context_;
   const CheckpointPolicy& policy_;
-  std::uint64_t replayable_bytes_;
-  Duration whole_cost_;
-  Duration whole_save_time_;
-  Duration replay_time_;  // at the epoch's start, if no whole items were written since
-  Step whole_step_;       // of the latest whole items
-  TimePoint whole_time_;
+  const std::uint64_t replayable_bytes_;
+  const bool takes_slices_;
+  UsualCost whole_cost_;
+  Duration simulated_{};  // since timed_step_
+  Step timed_step_;       // the later of the anchor and the epoch's start
+  std::vector<Link> links_;
+  Chain chain_;
+  int width_ = 0;
+  Step whole_step_;  // of the latest whole items
   std::optional<CheckpointId> base_;
   std::optional<CheckpointId> unfinished_base_;
 };

@@ -65,7 +65,9 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       start_(start),
       period_steps_(period_steps_of(options)),
       spill_spikes_(spill_spikes_of(context.communicator.size())),
-      cadence_({scheduler_.now(), start.step}, usual_state_bytes(simulation, start.log.has_value())),
+      cadence_(
+          {scheduler_.now(), start.step}, usual_state_bytes(simulation, start.log.has_value()),
+          start.log && bounds_recovery(options.checkpoints) ? FormChoice::longest_period : Cadence::longest),
       step_(start.step),
       cut_step_(start.step),
       checkpoint_step_(start.saved),
@@ -103,7 +105,9 @@ Ballot IntervalLoop::simulate_interval() {
     return is_due || (tally.any & vote_stop) != 0 ||
            (when == When::automatic && (tally.any & vote_not_yet) == 0);
   });
+  const TimePoint began = forms_ ? scheduler_.now() : TimePoint();
   const Ballot tally = simulation_.advance(interval, ballot, record_);
+  if (forms_) forms_->on_simulated(scheduler_.now() - began);
   if (const std::uint32_t cast = ballot.any | roll_call_of(context_.communicator); (tally.any & cast) != cast)
     throw UsageError("advance() must pass its ballot to the exchange, and return the tally");
   interval.last = std::min(interval.last, last_step());
@@ -185,7 +189,7 @@ Ballot IntervalLoop::cast_ballot() {
     // A save that hangs must not put the next off for good: only a wait for it meets the timeouts.
     const TimePoint now = scheduler_.now();
     const Duration patience =
-        std::min(Cadence::longest, context_.communicator.impl().member.options().progress_timeout);
+        std::min(cadence_.longest_period(), context_.communicator.impl().member.options().progress_timeout);
     const bool still_saving = so_far_.result.last_saved_step < checkpoint_step_;
     if ((still_saving && now - checkpoint_time_ < patience) || !cadence_.due(now)) ballot.any |= vote_not_yet;
   }
@@ -205,7 +209,7 @@ void IntervalLoop::checkpoint() {
   const Step earlier_base = forms_ ? forms_->base().value_or(CheckpointId()).step : 0;
   add_state(job);
   const bool has_two_bases = earlier_base > 0 && job.base && job.base->step != earlier_base;
-  const bool is_anchor = log_ && form_ == Form::whole;  // which the final checkpoint may need
+  const bool is_anchor = log_ && log_->anchor() == step_;  // which the final checkpoint may need
   job.yields_to_end = options_.checkpoints.when == When::automatic && !is_anchor;
   cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
   saver_->submit(std::move(job));
@@ -216,7 +220,7 @@ void IntervalLoop::checkpoint() {
 
 void IntervalLoop::write_base() {
   const TimePoint began = scheduler_.now();
-  std::unique_ptr<PartWriter> part = begin_part(context_, step_, {}, StateKind::base);
+  std::unique_ptr<PartWriter> part = begin_part(context_, step_, {}, {}, StateKind::base);
   simulation_.save(*part);
   saver_->submit_base(step_, std::move(part));
   const Duration held = scheduler_.now() - began;
@@ -294,11 +298,12 @@ void IntervalLoop::add_state(SaveJob& job) {
   if (form_ == Form::whole) {
     job.part = begin_part(context_, step_);
     simulation_.save(*job.part);
-    if (log_) log_.emplace(context_.placement, context_.rank(), step_);
   } else {
-    job.part = begin_part(context_, step_, log_->anchor());
-    log_->save(*simulation_.replayer(), *job.part);
+    job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
+    log_->save(*simulation_.replayer(), forms_->chain().own, *job.part);
   }
+  if (log_ && (form_ == Form::whole || job.part->chain().own != 0))
+    log_.emplace(context_.placement, context_.rank(), step_);
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
   job.totals = simulation_.totals();
@@ -311,12 +316,32 @@ void IntervalLoop::report_saved() {
   result.last_saved_step = saved;
   result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - so_far_.unsaved_since);
   so_far_.unsaved_since = checkpoint_time_;
-  const Duration cost = cadence_.on_saved({scheduler_.now(), step_});
-  if (forms_ && form_ == Form::whole) {
-    forms_->on_whole(cost, scheduler_.now() - checkpoint_time_);
-    cadence_.expect_cheap();  // If this one was dear, the next is brief.
-  }
+  count_cost();
   observer_.on_saved(saved);
+}
+
+/// Of the checkpoint that has just been saved. The cost is split by bytes.
+void IntervalLoop::count_cost() {
+  const auto replayable = static_cast<double>(forms_ ? forms_->chosen_bytes() : 0);
+  const double share =
+      replayable > 0 ? replayable / (replayable + static_cast<double>(usual_state_bytes(simulation_, true)))
+                     : 0;
+  const TimePoint now = scheduler_.now();
+  const Duration cost = cadence_.on_saved({now, step_}, 1 - share);
+  so_far_.result.saving_cost += cost;
+  if (!forms_) return;
+  forms_->on_saved(std::chrono::duration_cast<Duration>(cost * share));
+
+  const Duration age = now - so_far_.first_interval.value();
+  if (age < FormChoice::cycle || !bounds_recovery(options_.checkpoints)) return;
+  const double percent = 100.0 * so_far_.result.saving_cost / age;
+  if (percent <= std::max<double>(Cadence::budget_percent, 2 * so_far_.told_percent)) return;
+  so_far_.told_percent = percent;
+  if (!is_first_on_machine(context_.communicator)) return;
+  observer_.on_notice(fmt::format(
+      "saving takes about {:.1f}% of the time, to keep a recovery within two minutes; faster disks "
+      "or more machines would lower that",
+      percent));
 }
 
 }  // namespace spikemux::checkpoint

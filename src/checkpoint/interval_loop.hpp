@@ -13,6 +13,7 @@ struct RunSoFar {
   std::optional<TimePoint> first_interval;
   TimePoint unsaved_since;  ///< When the state of the last saved checkpoint was taken.
   bool stop_requested = false;
+  double told_percent = 0;  ///< The cost of saving, as the user has last heard it.
 };
 
 class IntervalLoop {
@@ -46,6 +47,7 @@ class IntervalLoop {
   void add_state(SaveJob& job);
   void write_base();
   void report_saved();
+  void count_cost();
 
   const Context& context_;
   Simulation& simulation_;

@@ -30,11 +30,12 @@ void read_item(const SealedFile& file, const ItemEntry& entry, Bytes& item) {
 }
 
 PartWriter::PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank,
-                       std::optional<Step> anchor)
+                       std::optional<Step> anchor, Chain chain)
     : output_(disk, path),
       placement_(std::move(placement)),
       rank_(rank),
       anchor_(anchor),
+      chain_(std::move(chain)),
       index_(placement_.count_on(rank), {.id = no_source}) {}
 
 void PartWriter::add(SourceId id, ByteView item) {
@@ -104,7 +105,7 @@ void PartWriter::seal(const PartHeader& header, const StoredRun& run, const Coun
   write_index(std::move(index_), output);
   output.array(tail);
   if (anchor_) output.put(*anchor_);
-  checkpoint::seal(output_.file(), FileKind::part, end_, encode_description(description, run));
+  checkpoint::seal(output_.file(), FileKind::part, end_, encode_description(description, run, chain_));
 }
 
 PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKind::part) {
@@ -119,6 +120,8 @@ PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKin
     tail_ = input.array<std::byte>();
     if (!input.empty()) anchor_ = input.get<Step>();
     if (anchor_ && *anchor_ >= header_.checkpoint.step) throw FormatError("its log begins too late");
+    chain_ = description.chain;
+    chain_.check(anchor_);
   });
 }
 

@@ -28,13 +28,15 @@ void read_item(const SealedFile& file, const ItemEntry& entry, Bytes& item);
 class PartWriter final : public ItemWriter {
  public:
   /// With an `anchor`, the items are brief, and log the spikes after that step.
-  PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank, std::optional<Step> anchor = {});
+  PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank, std::optional<Step> anchor = {},
+             Chain chain = {});
 
   void add(SourceId id, ByteView item) override;
   /// After the last add(). `tail` holds blocks of spikes.
   void seal(const PartHeader& header, const StoredRun& run, const Counts& counts, ByteView tail);
 
   std::optional<Step> anchor() const { return anchor_; }
+  const Chain& chain() const { return chain_; }
   NewFile& output() { return output_; }
 
  private:
@@ -53,6 +55,7 @@ class PartWriter final : public ItemWriter {
   Placement placement_;
   Rank rank_;
   std::optional<Step> anchor_;
+  Chain chain_;
   std::vector<ItemEntry> index_;
   std::atomic<std::uint64_t> end_ = body_offset;
   std::array<ItemBatch, 64> batches_;
@@ -70,6 +73,7 @@ class PartReader final : public ItemReader {
   const Bytes& tail() const { return tail_; }
   /// Only of a brief part.
   std::optional<Step> anchor() const { return anchor_; }
+  const Chain& chain() const { return chain_; }
   const SealedFile& file() const { return file_; }
 
   void read(SourceId id, Bytes& item) override;
@@ -100,6 +104,7 @@ class PartReader final : public ItemReader {
   Counts counts_;
   std::vector<ItemEntry> index_;  // by ascending id
   Bytes tail_;
+  Chain chain_;
   std::optional<Step> anchor_;
 };
 

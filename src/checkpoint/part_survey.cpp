@@ -17,6 +17,7 @@ struct PartFile {
   Path path = {};
   PartHeader header = {};
   std::optional<Step> anchor = {};
+  Chain chain = {};
 };
 
 /// What all disks together hold of one part.
@@ -28,6 +29,7 @@ struct Holding {
   std::uint32_t own_files = 0;
   Step tail_after = 0;
   Step first_logged = 0;  ///< 0 for a whole part.
+  std::uint32_t links = 0;
 
   void merge(const Holding& other) {
     supplier = std::min(supplier, other.supplier);
@@ -36,6 +38,7 @@ struct Holding {
     own_files += other.own_files;
     tail_after = std::max(tail_after, other.tail_after);
     first_logged = std::max(first_logged, other.first_logged);
+    links = std::max(links, other.links);
   }
 };
 
@@ -85,6 +88,7 @@ bool read_header(const Context& context, const CheckpointId& id, PartFile& file)
   const PartReader part(context.disk, file.path);
   file.header = part.header();
   file.anchor = part.anchor();
+  file.chain = part.chain();
   if (file.header.checkpoint != id || file.header.part != file.part) {
     throw Damage(file.path, "it holds another part than its name says");
   }
@@ -127,7 +131,8 @@ Holding holding_of(const Context& context, const PartFile& file) {
           .last_site = file.folder.of_origin ? 0 : context.site(),
           .own_files = file.folder.of_origin ? 0U : 1U,
           .tail_after = file.header.tail_after,
-          .first_logged = file.anchor ? *file.anchor + 1 : 0};
+          .first_logged = file.anchor ? *file.anchor + 1 : 0,
+          .links = static_cast<std::uint32_t>(file.chain.links.size())};
 }
 
 PartSurvey tally(const Context& context, const CheckpointId& id, const std::vector<PartFile>& files) {
@@ -149,12 +154,19 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     survey.at_hand = survey.at_hand && holding.supplier == 0;
     survey.is_safe = survey.is_safe && safe;
     survey.is_doubled = survey.is_doubled && holding.own_files > 1;
+    if (!safe || holding.own_files < 2)
+      survey.lone.push_back({part, holding.supplier == 0 ? part : holding.supplier - 1});
+  }
+  if (std::ranges::max(holdings, {}, &Holding::links).links > 0) {
+    survey.chain = Chain::from_bytes(
+        any_of_all(context.communicator, files.empty() ? Bytes() : files[0].chain.to_bytes()));
   }
   survey.in_place = survey.at_hand && survey.is_safe;
   for (const PartFile& file : files) {
     std::uint32_t& supplier = holdings[file.part].supplier;
     if (supplier != holding_of(context, file).supplier) continue;
     survey.supplied.push_back(file.path);
+    if (supplier == 0) survey.own = file.path;
     supplier = Holding::none;  // this process may have several files of the part
   }
   return survey;
@@ -192,13 +204,15 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
   return tally(context, id, files);
 }
 
-Interval anchor_steps_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
+Ancestry ancestry_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
   std::vector<PartFile> files = files_to_examine(context, folders, id, StateKind::checkpoint);
   RunObserver unheard;
   keep_passing(files, unheard, [&](PartFile& file) { return read_header(context, id, file); });
   const PartSurvey survey = tally(context, id, files);
-  if (survey.missing.size() == id.parts) return {0, id.step - 1};
-  return survey.anchor ? Interval{*survey.anchor, *survey.anchor} : Interval{id.step + 1, id.step};
+  if (survey.missing.size() == id.parts) return {{0, id.step - 1}};
+  if (!survey.anchor) return {{id.step + 1, id.step}};
+  return {{survey.chain.empty() ? *survey.anchor : survey.chain.links[0].id.step, *survey.anchor},
+          survey.chain};
 }
 
 }  // namespace spikemux::checkpoint

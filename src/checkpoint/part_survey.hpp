@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "checkpoint/chain.hpp"
 #include "checkpoint/search_path.hpp"
 #include "spikemux/run.hpp"
 
@@ -12,10 +13,16 @@ namespace spikemux::checkpoint {
 std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders,
                                            StateKind kind = StateKind::checkpoint);
 
-/// Equal on all processes, but for `supplied`.
+/// One that is on only one of several sites, or in only one file on a single site.
+struct LonePart {
+  Rank part = 0;
+  Rank supplier = 0;
+};
+
+/// Equal on all processes, but for the paths.
 struct PartSurvey {
   std::vector<Rank>
-      missing;  ///< The parts that no disk holds intact. If there are any, only `anchor` counts.
+      missing;  ///< The parts that no disk holds intact. If there are any, only `anchor` and `chain` count.
   Step needs_record_through = 0;
   std::optional<Step> anchor;  ///< If the checkpoint is brief.
   bool at_hand = false;        ///< Every process has its own part.
@@ -23,6 +30,9 @@ struct PartSurvey {
   bool in_place = false;       ///< Both.
   bool is_doubled = false;     ///< They have two files of every part.
   std::vector<Path> supplied;  ///< Over all processes, one file for each part.
+  std::optional<Path> own;     ///< That of them which has just this process's sources, if any has.
+  Chain chain;
+  std::vector<LonePart> lone;
 };
 
 /// Collective. Reads every file of the checkpoint but the `distrusted`, and changes nothing.
@@ -30,8 +40,13 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
                         const std::set<Path>& distrusted, RunObserver& observer,
                         StateKind kind = StateKind::checkpoint);
 
-/// Collective. The steps of which a checkpoint's anchor may be, as far as the descriptions that are left
-/// tell. Empty for a whole one.
-Interval anchor_steps_of(const Context& context, const SearchPath& folders, const CheckpointId& id);
+/// What a checkpoint builds on, as far as the descriptions that are left tell.
+struct Ancestry {
+  Interval steps;  ///< Of which its anchor or its links may be. Empty for a whole one.
+  Chain chain = {};
+};
+
+/// Collective.
+Ancestry ancestry_of(const Context& context, const SearchPath& folders, const CheckpointId& id);
 
 }  // namespace spikemux::checkpoint

@@ -6,6 +6,7 @@
 
 #include "checkpoint/anchor_copy.hpp"
 #include "checkpoint/bridges.hpp"
+#include "checkpoint/chain_mending.hpp"
 #include "checkpoint/checkpoint_search.hpp"
 #include "checkpoint/clean_up.hpp"
 #include "checkpoint/collect.hpp"
@@ -146,8 +147,10 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
   }
   if (!parts.in_place) saved.id = rewrite_checkpoint(context, choice.step(), parts);
   saved.is_brief = parts.anchor.has_value();
+  saved.chain = parts.chain;
   saved.anchor = choice.replay.anchor;
-  if (saved.anchor && !choice.replay.has_doubled_anchor) keep_anchor_twice(context, *saved.anchor);
+  if (saved.anchor && !choice.replay.has_doubled_anchor)
+    keep_anchor_twice(context, *saved.anchor, context.rank());
   if (choice.replay.kind == StateKind::base) saved.base = choice.replay.id;
 }
 
@@ -169,7 +172,8 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
   start.counts = part.counts();
   if (!part.anchor()) return simulation.load(id.step, part);
   Replayer& host = replayer_of(simulation);
-  time_replay(context, choice, start, [&] { start.log = replay_log(context, host, part, choice.replay); });
+  time_replay(context, choice, start,
+              [&] { start.log = replay_log(context, host, part, part.chain(), choice.replay); });
   WithoutTrains items(part);
   host.load_brief(id.step, items);
 }
@@ -215,8 +219,12 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =
       choice.id && choice.step() == context.origin_step() ? start.checkpoint.value().id : first.id;
-  if (needs_state && start.checkpoint) {
-    load(context, simulation, choice, start);
+  if (start.checkpoint) {
+    const Chain& chain = start.checkpoint->chain;
+    mend_chain(context, chain, std::span(choice.replay.links).first(chain.links.size()),
+               [&, &chosen = choice] {
+                 if (needs_state) load(context, simulation, chosen, start);
+               });
   } else if (needs_state) {
     simulation.reset();
   }

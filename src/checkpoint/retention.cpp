@@ -19,7 +19,9 @@ bool may_serve_a_later_one(const CheckpointId& id, StateKind kind, Step saved, c
 
 bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckpoint& newest,
                const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
-  const auto needs = [&](const SavedCheckpoint& saved) { return id == saved.id || id == saved.anchor; };
+  const auto needs = [&](const SavedCheckpoint& saved) {
+    return id == saved.id || id == saved.anchor || saved.chain.contains(id);
+  };
   const bool is_first = reserve.first ? id == reserve.first : id.step == context.origin_step();
   return id.step > newest.id.step || is_first || needs(newest) || (older && needs(*older)) ||
          may_serve_a_later_one(id, StateKind::checkpoint, newest.id.step, reserve);

@@ -1,6 +1,7 @@
 // Which checkpoints and bases stay on the disks while an epoch goes on.
 #pragma once
 
+#include "checkpoint/chain.hpp"
 #include "checkpoint/context.hpp"
 
 namespace spikemux::checkpoint {
@@ -9,15 +10,16 @@ namespace spikemux::checkpoint {
 struct SavedCheckpoint {
   CheckpointId id;
   bool is_brief = false;
-  std::optional<CheckpointId> anchor = {};  ///< Unless it is whole, or builds on step 0.
+  std::optional<CheckpointId> anchor = {};  ///< Unless it is whole, builds on step 0, or has a chain.
   std::optional<CheckpointId> base = {};    ///< The newest that all processes have stored.
+  Chain chain = {};
 };
 
 /// A checkpoint that a recovery has not loaded. The user may yet bring back files that it lacks, so it is not
 /// known which of the checkpoints of its anchor's step, or which base, it will need.
 struct OtherCheckpoint {
   CheckpointId id;
-  Interval anchor_steps;  ///< See anchor_steps_of().
+  Interval anchor_steps;  ///< See Ancestry.
 };
 
 /// What stays beside the two newest checkpoints and what they build on.
@@ -28,8 +30,8 @@ struct Reserve {
   std::vector<OtherCheckpoint> later = {};
 };
 
-/// Removes what earlier epochs left, but for `newest` and its base, `older`, their anchors, the `reserve`,
-/// and all later checkpoints.
+/// Removes what earlier epochs left, but for `newest` and its base, `older`, what they build on, the
+/// `reserve`, and all later checkpoints.
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
 
@@ -38,7 +40,7 @@ void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
 void remove_before(const Context& context, const SavedCheckpoint& newest,
                    const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
 
-/// Keeps the two newest checkpoints, their anchors, and one base.
+/// Keeps the two newest checkpoints, what they build on, and one base.
 class Retention {
  public:
   Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve);

@@ -40,7 +40,7 @@ class Supply {
 };
 
 /// Adds this process's own items to `part`, and gives a round's worth of the others'.
-std::vector<Parcel> next_parcels(const Context& context, Supply& supply, PartWriter& part) {
+std::vector<Parcel> next_parcels(const Context& context, Supply& supply, ItemWriter& part) {
   std::map<Rank, Bytes> by_owner;
   for (std::size_t bytes = 0; bytes < round_bytes && supply.has_more();) {
     const auto [id, item] = supply.next();
@@ -62,7 +62,7 @@ std::vector<Parcel> next_parcels(const Context& context, Supply& supply, PartWri
 
 }  // namespace
 
-Counts gather_own_items(const Context& context, std::span<const Path> supplied, PartWriter& part) {
+Counts gather_own_items(const Context& context, std::span<const Path> supplied, ItemWriter& part) {
   Communicator& communicator = context.communicator;
   Supply supply(context, supplied);
   while (holds_anywhere(communicator, Channel::main, supply.has_more())) {
@@ -77,7 +77,7 @@ Counts gather_own_items(const Context& context, std::span<const Path> supplied, 
 }
 
 CheckpointId rewrite_checkpoint(const Context& context, Step step, const PartSurvey& parts) {
-  std::unique_ptr<PartWriter> part = begin_part(context, step, parts.anchor);
+  std::unique_ptr<PartWriter> part = begin_part(context, step, parts.anchor, parts.chain);
   const Counts counts = gather_own_items(context, parts.supplied, *part);
   return store_part(context, std::move(part), {step, step}, {}, counts).value();
 }

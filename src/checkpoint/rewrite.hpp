@@ -8,7 +8,7 @@ namespace spikemux::checkpoint {
 
 /// Collective. `supplied` holds one file for each part, over all processes. Adds this process's items to
 /// `part`, and returns the counts of the files that it supplied.
-Counts gather_own_items(const Context& context, std::span<const Path> supplied, PartWriter& part);
+Counts gather_own_items(const Context& context, std::span<const Path> supplied, ItemWriter& part);
 
 /// Collective. The keepers must hold the record up to `step`. Returns when this process has stored its new
 /// part.

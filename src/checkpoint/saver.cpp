@@ -225,6 +225,7 @@ void Saver::commit_jobs() {
 void Saver::commit(Commit commit) {
   SaveJob& job = commit.job;
   const bool is_brief = job.part && job.part->anchor();
+  const Chain chain = job.part ? job.part->chain() : Chain();
   std::optional<CheckpointId> anchor;
   std::optional<CheckpointId> stored;
   if (job.part) {
@@ -240,10 +241,12 @@ void Saver::commit(Commit commit) {
     if (!stored) return settle(job.step);
     const auto file = context_.disk.open(context_.folder_of(*stored) / PartName{context_.rank()}.name());
     part_bytes_ = file ? file->size() : 0;
-    // Only now is the whole checkpoint before this one known to be an anchor.
-    const std::optional<SavedCheckpoint>& before = retention_.newest();
-    if (is_brief && before) anchor = before->is_brief ? before->anchor : before->id;
-    if (anchor && !before.value().is_brief) keep_anchor_twice(context_, *anchor);
+    // Only now is the checkpoint before this one known to be an anchor.
+    if (const std::optional<SavedCheckpoint>& before = retention_.newest(); is_brief && before) {
+      if (chain.empty()) anchor = before->is_brief ? before->anchor : before->id;
+      if (anchor == before->id || chain.contains(before->id))
+        keep_anchor_twice(context_, before->id, context_.rank());
+    }
   }
 
   Mark mark{.epoch = context_.epoch,
@@ -270,7 +273,7 @@ void Saver::commit(Commit commit) {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;
   });
-  if (stored) retention_.keep({*stored, is_brief, anchor, job.base});
+  if (stored) retention_.keep({*stored, is_brief, anchor, job.base, chain});
   if (job.ends_run) return remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
   settle(job.step);
 }

@@ -78,7 +78,7 @@ void SpikeLog::add(std::span<const Spike> spikes) {
   }
 }
 
-void SpikeLog::save(Replayer& host, ItemWriter& stored) const {
+void SpikeLog::save(Replayer& host, Slices slices, ItemWriter& stored) const {
   struct WithTrains final : ItemWriter {
     WithTrains(const SpikeLog& spikes, ItemWriter& output) : log(spikes), stored(output) {}
 
@@ -96,7 +96,7 @@ void SpikeLog::save(Replayer& host, ItemWriter& stored) const {
     const SpikeLog& log;
     ItemWriter& stored;
   } items(*this, stored);
-  host.save_brief(items);
+  slices == 0 ? host.save_brief(items) : host.save_slices(slices, items);
 }
 
 void WithoutTrains::read(SourceId id, Bytes& item) {

@@ -24,7 +24,7 @@ class SpikeLog {
 
   void add(std::span<const Spike> spikes);
   /// Has the host save its brief items, and passes them on with their trains.
-  void save(Replayer& host, ItemWriter& stored) const;
+  void save(Replayer& host, Slices slices, ItemWriter& stored) const;
 
  private:
   struct Train {

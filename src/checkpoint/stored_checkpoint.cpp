@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <deque>
 #include <utility>
 
 #include "checkpoint/mark.hpp"
@@ -26,18 +27,21 @@ struct RunFiles {
 };
 
 /// A run that goes on removes the checkpoint, so only open parts stay readable. Those of a brief one and of
-/// its base together leave the caller some descriptors.
-std::uint64_t most_open_parts() {
+/// what it builds on together leave the caller some descriptors.
+std::uint64_t most_open_parts(const Chain& chain) {
   constexpr rlim_t spare = 64;
   rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? (std::max(limit.rlim_cur, spare) - spare) / 2 : 0;
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0
+             ? (std::max(limit.rlim_cur, spare) - spare) / (1 + std::max<std::size_t>(1, chain.links.size()))
+             : 0;
 }
 
 /// The items of all parts of one checkpoint.
 class AllItems final : public ItemReader {
  public:
-  AllItems(Disk& disk, const RunFiles& run, const CheckpointId& id, StateKind kind)
-      : disk_(disk), model_(run.model), parts_(id.parts) {
+  AllItems(Disk& disk, const RunFiles& run, const CheckpointId& id, StateKind kind,
+           std::optional<std::uint64_t> most_open = {})
+      : disk_(disk), model_(run.model), most_open_(most_open), parts_(id.parts) {
     const Path folder = states_in(run.folder, kind) / id.name();
     // By number, up to the first that is missing. A run that goes on may remove them while they are listed.
     for (Rank number = 0; number < id.parts; ++number) {
@@ -49,6 +53,7 @@ class AllItems final : public ItemReader {
   }
 
   std::optional<Step> anchor() const { return anchor_; }
+  const Chain& chain() const { return chain_; }
   std::uint64_t sources() const { return items_.size(); }
   bool has_all_parts() const {
     return std::none_of(parts_.begin(), parts_.end(),
@@ -100,6 +105,8 @@ class AllItems final : public ItemReader {
       const PartHeader& header = reader.header();
       if (header.checkpoint != id || header.part != number || header.model != model_) return;
       if (part.files.empty()) {
+        chain_ = reader.chain();
+        if (!most_open_) most_open_ = most_open_parts(chain_);
         if (number < most_open_) part.open.emplace(disk_, path, FileKind::part);
         for (const ItemEntry& entry : reader.index()) items_.push_back({entry, number});
         anchor_ = reader.anchor();
@@ -111,7 +118,8 @@ class AllItems final : public ItemReader {
 
   Disk& disk_;
   Digest model_;
-  std::uint64_t most_open_ = most_open_parts();
+  std::optional<std::uint64_t> most_open_;
+  Chain chain_;
   std::optional<Step> anchor_;
   std::vector<PartFiles> parts_;
   std::vector<LocatedItem> items_;
@@ -127,47 +135,77 @@ std::vector<CheckpointId> candidates(Disk& disk, const Path& folder, Interval st
 
 /// A brief checkpoint, with what its replay needs.
 struct BriefCheckpoint {
-  BriefCheckpoint(std::unique_ptr<AllItems> all, Step step) : stored(std::move(all)) {
-    past.step = step;
-    past.next_spikes = [this] { return next_spikes(); };
-  }
+  struct Stage {
+    Past past;
+    std::optional<SpikeTrains> trains = {};
+  };
 
   /// The newest base, or else the anchor. False if neither has all its parts.
   bool find_base(Disk& disk, const RunFiles& run) {
     const Step anchor = stored->anchor().value();
     for (const auto& [kind, last] :
-         {std::pair(StateKind::base, past.step), std::pair(StateKind::checkpoint, anchor)}) {
+         {std::pair(StateKind::base, step), std::pair(StateKind::checkpoint, anchor)}) {
       for (const CheckpointId& id : candidates(disk, run.folder, {anchor, last}, kind)) {
-        AllItems& items = base.emplace(disk, run, id, kind);
+        earlier.clear();
+        AllItems& items = earlier.emplace_back(disk, run, id, kind);
         if (!items.has_all_parts() || items.anchor()) continue;
         // A base has no second copy to turn to, so damage must show before it is relied on.
         if (kind == StateKind::base && !items.is_intact()) continue;
-        past.base = &items;
-        past.base_step = id.step;
+        add_first_stage({step, id.step, &items, {}}, *stored);
         return true;
       }
     }
+    add_first_stage({step, 0, nullptr, {}}, *stored);
     return anchor == 0;
   }
 
-  const SpikeTrains* next_spikes() {
-    if (trains || past.base_step == past.step) return nullptr;
-    const Interval steps = {past.base_step + 1, past.step};
+  /// False if a link lacks a part.
+  bool find_links(Disk& disk, const RunFiles& run) {
+    const Chain& chain = stored->chain();
+    // The oldest first, since a run that goes on removes that first.
+    for (const Link& link : chain.links) {
+      if (link.id.step > 0 &&
+          !earlier.emplace_front(disk, run, link.id, StateKind::checkpoint, most_open_parts(chain))
+               .has_all_parts())
+        return false;
+    }
+    if (chain.own != 0) add_first_stage(chain.own_stage(step, sliced.emplace_back(*stored)), *stored);
+    for (std::size_t age = 0; age < chain.links.size(); ++age) {
+      Past past = chain.stage(chain.links.size() - 1 - age, step);
+      if (age < earlier.size()) {
+        past.base = &earlier[age];
+        if (earlier[age].anchor()) past.base = &sliced.emplace_back(earlier[age]);
+      }
+      add_first_stage(std::move(past), age == 0 ? *stored : earlier[age - 1]);
+    }
+    return true;
+  }
+
+  void add_first_stage(Past past, AllItems& logged) {
+    if (!stages.empty()) past.next = &stages.front().past;
+    Stage& stage = stages.emplace_front(Stage{std::move(past)});
+    stage.past.next_spikes = [&stage, &logged] { return next_spikes(stage, logged); };
+  }
+
+  static const SpikeTrains* next_spikes(Stage& stage, AllItems& logged) {
+    if (stage.trains || stage.past.base_step == stage.past.step) return nullptr;
+    const Interval steps = {stage.past.base_step + 1, stage.past.step};
     Bytes list;
     Bytes item;
     Bytes scratch;
-    for (SourceId id = 0; id < stored->sources(); ++id) {
-      stored->read(id, item);
-      TrainCursor(ByteReader(item).view(), stored->anchor().value()).copy(steps, list, scratch);
+    for (SourceId id = 0; id < logged.sources(); ++id) {
+      logged.read(id, item);
+      TrainCursor(ByteReader(item).view(), logged.anchor().value()).copy(steps, list, scratch);
     }
-    trains.emplace(steps, stored->sources()).add(std::move(list), std::identity());
-    return &*trains;
+    stage.trains.emplace(steps, logged.sources()).add(std::move(list), std::identity());
+    return &*stage.trains;
   }
 
   std::unique_ptr<AllItems> stored;
-  std::optional<AllItems> base;
-  std::optional<SpikeTrains> trains;
-  Past past;
+  Step step = 0;
+  std::deque<AllItems> earlier;  // newest first
+  std::deque<WithoutTrains> sliced;
+  std::deque<Stage> stages;
 };
 
 class BriefItems final : public ItemReader {
@@ -183,9 +221,13 @@ std::optional<StoredCheckpoint> try_to_open(Disk& disk, const RunFiles& run, con
   auto items = std::make_unique<AllItems>(disk, run, id, StateKind::checkpoint);
   if (!items->has_all_parts()) return std::nullopt;
   if (!items->anchor()) return StoredCheckpoint{id.step, run.model, std::move(items)};
-  const auto brief = std::make_shared<BriefCheckpoint>(std::move(items), id.step);
-  if (!brief->find_base(disk, run)) return std::nullopt;
-  return StoredCheckpoint{id.step, run.model, std::make_unique<BriefItems>(brief), {brief, &brief->past}};
+  const auto brief = std::make_shared<BriefCheckpoint>();
+  brief->stored = std::move(items);
+  brief->step = id.step;
+  if (!(brief->stored->chain().empty() ? brief->find_base(disk, run) : brief->find_links(disk, run)))
+    return std::nullopt;
+  return StoredCheckpoint{
+      id.step, run.model, std::make_unique<BriefItems>(brief), {brief, &brief->stages.front().past}};
 }
 
 [[noreturn]] void refuse_as_unsaved(Disk& disk, const Path& folder) {

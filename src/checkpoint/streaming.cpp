@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "checkpoint/sealed_file.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -68,6 +70,23 @@ class Flows {
 };
 
 }  // namespace
+
+std::function<void(Bytes&)> chunks_of(File& file) {
+  return [&file, size = file.size(), offset = std::uint64_t{0}](Bytes& chunk) mutable {
+    chunk.resize(std::min<std::uint64_t>(stream_chunk_bytes, size - offset));
+    if (!chunk.empty() && file.read(offset, chunk) != chunk.size()) {
+      throw DiskError("a checkpoint's file shrank while it was being copied");
+    }
+    offset += chunk.size();
+  };
+}
+
+Inflow inflow_to(File& file, Rank from) {
+  return {from, [&file, offset = std::uint64_t{0}](ByteView chunk) mutable {
+            write_and_sync_early(file, offset, chunk);
+            offset += chunk.size();
+          }};
+}
 
 // In turn n a process sends chunk n, takes those of half a window ago, and awaits the receipt for its own of
 // a whole window ago. So it waits only for what its peers sent half a window earlier. Awaiting a receipt

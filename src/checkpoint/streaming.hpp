@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "spikemux/communicator.hpp"
+#include "spikemux/disk.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -24,6 +25,10 @@ struct Inflow {
   Rank from = 0;
   std::function<void(ByteView)> take_chunk;
 };
+
+/// For an Outflow of a whole file.
+std::function<void(Bytes&)> chunks_of(File& file);
+Inflow inflow_to(File& file, Rank from);
 
 /// Sends and receives at the same time, so that the flows may form a ring. All of a ring need one window.
 void stream(Communicator& communicator, Channel channel, std::optional<Outflow> out, std::vector<Inflow> in);

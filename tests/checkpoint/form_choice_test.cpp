@@ -19,7 +19,10 @@ struct SizedHost final : Replayer {
   void load_brief(Step /*step*/, ItemReader& /*items*/) override { FAIL(); }
   void make_whole(ItemReader& /*brief*/, ItemWriter& /*whole*/) override { FAIL(); }
 
+  bool has_slices() const override { return is_sliced; }
+
   std::uint64_t bytes = 0;
+  bool is_sliced = false;
 };
 
 /// One process, which takes itself for one of two sites.
@@ -27,14 +30,27 @@ class Forms : public testing::Test {
  protected:
   Forms() { communicator.join(); }
 
-  void begin(std::uint64_t megabytes, Duration replay = {}) {
+  void begin(std::uint64_t megabytes) {
     host.bytes = megabytes * 1'000'000;
-    choice.emplace(context, policy, host, checkpoint::StartingPoint{.replay = replay});
+    choice.emplace(context, policy, host, checkpoint::StartingPoint{.step = step});
   }
 
   FormChoice::Form after(Duration time, bool ends_run = false, bool is_storing_base = false) {
-    scheduler.skip(time);
-    return choice->choose(++step, log, ends_run, is_storing_base);
+    choice->on_simulated(time);
+    const FormChoice::Form form = choice->choose(step += time / 1s, log, ends_run, is_storing_base);
+    if (choice->chosen_bytes() > 0) log = checkpoint::SpikeLog(context.placement, 0, step);
+    return form;
+  }
+
+  /// A step takes a second.
+  double mean_age_s() const {
+    const checkpoint::Chain& chain = choice->chain();
+    double sum = 0;
+    for (std::size_t nth = 0; nth < chain.links.size(); ++nth) {
+      const Past stage = chain.stage(nth, step);
+      sum += std::popcount(stage.needed) * (stage.step - stage.base_step);
+    }
+    return sum / slice_count;
   }
 
   LocalNetwork network{make_machines(1)};
@@ -57,46 +73,84 @@ TEST_F(Forms, AreWholeWhileThatIsCheap) {
   begin(100);
   EXPECT_TRUE(checkpoint::needs_log(context, policy, &host));
   EXPECT_EQ(after(9s), whole);
-  choice->on_whole(2s, 3s);
+  choice->on_saved(2s);
+  EXPECT_EQ(after(9s), whole);
+  choice->on_saved(2s);
   EXPECT_EQ(after(9s), brief);
 }
 
-TEST_F(Forms, AreWholeNowAndThenUnlessCopyingIsSlow) {
-  begin(900);
-  EXPECT_EQ(after(50s), brief);
-  EXPECT_EQ(after(50s), whole);
-  choice->on_whole(4s, 30s);
-  EXPECT_EQ(after(150s), brief);
-  EXPECT_EQ(after(60s), brief_and_base);
+TEST_F(Forms, WithoutSlicesAreWholeEveryMinuteWhateverThatCosts) {
+  begin(9000);
+  for (int turn = 0; turn < 3; ++turn) {
+    EXPECT_EQ(after(50s), brief);
+    EXPECT_EQ(after(9s), whole);
+    choice->on_saved(30s);
+  }
+}
+
+TEST_F(Forms, KeepTheReplayAndTheRoomBoundedForADay) {
+  host.is_sliced = true;
+  begin(8700);
+  for (std::uint64_t turn = 0; step < 86'400; ++turn) {
+    ASSERT_EQ(after(std::chrono::seconds(turn < 100 ? 9 : 1 + mix(turn) % 18)), brief);
+    choice->on_saved(3s);
+    const checkpoint::Chain& chain = choice->chain();
+    int stored = std::popcount(chain.own);
+    for (const checkpoint::Link& link : chain.links)
+      stored += link.id.step > 0 ? std::popcount(link.slices) : 0;
+    ASSERT_LE(stored, slice_count + 12);
+    ASSERT_LE(chain.links.size(), 16U);
+    ASSERT_LE(choice->chosen_bytes(), host.bytes / 5);
+    ASSERT_LE(mean_age_s(), 65);
+  }
+}
+
+TEST_F(Forms, TakeMoreSlicesWhereThoseAreCheap) {
+  host.is_sliced = true;
+  begin(180);
+  for (int turn = 0; turn < 3; ++turn) EXPECT_EQ(after(9s), brief);
+  EXPECT_EQ(mean_age_s(), 4.5);
+}
+
+TEST_F(Forms, CatchUpOnALongLogWithoutAWholeCheckpointThoughEachRunIsShort) {
+  host.is_sliced = true;
+  step = 5000;
+  begin(8700);
+  EXPECT_EQ(after(1s, true), brief);
+  EXPECT_EQ(std::popcount(choice->chain().own), 12);
 }
 
 TEST_F(Forms, CountABaseOnlyOnceItIsStored) {
-  begin(7000, 60s);
+  policy.base_period = 9;
+  begin(7000);
   EXPECT_EQ(after(9s), brief_and_base);
-  EXPECT_EQ(after(1h, false, true), brief);
+  EXPECT_EQ(after(20s, false, true), brief);
   EXPECT_EQ(choice->base(), std::nullopt);
   EXPECT_EQ(after(9s, true), brief);
-  EXPECT_EQ(choice->base(), context.id_at(1));
+  EXPECT_EQ(choice->base(), context.id_at(9));
 }
 
 // Retention removes a base once a later checkpoint names another one, or none.
 TEST_F(Forms, NameABaseOnceAlsoIfOnlyWholeCheckpointsFollow) {
-  begin(7000, 60s);
+  policy.base_period = 9;
+  begin(7000);
   EXPECT_EQ(after(9s), brief_and_base);
+  choice->on_base(100ms);
   choice->on_base(100ms);
   EXPECT_EQ(after(9s, false, true), whole);
   EXPECT_EQ(choice->base(), std::nullopt);
   EXPECT_EQ(after(9s), whole);
-  EXPECT_EQ(choice->base(), context.id_at(1));
+  EXPECT_EQ(choice->base(), context.id_at(9));
   EXPECT_EQ(after(9s), whole);
   EXPECT_EQ(choice->base(), std::nullopt);
 }
 
 TEST_F(Forms, DropABaseFromBeforeTheAnchor) {
-  begin(7000, 60s);
-  EXPECT_EQ(after(9s), brief_and_base);
+  policy.base_period = 20;
+  begin(7000);
+  EXPECT_EQ(after(20s), brief_and_base);
   EXPECT_EQ(after(9s), brief);
-  EXPECT_EQ(choice->base(), context.id_at(1));
+  EXPECT_EQ(choice->base(), context.id_at(20));
   log = checkpoint::SpikeLog(context.placement, 0, step);
   EXPECT_EQ(after(9s), brief);
   EXPECT_EQ(choice->base(), std::nullopt);
@@ -104,6 +158,7 @@ TEST_F(Forms, DropABaseFromBeforeTheAnchor) {
 
 TEST_F(Forms, NeedNoBaseAfterARecoveryThatStoredAWholeCheckpoint) {
   host.bytes = 7'000'000'000;
+  policy.replayable = CheckpointPolicy::Replayable::replayed;
   const auto first_form = [&](std::optional<Step> anchor) {
     step = 1000;
     choice.emplace(context, policy, host,
@@ -114,11 +169,9 @@ TEST_F(Forms, NeedNoBaseAfterARecoveryThatStoredAWholeCheckpoint) {
                        .replay = 60s});
     return after(9s);
   };
-  for (const Step base_period : {0, 600}) {
-    policy.base_period = base_period;
-    EXPECT_EQ(first_form(0), brief_and_base);
-    EXPECT_EQ(first_form(std::nullopt), brief);
-  }
+  policy.base_period = 600;
+  EXPECT_EQ(first_form(0), brief_and_base);
+  EXPECT_EQ(first_form(std::nullopt), brief);
 }
 
 TEST_F(Forms, BeginALongLogAnewButNotAtTheEnd) {

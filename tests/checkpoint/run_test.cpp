@@ -210,15 +210,18 @@ TEST_F(Running, GivesUpAnAutomaticCheckpointThatIsStillBeingCopiedAtTheEnd) {
   EXPECT_THAT(checkpoints(), SizeIs(1));
 }
 
-TEST(Cadence, CountsTheTimeThatCopyingTakesFromTheSimulation) {
+TEST(Cadence, CountsTheTimeThatCopyingTakesFromTheSimulationButNotASingleHiccup) {
   using namespace std::chrono_literals;
-  const TimePoint start;
-  for (const auto& [steps_while_saving, due] : {std::pair(390U, 19s), std::pair(100U, 110s)}) {
-    checkpoint::Cadence cadence({start, 0}, 0);
-    cadence.on_begun({start + 10s, 1000}, 100ms);
-    cadence.on_saved({start + 14s, 1000 + steps_while_saving});
-    EXPECT_FALSE(cadence.due(start + due - 1ms));
-    EXPECT_TRUE(cadence.due(start + due));
+  checkpoint::Cadence::Moment now;
+  checkpoint::Cadence cadence(now, 0);
+  for (const auto& [steps_while_saving, period] :
+       std::vector<std::pair<Step, Duration>>{{100, 9s}, {390, 9s}, {390, 9s}, {100, 9s}, {100, 100s}}) {
+    now = {now.time + 10s, now.step + 1000};
+    const TimePoint due = now.time + period;
+    cadence.on_begun(now, 100ms);
+    cadence.on_saved(now = {now.time + 4s, now.step + steps_while_saving});
+    EXPECT_FALSE(cadence.due(due - 1ms));
+    EXPECT_TRUE(cadence.due(due));
   }
 }
 

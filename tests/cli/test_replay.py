@@ -74,7 +74,7 @@ def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
     lab.check(model=earlier_model(lab))
 
 
-@pytest.mark.parametrize("base_every", [30, 100, 1000])
+@pytest.mark.parametrize("base_every", [30, 100, 1000, "3checkpoints"])
 def test_a_branch_replays_with_the_parameters_of_its_origin(lab, base_every):
     for name, every in (("whole", "checkpoint"), ("brief", base_every)):
         options = ("--duration", 150, "--processes", 2, "--set", "projection.0.gain=1.3", *BRIEF, every)
@@ -116,3 +116,36 @@ def test_a_weight_of_minus_zero_is_replayed_to_the_references_samples(lab):
     lab.call("run", "model.toml", "--out", "run", *odd, "--duration", 100, *BRIEF, 1000)
     lab.call("resume", "run", "--duration", 200)
     lab.call("compare", "run", "reference")
+
+
+def test_slices_outlast_each_disk_in_turn(lab):
+    cluster = Cluster(lab, 3)
+    commands = cluster.start_endless(3, "--weights-every", "16checkpoints")
+    for machine in (1, 2):
+        commands[machine].crash()
+        shutil.rmtree(lab.path / cluster.folders[machine])
+        commands[machine] = cluster.resume(machine)
+        commands[machine].when_saved_again()
+    cluster.stop(commands)
+    shutil.rmtree(lab.path / cluster.folders[0])
+    cluster.finish()
+    assert saving(lab)["whole_checkpoints"] == 0
+
+
+def test_with_slices_neither_the_replay_nor_the_folder_grows(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 150, "--audit", *BRIEF, "4checkpoints")
+    for end, processes in ((300, 2), (330, 3), (600, 3)):
+        oldest_needed = sorted(lab.path.glob("run/checkpoints/step*"))[1]
+        (oldest_needed / "part0.state").unlink()
+        lab.call("resume", "run", "--duration", end, "--processes", processes)
+        assert saving(lab)["replayed_steps"] == 900
+        assert checkpoint_steps(lab, "run") == list(range(10 * end - 1200, 10 * end + 1, 300))
+    lab.check()
+    lab.call("run", MODEL, "--out", "whole", "--duration", 600)
+    assert weights(lab, "run") == weights(lab, "whole")
+
+    for file in lab.path.glob("run/checkpoints/step0000005400*/*1.state"):
+        file.unlink()
+    assert "missing or damaged" in lab.call("weights", "run", "--synapse-type", "learning", expect=2).stderr
+    assert "builds on that of step 5400" in lab.call("resume", "run", "--duration", 630).stderr
+    lab.check()

@@ -98,12 +98,15 @@ class Replaying : public testing::Test {
       const auto scheduler = make_system_scheduler();
       const auto workers = make_thread_pool(layout.workers);
       Communicator communicator(transport, *scheduler, {});
-      const EngineOptions options{.threads = layout.threads, .compression = layout.compression};
+      const EngineOptions options{.threads = layout.threads,
+                                  .compression = layout.compression,
+                                  .sharing = layout.sharing,
+                                  .delivery = layout.delivery};
       Engine engine(model, communicator, *workers, options);
       RollsBack observer;
       if (communicator.rank() == 0) observer.communicator = &communicator;
-      const CheckpointPolicy policy{CheckpointPolicy::When::periodic, 1000,
-                                    CheckpointPolicy::Replayable::replayed, base_period};
+      const CheckpointPolicy policy{CheckpointPolicy::When::periodic, period,
+                                    CheckpointPolicy::Replayable::replayed, base_period, slices_at_once};
       const RunOptions run_options{scratch.path(), options.placement(model, layout.processes),
                                    model.interval_steps, last_step, policy};
       replayed = run(engine, communicator, *disk, run_options, observer).replayed_steps;
@@ -125,6 +128,8 @@ class Replaying : public testing::Test {
   }
 
   Model model = model_from(learning_model("1.3"), 500);
+  Step period = 1000;
+  int slices_at_once = 0;
   spikemux::test::Scratch scratch;
   std::unique_ptr<Disk> disk = make_system_disk();
 };
@@ -150,6 +155,30 @@ TEST_F(Replaying, StartsFromABaseOnAnyLayoutOrFromDrawnWeightsIfThatIsLost) {
   std::filesystem::remove(spikemux::test::files_in(scratch.path() / "checkpoints/bases", ".state").at(0));
   EXPECT_EQ(exported_digest(), reference_digest(model, 4001));
   EXPECT_EQ(run_to(4100, {.processes = 3}), 4001U);
+}
+
+TEST_F(Replaying, TakesUpEachSliceWhereItWasStoredOnAnyLayout) {
+  model = model_from(learning_model(R"({ distribution = "uniform", min = 0.0, max = 3.0 })"), 1500);
+  period = 500;
+  slices_at_once = 13;
+  const std::vector<std::pair<Layout, Step>> runs = {
+      {{.processes = 2}, 0},
+      {{.processes = 2, .threads = 3, .workers = 3, .sharing = Sharing::by_source}, 1201},
+      {{.processes = 3, .threads = 2, .workers = 2, .compression = Compression::off}, 2402 - 1000},
+      {{.threads = 2, .workers = 2, .delivery = {.block_neurons = 5}}, 3603 - 2402},
+      {{.threads = 2, .workers = 2}, 4804 - 3500}};
+  for (Step step = 0; const auto& [layout, replayed] : runs) {
+    EXPECT_EQ(run_to(step += 1201, layout, 0), replayed);
+    EXPECT_EQ(exported_digest(), reference_digest(model, step));
+  }
+}
+
+TEST_F(Replaying, GoesOnFromSlicesToBasesAndBack) {
+  slices_at_once = 22;
+  for (Step step = 0; const Step base_period : {0, 1000, 0, 1000}) {
+    run_to(step += 1201, {.processes = 2}, base_period);
+    EXPECT_EQ(exported_digest(), reference_digest(model, step));
+  }
 }
 
 }  // namespace

@@ -26,5 +26,7 @@ if(SPIKEMUX_SANITIZE)
   set(seeds 200)
 endif()
 add_test(NAME simulation.KeepsThePromises COMMAND fault_simulation --count ${seeds})
+add_test(NAME simulation.KeepsThemWithSlices COMMAND fault_simulation --first 1000000000 --count ${seeds})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
-set_tests_properties(simulation.KeepsThePromises simulation.ReplaysExactly PROPERTIES LABELS simulation TIMEOUT 900 COST 200)
+set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices simulation.ReplaysExactly
+                     PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

@@ -7,6 +7,28 @@
 
 namespace spikemux::simulation {
 
+namespace {
+
+using checkpoint::CheckpointId;
+
+/// By step and epoch, of the checkpoints that have a readable part.
+std::map<std::pair<Step, Epoch>, checkpoint::Chain> chains_on(const Volume& volume) {
+  std::map<std::pair<Step, Epoch>, checkpoint::Chain> chains;
+  const auto disk = make_disk(std::make_shared<Volume>(volume.clone()), 0, nullptr);
+  const Path folder = checkpoint::checkpoints_in(run_folder);
+  for (const Path& file : volume.files_in(folder)) {
+    const auto id = CheckpointId::parse(file.parent_path().filename().string());
+    if (!id || file.parent_path().parent_path() != folder || chains.contains({id->step, id->epoch})) continue;
+    try {
+      chains.emplace(std::pair(id->step, id->epoch), checkpoint::PartReader(*disk, file).chain());
+    } catch (const checkpoint::Damage&) {
+    }
+  }
+  return chains;
+}
+
+}  // namespace
+
 void Checker::check_state(Step step, SourceId id, std::uint64_t state) {
   if (state == reference_.state(step, id)) return;
   timeline_.fail(fmt::format("exactly once: neuron {} has a wrong state after step {}", id, step));
@@ -97,12 +119,37 @@ void Checker::check_anchor(const std::shared_ptr<Volume>& volume, Step step) try
   if (newest == ids.end()) return;
   const Path folder = checkpoints_in(run_folder) / newest->name();
   for (const PartName& name : parse_all<PartName>(disk->list(folder))) {
-    const Step anchor = PartReader(*disk, folder / name.name()).anchor().value_or(0);
+    const PartReader part(*disk, folder / name.name());
+    const Step anchor = part.chain().empty() ? part.anchor().value_or(0) : 0;
     if (anchor == 0 || std::ranges::count(ids, anchor, &CheckpointId::step) > 0) continue;
     return timeline_.fail(
         fmt::format("resume: a recovery leaves a disk without the anchor of step {}", anchor));
   }
 } catch (const checkpoint::Damage&) {  // by a fault since
+}
+
+void Checker::check_links(const std::set<const Volume*>& all, const Volume& own, Step step) {
+  if (!model_.has_slices) return;
+  checkpoint::Chain chain;
+  for (const auto& [key, each] : chains_on(own)) {
+    if (key.first == step) chain = each;
+  }
+  std::map<std::pair<Path, Rank>, std::set<std::pair<const Volume*, bool>>> places;
+  for (const Volume* volume : all) {
+    Volume synced = volume->clone();
+    synced.lose_power(nullptr);
+    for (const Path& file : synced.files_in(checkpoint::checkpoints_in(run_folder))) {
+      if (const auto name = checkpoint::PartName::parse(file.filename().string()))
+        places[{file.parent_path().filename(), name->part}].emplace(volume, all.size() == 1 && name->copy);
+    }
+  }
+  for (const checkpoint::Link& link : chain.links) {
+    for (Rank part = 0; part < link.id.parts; ++part) {
+      if (places[{link.id.name(), part}].size() >= 2) continue;
+      return timeline_.fail(
+          fmt::format("resume: a recovery leaves part {} of {} without a copy", part, link.id.name()));
+    }
+  }
 }
 
 void Checker::check_room(const Volume& volume, Epoch epoch, Step step) {
@@ -121,6 +168,16 @@ void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
   for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints")) {
     const Path folder = file.parent_path();
     (folder.parent_path().filename() == "bases" ? bases : checkpoints).insert(folder);
+  }
+  if (model_.has_slices) {
+    auto chains = chains_on(volume);
+    while (chains.size() > most) chains.erase(chains.begin());
+    for (const auto& [key, chain] : chains) {
+      for (const checkpoint::Link& link : chain.links) {
+        if (!chains.contains({link.id.step, link.id.epoch}))
+          checkpoints.erase(checkpoint::checkpoints_in(run_folder) / link.id.name());
+      }
+    }
   }
   const std::size_t anchors = model_.is_replayable ? 1 : 0;
   if (checkpoints.size() <= most + anchors && bases.size() <= most * anchors) return;

@@ -38,6 +38,8 @@ class Checker {
   void check_start(Step step, Step floor);
   /// After a recovery, a disk that has a share of the checkpoint of `step` has one of its anchor too.
   void check_anchor(const std::shared_ptr<Volume>& volume, Step step);
+  /// Likewise, each part of its chain must be synced twice, and on two disks if there are several.
+  void check_links(const std::set<const Volume*>& all, const Volume& own, Step step);
   /// After a recovery to `step` in which nothing was lost.
   void check_room(const Volume& volume, Epoch epoch, Step step);
   /// At the end of a finished run. What is newer than the saved step may stay, and replaced processes that

@@ -73,12 +73,17 @@ Plan Cluster::draw_plan(Machines machines) {
   const auto some_steps = [&](Step most) {
     return static_cast<Step>(chance_.spread(1, most)) * around_.model.interval_steps;
   };
-  return {std::move(machines),
-          chance_.pick({Routing::direct, Routing::routed, Routing::automatic}),
-          exchange,
-          {when, some_steps(12), replayable, some_steps(50)},
-          when == When::automatic ? 700ms : chance_.spread(100us, 30ms),
-          mix(around_.model.seed + plans_.size()) % 2 == 0};
+  Plan plan{std::move(machines),
+            chance_.pick({Routing::direct, Routing::routed, Routing::automatic}),
+            exchange,
+            {when, some_steps(12), replayable, some_steps(50)},
+            when == When::automatic ? 700ms : chance_.spread(100us, 30ms),
+            mix(around_.model.seed + plans_.size()) % 2 == 0};
+  if (around_.model.has_slices && !chance_.one_in(8)) {
+    plan.checkpoints.base_period = 0;
+    plan.checkpoints.slices_at_once = chance_.pick({0, 5, 13, 22, 32, 50});
+  }
+  return plan;
 }
 
 Cluster::Place Cluster::new_place() {
@@ -345,6 +350,9 @@ void Cluster::on_start(const Process& process) {
     return;
   has_recovered_ = true;
   if (!has_shared_disk_) around_.checker.check_anchor(process.volume, process.started_after);
+  std::set<const Volume*> volumes;
+  for (const Place& where : places_) volumes.insert(where.volume.get());
+  around_.checker.check_links(volumes, *process.volume, process.started_after);
   unmended_.clear();
   for (const Place& where : places_) where.volume->is_spoilt = false;
 }

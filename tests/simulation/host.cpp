@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::uint32_t vote_move = 1U << 30;
 
+bool is_in(Slices slices, SourceId id) { return (slices >> mix(id) % slice_count & 1) != 0; }
+
 }  // namespace
 
 struct Host::Visitor {
@@ -98,19 +100,22 @@ void Host::save(ItemWriter& items) {
   for (std::uint32_t i = 0; i < ids_.size(); ++i) items.add(ids_[i], item_of(ids_[i], neurons_[i]));
 }
 
-void Host::save_brief(ItemWriter& items) {
+void Host::save_slices(Slices slices, ItemWriter& items) {
   for (std::uint32_t i = 0; i < ids_.size(); ++i) {
-    items.add(ids_[i], item_of(ids_[i], {neurons_[i].state, neurons_[i].input}));
+    items.add(ids_[i], item_of(ids_[i], {neurons_[i].state, neurons_[i].input,
+                                         is_in(slices, ids_[i]) ? neurons_[i].learned : 0}));
   }
 }
 
 void Host::replay(const Past& past) {
   for (std::uint32_t i = 0; i < ids_.size(); ++i) {
-    neurons_[i].learned = past.base != nullptr ? read_neuron(*past.base, ids_[i]).learned : 0;
+    if (is_in(past.stored, ids_[i]))
+      neurons_[i].learned = past.base != nullptr ? read_neuron(*past.base, ids_[i]).learned : 0;
   }
   std::vector<Step> steps;
   for (witness_.on_replay(); const SpikeTrains* spikes = past.next_spikes(); witness_.on_replay()) {
     for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+      if (!is_in(past.needed, ids_[i])) continue;
       for (const SourceId source : model_.sources_of(ids_[i])) {
         spikes->read(source, steps);
         for (const Step step : steps) Model::learn(neurons_[i], {step, source});

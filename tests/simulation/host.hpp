@@ -51,11 +51,12 @@ class Host final : public Simulation, Replayer {
     void run(const std::function<void(Worker)>& job) override { job(0); }
   };
 
-  /// So much that a run which may choose writes brief checkpoints, until it has timed a base, or with the
-  /// lesser size a whole one in its place.
+  /// So much that a run which may choose writes brief checkpoints, until it has timed what that spares.
   std::uint64_t replayable_bytes() const override { return std::uint64_t{1} << (29 + model_.seed % 2); }
   std::span<const Spike> fired() const override { return fired_; }
-  void save_brief(ItemWriter& items) override;
+  void save_brief(ItemWriter& items) override { save_slices(0, items); }
+  bool has_slices() const override { return model_.has_slices; }
+  void save_slices(Slices slices, ItemWriter& items) override;
   void replay(const Past& past) override;
   void load_brief(Step step, ItemReader& items) override;
   void make_whole(ItemReader& brief, ItemWriter& whole) override;

@@ -40,6 +40,7 @@ struct Model {
   std::uint32_t burst_spikes = 0;
   std::size_t padding_bytes = 0;  ///< Of neuron 0's stored state.
   bool is_replayable = false;     ///< Whether checkpoints may leave out what is learned.
+  bool has_slices = false;        ///< Whether they may hold a part of it.
 };
 
 /// The model's course, computed without the library.

@@ -8,11 +8,21 @@ namespace {
 /// More than all faults and their timeouts take together.
 constexpr Duration time_limit = 600s;
 
+/// In the seeds from this one on, all models learn, and have slices.
+constexpr std::uint64_t first_seed_with_slices = 1'000'000'000;
+
+Model draw_model(std::uint64_t seed, Chance& chance) {
+  Model model = Model::draw(chance);
+  if (seed >= first_seed_with_slices) model.is_replayable = model.has_slices = true;
+  return model;
+}
+
 struct World {
-  World(std::uint64_t seed, StackPool& stacks, Detail detail) : timeline(seed, stacks, detail) {}
+  World(std::uint64_t seed, StackPool& stacks, Detail detail)
+      : timeline(seed, stacks, detail), model(draw_model(seed, timeline.chance())) {}
 
   Timeline timeline;
-  Model model = Model::draw(timeline.chance());
+  Model model;
   Checker checker{timeline, model};
   Network network{timeline};
   Cluster cluster{timeline, network, checker, model,

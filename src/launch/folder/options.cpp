@@ -20,8 +20,8 @@ constexpr std::array<OptionSpec, 15> specs{{
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
     {"duration", "MS", nullptr, "Model time to simulate, counted from step 0"},
     {"checkpoint-every", "MS|auto|never", "auto", "Model time between checkpoints"},
-    {"weights-every", "MS|auto|checkpoint", "auto",
-     "Model time between saves of learned weights, which are replayed from there"},
+    {"weights-every", "MS|auto|checkpoint|Ncheckpoints", "auto",
+     "How often each learned weight is saved; it is replayed from there"},
     {"audit", nullptr, "off", "Compute a digest of every delivery"},
     {"trace", "N|off", "off", "Write the last N intervals of every process to DIR/trace.json, for Perfetto"},
     {"routing", "auto|direct|routed", "auto",
@@ -56,6 +56,13 @@ class Value {
       return static_cast<std::uint32_t>(*number);
     }
     refuse(fmt::format("a whole number from 1 to {}", most));
+  }
+
+  /// N, if the value is a number from 1 to `most` and then the unit.
+  std::optional<int> count_of(std::string_view unit, int most) const {
+    int number = 0;
+    const char* rest = std::from_chars(text_.data(), text_.data() + text_.size(), number).ptr;
+    return rest == unit && number >= 1 && number <= most ? std::optional(number) : std::nullopt;
   }
 
   double number(std::string_view expected, double least) const {
@@ -122,9 +129,13 @@ Settings settings_from(const Options& options) {
   }
   if (const Value every = value("weights-every"); every.is("checkpoint")) {
     settings.weights = CheckpointPolicy::Replayable::copied;
+  } else if (const auto checkpoints = every.count_of("checkpoints", slice_count)) {
+    settings.weights = CheckpointPolicy::Replayable::replayed;
+    settings.slices_at_once = (slice_count + *checkpoints - 1) / *checkpoints;
   } else if (!every.is("auto")) {
     settings.weights = CheckpointPolicy::Replayable::replayed;
-    settings.weights_every_ms = every.number("auto, checkpoint or a positive time in ms", 1e-9);
+    settings.weights_every_ms =
+        every.number("auto, checkpoint, 1checkpoints to 64checkpoints, or a positive time in ms", 1e-9);
   }
   settings.balances = value("shares").is("auto");
   if (!settings.balances && !value("shares").is("equal")) {
@@ -202,7 +213,7 @@ CheckpointPolicy checkpoint_policy(const Settings& settings, double step_ms) {
     return static_cast<Step>(std::clamp<double>(std::ceil(ms / step_ms - 1e-6), 1, max_step));
   };
   return {settings.checkpoint_when, steps(settings.checkpoint_every_ms), settings.weights,
-          settings.weights_every_ms > 0 ? steps(settings.weights_every_ms) : 0};
+          settings.weights_every_ms > 0 ? steps(settings.weights_every_ms) : 0, settings.slices_at_once};
 }
 
 }  // namespace spikemux::launch

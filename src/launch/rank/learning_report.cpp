@@ -15,7 +15,8 @@ void add_learning(Report& report, Communicator& communicator, BalancedEngine& en
   const std::vector<std::uint64_t> most =
       all_reduce(communicator, Channel::main,
                  {result.whole_checkpoints, result.brief_checkpoints, result.bases, result.replayed_steps,
-                  static_cast<std::uint64_t>(result.replay.count())},
+                  static_cast<std::uint64_t>(result.replay.count()),
+                  static_cast<std::uint64_t>(result.saving_cost.count())},
                  Reduction::max);
   // A rank that was restarted after the end of a run without checkpoints has no weights.
   if (sums[3] == 0) report["weights_digest"] = hex(sums[0]);
@@ -25,7 +26,8 @@ void add_learning(Report& report, Communicator& communicator, BalancedEngine& en
                       {"brief_checkpoints", most[1]},
                       {"bases", most[2]},
                       {"replayed_steps", most[3]},
-                      {"replay_s", to_seconds(Duration(most[4]))}};
+                      {"replay_s", to_seconds(Duration(most[4]))},
+                      {"cost_s", to_seconds(Duration(most[5]))}};
 }
 
 }  // namespace spikemux::launch

@@ -24,6 +24,7 @@ RunResult with_times_of(const RunResult& first, RunResult again) {
   again.simulate += first.simulate;
   again.start = first.start;
   again.checkpoint += first.checkpoint;
+  again.saving_cost += first.saving_cost;
   again.replay += first.replay;
   again.whole_checkpoints += first.whole_checkpoints;
   again.brief_checkpoints += first.brief_checkpoints;

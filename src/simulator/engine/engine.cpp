@@ -80,16 +80,21 @@ class Engine::Impl final : public Replayer {
     });
   }
 
-  void save(ItemWriter& items, bool is_brief) {
+  void save(ItemWriter& items, Slices slices) {
     deliver_all();
-    items_.save(items, is_brief);
+    items_.save(items, slices);
   }
 
   bool learns() const { return neurons_.history() != nullptr; }
   std::uint64_t replayable_bytes() const override { return learned_weight_bytes(network_); }
   std::span<const Spike> fired() const override { return fired_in_interval_; }
-  void save_brief(ItemWriter& items) override { save(items, true); }
-  void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
+  void save_brief(ItemWriter& items) override { save(items, 0); }
+  bool has_slices() const override { return true; }
+  void save_slices(Slices slices, ItemWriter& items) override { save(items, slices); }
+  void load_brief(Step step, ItemReader& items) override {
+    WithoutWeights rest(items);
+    load(step, rest, true);
+  }
   void replay(const Past& past) override {
     replay_weights(network_, communicator_, workers_, past, !std::exchange(changed_, true));
   }
@@ -418,7 +423,7 @@ Engine::~Engine() = default;
 Digest Engine::connect() { return impl_->connect(); }
 void Engine::reset() { impl_->reset(); }
 void Engine::load(Step step, ItemReader& items) { impl_->load(step, items, false); }
-void Engine::save(ItemWriter& items) { impl_->save(items, false); }
+void Engine::save(ItemWriter& items) { impl_->save(items, all_slices); }
 Ballot Engine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   return impl_->advance(interval, ballot, record);
 }

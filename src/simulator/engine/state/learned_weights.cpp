@@ -47,18 +47,18 @@ constexpr double always_in_one_pass = 1 << 17;
 /// The lists of the neurons with some consecutive indices, on all workers.
 class WeightLists {
  public:
-  WeightLists(Network& network, Workers& workers)
+  WeightLists(Network& network, Workers& workers, Slices slices)
       : network_(network),
         share_(network.share()),
         workers_(workers),
-        runs_(network, synapses_onto(0, share_.largest())) {
+        runs_(network, synapses_onto(0, share_.largest()), slices) {
     const auto synapses = static_cast<double>(synapses_onto(0, share_.largest()));
+    if (synapses > 0) count(slices != all_slices);
     std::uint64_t longest = 0;
     for (std::uint32_t index = 0; index < share_.largest(); ++index)
       longest = std::max(longest, synapses_onto(index, index + 1));
     const double budget = workers.size() * weight_list_bytes(synapses / workers.size()) / sizeof(double);
     weights_ = LargeArray<double>(static_cast<std::size_t>(budget) + longest);
-    if (network.geometry().shares_rows && synapses > 0) count_by_reader();
   }
 
   /// Moves on to the next indices. False after the last.
@@ -124,23 +124,32 @@ class WeightLists {
     for (Worker worker = 0; worker < share_.workers(); ++worker) {
       const std::size_t end = std::min<std::size_t>(end_index, share_.of_worker(worker).size());
       for (std::uint32_t index = first_index; index < end; ++index)
-        synapses += network_.learning_onto(share_.first_position(worker) + index);
+        synapses += length_at(share_.first_position(worker) + index);
     }
     return synapses;
   }
 
-  void count_by_reader() {
-    earlier_.assign(runs_.readers(), std::vector<std::uint32_t>(share_.neurons().size()));
+  std::uint32_t length_at(std::uint32_t position) const {
+    return lengths_.empty() ? network_.learning_onto(position) : lengths_[position];
+  }
+
+  /// Finds what the network does not know: where the readers of shared rows begin, and the lengths of slices.
+  void count(bool is_sliced) {
+    const bool shared = network_.geometry().shares_rows;
+    const Worker lists = (shared ? runs_.readers() : 1) + (is_sliced ? 1 : 0);
+    earlier_.assign(lists, std::vector<std::uint32_t>(share_.neurons().size()));
     workers_.run([&](Worker reader) {
-      if (reader + 1 >= runs_.readers()) return;
-      std::uint32_t* counts = earlier_[reader + 1].data();
+      const Worker list = shared ? reader + 1 : 1;
+      if (list >= lists) return;
+      std::uint32_t* counts = earlier_[list].data();
       runs_.read(reader, [&](std::span<const std::uint32_t> positions, double* /*weights*/) {
         for (const std::uint32_t position : positions) ++counts[position];
       });
     });
-    for (Worker reader = 1; reader < runs_.readers(); ++reader) {
+    for (Worker reader = 1; reader < lists; ++reader) {
       std::ranges::transform(earlier_[reader], earlier_[reader - 1], earlier_[reader].begin(), std::plus());
     }
+    if (is_sliced) lengths_ = earlier_.back();
   }
 
   /// Calls visit(index, list), and returns where the lists end.
@@ -149,7 +158,7 @@ class WeightLists {
     double* start = starts_[worker];
     const std::size_t end = std::min<std::size_t>(first_ + width_, share_.of_worker(worker).size());
     for (std::uint32_t index = first_; index < end; ++index) {
-      const std::span list(start, network_.learning_onto(share_.first_position(worker) + index));
+      const std::span list(start, length_at(share_.first_position(worker) + index));
       if (share_.has_neuron(index)) visit(index, list);
       start += list.size();
     }
@@ -172,6 +181,7 @@ class WeightLists {
   Network& network_;
   const Share& share_;
   Workers& workers_;
+  std::span<const std::uint32_t> lengths_;  // by position, unless the lists have all slices
   LearningRuns runs_;
   std::vector<std::vector<std::uint32_t>> earlier_;  // by reader and position: the earlier readers' synapses
   LargeArray<double> weights_;
@@ -194,8 +204,9 @@ void read_weight_list(ByteReader& in, std::span<double> weights) {
   std::copy(bytes.begin(), bytes.end(), std::as_writable_bytes(weights).begin());
 }
 
-void read_learned_weights(Network& network, Workers& workers, const WeightList& take) {
-  for (WeightLists lists(network, workers); lists.next();) {
+void read_learned_weights(Network& network, Workers& workers, const WeightList& take, Slices slices) {
+  if (slices == 0) return skip_learned_weights(network, workers, take);
+  for (WeightLists lists(network, workers, slices); lists.next();) {
     lists.for_each_weight([](double in_store, double& in_list) { in_list = in_store; });
     lists.for_each_list(take);
   }
@@ -216,8 +227,9 @@ std::uint64_t learned_weight_bytes(const Network& network) {
   return synapses * sizeof(double);
 }
 
-void write_learned_weights(Network& network, Workers& workers, const WeightList& fill) {
-  for (WeightLists lists(network, workers); lists.next();) {
+void write_learned_weights(Network& network, Workers& workers, const WeightList& fill, Slices slices) {
+  if (slices == 0) return skip_learned_weights(network, workers, fill);
+  for (WeightLists lists(network, workers, slices); lists.next();) {
     lists.for_each_list(fill);
     lists.for_each_weight([](double& in_store, double in_list) { in_store = in_list; });
   }

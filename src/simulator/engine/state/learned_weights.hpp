@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "simulator/engine/rows/network.hpp"
+#include "spikemux/replay.hpp"
 
 namespace spikemux::sim {
 
@@ -14,8 +15,11 @@ void read_weight_list(ByteReader& in, std::span<double> weights);
 using WeightList = std::function<void(Worker worker, std::uint32_t index, std::span<double> weights)>;
 
 /// Both go through each worker's neurons in order, holding only a fraction of the lists at a time.
-void read_learned_weights(Network& network, Workers& workers, const WeightList& take);
-void write_learned_weights(Network& network, Workers& workers, const WeightList& fill);
+/// The lists have only the weights of `slices`.
+void read_learned_weights(Network& network, Workers& workers, const WeightList& take,
+                          Slices slices = all_slices);
+void write_learned_weights(Network& network, Workers& workers, const WeightList& fill,
+                           Slices slices = all_slices);
 /// Visits each neuron with an empty list, for brief items.
 void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit);
 

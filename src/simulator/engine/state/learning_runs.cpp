@@ -22,8 +22,8 @@ Worker count_readers(const Network& network, std::uint64_t synapses) {
 
 }  // namespace
 
-LearningRuns::LearningRuns(Network& network, std::uint64_t synapses)
-    : network_(network), synapses_(synapses), kept_(count_readers(network, synapses)) {}
+LearningRuns::LearningRuns(Network& network, std::uint64_t synapses, Slices slices)
+    : network_(network), synapses_(synapses), slices_(slices), kept_(count_readers(network, synapses)) {}
 
 void LearningRuns::read(Worker reader, const Visit& visit) {
   DeliveryBatch batch;
@@ -55,6 +55,12 @@ void LearningRuns::find_runs(Worker reader, const std::function<void(const SlotR
   std::uint64_t next_type = 0;
   for (SynapseType type = 0; type < network_.stores().size(); ++type) {
     if (!learns(network_.stores()[type].type())) continue;
+    if (network_.blocks() != nullptr && slices_ != all_slices) {
+      network_.for_own_rows(reader, type, [&](const Row& row) {
+        if (is_in(slices_, row.source)) take({type, row.first, row.first + row.count});
+      });
+      continue;
+    }
     if (const BlockRows* blocks = network_.blocks()) {
       blocks->for_own_indices(reader, type, [&](const RowIndex& index) {
         take({type, index.first_slot(), index.first_slot() + index.synapses()});
@@ -65,7 +71,7 @@ void LearningRuns::find_runs(Worker reader, const std::function<void(const SlotR
     if (next_type <= first || at >= end) continue;
     SlotRun run{type, 0, 0};
     network_.exchange().for_each_row(reader, type, [&](const Row& row) {
-      if (std::exchange(at, at + row.count) - first >= end - first) return;
+      if (std::exchange(at, at + row.count) - first >= end - first || !is_in(slices_, row.source)) return;
       if (row.first != run.end) {
         if (run.end > run.first) take(run);
         run.first = row.first;

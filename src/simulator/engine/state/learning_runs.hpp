@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulator/engine/rows/network.hpp"
+#include "simulator/replay/slices.hpp"
 
 namespace spikemux::sim {
 
@@ -16,7 +17,8 @@ class LearningRuns {
   /// Gets some synapses' targets as positions, with the slack of a DeliveryBatch, and their weights.
   using Visit = std::function<void(std::span<const std::uint32_t> positions, double* weights)>;
 
-  LearningRuns(Network& network, std::uint64_t synapses);
+  /// `synapses` counts those of all slices.
+  LearningRuns(Network& network, std::uint64_t synapses, Slices slices);
 
   /// Workers from this on read nothing.
   Worker readers() const { return static_cast<Worker>(kept_.size()); }
@@ -34,6 +36,7 @@ class LearningRuns {
 
   Network& network_;
   std::uint64_t synapses_;
+  Slices slices_;
   /// By reader, so that later passes need not go through the rows. Not kept if that would take much memory.
   std::vector<std::optional<std::vector<SlotRun>>> kept_;
 };

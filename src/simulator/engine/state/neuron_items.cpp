@@ -17,15 +17,15 @@ NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, P
     stored_input_.emplace_back(network.geometry(), network.grid(), network.model().sum_keys.own, input[port]);
 }
 
-void NeuronItems::save(ItemWriter& items, bool is_brief) {
+void NeuronItems::save(ItemWriter& items, Slices slices) {
   const Step now = input_.now();
   saved_volleys_.reset();
   if (keeps_spikes_ && now - std::min(now, network_.longest_delay()) >= sums_loaded_at_)
     saved_volleys_ = neurons_.in_flight().list(now);
-  (is_brief ? skip_learned_weights : read_learned_weights)(
-      network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-        save_neuron(worker, index, weights, items);
-      });
+  const auto save = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+    save_neuron(worker, index, weights, items);
+  };
+  read_learned_weights(network_, workers_, save, slices);
   saved_volleys_.reset();
   for (Scratch& scratch : scratch_) scratch.tile_input.clear();
 }
@@ -62,10 +62,10 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
 
 void NeuronItems::load(ItemReader& items, bool is_brief) {
   sums_loaded_at_ = 0;
-  (is_brief ? skip_learned_weights : write_learned_weights)(
-      network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-        load_neuron(worker, index, weights, items);
-      });
+  const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+    load_neuron(worker, index, weights, items);
+  };
+  write_learned_weights(network_, workers_, load, is_brief ? 0 : all_slices);
 }
 
 void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<double> weights,

@@ -17,7 +17,7 @@ class NeuronItems {
   NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input);
 
   /// All spikes must have passed their synapses.
-  void save(ItemWriter& items, bool is_brief);
+  void save(ItemWriter& items, Slices slices);
   /// The pending input must be empty, and at the items' step. What the spikes in flight bring is not added.
   void load(ItemReader& items, bool is_brief);
   /// Goes back to step 0.

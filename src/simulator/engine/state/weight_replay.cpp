@@ -9,19 +9,21 @@
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/replay/row_replayer.hpp"
+#include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-/// All workers together see each learning synapse once.
+/// All workers together see each learning synapse of `slices` once.
 void for_own_learning_rows(Network& network, Worker worker,
-                           const std::function<void(const LearningRow&)>& visit) {
+                           const std::function<void(const LearningRow&)>& visit, Slices slices = all_slices) {
   DeliveryBatch batch;
   for (SynapseType type = 0; type < network.stores().size(); ++type) {
     SynapseStore& store = network.stores()[type];
     if (!learns(store.type())) continue;
     network.for_own_rows(worker, type, [&](const Row& row) {
+      if (!is_in(slices, row.source)) return;
       const RowSpike whole{row};
       network.unpack(worker, type, {&whole, 1}, batch);
       visit({network.row_types().model_type(type),
@@ -62,20 +64,22 @@ std::optional<std::vector<double>> common_first_weights(const Model& model) {
 
 /// Collective. A source's traces are in its own item, and every process needs them.
 void load_base(const Model& model, Network& network, Communicator& communicator, Workers& workers,
-               ItemReader& items, ReplaySources& sources, ReplayTargets& targets) {
+               const Past& past, ReplaySources& sources, ReplayTargets& targets) {
   if (spikes_give_input(model)) return;  // No synapse learns, and items hold no traces.
   std::vector<Bytes> buffers(workers.size());
   std::vector<Bytes> traces(workers.size());
-  write_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+  const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     const std::uint32_t position = position_of(network, worker, index);
     const SourceId neuron = network.share().neurons()[position];
-    items.read(neuron, buffers[worker]);
+    past.base->read(neuron, buffers[worker]);
     const StoredNeuron stored(model, neuron, buffers[worker]);
     stored.copy_weights(weights);
     targets.load(position, stored.history);
     ByteWriter(traces[worker]).put(neuron);
     ByteWriter(traces[worker]).raw(stored.traces);
-  });
+  };
+  write_learned_weights(network, workers, load, past.stored);
+  if (past.base_step == past.step) return;
   Bytes own;
   for (const Bytes& part : traces) ByteWriter(own).raw(part);
   const std::vector<Bytes> all = communicator.all_gather(Channel::main, std::move(own));
@@ -113,11 +117,11 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
 void replay_weights(Network& network, Communicator& communicator, Workers& workers, const Past& past,
                     bool are_first) {
   const auto& origin = network.model().origin;
-  const Model& model = origin && origin->step == past.step ? origin->model : network.model();
+  const Model& model = origin && past.step <= origin->step ? origin->model : network.model();
   ReplaySources sources(model);
   ReplayTargets targets(model, network.share().neurons(), workers.size());
   if (past.base != nullptr) {
-    load_base(model, network, communicator, workers, *past.base, sources, targets);
+    load_base(model, network, communicator, workers, past, sources, targets);
   } else if (!are_first || &model != &network.model()) {
     draw_first_weights(model, network, workers);
   }
@@ -126,7 +130,8 @@ void replay_weights(Network& network, Communicator& communicator, Workers& worke
     workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
     workers.run([&](Worker worker) {
       RowReplayer replayer(model, sources, targets, *spikes);
-      for_own_learning_rows(network, worker, [&](const LearningRow& row) { replayer.add(row); });
+      for_own_learning_rows(
+          network, worker, [&](const LearningRow& row) { replayer.add(row); }, past.needed);
       replayer.finish();
     });
     if (spikes->steps().last < past.step) needed = sources.pass(*spikes, workers);
@@ -137,7 +142,7 @@ void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief,
   read_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     const SourceId neuron = network.share().neurons()[position_of(network, worker, index)];
     Bytes without;
-    brief.read(neuron, without);
+    WithoutWeights(brief).read(neuron, without);
     ByteReader in(without);
     read_weight_list(in, {});
     Bytes item;
@@ -145,6 +150,14 @@ void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief,
     ByteWriter(item).raw(in.rest());
     whole.add(neuron, item);
   });
+}
+
+void WithoutWeights::read(SourceId id, Bytes& item) {
+  brief_.read(id, item);
+  ByteReader in(item);
+  in.raw(in.count(sizeof(double)) * sizeof(double));
+  item.erase(item.begin() + 1, item.end() - static_cast<std::ptrdiff_t>(in.rest().size()));
+  item[0] = {};
 }
 
 Digest digest_of_weights(Network& network, Workers& workers) {

@@ -5,6 +5,7 @@
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/replay/row_replayer.hpp"
+#include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 #include "spikemux/core_set.hpp"
 #include "spikemux/stored_checkpoint.hpp"
@@ -28,69 +29,91 @@ class StoredWeights {
       : model_(model),
         type_(type),
         checkpoint_(open_checkpoint(*disk_, folder)),
-        whole_(checkpoint_.past ? checkpoint_.past->base : checkpoint_.items.get()),
-        spikes_(checkpoint_.past ? checkpoint_.past->next_spikes() : nullptr),
         others_(
             model, [&](SourceId target) { return is_target[target]; },
             [&](SynapseType other) { return other != type && learns(model.synapse_types[other]); }) {
-    if (spikes_ != nullptr) load_sources();
+    if (!checkpoint_.past) stages_.push_back({{step(), step(), checkpoint_.items.get(), {}}});
+    for (const Past* past = checkpoint_.past.get(); past != nullptr; past = past->next) {
+      Stage& stage = stages_.emplace_back(Stage{*past, past->next_spikes()});
+      if (stage.spikes != nullptr) load_sources(stage);
+    }
     if (BranchItems::are_needed(model, step()))
       origin_.emplace(
           model, [&](SourceId target) { return is_target[target]; }, std::vector<Volley>());
   }
 
   Step step() const { return checkpoint_.step; }
-  bool replays() const { return spikes_ != nullptr; }
+  bool replays() const { return stages_.front().spikes != nullptr; }
 
   /// `lists` come with their first weights. Several threads may call it at once.
   void fill(std::span<const SourceId> targets, ConnectionLists& lists) const {
-    std::optional<ReplayTargets> replayed;
-    if (replays()) replayed.emplace(model_, targets, 1);
-    if (whole_ != nullptr) load_targets(targets, lists, replayed);
-    if (replayed) replay(*replayed, lists);
+    std::vector<OtherSynapses> others(targets.size());
+    others_.draw(targets, Detail::sources, [&](const ConnectionBatch& batch) {
+      for (std::size_t i = 0; i < batch.targets.size(); ++i)
+        ++others[batch.targets[i]][batch.type < type_ ? 0 : 1][slice_of(batch.sources[i])];
+    });
+    std::vector<std::vector<std::size_t>> orders;
+    if (stages_.back().past.base != nullptr) {
+      for (const std::vector<Connection>& list : lists) orders.push_back(stored_order(list));
+    }
+    for (const Stage& stage : stages_) {
+      std::optional<ReplayTargets> replayed;
+      if (stage.spikes != nullptr) replayed.emplace(model_, targets, 1);
+      for (std::uint32_t nth = 0; stage.past.base != nullptr && nth < targets.size(); ++nth) {
+        Bytes item;
+        stage.past.base->read(targets[nth], item);
+        const StoredNeuron stored(model_, targets[nth], item);
+        load_weights(stored, stage.past.stored, targets[nth], others[nth], orders[nth], lists[nth]);
+        if (replayed) replayed->load(nth, stored.history);
+      }
+      if (replayed) replay(stage, *replayed, lists);
+    }
   }
 
  private:
-  void load_sources() {
-    ReplaySources& sources = sources_.emplace(model_);
-    if (whole_ == nullptr) return;
+  struct Stage {
+    Past past;
+    const SpikeTrains* spikes = nullptr;  // null if there is nothing to replay
+    std::optional<ReplaySources> sources = {};
+  };
+  /// A target's synapses of the learning types before this one and of those after it, by slice.
+  using OtherSynapses = std::array<std::array<std::size_t, slice_count>, 2>;
+
+  void load_sources(Stage& stage) const {
+    ReplaySources& sources = stage.sources.emplace(model_);
+    if (stage.past.base == nullptr) return;
     const NeuronRange range = traced_sources(model_)[type_];
     Bytes item;
     for (SourceId source = range.first; range.contains(source); ++source) {
-      whole_->read(source, item);
+      stage.past.base->read(source, item);
       ByteReader in(StoredNeuron(model_, source, item).traces);
       sources.load(source, in);
     }
   }
 
-  void load_targets(std::span<const SourceId> targets, ConnectionLists& lists,
-                    std::optional<ReplayTargets>& replayed) const {
-    std::vector<std::size_t> before(targets.size());
-    std::vector<std::size_t> after(targets.size());
-    others_.draw(targets, Detail::sources, [&](const ConnectionBatch& batch) {
-      std::vector<std::size_t>& counts = batch.type < type_ ? before : after;
-      for (const std::uint32_t nth : batch.targets) ++counts[nth];
-    });
-    Bytes item;
-    std::vector<double> weights;
-    for (std::uint32_t nth = 0; nth < targets.size(); ++nth) {
-      whole_->read(targets[nth], item);
-      const StoredNeuron stored(model_, targets[nth], item);
-      weights.resize(before[nth] + lists[nth].size() + after[nth]);
-      stored.copy_weights(weights);
-      if (origin_) origin_->scale(targets[nth], weights);
-      for (std::size_t next = before[nth]; const std::size_t i : stored_order(lists[nth]))
-        lists[nth][i].weight = weights[next++];
-      if (replayed) replayed->load(nth, stored.history);
+  void load_weights(const StoredNeuron& stored, Slices slices, SourceId target, const OtherSynapses& others,
+                    std::vector<std::size_t> order, std::vector<Connection>& list) const {
+    std::erase_if(order, [&](std::size_t i) { return !is_in(slices, list[i].source); });
+    std::size_t before = 0;
+    std::size_t after = 0;
+    for (Slices rest = slices; rest != 0; rest &= rest - 1) {
+      before += others[0][std::countr_zero(rest)];
+      after += others[1][std::countr_zero(rest)];
     }
+    std::vector<double> weights(before + order.size() + after);
+    stored.copy_weights(weights);
+    if (origin_) origin_->scale(target, weights);
+    for (const std::size_t i : order) list[i].weight = weights[before++];
   }
 
-  void replay(ReplayTargets& targets, ConnectionLists& lists) const {
-    targets.take(0, {}, *spikes_);
-    RowReplayer replayer(model_, sources_.value(), targets, *spikes_);
+  void replay(const Stage& stage, ReplayTargets& targets, ConnectionLists& lists) const {
+    targets.take(0, {}, *stage.spikes);
+    RowReplayer replayer(model_, stage.sources.value(), targets, *stage.spikes);
     for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
-      for (Connection& each : lists[nth])
-        replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, &each.weight});
+      for (Connection& each : lists[nth]) {
+        if (is_in(stage.past.needed, each.source))
+          replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, &each.weight});
+      }
     }
     replayer.finish();
   }
@@ -99,8 +122,7 @@ class StoredWeights {
   SynapseType type_;
   std::unique_ptr<Disk> disk_ = make_system_disk();
   StoredCheckpoint checkpoint_;
-  ItemReader* whole_;          // null if the replay starts from step 0
-  const SpikeTrains* spikes_;  // null if there is nothing to replay
+  std::vector<Stage> stages_;
   Wiring others_;
   std::optional<ReplaySources> sources_;
   std::optional<OriginSynapses> origin_;  // if the checkpoint is that of a branch's origin

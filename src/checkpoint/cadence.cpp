@@ -1,0 +1,34 @@
+#include "checkpoint/cadence.hpp"
+
+#include <utility>
+
+namespace spikemux::checkpoint {
+
+Cadence::Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period)
+    : longest_period_(longest_period),
+      cost_(Duration(state_bytes / 3)),
+      saved_(start),
+      due_(start.time + period()) {}
+
+void Cadence::on_begun(Moment start, Duration held) {
+  begun_ = start;
+  held_ = held;
+  if (start.step > saved_.step) step_time_ = (start.time - saved_.time) / (start.step - saved_.step);
+}
+
+Duration Cadence::on_saved(Moment now, double fixed_share) {
+  saved_ = now;
+  if (!begun_) return {};
+  const Moment begun = *std::exchange(begun_, {});
+  const Duration lost = now.time - begun.time - (now.step - begun.step) * step_time_;
+  const Duration cost = std::max(held_, lost);
+  cost_.add(std::chrono::duration_cast<Duration>(cost * fixed_share));
+  due_ = begun.time + period();
+  return cost;
+}
+
+Duration Cadence::period() const {
+  return std::clamp<Duration>(cost_.value() * 100 / budget_percent, shortest, longest_period_);
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,16 @@
+// Gives each part of a chain's links its second file back.
+//
+// Whole files are copied, in the layout in which they were written. So a lost disk costs only its own share
+// of the copying, and the run replaces those links in their turn.
+#pragma once
+
+#include "checkpoint/part_survey.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Collective. `links` are the surveys of the chain's. The files are copied while `meanwhile` runs, which may
+/// use Channel::main. Each folder's leader must have seen to its mark.
+void mend_chain(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
+                const std::function<void()>& meanwhile);
+
+}  // namespace spikemux::checkpoint
