@@ -1,18 +1,30 @@
-"""When examples/slurm/job.sh requeues its job, with stand-ins for Slurm's commands."""
+"""When examples/slurm/job.sh goes on or requeues its job, with stand-ins for Slurm's commands."""
 
 import os
+import re
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
+from test_slurm import start_task
 
 COMMANDS = {
-    "srun": 'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
-    "squeue": '[ "$*" = "--noheader --all --array --states=all --jobs=7 --format=%A %i %T %r" ] && '
+    # The n-th step only prints the file failure-n, if there is one.
+    "srun": 'echo "$*" >> steps; '
+    'if cat "failure-$(wc -l < steps)" >&2 2>&-; then exit "${FAILURE_STATUS:-137}"; fi; '
+    'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
+    "squeue": 'case "$*" in *%N) exec sed "s/^/7 /" nodes;; esac; '
+    '[ "$*" = "--noheader --all --array --states=all --jobs=7 --format=%A %i %T %r" ] && '
     '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
-    "scontrol": 'echo "$@" >> requeued',
+    "scontrol": 'if [ "$1" = show ]; then echo "$3" | tr , "\\n"; else echo "$@" >> requeued; fi',
+}
+SLURM = {
+    "SLURM_JOB_ID": "7",
+    "SLURM_MPI_TYPE": "none",
+    "SLURM_JOB_NODELIST": "a,b,c,d",
+    "SLURM_TASKS_PER_NODE": "2(x3),1",
 }
 
 
@@ -29,7 +41,7 @@ class Job:
         self.script = subprocess.Popen(
             [*map(str, words), "--threads", "1"],
             cwd=lab.path,
-            env=os.environ | {"PATH": path, "SLURM_JOB_ID": "7", "SLURM_MPI_TYPE": "none"} | variables,
+            env=os.environ | {"PATH": path} | SLURM | variables,
         )
         lab.enter_context(self.script)
         lab.callback(self.script.kill)
@@ -47,6 +59,11 @@ class Job:
     def requeues(self) -> list[str]:
         file = self.lab.path / "requeued"
         return file.read_text().splitlines() if file.exists() else []
+
+    def steps(self) -> list[str]:
+        """The nodes and the number of tasks of each."""
+        found = re.findall(r"--nodelist=(\S+) .*--ntasks=(\d+)", (self.lab.path / "steps").read_text())
+        return [" ".join(step) for step in found]
 
     def end(self) -> int:
         return self.script.wait(PATIENCE_S)
@@ -109,5 +126,63 @@ def test_a_cancelled_job_stays_cancelled(lab: Lab, is_told: bool) -> None:
 
 def test_a_job_that_saved_nothing_is_not_requeued(lab: Lab) -> None:
     job = Job(lab, every="never")
+    fail_steps(lab, *[""] * 20)
     job.signal_step(signal.SIGKILL)
     assert job.end() == 128 + signal.SIGKILL and job.requeues() == []
+    assert job.steps() == ["a,b,c,d 7"] * 10
+
+
+def fail_steps(lab, *messages):
+    for number, message in enumerate(messages, 1):
+        (lab.path / f"failure-{number}").write_text(message + "\n")
+
+
+CRASH = "srun: error: c: task 5: Segmentation fault\nsrun: error: a: tasks 0-1: Killed"
+GAVE_UP = "\nsrun: error: a: task 0: Exited with exit code 3"
+
+
+@pytest.mark.parametrize(
+    "failures, later_steps",
+    [
+        (["spikemux: no progress for 60 s, waiting for ranks 1-2, 3 on a, b" + GAVE_UP], ["c,d 3"]),
+        (["spikemux: no answer from ranks 0-1, 4-6 on a, c, d for 30 s" + GAVE_UP], ["a,c,d 5"]),
+        (["spikemux: waited 30 s for rank 6 to start and to write into run" + GAVE_UP], ["a,b,c 6"]),
+        (["spikemux: waited 30 s for an earlier command to leave run" + GAVE_UP] * 3, ["a,b,c,d 7"] * 3),
+        (["spikemux: waiting for rank 6 on d, 1 s so far\n" + CRASH, CRASH], ["a,b,c,d 7", "a,b,d 5"]),
+        (["srun: error: Task launch for StepId=7.0 failed on node a: Socket timed out"], ["b,c,d 5"]),
+    ],
+)
+def test_a_failed_step_is_followed_by_one_without_the_node_to_blame(lab, failures, later_steps):
+    fail_steps(lab, *failures)
+    job = Job(lab)
+    assert job.steps() == ["a,b,c,d 7", *later_steps] and job.requeues() == []
+
+
+def test_a_spare_replaces_the_node_that_real_ranks_name(lab):
+    words = ("run", MODEL, "--out", "first", *ENDLESS, "--threads", 1, "--timeout", 5)
+    ranks = [start_task(lab, task, 3, *words) for task in range(3)]
+    until(lambda: (lab.status("first") or {}).get("done_step"))
+    ranks[2].process.send_signal(signal.SIGSTOP)
+    assert ranks[0].end() == ranks[1].end() == 3
+    fail_steps(lab, ranks[0].log)
+    assert Job(lab, SPIKEMUX_SPARE_NODES="1").steps() == ["a,b,c 6", "a,c,d 5"]
+
+
+def test_a_node_that_slurm_has_taken_is_left_out_although_the_starter_exits_with_0(lab):
+    fail_steps(lab, "")
+    (lab.path / "nodes").write_text("a,b,d\n")
+    assert Job(lab, FAILURE_STATUS="0").steps() == ["a,b,c,d 7", "a,b,d 5"]
+
+
+def test_a_run_that_is_refused_on_fewer_nodes_goes_back_into_the_queue(lab):
+    job = Job(lab)
+    fail_steps(lab, "", "srun: error: a: task 0: Exited with exit code 2")
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 2 and len(job.steps()) == 2 and job.requeues() == ["requeue 7"]
+
+
+def test_a_cancelled_job_whose_ranks_were_killed_does_not_go_on(lab):
+    job = Job(lab)
+    job.set_state("COMPLETING None")
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 128 + signal.SIGKILL and len(job.steps()) == 1 and job.requeues() == []

@@ -215,9 +215,15 @@ def test_an_openmp_runtime_in_the_program_takes_no_cores_away(lab: Lab) -> None:
 def test_the_job_script_asks_for_whole_cores_and_runs_or_branches(lab: Lab) -> None:
     script = ROOT / "examples/slurm/job.sh"
     assert "\n#SBATCH --threads-per-core=1\n" in script.read_text()
-    (lab.path / "srun").write_text('#!/bin/sh\necho "$@"\n')
-    (lab.path / "srun").chmod(0o755)
-    job = {"PATH": f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}", "SLURM_CPUS_PER_TASK": "48"}
+    commands = {"srun": 'echo "$@"', "scontrol": "echo a", "spikemux": """echo '"state":"finished"'"""}
+    for name, text in commands.items():
+        (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (lab.path / name).chmod(0o755)
+    job = {
+        "PATH": f"{lab.path}:{os.environ['PATH']}",
+        "SLURM_CPUS_PER_TASK": "48",
+        "SLURM_TASKS_PER_NODE": "1",
+    }
     said = subprocess.check_output(["bash", script, "model", "run"], cwd=lab.path, env=job, text=True)
     assert "--cpus-per-task=48 --threads-per-core=1" in said
     assert "spikemux run model --out run --resume" in said

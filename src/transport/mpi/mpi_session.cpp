@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <exception>
+#include <thread>
 
 #include "spikemux/mpi_transport.hpp"
 #include "transport/mpi/call_lock.hpp"
@@ -39,6 +40,11 @@ std::vector<std::uint64_t> MpiSession::gather(std::uint64_t own) const {
 std::unique_ptr<Transport> MpiSession::make_transport() const { return make_session_transport(calls_); }
 
 void MpiSession::abort(int exit_status) const {
+  // On a machine that is cut off, MPI_Abort waits for the starter, and the process would keep its locks.
+  std::thread([exit_status] {
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+    std::_Exit(exit_status);
+  }).detach();
   const std::lock_guard lock(*calls_);
   MPI_Abort(MPI_COMM_WORLD, exit_status);
   std::_Exit(exit_status);
