@@ -1,98 +1,126 @@
-// One worker's share of STDP in a cortical network: 6 Hz, with 1 in 80 neurons at 85 Hz. "each" is per
-// synapse.
+// One block's learning synapses in a cortical network at 6 Hz. "each" is the time for a synapse, and "best"
+// that of the fastest interval.
 #include <benchmark/benchmark.h>
 
+#include <chrono>
+#include <cstring>
 #include <numeric>
 #include <random>
 
-#include "simulator/dynamics/stdp_rule.hpp"
+#include "simulator/dynamics/stdp_kernel.hpp"
 #include "simulator/model/model_file.hpp"
 #include "simulator/numerics/vector_targets.hpp"
+#include "spikemux/large_array.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-constexpr std::uint32_t targets = 1563;
 constexpr Step now = 30000;
+constexpr Step interval_steps = 15;
+constexpr int intervals = 2000;
+constexpr std::size_t synapses_per_interval = 20000;
 
-double spikes_per_step(std::uint32_t neuron) { return neuron % 80 == 0 ? 85e-4 : 6e-4; }
+struct Shape {
+  double row_size = 18;  ///< On average, with the empty ones.
+  unsigned delay_bits = 5;
+  std::uint32_t targets = 325;
+  double target_hz = 6;
+  double source_hz = 6;
+};
 
-void fill(SpikeHistory& history, std::mt19937& random) {
-  for (std::uint32_t neuron = 0; neuron < targets; ++neuron) {
-    std::geometric_distribution<Step> wait(spikes_per_step(neuron));
-    for (Step step = 1 + wait(random); step <= now; step += 20 + wait(random)) history.add(neuron, step);
-  }
+Step draw_gap(double hz, std::mt19937& random) {
+  return 20 + std::geometric_distribution<Step>(hz * 1e-4)(random);
 }
 
-/// In pieces of about 256 synapses, as the engine does. The rows are equally long.
-void learn(StdpRule& rule, const StdpSynapse& parameters, std::span<const StdpRow> rows,
-           const std::uint32_t* positions, const Step* delays) {
-  const std::size_t row_size = rows.front().weights.size();
-  const std::size_t piece = (256 + row_size - 1) / row_size;
-  std::array<float, 1024> copy;
-  rule.start(parameters, rows);
-  for (std::size_t row = 0; row < rows.size(); row += piece)
-    rule.look_up(std::min(piece, rows.size() - row), positions + row * row_size, delays + row * row_size);
-  rule.potentiate();
-  for (std::size_t row = 0; row < rows.size(); row += piece)
-    rule.depress(std::min(piece, rows.size() - row), copy.data());
-}
-
-/// Arguments: the synapses in a row, and the rows in a batch.
-void transmit(benchmark::State& state) {
-  use_vector_target_from_environment();
-  const Model model = load_model(SPIKEMUX_SOURCE_DIR "/models/cortex_62k_stdp.toml");
-  std::mt19937 random(1);
-  std::vector<std::uint32_t> positions(targets);
-  std::iota(positions.begin(), positions.end(), 0);
-  SpikeHistory history(model, positions);
-  fill(history, random);
-
-  const std::size_t row_size = state.range(0);
-  const std::size_t call_size = state.range(1);
-  const std::size_t synapses = 150000 / (row_size * call_size) * row_size * call_size;
-  positions.resize(synapses + StdpRule::slack);
-  std::vector<Step> delays(positions.size());
-  std::vector<double> weights(synapses);
-  for (std::size_t i = 0; i < synapses; ++i) {
-    positions[i] = random() % targets;
-    delays[i] = 15 + random() % 31;
-  }
-  std::vector<StdpRow> rows;
-  for (std::size_t first = 0; first < synapses; first += row_size) {
-    const bool busy = random() % 100 < 15;  // their share of the spikes
-    const Step gap = 20 + std::geometric_distribution<Step>(spikes_per_step(busy ? 0 : 1))(random);
-    rows.push_back({{1.1, 0, now - std::min(gap, now - 1)}, now, {&weights[first], row_size}});
-    std::sort(&positions[first], &positions[first + row_size]);
-  }
-
-  const auto& parameters = std::get<StdpSynapse>(model.synapse_types.back().model);
-  StdpRule rule(model.step_ms, history);
-  std::fill(weights.begin(), weights.end(), 15);
-  learn(rule, parameters, rows, positions.data(), delays.data());
-  const std::vector<double> expected = weights;
-  for ([[maybe_unused]] auto iteration : state) {
-    std::fill(weights.begin(), weights.end(), 15);
-    for (std::size_t first = 0; first < rows.size(); first += call_size) {
-      learn(rule, parameters, {&rows[first], call_size}, &positions[first * row_size],
-            &delays[first * row_size]);
+/// The rows of some intervals, which lie apart as those of a few sources among many do.
+struct Traffic {
+  Traffic(const SynapseTypeSpec& type, const Shape& shape, std::size_t intervals) : rows(intervals) {
+    const auto target_bits = static_cast<unsigned>(std::bit_width(shape.targets - 1));
+    synapses = {&type,       nullptr,          std::max(2U, (target_bits + shape.delay_bits + 7) / 8),
+                target_bits, shape.delay_bits, interval_steps};
+    std::mt19937 random(2);
+    std::poisson_distribution<std::uint32_t> row_size(shape.row_size);
+    Slot slots = 0;
+    for (std::vector<RowSpike>& some : rows) {
+      for (std::size_t left = synapses_per_interval; left > 0;) {
+        const auto count = std::min<std::uint32_t>(left, row_size(random));
+        if (count == 0) continue;
+        const Step step = now - random() % interval_steps;
+        some.push_back({{slots, count, static_cast<std::uint32_t>(some.size())}, step});
+        if (some.size() > arrivals.size())
+          arrivals.push_back({0.011, step - std::min(draw_gap(shape.source_hz, random), step), step});
+        slots += count + (intervals == 1 ? 0 : random() % 64);
+        left -= count;
+      }
+    }
+    records = LargeArray<std::byte>(slots * synapses.record_bytes());
+    synapses.records = records.data();
+    for (std::byte* record = records.data(); slots-- > 0; record += synapses.record_bytes()) {
+      const std::uint32_t address =
+          random() % (1U << shape.delay_bits) << target_bits | random() % shape.targets;
+      const double weight = 15;
+      std::memcpy(record, &address, sizeof address);
+      std::memcpy(record + synapses.address_bytes, &weight, sizeof weight);
     }
   }
-  if (weights != expected) throw Error("the weights differ from those of one batch");
-  state.counters["each"] = {static_cast<double>(synapses),
+
+  LargeArray<std::byte> records;
+  LearningSynapses synapses;
+  std::vector<std::vector<RowSpike>> rows;
+  std::vector<Arrival> arrivals;
+};
+
+/// The argument is the number of intervals after which the rows repeat: with one, they stay in the cache.
+void learn(benchmark::State& state, const Shape& shape) {
+  use_vector_target_from_environment();
+  const Model model = load_model(SPIKEMUX_SOURCE_DIR "/models/cortex_62k_stdp.toml");
+  std::vector<SourceId> neurons(shape.targets);
+  std::iota(neurons.begin(), neurons.end(), 0);
+  SpikeHistory history(model, neurons);
+  for (std::mt19937 random(1); const SourceId neuron : neurons) {
+    for (Step step = draw_gap(shape.target_hz, random); step <= now;
+         step += draw_gap(shape.target_hz, random))
+      history.add(neuron, step);
+  }
+  const Traffic traffic(model.synapse_types.back(), shape, state.range(0));
+
+  StdpKernel kernel(model.step_ms, history);
+  std::vector<StdpBatch> batches(2);
+  StdpBatch *batch = batches.data(), *next = batch + 1;
+  alignas(line_bytes) StdpBatch::Array<std::uint32_t> targets, delays, sent;
+  alignas(line_bytes) StdpBatch::Array<float> weights;
+  WaitingRows waiting;
+  std::chrono::duration<double> best(infinity);
+  for (std::size_t interval = 0; [[maybe_unused]] auto iteration : state) {
+    const auto start = std::chrono::steady_clock::now();
+    waiting.start(traffic.synapses, traffic.rows[interval++ % traffic.rows.size()], traffic.arrivals.data());
+    for (; !waiting.empty(); std::swap(batch, next)) {
+      next->fill(waiting);
+      if (batch->size > 0)
+        kernel.learn(*batch, *next, {targets.data(), delays.data(), sent.data(), weights.data()});
+    }
+    best = std::min<decltype(best)>(best, std::chrono::steady_clock::now() - start);
+  }
+  state.counters["each"] = {synapses_per_interval,
                             benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+  state.counters["best"] = best.count() / synapses_per_interval;
 }
 
-BENCHMARK(transmit)
-    ->Args({275, 1})
-    ->Args({275, 8})
-    ->Args({275, 16})
-    ->Args({275, 30})
-    ->Args({40, 1})
-    ->Args({40, 200})
-    ->Args({4, 1000})
-    ->Args({1, 1})
-    ->Args({1, 1000});
+BENCHMARK_CAPTURE(learn, local, {})->Iterations(intervals)->Arg(1)->Arg(300);
+BENCHMARK_CAPTURE(learn, distant, {.row_size = 1.3, .delay_bits = 7})
+    ->Iterations(intervals)
+    ->Arg(1)
+    ->Arg(100);
+BENCHMARK_CAPTURE(learn, long_rows, {.row_size = 275, .targets = 1563})
+    ->Iterations(intervals)
+    ->Arg(1)
+    ->Arg(500);
+BENCHMARK_CAPTURE(learn, many_targets, {.row_size = 35, .delay_bits = 0, .targets = 12500})
+    ->Iterations(intervals)
+    ->Arg(1)
+    ->Arg(300);
+BENCHMARK_CAPTURE(learn, high_rates, {.target_hz = 150, .source_hz = 150})->Iterations(intervals)->Arg(1);
+BENCHMARK_CAPTURE(learn, silent_sources, {.target_hz = 20, .source_hz = 1})->Iterations(intervals)->Arg(1);
 
 }  // namespace
 }  // namespace spikemux::sim

@@ -74,7 +74,7 @@ void time_replay(const Shape& shape) {
     RowReplayer replayer(model, sources, targets, spikes);
     for (SourceId source = 0; source < shape.rows; ++source) {
       const std::size_t first = std::size_t{source} * shape.row;
-      replayer.add({1, source, {&positions[first], shape.row}, delays, &weights[first]});
+      replayer.add({1, source, {&positions[first], shape.row}, delays, {&weights[first]}});
     }
     replayer.finish();
     times_ns.push_back(1e9 * static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);

@@ -1,5 +1,6 @@
 #include "simulator/reference/stdp.hpp"
 
+#include <cstring>
 #include <numeric>
 #include <random>
 
@@ -8,7 +9,7 @@
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/needed_steps.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
-#include "simulator/dynamics/stdp_rule.hpp"
+#include "simulator/dynamics/stdp_kernel.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -24,6 +25,7 @@ constexpr Step interval_steps = 16;
 Model target_model(const std::string& tau_minus = uniform(5, 40)) {
   return model_of(population("a", 30, "iaf_psc_exp", "tau_minus = " + tau_minus) +
                   population("b", 30, "parrot_neuron") + synapse_type("plastic", "stdp_pl_synapse_hom") +
+                  all_to_all("b", "a", "1", "synapse_type = 'plastic'\ndelay = 1.0") +
                   all_to_all("a", "b", "1", "synapse_type = 'plastic'\ndelay = " + uniform(0.8, 8)));
 }
 
@@ -41,40 +43,57 @@ struct Source {
   std::vector<double> weights;
 };
 
-/// Passes a spike of each source in one batch, three rows at a time. `shared_delay` is 0, or all synapses'.
-void transmit(StdpRule& rule, const StdpSynapse& parameters, Step step, const std::vector<Source*>& sources,
-              Step shared_delay = 0) {
-  constexpr std::size_t piece = 3;
-  std::vector<StdpRow> rows;
-  rows.reserve(sources.size());
-  for (Source* source : sources) rows.push_back({source->trace, step, source->weights});
-  rule.start(parameters, rows);
-  for (std::size_t first = 0; first < rows.size(); first += piece) {
-    const auto some = std::span(sources).subspan(first, std::min(piece, rows.size() - first));
-    Source all;
-    for (const Source* source : some) {
-      std::ranges::copy(source->targets, std::back_inserter(all.targets));
-      std::ranges::copy(source->delays, std::back_inserter(all.delays));
+/// Keeps its batches, so that each finds what the one before has left.
+class Kernel {
+ public:
+  Kernel(const Model& model, const SpikeHistory& history)
+      : traces_(model.step_ms), kernel_(model.step_ms, history) {}
+
+  /// Passes a spike of each source. One that fires several times is there as often, side by side.
+  void transmit(const SynapseTypeSpec& type, Step step, const std::vector<Source*>& sources) {
+    LearningSynapses synapses{&type, nullptr, 2 + step % 3, 6, 7, 1, first_target};
+    Bytes records;
+    std::vector<RowSpike> rows;
+    for (std::uint32_t id = 0; id < sources.size(); ++id) {
+      Source& source = *sources[id];
+      traces_.add(type, step, source.trace);
+      const auto count = static_cast<std::uint32_t>(source.weights.size());
+      for (std::size_t i = 0; i < count && (id == 0 || sources[id - 1] != &source); ++i) {
+        const std::uint32_t address = (source.delays[i] - 1) << 6 | (source.targets[i] - first_target);
+        ByteWriter out(records);
+        out.raw(std::as_bytes(std::span(&address, 1)).first(synapses.address_bytes));
+        out.put(source.weights[i]);
+      }
+      if (count > 0) rows.push_back({{records.size() / synapses.record_bytes() - count, count, id}, step});
     }
-    all.targets.resize(all.targets.size() + StdpRule::slack, shared_delay == 0 ? 0 : first_target);
-    all.delays.resize(all.targets.size());
-    if (shared_delay == 0) {
-      rule.look_up(some.size(), all.targets.data(), all.delays.data());
-    } else {
-      rule.look_up_shared(some.size(), all.targets.data(), shared_delay,
-                          {first_target, targets - first_target});
+    synapses.records = records.data();
+    WaitingRows waiting;
+    for (waiting.start(synapses, rows, traces_.advance_all().data()); !waiting.empty();) {
+      batches_[0].fill(waiting);
+      kernel_.learn(batches_[0], batches_[1],
+                    {targets_.data(), delays_.data(), sent_.data(), weights_.data()});
+      for (std::size_t at = 0; const RowSpike& part : batches_[0].taken_rows()) {
+        Source& source = *sources[part.id];
+        const Slot first = std::ranges::find(rows, part.id, &RowSpike::id)->first;
+        for (Slot slot = part.first; slot < part.first + part.count; ++slot, ++at) {
+          double& weight = source.weights[slot - first];
+          std::memcpy(&weight, &records[slot * synapses.record_bytes() + synapses.address_bytes],
+                      sizeof weight);
+          ASSERT_TRUE(targets_[at] == source.targets[slot - first] &&
+                      delays_[at] == source.delays[slot - first] && sent_[at] == step &&
+                      (!(weight < 1e38) || weights_[at] == static_cast<float>(weight)));
+        }
+      }
     }
   }
-  rule.potentiate();
-  for (const StdpRow& row : rows) {
-    std::vector<float> copy(row.weights.size() + StdpRule::slack);
-    rule.depress(1, copy.data());
-    const auto agree = [](double weight, float copied) {
-      return !(weight < 1e38) || copied == static_cast<float>(weight);
-    };
-    EXPECT_TRUE(std::equal(row.weights.begin(), row.weights.end(), copy.begin(), agree));
-  }
-}
+
+ private:
+  TraceBatch traces_;
+  StdpKernel kernel_;
+  std::vector<StdpBatch> batches_{2};
+  StdpBatch::Array<std::uint32_t> targets_{}, delays_{}, sent_{};
+  StdpBatch::Array<float> weights_{};
+};
 
 std::vector<Source> make_sources(const SynapseTypeSpec& type, Step shared_delay) {
   std::mt19937 random(1);
@@ -131,24 +150,17 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
   const auto& parameters = std::get<StdpSynapse>(type.model);
   std::vector<Source> sources = make_sources(type, shared_delay);
   SpikeHistory history(model, all_neurons(model));
-  StdpRule rule(model.step_ms, history);
-  std::vector<std::uint32_t> positions(targets);
-  std::iota(positions.begin(), positions.end(), 0);
-  rule.expect_many(positions);
+  Kernel kernel(model, history);
   for (Step step = 1; step <= last_step; ++step) {
     for (Step ahead = step; step % interval_steps == 1 && ahead < step + interval_steps; ++ahead) {
       for (SourceId target = 0; target < targets; ++target) {
         for (int n = spikes_of(target, ahead); n > 0; --n) history.add(target, ahead);
       }
     }
-    for (int copy = 1; copy <= 2; ++copy) {
-      std::vector<Source*> firing;
-      for (std::uint32_t s = 0; s < sources.size(); ++s) {
-        if ((step == last_step ? 1 : spikes_of(targets + s, step)) >= copy) firing.push_back(&sources[s]);
-      }
-      transmit(rule, parameters, step, firing, shared_delay);
-      for (Source* source : firing) advance_trace(type, model.step_ms, step, source->trace);
-    }
+    std::vector<Source*> firing;
+    for (std::uint32_t s = 0; s < sources.size(); ++s)
+      firing.insert(firing.end(), step == last_step ? 1 : spikes_of(targets + s, step), &sources[s]);
+    kernel.transmit(type, step, firing);
     if (tidy_up && step % (20 * interval_steps) == 0)
       tidy(step, stdp_horizon(parameters, model.step_ms), sources, history);
   }
@@ -180,18 +192,17 @@ INSTANTIATE_TEST_SUITE_P(
                                          .lambda = 0.1, .alpha = 1, .mu = 0, .tau_plus = 2, .Kplus = 3},
                                      StdpSynapse{.lambda = 1e-3, .alpha = 0.5, .mu = 1, .tau_plus = 5}),
                      testing::Values(0, 23), testing::Values(false)));
-INSTANTIATE_TEST_SUITE_P(NewestSpikes, StdpParameters,
+INSTANTIATE_TEST_SUITE_P(OneTauMinus, StdpParameters,
                          testing::Values(std::tuple(StdpSynapse{.lambda = 0.01, .alpha = 0.1}, 0, true)));
 
 /// One synapse with a delay of 1 ms, onto a target with tau_minus = 20 ms.
 double weight_after(const StdpSynapse& parameters, double weight, SourceTrace trace,
                     const std::vector<Step>& target_spikes, Step step) {
   const Model model = target_model();
-  SpikeHistory history(model, std::array<SourceId, 1>{targets - 1});
-  for (const Step spike : target_spikes) history.add(0, spike);
-  StdpRule rule(model.step_ms, history);
-  Source source{trace, {0}, {10}, {weight}};
-  transmit(rule, parameters, step, {&source});
+  SpikeHistory history(model, std::array<SourceId, 2>{targets - 2, targets - 1});
+  for (const Step spike : target_spikes) history.add(first_target, spike);
+  Source source{trace, {first_target}, {10}, {weight}};
+  Kernel(model, history).transmit({"plastic", parameters}, step, {&source});
   return source.weights[0];
 }
 

@@ -74,7 +74,7 @@ Contents stored_in(Network& network) {
   Contents contents;
   DeliveryBatch batch;
   for (SynapseType type = 0; type < network.stores().size(); ++type) {
-    const SynapseStore& store = network.stores()[type];
+    SynapseStore& store = network.stores()[type];
     const bool learning = learns(store.type());
     for (Worker worker = 0; worker < network.share().workers(); ++worker) {
       network.for_own_rows(worker, type, [&](const Row& row) {
@@ -84,7 +84,7 @@ Contents stored_in(Network& network) {
         for (std::size_t i = 0; i < batch.size; ++i) {
           const SourceId target = network.share().neurons()[batch.positions[i]];
           (learning ? contents.learning : contents.fixed)[{row.source, target}].emplace_back(
-              batch.delays[i], learning ? *store.learned(row.first + i) : batch.weights[i]);
+              batch.delays[i], learning ? store.learned(row.first)[i].value : batch.weights[i]);
           keys.emplace_back(batch.positions[i] >> network.geometry().tile_bits, batch.delays[i]);
         }
         const bool is_long = row.count >= 8;  // the rare sources' bins are too small to be sorted

@@ -1,6 +1,6 @@
-// Moving doubles between scattered places and full vectors.
+// Moving numbers between scattered places and full vectors.
 //
-// Highway 1.0 has no Expand, and GCC copies the table of its Compress to the stack at every call. Gather
+// GCC copies the table of Highway 1.0's Compress to the stack at every call. Gather
 // instructions are slower than single loads on AMD's processors.
 #if defined(SPIKEMUX_DYNAMICS_PACKING_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef SPIKEMUX_DYNAMICS_PACKING_INL
@@ -16,66 +16,60 @@
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-/// For each set of lanes, a permutation of the lanes' 32-bit words: those of the set to the front, or back.
-template <std::size_t lanes, bool to_front, unsigned words = 2>
-alignas(64) inline constexpr auto permutations = [] {
-  std::array<std::array<std::uint32_t, words * lanes>, 1 << lanes> table{};
-  for (unsigned bits = 0; bits < table.size(); ++bits) {
-    for (unsigned left = bits, front = 0; left != 0; left &= left - 1, ++front) {
-      const unsigned lane = std::countr_zero(left);
-      for (unsigned word = 0; word < words; ++word)
-        table[bits][words * (to_front ? front : lane) + word] = words * (to_front ? lane : front) + word;
-    }
-  }
-  return table;
-}();
-
+/// For each set of lanes, the permutation that moves them to the front.
 template <std::size_t lanes>
-alignas(64) inline constexpr auto lane_masks = [] {
-  std::array<std::array<std::int64_t, lanes>, 1 << lanes> table{};
+alignas(64) inline constexpr auto permutations = [] {
+  std::array<std::array<std::uint32_t, lanes>, 1 << lanes> table{};
   for (unsigned bits = 0; bits < table.size(); ++bits) {
-    for (unsigned lane = 0; lane < lanes; ++lane) table[bits][lane] = -std::int64_t{bits >> lane & 1};
+    for (unsigned left = bits, front = 0; left != 0; left &= left - 1)
+      table[bits][front++] = std::countr_zero(left);
   }
   return table;
 }();
 
-/// All ones in the lanes whose bits are set.
+/// Some lanes of vectors of 32-bit numbers.
 template <class D>
-HWY_INLINE hn::Vec<D> ones_in(D d, std::size_t bits) {
-  return hn::BitCast(d, hn::Load(hn::RebindToSigned<D>(), lane_masks<hn::MaxLanes(D())>[bits].data()));
-}
+class ChosenInts {
+ public:
+  HWY_INLINE ChosenInts(D d, hn::Mask<D> mask) : mask_(mask), bits_(bits_of(d, mask, hn::Lanes(d))) {}
 
-template <bool to_front, class D>
-HWY_INLINE hn::Vec<D> permuted([[maybe_unused]] D d, hn::Vec<D> values, [[maybe_unused]] std::size_t bits) {
+  HWY_INLINE std::size_t count() const { return hwy::PopCount(bits_); }
+  /// Writes a whole vector, with the chosen lanes in front.
+  HWY_INLINE void store(hn::Vec<D> values, hn::TFromD<D>* to) const {
+#if HWY_TARGET <= HWY_AVX3
+    values.raw = _mm512_mask_compress_epi32(values.raw, mask_.raw, values.raw);
+#elif HWY_TARGET != HWY_SCALAR
+    values =
+        hn::TableLookupLanes(values, hn::SetTableIndices(D(), permutations<hn::MaxLanes(D())>[bits_].data()));
+#endif
+    hn::StoreU(values, D(), to);
+  }
+
+ private:
+  hn::Mask<D> mask_;
+  std::size_t bits_;
+};
+
+/// The low and the high halves of as many doubles' bits as `d` has lanes. If that is one, `back` is unused.
+template <class D, class V>
+HWY_INLINE void split_halves(D d, V front, [[maybe_unused]] V back, hn::Vec<D>& lows, hn::Vec<D>& highs) {
 #if HWY_TARGET == HWY_SCALAR
-  return values;
+  const auto halves = std::bit_cast<std::array<hn::TFromD<D>, 2>>(hn::GetLane(front));
+  lows = hn::Set(d, halves[0]);
+  highs = hn::Set(d, halves[1]);
 #else
-  const hn::Repartition<std::uint32_t, D> halves;
-  const auto order = hn::SetTableIndices(halves, permutations<hn::MaxLanes(D()), to_front>[bits].data());
-  return hn::BitCast(d, hn::TableLookupLanes(hn::BitCast(halves, values), order));
+  lows = hn::ConcatEven(d, hn::BitCast(d, back), hn::BitCast(d, front));
+  highs = hn::ConcatOdd(d, hn::BitCast(d, back), hn::BitCast(d, front));
 #endif
 }
 
-/// Moves the lanes whose bits are set to the front.
-template <class D>
-HWY_INLINE hn::Vec<D> packed(D d, hn::Vec<D> values, std::size_t bits) {
-#if HWY_TARGET <= HWY_AVX3
-  const __m512d raw = hn::BitCast(hn::RebindToFloat<D>(), values).raw;
-  return hn::BitCast(d, hn::Vec<hn::RebindToFloat<D>>{_mm512_mask_compress_pd(raw, bits, raw)});
-#else
-  return permuted<true>(d, values, bits);
-#endif
-}
-
-/// The reverse: the lanes whose bits are set come from `front`, of which a whole vector is read.
-template <class D>
-HWY_INLINE hn::Vec<D> unpacked(D d, const double* front, std::size_t bits, hn::Vec<D> others) {
-#if HWY_TARGET <= HWY_AVX3
-  return {_mm512_mask_expand_pd(others.raw, bits, hn::LoadU(d, front).raw)};
-#else
-  return hn::IfThenElse(hn::MaskFromVec(ones_in(d, bits)), permuted<false>(d, hn::LoadU(d, front), bits),
-                        others);
-#endif
+/// Through an ordinary register. The compiler would join several such copies with vector shuffles.
+template <class Word>
+HWY_INLINE void copy_singly(const void* from, void* to) {
+  Word word;
+  std::memcpy(&word, from, sizeof word);
+  asm("" : "+r"(word));
+  std::memcpy(to, &word, sizeof word);
 }
 
 /// Lane i has the 8 bytes at address(first + i), which need no alignment.

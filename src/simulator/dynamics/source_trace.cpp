@@ -75,9 +75,9 @@ void TraceBatch::for_each_run(Visit visit) const {
   }
 }
 
-std::span<const double> TraceBatch::advance_all() {
+std::span<const Arrival> TraceBatch::advance_all() {
   decays_.resize(most_trace_decays * spikes_.size() + max_doubles);
-  releases_.resize(spikes_.size());
+  arrivals_.resize(spikes_.size());
   double* exponents = decays_.data();
   for_each_run([&, step_ms = step_ms_](const auto& rule, std::size_t first, std::size_t end) {
     for (std::size_t i = first; i < end; ++i)
@@ -88,12 +88,18 @@ std::span<const double> TraceBatch::advance_all() {
   const double* decays = decays_.data();
   for_each_run([&](const auto& rule, std::size_t first, std::size_t end) {
     for (std::size_t i = first; i < end; ++i) {
-      rule.advance(spikes_[i].previous, spikes_[i].step, decays, *spikes_[i].trace);
-      releases_[i] = release(*spikes_[i].trace);
+      const auto [trace, previous, step] = spikes_[i];
+      const SourceTrace before = *trace;
+      rule.advance(previous, step, decays, *trace);
+      if constexpr (requires { rule.gain(before); }) {
+        arrivals_[i] = {rule.gain(before), before.first == 0 ? step : previous, step};
+      } else {
+        arrivals_[i] = {release(*trace), previous, step};
+      }
     }
   });
   runs_.clear();
-  return std::span(releases_).first(std::exchange(size_, 0));
+  return std::span(arrivals_).first(std::exchange(size_, 0));
 }
 
 }  // namespace spikemux::sim

@@ -22,9 +22,29 @@ void keep_last(std::vector<T>& values, std::size_t kept) {
 }
 
 /// The trace just after a further spike.
-double trace_after(const RecentSpikes& last, Step step, double exponent) {
-  const auto age = static_cast<double>(std::int64_t{step} - last.steps.front());
-  return HWY_NAMESPACE::decayed(last.traces[0], age * exponent) + 1;
+double trace_after(const NewestSpikes& last, Step step, double exponent) {
+  const auto age = static_cast<double>(std::int64_t{step} - last.step);
+  return HWY_NAMESPACE::decayed(last.trace, age * exponent) + 1;
+}
+
+/// The one exponent of those neurons in whose populations synapses learn.
+std::optional<double> common_exponent(const Model& model, std::span<const SourceId> neurons,
+                                      std::span<const double> exponents) {
+  std::vector<bool> is_target(model.populations.size());
+  for (const Projection& projection : model.projections) {
+    const NeuronRange targets = projection.targets;
+    if (!learns(model.synapse_types[projection.type]) || targets.size == 0) continue;
+    std::fill(is_target.begin() + find_population(model.populations, targets.first),
+              is_target.begin() + find_population(model.populations, targets.first + targets.size - 1) + 1,
+              true);
+  }
+  std::optional<double> common;
+  for (std::size_t i = 0; i < neurons.size(); ++i) {
+    if (common == exponents[i] || !is_target[find_population(model.populations, neurons[i])]) continue;
+    if (common) return std::nullopt;
+    common = exponents[i];
+  }
+  return common;
 }
 
 double read_past_trace(ByteReader& in) {
@@ -46,22 +66,22 @@ Step longest_learning_delay(const Model& model) {
 }
 
 void SpikeHistory::Impl::copy_newest(std::uint32_t index) {
-  newest[index].traces = recent[index].traces;
-  std::copy_n(recent[index].steps.begin(), NewestSpikes::size, newest[index].steps.begin());
+  const PastSpikes& all = past[index];
+  auto& steps = earlier[index].steps;
+  steps.fill(no_spike);
+  newest[index] = {};
+  if (all.steps.empty()) return;
+  std::copy_n(all.steps.rbegin() + 1, std::min(all.steps.size() - 1, steps.size()), steps.begin());
+  newest[index] = {all.traces.back(), all.steps.back(), steps.front()};
 }
 
 void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double trace) {
-  RecentSpikes& last = recent[index];
-  std::shift_right(last.steps.begin(), last.steps.end(), 1);
-  last.steps.front() = step;
-  last.traces = {trace, last.traces[0]};
-  copy_newest(index);
-
   PastSpikes& all = past[index];
   all.steps.push_back(step);
   all.traces.push_back(trace);
   const auto in_reach = std::lower_bound(all.steps.end() - all.traces.size(), all.steps.end(), step - reach);
   keep_last(all.traces, all.steps.end() - in_reach + 1);
+  copy_newest(index);
 }
 
 SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons)
@@ -77,9 +97,9 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
   if (std::ranges::any_of(model.populations,
                           [](const Population& each) { return each.tau_minus_at_spikes.has_value(); }))
     impl_->adding_exponents = trace_exponents(model, neurons, TraceUse::adding);
-  impl_->recent = LargeArray<RecentSpikes>(neurons.size());
-  std::ranges::transform(trace_exponents(model, neurons), impl_->recent.begin(),
-                         [](double exponent) { return RecentSpikes{.trace_exponent = exponent}; });
+  impl_->exponents = trace_exponents(model, neurons);
+  impl_->common_exponent = common_exponent(model, neurons, impl_->exponents);
+  impl_->earlier = LargeArray<EarlierSpikes>(neurons.size());
   impl_->newest = LargeArray<NewestSpikes>(neurons.size());
   for (std::uint32_t index = 0; index < neurons.size(); ++index) impl_->copy_newest(index);
 }
@@ -87,7 +107,7 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
 SpikeHistory::~SpikeHistory() = default;
 
 void SpikeHistory::add(std::uint32_t index, Step step) {
-  const RecentSpikes& last = impl_->recent[index];
+  const NewestSpikes& last = impl_->newest[index];
   impl_->append(index, static_cast<std::int32_t>(step),
                 trace_after(last, step, impl_->adding_exponent(index)));
 }
@@ -104,9 +124,6 @@ void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> rang
   }
   if (kept == traced) return;
   past.steps.erase(kept, traced);
-  auto& recent = impl_->recent[index].steps;
-  recent.fill(RecentSpikes::none);
-  std::copy_n(past.steps.rbegin(), std::min(past.steps.size(), recent.size()), recent.begin());
   impl_->copy_newest(index);
 }
 
@@ -139,7 +156,7 @@ void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
   if (lists_traces) traced = in.varint();
   if (traced == 0 || traced > spikes) throw FormatError("a neuron has a wrong number of past traces");
   double trace = read_past_trace(in);
-  const RecentSpikes& last = impl_->recent[index];
+  const NewestSpikes& last = impl_->newest[index];
   // A branch lists its own traces, so any that it must work out are its origin's.
   const double exponent =
       impl_->origin_exponents.empty() ? impl_->adding_exponent(index) : impl_->origin_exponents[index];
@@ -156,14 +173,13 @@ void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
 }
 
 void SpikeHistory::clear(std::uint32_t index) {
-  impl_->recent[index] = {.trace_exponent = impl_->recent[index].trace_exponent};
-  impl_->copy_newest(index);
   impl_->past[index] = {};
+  impl_->copy_newest(index);
 }
 
 std::size_t SpikeHistory::bytes() const {
-  std::size_t bytes =
-      impl_->recent.size() * (sizeof(RecentSpikes) + sizeof(NewestSpikes) + sizeof(PastSpikes));
+  std::size_t bytes = impl_->past.size() *
+                      (sizeof(double) + sizeof(EarlierSpikes) + sizeof(NewestSpikes) + sizeof(PastSpikes));
   for (const PastSpikes& past : impl_->past) {
     bytes += past.steps.capacity() * sizeof(std::int32_t) + past.traces.capacity() * sizeof(double);
   }

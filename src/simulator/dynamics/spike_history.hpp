@@ -1,9 +1,10 @@
-// How SpikeHistory lays out a neuron's spikes for StdpRule.
+// How SpikeHistory lays out a neuron's spikes for StdpKernel.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "simulator/dynamics/synapses.hpp"
@@ -11,28 +12,24 @@
 
 namespace spikemux::sim {
 
-/// One cache line that answers nearly all of a synapse's questions. Newest first.
-struct alignas(64) RecentSpikes {
-  static constexpr std::size_t size = 10;
-  /// Before any step that a synapse asks about, which may be negative.
-  static constexpr std::int32_t none = std::numeric_limits<std::int32_t>::min();
+/// Before any step that a synapse asks about, which may be negative.
+inline constexpr std::int32_t no_spike = std::numeric_limits<std::int32_t>::min();
 
-  std::array<double, 2> traces{};  ///< Just after each of the last two.
-  double trace_exponent = 0;
-  std::array<std::int32_t, size> steps = {none, none, none, none, none, none, none, none, none, none};
+/// All that three synapses in four need of their target.
+struct alignas(16) NewestSpikes {
+  double trace = 0;  ///< Just after `step`.
+  std::int32_t step = no_spike;
+  std::int32_t step_before = no_spike;
 };
-static_assert(sizeof(RecentSpikes) == 64);
 
-/// A copy of what most synapses need of RecentSpikes, of which a cache holds twice as many.
-struct alignas(32) NewestSpikes {
-  static constexpr std::size_t size = 4;
+/// Those before the newest, latest first.
+struct alignas(32) EarlierSpikes {
+  static constexpr std::size_t size = 8;
 
-  std::array<double, 2> traces;
   std::array<std::int32_t, size> steps;
 };
-static_assert(sizeof(NewestSpikes) == 32);
 
-/// All that are not forgotten, of which the recent ones are the last.
+/// All that are not forgotten, of which those above are the last.
 struct PastSpikes {
   std::vector<std::int32_t> steps;
   std::vector<double> traces;  ///< Only of the last few: those within reach of the newest, and one more.
@@ -56,24 +53,25 @@ inline const std::int32_t* first_after(const std::int32_t* first, const std::int
 
 class SpikeHistory::Impl {
  public:
-  /// StdpRule finds a recent spike by its word in `recent`, in 31 bits.
-  static constexpr std::size_t most_neurons =
-      (std::size_t{1} << 31) * sizeof(std::int32_t) / sizeof(RecentSpikes);
+  /// StdpKernel finds a double of `newest` by 31 bits.
+  static constexpr std::size_t most_neurons = (std::size_t{1} << 31) * sizeof(double) / sizeof(NewestSpikes);
 
-  LargeArray<RecentSpikes> recent;  ///< On huge pages, since every delivery reads another line.
   LargeArray<NewestSpikes> newest;
+  LargeArray<EarlierSpikes> earlier;
   std::vector<PastSpikes> past;
+  std::vector<double> exponents;          ///< The trace_exponent() by which a synapse reads each trace.
+  std::optional<double> common_exponent;  ///< If all targets of learning synapses have the same.
   bool is_branch = false;
   std::vector<double> origin_exponents;  ///< In a branch: each adding_exponent() before it began.
-  std::vector<double> adding_exponents;  ///< Empty if they are those in `recent`.
+  std::vector<double> adding_exponents;  ///< Empty if they are `exponents`.
 
   std::int64_t reach = 0;  ///< How far before a neuron's newest spike a synapse may ask for its trace.
 
   double adding_exponent(std::uint32_t index) const {
-    return adding_exponents.empty() ? recent[index].trace_exponent : adding_exponents[index];
+    return adding_exponents.empty() ? exponents[index] : adding_exponents[index];
   }
   void append(std::uint32_t index, std::int32_t step, double trace);
-  /// Must follow every change of `recent`.
+  /// Must follow every change of `past`.
   void copy_newest(std::uint32_t index);
 };
 

@@ -1,9 +1,5 @@
-// StdpRule's first pass: finds the trace that each synapse sees of its target, and makes round 1.
-#include "simulator/dynamics/interleave_chains.hpp"
-//
-#include <algorithm>
-#include <cstddef>
-
+// StdpKernel's first passes: they copy the batch's synapses into columns, find the trace that each sees of
+// its target, and pack the pairings into rounds.
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/stdp_look_up.cpp"
 #include <hwy/foreach_target.h>
@@ -14,257 +10,244 @@ HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE::stdp {
 namespace {
 
-HWY_INLINE Numbers load_numbers(const std::uint32_t* values) {
-  return hn::BitCast(d64, hn::PromoteTo(hn::RebindToUnsigned<Doubles>(),
-                                        hn::LoadU(hn::Rebind<std::uint32_t, Doubles>(), values)));
-}
+/// What one stride of synapses needs only until it is looked up. Its last vector is filled with copies of the
+/// last synapse.
+struct alignas(line_bytes) Stride {
+  using Array = std::array<std::int32_t, StdpWork::stride>;
 
-/// The last spike that each of a vector's synapses has seen.
-struct Seen {
-  Numbers step;   ///< In the high half. The low half is not above `place`.
-  Numbers place;  ///< The low half of a Walk.
-  std::size_t
-      unknown;  ///< The lanes whose targets have fired twice or more since. Nothing else holds for them.
-};
-
-/// What the look-up needs of a vector's targets.
-struct Targets {
-  Numbers positions;
-  V newest_trace = hn::Zero(d);
-  V older_trace = hn::Zero(d);
-  V trace_exponent = hn::Zero(d);
-  V two_steps = hn::Zero(d);  ///< Bits, with the newest in the low half.
-};
-
-/// Lane i is from recent[target(i)].
-template <class Target>
-HWY_INLINE Targets load_targets(const RecentSpikes* recent, Target target, Numbers positions) {
-  Targets targets{positions};
-  load_scattered_pairs(
-      d, [&](std::size_t lane) { return recent[target(lane)].traces.data(); }, targets.newest_trace,
-      targets.older_trace);
-  static_assert(offsetof(RecentSpikes, steps) == offsetof(RecentSpikes, trace_exponent) + sizeof(double));
-  load_scattered_pairs(
-      d, [&](std::size_t lane) { return &recent[target(lane)].trace_exponent; }, targets.trace_exponent,
-      targets.two_steps);
-  return targets;
-}
-
-HWY_INLINE Targets load_targets(const NewestSpikes* newest, const std::uint32_t* positions,
-                                V trace_exponent) {
-  Targets targets{.positions = load_numbers(positions), .trace_exponent = trace_exponent};
-  load_scattered_pairs(
-      d, [&](std::size_t lane) { return newest[positions[lane]].traces.data(); }, targets.newest_trace,
-      targets.older_trace);
-  targets.two_steps =
-      load_scattered(d, [&](std::size_t lane) { return newest[positions[lane]].steps.data(); });
-  return targets;
-}
-
-/// Stores the trace that is seen, with the exponent by which it is still to decay. `now` is in the high half.
-HWY_INLINE Seen see(const Targets& targets, Numbers now, double* traces, double* exponents) {
-  const Numbers older = hn::BitCast(d64, targets.two_steps);  // Steps are compared in the high half.
-  const Numbers newest = hn::ShiftLeft<32>(older);
-
-  // A spike in the very step potentiates, but is not yet in the trace.
-  const auto traced = hn::Lt(newest, now);
-  hn::Store(hn::IfThenElse(hn::RebindMask(d, traced), targets.newest_trace, targets.older_trace), d, traces);
-  const Numbers age =
-      high_halves(hn::Or(now, hn::Set(d64, 0xffffffff)) - hn::IfThenElse(traced, newest, older));
-  hn::Store(to_doubles(age) * targets.trace_exponent, d, exponents);
-  const auto unseen = hn::Gt(newest, now);
-  static_assert(sizeof(RecentSpikes) == sizeof(std::int32_t) << 4);
-  const Numbers newest_place = hn::ShiftLeft<4>(targets.positions) +
-                               hn::Set(d64, walk_bit + offsetof(RecentSpikes, steps) / sizeof(std::int32_t));
-  return {hn::IfThenElse(unseen, older, newest), newest_place - hn::VecFromMask(d64, unseen),
-          bits_of(d64, hn::Lt(older, now), lanes) ^ ((1U << lanes) - 1)};
-}
-
-HWY_NOINLINE void decay_traces(double* traces, const double* exponents, std::size_t size) {
-  fill_vectors(traces, size, [=](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-    return decayed(d, hn::Load(d, traces + at), hn::Load(d, exponents + at));
-  });
-}
-
-/// Looks one synapse up in its target's full list. Returns the trace that it sees.
-double search(StdpWork& work, const StdpRow& row, std::size_t i, std::uint32_t target, std::int64_t delay) {
-  const PastSpikes& past = work.history.past[target];
-  const std::int64_t now = row.step - delay;
-  const std::int32_t* end = past.steps.data() + past.steps.size();
-  const std::int32_t* traced = end - past.traces.size();
-  const std::int32_t* not_before = first_after(past.steps.data(), end, now - 1);
-  if (row.trace.first != 0) {
-    work.add_chain(&row.weights[i], work.parameters.lambda * row.trace.first, row.trace.last_step - delay,
-                   past,
-                   not_before == end || *not_before > now ? not_before : first_after(not_before, end, now));
-  }
-  if (not_before <= traced) return 0;
-  return decayed(past.traces[not_before - traced - 1],
-                 static_cast<double>(now - not_before[-1]) * work.history.recent[target].trace_exponent);
-}
-
-/// Takes the next rows. `targets` has the synapses of all of them, which the other arguments count by `i`:
-/// delays(i) gives a vector, and see_at(i, now, lane) sets the traces of the vector at that lane of the call.
-template <class Delays, class See>
-HWY_INLINE void look_up(StdpWork& work, std::size_t rows, const std::uint32_t* targets, Delays delays,
-                        See see_at) {
-  StdpWork::Position& position = work.looked_up;
-  std::uint8_t* paired = &work.paired[position.lane / lanes];
-  RoundWriter round{work.rounds.weights.data(), work.rounds.gains.data(), work.rounds.walks.data(),
-                    position.pairing};
+  Array keys;
+  Array previous_steps;
+  Array addresses;
+  Array entries;  ///< Of the targets' NewestSpikes, in doubles.
   std::size_t first = 0;
-  std::size_t lane = 0;
-  for (const StdpRow& row : std::span(position.row, rows)) {
-    // Without a trace, nothing potentiates.
-    const std::int64_t last_step = row.trace.first == 0 ? row.step : row.trace.last_step;
-    const Numbers step = hn::Set(d64, std::int64_t{row.step} << 32);
-    const Numbers origin = hn::Set(d64, last_step << 32);
-    const V gain = hn::Set(d, work.parameters.lambda * row.trace.first);
-    const double* weights = row.weights.data();
-    StdpWork::Search* searches = work.searches.data();
-    const std::size_t first_lane = lane;
+  std::size_t size = 0;
+  std::size_t row = 0;  ///< Of the last vector's first synapse.
+};
 
-    for_each_vector(row.weights.size(), [&](std::size_t i, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
-      const Numbers delay = hn::ShiftLeft<32>(delays(first + i));
-      const Seen seen = see_at(first + i, step - delay, first_lane + i);
-      const Numbers walk = origin - delay + seen.place;
-      std::size_t chosen = bits_of(d64, hn::Gt(seen.step, walk), used);
-      if (const std::size_t unknown = seen.unknown & ((1U << used) - 1); unknown != 0) [[unlikely]] {
-        *searches++ = {static_cast<std::uint32_t>(i), static_cast<std::uint32_t>(unknown)};
-        chosen &= ~unknown;
-      }
-      round.add(chosen, load_first(d, weights + i, used), gain, walk);
-      *paired++ = chosen;
-    });
+HWY_INLINE std::int32_t* as_ints(std::uint32_t* values) { return reinterpret_cast<std::int32_t*>(values); }
 
-    for (auto [i, unknown] : std::span(work.searches.data(), searches)) {
-      for (; unknown != 0; unknown &= unknown - 1) {
-        const std::size_t at = i + std::countr_zero(unknown);
-        work.traces[position.lane + lane + at] =
-            search(work, row, at, targets[first + at], hn::ExtractLane(delays(first + i), at - i));
-        work.exponents[lane + at] = 0;
-      }
-    }
-    first += row.weights.size();
-    lane += whole_vectors(row.weights.size());
+/// Gives each synapse the numbers of its row. A vector has no more rows than lanes.
+HWY_INLINE void spread_rows(StdpWork& work, Stride& stride) {
+  const StdpBatch& batch = *work.batch;
+  const std::uint8_t* marks = &batch.row_marks[stride.first];
+  std::int32_t* offsets = &work.offsets[stride.first];
+  std::int32_t* sent = as_ints(work.deliveries.sent + stride.first);
+  const Numbers record_bytes = hn::Set(ints, batch.synapses.record_bytes());
+  Numbers synapse = hn::Iota(ints, 0) + hn::Set(ints, stride.first);
+  std::size_t row = stride.row;
+  for (std::size_t i = 0, size = stride.size; i < size; i += int_lanes) {
+    row += static_cast<std::uint8_t>(marks[i] - row);
+    const Numbers first_row = hn::Set(ints, row);
+    const Numbers mark = hn::PromoteTo(ints, hn::LoadU(hn::Rebind<std::uint8_t, Ints>(), marks + i));
+    const Numbers further = hn::And(mark - first_row, hn::Set(ints, int_lanes - 1));
+    const auto of_row = [&](const StdpBatch::Array<std::int32_t>& values) SPIKEMUX_INLINE_LAMBDA {
+      return hn::TableLookupLanes(hn::LoadU(ints, &values[row]), hn::IndicesFromVec(ints, further));
+    };
+    hn::Store(of_row(batch.offsets) + synapse * record_bytes, ints, offsets + i);
+    hn::StoreU(of_row(batch.steps), ints, sent + i);
+    hn::Store(of_row(batch.previous_steps), ints, &stride.previous_steps[i]);
+    hn::Store(hn::ShiftLeft<16>(first_row + further) + synapse, ints, &stride.keys[i]);
+    synapse = synapse + hn::Set(ints, int_lanes);
   }
-  position = {position.row + rows, position.lane + lane, round.size};
+  stride.row = row;
+  for (std::size_t i = stride.size; i % int_lanes != 0; ++i) offsets[i] = offsets[stride.size - 1];
 }
 
-/// load(i) gives the Targets from the i-th synapse on, out of `table`, whose lines are asked for so many
-/// synapses ahead.
-template <std::size_t ahead, class Spikes, class Load>
-HWY_INLINE void look_up_in(const Spikes* table, StdpWork& work, std::size_t rows,
-                           const std::uint32_t* targets, const Step* delays, Load load) {
-  const std::size_t first_lane = work.looked_up.lane;
-  double* traces = &work.traces[first_lane];
-  double* exponents = work.exponents.data();
-  static_assert(ahead + max_doubles <= StdpRule::slack);
-  for (std::size_t i = 0; i < ahead; ++i) prefetch(table + targets[i]);
-  look_up(
-      work, rows, targets, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA { return load_numbers(delays + i); },
-      [=](std::size_t i, Numbers now, std::size_t lane) SPIKEMUX_INLINE_LAMBDA {
-        for (std::size_t nth = 0; nth < lanes; ++nth) prefetch(table + targets[i + ahead + nth]);
-        return see(load(i), now, traces + lane, exponents + lane);
-      });
-  decay_traces(traces, exponents, work.looked_up.lane - first_lane);
+HWY_INLINE void copy_records(StdpWork& work, Stride& stride) {
+  const std::byte* addresses = work.batch->base;
+  const std::byte* weights = addresses + work.batch->synapses.address_bytes;
+  asm("" : "+r"(weights));  // or the compiler adds the two for each synapse
+  const std::int32_t* offsets = &work.offsets[stride.first];
+  double* copies = &work.weights[stride.first];
+  for (std::size_t first = 0, size = stride.size; first < size; first += int_lanes) {
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < int_lanes; ++lane) {
+      const std::ptrdiff_t offset = offsets[first + lane];
+      copy_singly<std::uint32_t>(addresses + offset, &stride.addresses[first + lane]);
+      copy_singly<std::uint64_t>(weights + offset, copies + first + lane);
+    }
+  }
+}
+
+HWY_INLINE void open_addresses(StdpWork& work, Stride& stride) {
+  const LearningSynapses synapses = work.batch->synapses;
+  std::int32_t* targets = as_ints(work.deliveries.targets + stride.first);
+  std::int32_t* delays = as_ints(work.deliveries.delays + stride.first);
+  for (std::size_t i = 0, size = stride.size; i < size; i += int_lanes) {
+    const auto address = hn::BitCast(hn::RebindToUnsigned<Ints>(), hn::Load(ints, &stride.addresses[i]));
+    const auto field = [](auto bits, unsigned width, std::uint32_t least) SPIKEMUX_INLINE_LAMBDA {
+      return hn::And(hn::BitCast(ints, bits), hn::Set(ints, (1U << width) - 1)) + hn::Set(ints, least);
+    };
+    const Numbers target = field(address, synapses.target_bits, synapses.first_target);
+    hn::StoreU(target, ints, targets + i);
+    static_assert(sizeof(NewestSpikes) == 2 * sizeof(double));
+    hn::Store(target + target, ints, &stride.entries[i]);
+    hn::StoreU(
+        field(hn::ShiftRightSame(address, synapses.target_bits), synapses.delay_bits, synapses.min_delay),
+        ints, delays + i);
+  }
+}
+
+/// Appends the synapses that pair with these spikes of their targets. Returns the round's new size.
+HWY_INLINE std::size_t add_pairings(Numbers key, Numbers origin, Numbers last, Numbers spike, Round& round,
+                                    std::size_t size) {
+  const ChosenInts pairing(ints, hn::AndNot(hn::Gt(spike, last), hn::Gt(spike, origin)));
+  pairing.store(key, &round.keys[size]);
+  pairing.store(spike - origin, &round.ages[size]);
+  return size + pairing.count();
+}
+
+/// The same for those that are still open.
+HWY_INLINE std::size_t add_open(Numbers key, Numbers target, Numbers origin, Numbers last, Numbers spike,
+                                OpenSynapses& open, std::size_t size) {
+  const ChosenInts is_open(ints, hn::Gt(spike, origin));
+  is_open.store(key, &open.keys[size]);
+  is_open.store(target, &open.targets[size]);
+  is_open.store(origin, &open.origins[size]);
+  is_open.store(last, &open.lasts[size]);
+  return size + is_open.count();
+}
+
+HWY_INLINE void look_at_newest(StdpWork& work, const Stride& stride) {
+  const auto* newest = reinterpret_cast<const double*>(work.history.newest.data());
+  const std::int32_t* targets = as_ints(work.deliveries.targets + stride.first);
+  const std::int32_t* delays = as_ints(work.deliveries.delays + stride.first);
+  const std::int32_t* steps = as_ints(work.deliveries.sent + stride.first);
+  const Numbers horizon = hn::Set(ints, work.horizon);
+  std::size_t overtaken = work.overtaken_count, paired = work.rounds[0].size, open = work.open.size;
+  for (std::size_t i = 0, first = stride.first, size = stride.size; i < size; i += int_lanes) {
+    const auto load_part = [&](std::size_t part) SPIKEMUX_INLINE_LAMBDA {
+      V trace, two_steps;
+      load_scattered_pairs(
+          d, [&](std::size_t lane) { return newest + stride.entries[i + part + lane]; }, trace, two_steps);
+      hn::Store(trace, d, &work.traces[first + i + part]);
+      return two_steps;
+    };
+    Numbers spike, spike_before;
+    const V front = load_part(0);
+    split_halves(ints, front, int_lanes > lanes ? load_part(lanes) : front, spike, spike_before);
+
+    const Numbers key = hn::Load(ints, &stride.keys[i]);
+    const Numbers delay = hn::LoadU(ints, delays + i);
+    const Numbers now = hn::LoadU(ints, steps + i) - delay;
+    const Numbers origin = hn::Load(ints, &stride.previous_steps[i]) - delay;
+    const Numbers last = origin + hn::Min(now - origin, horizon);
+    hn::Store(now - spike, ints, &work.trace_ages[first + i]);
+    // A spike in the very step potentiates, but is not yet in the trace.
+    const ChosenInts is_overtaken(ints, hn::Not(hn::Lt(spike, now)));
+    is_overtaken.store(key, &work.overtaken[overtaken]);
+    overtaken += is_overtaken.count();
+    paired = add_pairings(key, origin, last, spike, work.rounds[0], paired);
+    open = add_open(key, hn::LoadU(ints, targets + i), origin, last, spike_before, work.open, open);
+  }
+  work.overtaken_count = overtaken;
+  work.rounds[0].size = paired;
+  work.open.size = open;
+}
+
+/// Makes the rounds of four EarlierSpikes from `first` on, and leaves open only those that may pair before.
+HWY_NOINLINE void look_at_earlier(StdpWork& work, std::size_t first) {
+  OpenSynapses& open = work.open;
+  const std::size_t size = open.size;
+  // The rest of the last vector pairs with nothing. It reads the first's target, as another may be changing.
+  hn::StoreU(hn::Set(ints, max_step), ints, &open.origins[size]);
+  hn::StoreU(hn::Set(ints, open.targets[0]), ints, &open.targets[size]);
+  const EarlierSpikes* earlier = work.history.earlier.data();
+  Round* rounds = &work.rounds[1 + first];
+  std::array<std::size_t, 4> paired{};
+  std::size_t still_open = 0;
+  for (std::size_t i = 0; i < size; i += int_lanes) {
+    const auto load_part = [&](std::size_t part, V& later_two, V& earlier_two) SPIKEMUX_INLINE_LAMBDA {
+      const auto steps_of = [&](std::size_t lane) {
+        return reinterpret_cast<const double*>(&earlier[open.targets[i + part + lane]].steps[first]);
+      };
+      load_scattered_pairs(d, steps_of, later_two, earlier_two);
+    };
+    V front[2], back[2];
+    load_part(0, front[0], front[1]);
+    load_part(int_lanes - lanes, back[0], back[1]);
+    Numbers spikes[4];
+    split_halves(ints, front[0], back[0], spikes[0], spikes[1]);
+    split_halves(ints, front[1], back[1], spikes[2], spikes[3]);
+
+    const Numbers key = hn::Load(ints, &open.keys[i]);
+    const Numbers origin = hn::Load(ints, &open.origins[i]);
+    const Numbers last = hn::Load(ints, &open.lasts[i]);
+#pragma GCC unroll 4
+    for (std::size_t nth = 0; nth < paired.size(); ++nth)
+      paired[nth] = add_pairings(key, origin, last, spikes[nth], rounds[nth], paired[nth]);
+    still_open = add_open(key, hn::Load(ints, &open.targets[i]), origin, last, spikes[3], open, still_open);
+  }
+  for (std::size_t nth = 0; nth < paired.size(); ++nth) rounds[nth].size = paired[nth];
+  open.size = still_open;
+}
+
+HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
+  const StdpDeliveries synapses = work.deliveries;
+  for (const SynapseKey key : std::span(work.overtaken.data(), work.overtaken_count)) {
+    const std::size_t i = synapse_of(key);
+    const auto now = static_cast<std::int32_t>(synapses.sent[i] - synapses.delays[i]);
+    const PastSpikes& past = work.history.past[synapses.targets[i]];
+    const auto& earlier = work.history.earlier[synapses.targets[i]].steps;
+    const hn::CappedTag<std::int32_t, EarlierSpikes::size> some;
+    std::size_t too_new = 1 + earlier.size();
+    for (std::size_t nth = 0; nth < earlier.size(); nth += hn::Lanes(some))
+      too_new -= hn::CountTrue(some, hn::Lt(hn::Load(some, &earlier[nth]), hn::Set(some, now)));
+    const std::int32_t* end = past.steps.data() + past.steps.size();
+    if (too_new > earlier.size()) [[unlikely]]
+      too_new = end - first_after(past.steps.data(), end, now - 1);
+    if (too_new < past.traces.size()) [[likely]] {
+      work.traces[i] = *(past.traces.end() - too_new - 1);
+      work.trace_ages[i] = now - *(end - too_new - 1);
+    } else {
+      work.traces[i] = 0;
+      work.trace_ages[i] = 0;
+    }
+  }
+}
+
+HWY_NOINLINE void make_chains(StdpWork& work) {
+  const OpenSynapses& open = work.open;
+  for (std::size_t i = 0; i < open.size; ++i) {
+    const std::vector<std::int32_t>& steps = work.history.past[open.targets[i]].steps;
+    const std::int32_t* end = steps.data() + steps.size() - work.rounds.size();
+    const std::int32_t* next = first_after(steps.data(), end, open.origins[i]);
+    if (next != end && end[-1] > open.lasts[i]) end = first_after(next, end, open.lasts[i]);
+    if (next != end) work.chains.push_back({open.keys[i], open.origins[i], next, end});
+  }
 }
 
 }  // namespace
 
-void look_up_each(StdpWork& work, std::size_t rows, const std::uint32_t* targets, const Step* delays) {
-  if (work.common_exponent) {
-    const NewestSpikes* newest = work.history.newest.data();
-    const V exponent = hn::Set(d, *work.common_exponent);
-    // Some of so many targets come from memory, which takes as long as a hundred synapses.
-    return look_up_in<128>(newest, work, rows, targets, delays, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-      return load_targets(newest, targets + i, exponent);
-    });
+void look_up_batch(StdpWork& work) {
+  work.overtaken_count = work.open.size = work.rounds[0].size = 0;
+  for (Stride stride; stride.first < work.batch->size; stride.first += StdpWork::stride) {
+    stride.size = std::min(StdpWork::stride, work.batch->size - stride.first);
+    spread_rows(work, stride);
+    copy_records(work, stride);
+    work.fetch_some();
+    open_addresses(work, stride);
+    look_at_newest(work, stride);
+    work.fetch_some();
   }
-  const RecentSpikes* recent = work.history.recent.data();
-  look_up_in<32>(recent, work, rows, targets, delays, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    return load_targets(
-        recent, [=](std::size_t nth) { return targets[i + nth]; }, load_numbers(targets + i));
-  });
-}
-
-void share_targets(StdpWork& work, Positions possible) {
-  constexpr std::size_t at_once = 256;
-  alignas(64) std::array<double, at_once> exponents;
-  const RecentSpikes* recent = work.history.recent.data();
-  const Numbers now = hn::Set(d64, (std::int64_t{work.shared.step} - work.shared.delay) << 32);
-  for (std::size_t first = 0; first < possible.size; first += at_once) {
-    const std::size_t size = std::min(at_once, possible.size - first);
-    double* traces = &work.shared.traces[first];
-    Walk* walks = &work.shared.walks[first];
-    for_each_vector(size, [&](std::size_t i, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
-      const std::size_t target = possible.first + first + i;
-      const Targets targets = load_targets(
-          recent + target, [=](std::size_t nth) { return std::min(nth, used - 1); },
-          hn::Set(d64, target) + hn::Iota(d64, 0));
-      const Seen seen = see(targets, now, traces + i, &exponents[i]);
-      const Numbers walk = hn::Or(seen.step - low_halves(seen.step), seen.place);
-      hn::Store(hn::Or(walk, ones_in(d64, seen.unknown)), d64, walks + i);
-    });
-    decay_traces(traces, exponents.data(), size);
-  }
-}
-
-void look_up_shared(StdpWork& work, std::size_t rows, const std::uint32_t* targets, Positions possible) {
-  // As numbers, since these addresses lie before the arrays.
-  const auto by_position = [&](const void* array) {
-    return reinterpret_cast<std::uintptr_t>(array) - std::uintptr_t{possible.first} * sizeof(double);
-  };
-  const std::uintptr_t shared_traces = by_position(work.shared.traces.data());
-  const std::uintptr_t shared_walks = by_position(work.shared.walks.data());
-  double* traces = &work.traces[work.looked_up.lane];
-  const Numbers delay = hn::Set(d64, work.shared.delay);
-  look_up(
-      work, rows, targets, [=](std::size_t) SPIKEMUX_INLINE_LAMBDA { return delay; },
-      [=](std::size_t i, Numbers /*now*/, std::size_t lane) SPIKEMUX_INLINE_LAMBDA {
-        const auto from = [=](std::uintptr_t array) SPIKEMUX_INLINE_LAMBDA {
-          return load_scattered(d, [=](std::size_t nth) {
-            return reinterpret_cast<const void*>(array + targets[i + nth] * sizeof(double));
-          });
-        };
-        const Numbers walk = hn::BitCast(d64, from(shared_walks));
-        hn::Store(from(shared_traces), d, traces + lane);
-        return Seen{walk, low_halves(walk), bits_of(d64, hn::Eq(walk, hn::Set(d64, -1)), lanes)};
-      });
+  find_earlier_traces(work);
+  for (std::size_t first = 0; first < EarlierSpikes::size; first += 4) look_at_earlier(work, first);
+  make_chains(work);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE::stdp
 
 namespace spikemux::sim::HWY_NAMESPACE {
-using stdp::look_up_each, stdp::share_targets, stdp::look_up_shared;
+using stdp::look_up_batch;
 }
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace spikemux::sim {
 
-HWY_EXPORT(look_up_each);
-HWY_EXPORT(share_targets);
-HWY_EXPORT(look_up_shared);
+HWY_EXPORT(look_up_batch);
 
-void StdpRule::look_up(std::size_t rows, const std::uint32_t* targets, const Step* delays) {
-  HWY_DYNAMIC_DISPATCH(look_up_each)(*work_, rows, targets, delays);
-}
-
-void StdpRule::look_up_shared(std::size_t rows, const std::uint32_t* targets, Step delay,
-                              Positions possible) {
-  SharedTargets& shared = work_->shared;
-  if (const Step step = work_->looked_up.row->step; step != shared.step || delay != shared.delay) {
-    shared.step = step;
-    shared.delay = delay;
-    make_room(shared.traces, padded(possible.size));
-    make_room(shared.walks, padded(possible.size));
-    HWY_DYNAMIC_DISPATCH(share_targets)(*work_, possible);
-  }
-  HWY_DYNAMIC_DISPATCH(look_up_shared)(*work_, rows, targets, possible);
-}
-
-void StdpRule::forget_shared() { work_->shared.step = 0; }
+void look_up(StdpWork& work) { HWY_DYNAMIC_DISPATCH(look_up_batch)(work); }
 
 }  // namespace spikemux::sim
 #endif

@@ -10,12 +10,21 @@
 
 #include "simulator/model/model.hpp"
 #include "spikemux/bytes.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
 SourceTrace initial_trace(const SynapseTypeSpec& type);
 /// Passes a spike sent at `step`. For tsodyks2, the effective weight is then w * release(trace).
 void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace);
+
+/// A spike, with what the synapses of one type need of its source's trace.
+struct Arrival {
+  /// If they learn, it is the gain of their potentiations. Otherwise it is the release().
+  double value = 0;
+  Step previous = 0;  ///< The source's spike before. It is `step` if nothing potentiates.
+  Step step = 0;
+};
 
 /// For each type with a trace, the range that covers its sources.
 std::map<SynapseType, NeuronRange> traced_sources(const Model& model);
@@ -30,6 +39,12 @@ inline Digest weight_digest(SourceId source, SourceId target, double weight) {
   return mix(mix(std::uint64_t{source} << 32 | target) + std::bit_cast<std::uint64_t>(weight + 0.0));
 }
 
+/// A trace may lie across two lines.
+inline void prefetch_trace(const SourceTrace& trace) {
+  prefetch(&trace);
+  prefetch(&trace.last_step);
+}
+
 /// advance_trace() for many traces, so that their exponentials share vectors.
 class TraceBatch {
  public:
@@ -41,8 +56,8 @@ class TraceBatch {
     if (runs_.empty() || runs_.back().type != &type) runs_.push_back({&type, size_});
     spikes_[size_++] = {&trace, std::exchange(trace.last_step, step), step};
   }
-  /// Empties the batch. Returns the release() just after each of its spikes.
-  std::span<const double> advance_all();
+  /// Empties the batch. Returns an arrival for each of its spikes.
+  std::span<const Arrival> advance_all();
 
  private:
   struct Passage {
@@ -66,7 +81,7 @@ class TraceBatch {
   std::size_t size_ = 0;
   std::vector<Run> runs_;
   std::vector<double> decays_;  // up to two for each spike
-  std::vector<double> releases_;
+  std::vector<Arrival> arrivals_;
 };
 
 /// The past spikes of some neurons, as incoming STDP synapses need them.
@@ -86,7 +101,7 @@ class SpikeHistory {
   void clear(std::uint32_t index);
   std::size_t bytes() const;
   /// bytes() and what save() writes, for one neuron that holds so many spikes.
-  static double predict_bytes(double spikes) { return 182 + 6 * spikes; }
+  static double predict_bytes(double spikes) { return 142 + 6 * spikes; }
   static double predict_saved_bytes(double spikes) { return 11 + 2 * spikes; }
 
   class Impl;

@@ -103,6 +103,7 @@ class Engine::Impl final : public Replayer {
   }
   std::optional<Digest> weights_digest(Step step) {
     if (!learns() || step != input_.now()) return std::nullopt;
+    deliver_all();
     return digest_of_weights(network_, workers_);
   }
 
@@ -117,7 +118,7 @@ class Engine::Impl final : public Replayer {
       const Ballot tally = advance_to_exchange({interval.first, last}, ballot, record);
       if (learns()) fired_in_interval_.insert(fired_in_interval_.end(), fired_.begin(), fired_.end());
       if (sampled) {
-        deliver_last_exchange();
+        deliver_all();
         const Stopwatch sampling(sample_time_);
         weight_samplers_.sample(last);
       }
@@ -248,8 +249,10 @@ class Engine::Impl final : public Replayer {
 
   /// Before the interval's spikes are delivered.
   void trim_if_due(Interval interval) {
-    if (learns() && interval.last / steps_between_trims != (interval.first - 1) / steps_between_trims)
-      trim_history(network_, workers_, interval.first, *neurons_.history());
+    if (!learns() || interval.last / steps_between_trims == (interval.first - 1) / steps_between_trims)
+      return;
+    deliver_all();
+    trim_history(network_, workers_, interval.first, *neurons_.history());
   }
 
   void stop_idling() const {
@@ -272,6 +275,7 @@ class Engine::Impl final : public Replayer {
 
   Ballot advance_to_exchange(Interval interval, Ballot ballot, std::vector<Spike>& record) {
     Exchange& exchange = network_.exchange();
+    trim_if_due(interval);
     changed_ = true;
     interval_ = interval;
     ballot_ = ballot;
@@ -283,7 +287,6 @@ class Engine::Impl final : public Replayer {
     }
     undelivered_ = false;
     input_.advance_to(interval.last);
-    trim_if_due(interval);
     if (overlaps) workers_.run(exchange_and_deliver_);
 
     const Spike overflow = gather_spikes();
@@ -324,6 +327,7 @@ class Engine::Impl final : public Replayer {
     neurons_.offer_tiles(worker);
     const Duration in_exchange = block_reader_ ? block_reader_->read(worker, *deliverers_[worker])
                                                : network_.exchange().read_rows(worker, *deliverers_[worker]);
+    deliverers_[worker]->finish();
     times_[worker].deliver += std::chrono::steady_clock::now() - start - in_exchange;
   }
 

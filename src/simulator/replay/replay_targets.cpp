@@ -32,7 +32,7 @@ void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, con
   for (std::uint32_t position = first; position < end; ++position) {
     const PastSpikes& past = history_.impl().past[position];
     TargetGaps& target = targets_[position];
-    target.exponent = history_.impl().recent[position].trace_exponent;
+    target.exponent = history_.impl().exponents[position];
     *next++ = {0, 0};
     *next++ = {Gap::target_done, 0};
     target.before.fill(0);

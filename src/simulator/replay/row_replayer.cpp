@@ -59,7 +59,7 @@ void RowReplayer::add(const LearningRow& row) {
     const std::uint32_t lane = group.size++;
     group.turns = std::max(group.turns, turns);
     group.weights[lane] = &row.weights[i];
-    group.lanes.weights[lane] = row.weights[i];
+    group.lanes.weights[lane] = row.weights[i].value;
     group.lanes.target_exponents[lane] = target.exponent;
     group.lanes.delays[lane] = row.delays[i];
     group.lanes.sources[lane] = source_gap;
@@ -112,7 +112,8 @@ void RowReplayer::finish() {
 
 void RowReplayer::run(WaitingSynapses& group) const {
   take_turns(*rule_, model_.step_ms, std::exchange(group.turns, 0), group.lanes);
-  for (std::uint32_t lane = 0; lane < group.size; ++lane) *group.weights[lane] = group.lanes.weights[lane];
+  for (std::uint32_t lane = 0; lane < group.size; ++lane)
+    group.weights[lane]->value = group.lanes.weights[lane];
   group.size = 0;
 }
 

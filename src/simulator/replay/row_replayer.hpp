@@ -4,6 +4,7 @@
 // synapse through many spikes: its weight is fetched once, and nothing is delivered.
 #pragma once
 
+#include "simulator/dynamics/learned_weight.hpp"
 #include "simulator/replay/replay_sources.hpp"
 #include "simulator/replay/replay_targets.hpp"
 
@@ -15,7 +16,7 @@ struct LearningRow {
   SourceId source = 0;
   std::span<const std::uint32_t> targets;  ///< Positions.
   std::span<const Step> delays;
-  double* weights = nullptr;
+  LearnedWeights weights;
 };
 
 /// One worker's replay of one SpikeTrains. The targets must have taken those spikes, and the sources must not
@@ -35,7 +36,7 @@ class RowReplayer {
   /// Synapses that wait for others with about as many turns.
   struct WaitingSynapses {
     Lanes lanes{};
-    std::array<double*, Lanes::size> weights{};
+    std::array<LearnedWeight*, Lanes::size> weights{};
     std::uint32_t size = 0;
     std::uint32_t turns = 0;
   };

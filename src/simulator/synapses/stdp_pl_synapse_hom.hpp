@@ -38,6 +38,10 @@ struct StdpSynapse {
       trace.first = step - previous > horizon ? 1 : trace.first * decay + 1;
     }
 
+    /// What the potentiations that follow a spike keep of its trace.
+    double gain(const SourceTrace& trace) const { return lambda * trace.first; }
+
+    double lambda;
     double tau_plus;
     Step horizon;
   };
@@ -50,6 +54,6 @@ inline Step stdp_horizon(const StdpSynapse& parameters, double step_ms) {
 }
 
 inline StdpSynapse::TraceRule::TraceRule(const StdpSynapse& synapse, double step_ms)
-    : tau_plus(synapse.tau_plus), horizon(stdp_horizon(synapse, step_ms)) {}
+    : lambda(synapse.lambda), tau_plus(synapse.tau_plus), horizon(stdp_horizon(synapse, step_ms)) {}
 
 }  // namespace spikemux::sim

@@ -15,7 +15,10 @@ constexpr std::size_t rows_at_once = 2048;
 }  // namespace
 
 BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
-    : network_(network), workers_(network.share().workers()), claims_(network.share().workers(), true) {
+    : network_(network),
+      workers_(network.share().workers()),
+      claims_(network.share().workers(), true),
+      traces_(network) {
   const double work_per_piece = limits.piece_deliveries / usual_activity / network.model().interval_steps;
   for (std::uint32_t block = 0; block < network.share().blocks(); ++block) {
     const std::vector<Piece> pieces = cut(block, work_per_piece);
@@ -37,8 +40,7 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
   for (const Feed& feed : network_.blocks()->feeds(block)) {
     const std::uint64_t sources = feed.sources.end - feed.sources.first;
     const double work = static_cast<double>(index->synapses()) + look_up_work * static_cast<double>(sources);
-    const bool is_late = feed.min_delay >= RowTypes::late_delay(network_.model()) &&
-                         !learns(network_.stores()[feed.type].type());
+    const bool is_late = feed.min_delay >= RowTypes::late_delay(network_.model());
     if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late &&
         work_of_last + work <= work_per_piece) {
       pieces.back().indices = {pieces.back().indices.data(), index + 1};
@@ -58,49 +60,63 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
   return pieces;
 }
 
-Duration BlockReader::read(Worker worker, RowReader& reader) {
+Duration BlockReader::read(Worker worker, Deliverer& reader) {
   Exchange& exchange = network_.exchange();
   PerWorker& own = workers_[worker];
-  std::optional<PulledSpikes> latest;
-  const auto pull = [&]() -> const PulledSpikes& {
-    while (!latest && !exchange.progress(worker) && reader.work_ahead()) continue;
-    return latest ? *latest : latest.emplace(exchange.pull(worker));
+  std::optional<NumberedSpikes> latest;
+  const auto pull = [&]() -> const NumberedSpikes& {
+    if (latest) return *latest;
+    while (!exchange.progress(worker) && reader.work_ahead()) continue;
+    latest = NumberedSpikes{exchange.pull(worker), own.earlier.exchange + 1};
+    traces_.pass_own(worker, *latest);
+    return *latest;
   };
   while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
     const Piece& piece = workers_[claim->owner].pieces[claim->piece];
-    read_piece(own, piece, piece.is_late ? own.earlier : pull(), reader);
+    read_piece(worker, piece, piece.is_late ? own.earlier : pull(), reader);
     if (!latest) exchange.progress(worker);
   }
   own.earlier = pull();
   return own.earlier.waited();
 }
 
-void BlockReader::read_late(Worker worker, RowReader& reader) {
+void BlockReader::read_late(Worker worker, Deliverer& reader) {
   PerWorker& own = workers_[worker];
   while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
     const Piece& piece = workers_[claim->owner].pieces[claim->piece];
-    if (piece.is_late) read_piece(own, piece, own.earlier, reader);
+    if (piece.is_late) read_piece(worker, piece, own.earlier, reader);
   }
-  clear(worker);
+  reader.finish();
+  own.earlier = {{}, own.earlier.exchange};
 }
 
-void BlockReader::read_piece(PerWorker& own, const Piece& piece, const PulledSpikes& spikes,
-                             RowReader& reader) const {
+void BlockReader::clear(Worker worker) {
+  workers_[worker].earlier = {};
+  traces_.clear(worker);
+}
+
+void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSpikes& spikes,
+                             Deliverer& reader) {
   if (spikes.all().empty()) return;
+  PerWorker& own = workers_[worker];
+  const bool is_traced = has_trace(network_.stores()[piece.type].type());
+  own.arrivals.clear();
   RowSpike* end = own.rows.data();
   const auto pass_on = [&] {
     const std::span<const RowSpike> rows(own.rows.data(), std::exchange(end, own.rows.data()));
     std::uint64_t deliveries = 0;
     for (const RowSpike& row : rows) deliveries += row.count;
     own.deliveries += deliveries;
-    if (!rows.empty()) reader.read(piece.type, rows);
+    if (!rows.empty()) reader.read_now(piece.type, rows, own.arrivals.data());
+    own.arrivals.clear();
   };
   for (const RowIndex& index : piece.indices) {
     std::span<const Spike> rest = spikes.of({std::max(piece.sources.first, index.sources().first),
                                              std::min(piece.sources.end, index.sources().end)});
     while (!rest.empty()) {
       const std::size_t some = std::min<std::size_t>(rest.size(), own.rows.data() + rows_at_once - end);
-      end = index.look_up(rest.first(some), end);
+      end = index.look_up(rest.first(some), own.arrivals.size(), end);
+      if (is_traced) traces_.append(worker, piece.type, spikes, rest.first(some), own.arrivals);
       rest = rest.subspan(some);
       if (!rest.empty()) pass_on();
     }

@@ -5,8 +5,9 @@
 // two intervals or more. The next update cannot need it, so it is read during the next exchange.
 #pragma once
 
+#include "simulator/engine/delivery/deliverer.hpp"
+#include "simulator/engine/delivery/pulled_traces.hpp"
 #include "simulator/engine/layout/claims.hpp"
-#include "simulator/engine/rows/network.hpp"
 
 namespace spikemux::sim {
 
@@ -17,11 +18,11 @@ class BlockReader {
   /// Before each read() or read_late(), while no worker is in one.
   void offer(Worker worker) { claims_.offer(worker, workers_[worker].pieces.size()); }
   /// Called by all workers, after their contributions. Returns the time spent in the exchange.
-  Duration read(Worker worker, RowReader& reader);
+  Duration read(Worker worker, Deliverer& reader);
   /// Called by all workers, for the late pieces that would wait for the next exchange.
-  void read_late(Worker worker, RowReader& reader);
+  void read_late(Worker worker, Deliverer& reader);
   /// Forgets those.
-  void clear(Worker worker) { workers_[worker].earlier = {}; }
+  void clear(Worker worker);
 
   std::uint64_t deliveries() const;
 
@@ -34,17 +35,19 @@ class BlockReader {
   };
   struct alignas(64) PerWorker {
     std::vector<Piece> pieces;  // the late ones first
-    alignas(64) PulledSpikes earlier;
+    alignas(64) NumberedSpikes earlier;
     std::vector<RowSpike> rows;
+    std::vector<Arrival> arrivals;  // of all spikes that were looked up for those
     std::uint64_t deliveries = 0;
   };
 
   std::vector<Piece> cut(std::uint32_t block, double work_per_piece) const;
-  void read_piece(PerWorker& own, const Piece& piece, const PulledSpikes& spikes, RowReader& reader) const;
+  void read_piece(Worker worker, const Piece& piece, const NumberedSpikes& spikes, Deliverer& reader);
 
   Network& network_;
   std::vector<PerWorker> workers_;
   Claims claims_;
+  PulledTraces traces_;
 };
 
 }  // namespace spikemux::sim

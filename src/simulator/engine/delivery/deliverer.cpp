@@ -27,19 +27,20 @@ Deliverer::Deliverer(Network& network, Neurons& neurons, PortInputs& input, Late
       input_(input),
       worker_(worker),
       audit_(audit),
-      transmitter_(network, worker, neurons.history(), audit),
+      transmitter_(
+          network, worker, neurons.history(), audit,
+          [this](SynapseType type, DeliveryBatch& batch) { add_batch(input_of(type), worker_, batch); }),
       late_rows_(late_rows) {}
 
 void Deliverer::read(SynapseType type, std::span<const RowSpike> rows) {
   if (!network_.row_types().is_late(type) || !late_rows_.keep(worker_, type, rows)) read_now(type, rows);
 }
 
-void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
+void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals) {
   if (!audit_ && network_.has_plain_weights(type))
     return add_rows(input_of(type), worker_, network_.stores()[type], rows,
                     network_.first_target(worker_, type, rows));
-  transmitter_.transmit(type, rows,
-                        [this, type](DeliveryBatch& batch) { add_batch(input_of(type), worker_, batch); });
+  transmitter_.transmit(type, rows, arrivals);
 }
 
 bool Deliverer::catch_up() {
@@ -56,20 +57,20 @@ bool Deliverer::work_ahead() { return neurons_.draw_ahead(worker_); }
 
 void Deliverer::clear() {
   late_rows_.clear(worker_);
-  transmitter_.set_digest(0);
+  transmitter_.clear();
 }
 
 void Deliverer::pass_again(std::span<const Volley> volleys) {
   if (volleys.empty()) return;
-  const Digest digest = transmitter_.digest();
+  Transmitter transmitter(network_, worker_, nullptr, false, [&](SynapseType type, DeliveryBatch& batch) {
+    drop_arrived(batch, input_.now());
+    add_batch(input_of(type), worker_, batch);
+  });
   constexpr std::size_t rows_at_once = 256;
   std::vector<RowSpike> rows;
   for (SynapseType type = 0; type < network_.stores().size(); ++type) {
     const auto pass_rows = [&] {
-      transmitter_.transmit(type, rows, [&](DeliveryBatch& batch) {
-        drop_arrived(batch, input_.now());
-        add_batch(input_of(type), worker_, batch);
-      });
+      transmitter.transmit(type, rows);
       rows.clear();
     };
     auto next = volleys.begin();
@@ -90,7 +91,6 @@ void Deliverer::pass_again(std::span<const Volley> volleys) {
     });
     pass_rows();
   }
-  transmitter_.set_digest(digest);
 }
 
 }  // namespace spikemux::sim

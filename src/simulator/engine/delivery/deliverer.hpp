@@ -14,6 +14,10 @@ class Deliverer final : public RowReader {
             bool audit);
 
   void read(SynapseType type, std::span<const RowSpike> rows) override;
+  /// See Transmitter::transmit.
+  void read_now(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals = nullptr);
+  /// After an exchange's last rows.
+  void finish() { transmitter_.finish(); }
   bool catch_up() override;
   bool work_ahead() override;
 
@@ -28,7 +32,6 @@ class Deliverer final : public RowReader {
 
  private:
   PendingInput& input_of(SynapseType type) { return input_[network_.row_types().port(type)]; }
-  void read_now(SynapseType type, std::span<const RowSpike> rows);
 
   Network& network_;
   Neurons& neurons_;

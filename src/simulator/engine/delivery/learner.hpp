@@ -1,61 +1,49 @@
-// Takes rows of learning synapses through the STDP rule.
+// Takes rows of learning synapses through the STDP kernel.
 #pragma once
 
 #include <vector>
 
-#include "simulator/dynamics/stdp_rule.hpp"
+#include "simulator/dynamics/stdp_kernel.hpp"
 #include "simulator/engine/rows/network.hpp"
 
 namespace spikemux::sim {
 
-/// One worker's.
+/// One worker's. It holds its last batch back until it knows the next, whose records then come from memory
+/// while it computes.
 class Learner {
  public:
   /// Gets some rows, and their synapses with the effective weights, not yet located.
-  using Take = std::function<void(std::span<const RowSpike> rows, DeliveryBatch& batch)>;
+  using Take = std::function<void(SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch)>;
 
-  Learner(Network& network, Worker worker, const SpikeHistory& history);
+  Learner(Network& network, Worker worker, const SpikeHistory& history, Take take);
 
-  /// Passes the rows' spikes, those of one row in order.
-  void transmit(SynapseType type, std::span<const RowSpike> rows, const Take& take);
+  /// For rows of one block, by ascending slot and step. A row's id is its index among the arrivals.
+  void add(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals);
+  /// For rows in any order but that of each one's spikes, with an arrival for each.
+  void add_unsorted(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals);
+  /// Passes what was held back.
+  void finish();
+  /// Forgets that.
+  void clear() { held_->clear(); }
 
  private:
-  /// What a type's synapses onto this worker's neurons have in common.
-  struct Common {
-    Step delay = 0;  ///< 0 if they differ, or if other workers read them too.
-    Positions targets;
-  };
-  struct OfStep {
-    std::size_t rows = 0;
-    std::size_t synapses = 0;
-    std::size_t next_place = 0;  ///< Among the sorted rows.
-  };
-  /// A few rows, whose arrays fit the first-level cache.
-  struct Piece {
-    std::span<const RowSpike> rows;
-    bool shares;              ///< Whether they use StdpRule::look_up_shared.
-    std::uint64_t lines_end;  ///< Where their lines end among the prefetcher's.
+  struct Batch : StdpBatch {
+    SynapseType type = 0;
   };
 
-  std::span<const RowSpike> sort_if_sharing_pays(const Common& common, std::span<const RowSpike> rows);
-  /// Cuts a batch from the front of `rows` into pieces, and lists their lines.
-  void plan_batch(SynapseStore& store, std::span<const RowSpike>& rows, std::vector<Piece>& pieces);
-  void start_batch(SynapseStore& store);
-  void look_up(SynapseType type, const Piece& piece, DeliveryBatch& batch);
+  /// Passes the batch that was held back, and holds the next in its place.
+  void move_on();
 
   Network& network_;
   Worker worker_;
-  std::vector<Common> common_;  // by type
-  StdpRule rule_;
-  TraceBatch traces_;
-
-  std::vector<OfStep> steps_;
+  Take take_;
+  StdpKernel kernel_;
+  WaitingRows waiting_;
+  std::unique_ptr<Batch> held_ = std::make_unique<Batch>();
+  std::unique_ptr<Batch> next_ = std::make_unique<Batch>();
   std::vector<RowSpike> sorted_;
-  std::vector<std::uint8_t> shares_;  // by row of sorted_; empty if the rows are not sorted
-  std::vector<Piece> pieces_;
-  std::vector<Piece> next_pieces_;
-  std::vector<StdpRow> rows_;
-  std::vector<DeliveryBatch> batches_;  // by piece
+  std::vector<RowSpike> repeats_;
+  DeliveryBatch deliveries_;
 };
 
 }  // namespace spikemux::sim

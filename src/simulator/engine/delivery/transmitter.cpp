@@ -18,45 +18,73 @@ const NeuronRange* first_reaching(const std::vector<NeuronRange>& ranges, Source
 
 }  // namespace
 
-Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* history, bool audit)
-    : network_(network), worker_(worker), audit_(audit), traces_(network.model().step_ms) {
-  if (history != nullptr) learner_.emplace(network, worker, *history);
+Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* history, bool audit,
+                         Deliver deliver)
+    : network_(network),
+      worker_(worker),
+      audit_(audit),
+      deliver_(std::move(deliver)),
+      traces_(network.model().step_ms) {
+  if (history != nullptr) {
+    learner_.emplace(network, worker, *history,
+                     [this](SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch) {
+                       pass_on(type, rows, {}, batch);
+                     });
+  }
   const Model& model = network.model();
   for (const Population& population : model.populations) {
     if (population.model->counts_spikes) parrots_.push_back(population.neurons);
   }
 }
 
-void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
-                           const std::function<void(DeliveryBatch&)>& deliver) {
+void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals) {
   SynapseStore& store = network_.stores()[type];
-  const bool reaches_parrots = network_.bounds()[type].reaches_parrots;
-  const bool releases_part = has_trace(store.type()) && !learns(store.type());
-  const auto finish = [&](std::span<const RowSpike> pieces, DeliveryBatch& batch) {
-    const auto releases = releases_part ? apply_release(store, pieces, batch) : std::span<const double>();
-    if (audit_) audit(type, pieces, batch);
-    if (reaches_parrots) count_for_parrots(batch);
-    if (!store.doubles().empty()) find_doubles(network_.grid(), store, pieces, releases, batch);
-    deliver(batch);
-    batch.doubles.clear();
-  };
-  if (learns(store.type())) return learner_->transmit(type, rows, std::ref(finish));
-  if (releases_part) {
-    for (const RowSpike& row : rows) prefetch(&store.traces()[row.id]);
+  if (arrivals == nullptr && has_trace(store.type())) {
+    for (const RowSpike& row : rows) prefetch_trace(store.traces()[row.id]);
+  }
+  if (learns(store.type())) {
+    return arrivals != nullptr ? learner_->add(type, rows, arrivals)
+                               : learner_->add_unsorted(type, rows, pass_traces(store, rows).data());
   }
   RowBatches batches(store, rows);
   for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next()) {
     network_.unpack(worker_, type, some, batch_);
-    finish(some, batch_);
+    releases_.resize(has_trace(store.type()) ? some.size() : 0);
+    if (has_trace(store.type())) {
+      if (arrivals != nullptr) {
+        std::ranges::transform(some, releases_.begin(),
+                               [&](const RowSpike& row) { return arrivals[row.id].value; });
+      } else {
+        std::ranges::transform(pass_traces(store, some), releases_.begin(), &Arrival::value);
+      }
+      network_.grid().round_plastic(batch_.weights.data(), some, releases_);
+    }
+    pass_on(type, some, releases_, batch_);
   }
 }
 
-std::span<const double> Transmitter::apply_release(SynapseStore& store, std::span<const RowSpike> rows,
-                                                   DeliveryBatch& batch) {
+void Transmitter::finish() {
+  if (learner_) learner_->finish();
+}
+
+void Transmitter::clear() {
+  digest_ = 0;
+  if (learner_) learner_->clear();
+}
+
+void Transmitter::pass_on(SynapseType type, std::span<const RowSpike> rows, std::span<const double> releases,
+                          DeliveryBatch& batch) {
+  SynapseStore& store = network_.stores()[type];
+  if (audit_) audit(type, rows, batch);
+  if (network_.bounds()[type].reaches_parrots) count_for_parrots(batch);
+  if (!store.doubles().empty()) find_doubles(network_.grid(), store, rows, releases, batch);
+  deliver_(type, batch);
+  batch.doubles.clear();
+}
+
+std::span<const Arrival> Transmitter::pass_traces(SynapseStore& store, std::span<const RowSpike> rows) {
   for (const RowSpike& row : rows) traces_.add(store.type(), row.step, store.traces()[row.id]);
-  const std::span<const double> releases = traces_.advance_all();
-  network_.grid().round_plastic(batch.weights.data(), rows, releases);
-  return releases;
+  return traces_.advance_all();
 }
 
 void Transmitter::audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch) {

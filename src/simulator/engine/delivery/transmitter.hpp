@@ -11,32 +11,40 @@ namespace spikemux::sim {
 /// One worker's.
 class Transmitter {
  public:
+  /// Gets batches whose weights are what the targets are to add: the effective ones, or 1 for a parrot.
+  using Deliver = std::function<void(SynapseType type, DeliveryBatch& batch)>;
+
   /// `history` may be null if no synapse learns.
-  Transmitter(Network& network, Worker worker, const SpikeHistory* history, bool audit);
+  Transmitter(Network& network, Worker worker, const SpikeHistory* history, bool audit, Deliver deliver);
+  Transmitter(const Transmitter&) = delete;
 
-  /// Calls `deliver` with batches whose weights are what the targets are to add: the effective ones, or 1 for
-  /// a parrot.
-  void transmit(SynapseType type, std::span<const RowSpike> rows,
-                const std::function<void(DeliveryBatch&)>& deliver);
+  /// Rows of blocks come with arrivals, by their ids, if they have traces. Any others have traces of their
+  /// own.
+  void transmit(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals = nullptr);
+  /// Some learning synapses are passed only by this, or by a later transmit().
+  void finish();
 
-  /// The audit's digest of the deliveries since set_digest(0).
+  /// The audit's digest of the deliveries since clear().
   Digest digest() const { return digest_; }
-  void set_digest(Digest digest) { digest_ = digest; }
+  /// Also forgets what finish() would pass.
+  void clear();
 
  private:
-  /// Returns each row's release.
-  std::span<const double> apply_release(SynapseStore& store, std::span<const RowSpike> rows,
-                                        DeliveryBatch& batch);
+  void pass_on(SynapseType type, std::span<const RowSpike> rows, std::span<const double> releases,
+               DeliveryBatch& batch);
+  std::span<const Arrival> pass_traces(SynapseStore& store, std::span<const RowSpike> rows);
   void audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch);
   void count_for_parrots(DeliveryBatch& batch);
 
   Network& network_;
   Worker worker_;
   bool audit_;
+  Deliver deliver_;
   Digest digest_ = 0;
   std::vector<NeuronRange> parrots_;  // ascending
   std::optional<Learner> learner_;
   TraceBatch traces_;
+  std::vector<double> releases_;
   DeliveryBatch batch_;
 };
 

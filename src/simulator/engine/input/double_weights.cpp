@@ -4,13 +4,17 @@
 
 namespace spikemux::sim {
 
-void find_doubles(const InputGrid& grid, const SynapseStore& store, std::span<const RowSpike> rows,
+void find_doubles(const InputGrid& grid, SynapseStore& store, std::span<const RowSpike> rows,
                   std::span<const double> releases, DeliveryBatch& batch) {
   batch.doubles.resize(batch.size);
   for (std::size_t row = 0, at = 0; row < rows.size(); at += rows[row++].count) {
     const std::span<const double> given = store.doubles().subspan(rows[row].first, rows[row].count);
-    grid.round_doubles(given, learns(store.type()) ? store.learned(rows[row].first) : given.data(),
-                       releases.empty() ? 1 : releases[row], &batch.weights[at], batch.doubles.data() + at);
+    double* values = batch.doubles.data() + at;
+    const bool learning = learns(store.type());
+    for (std::size_t i = 0; learning && i < given.size(); ++i)
+      values[i] = store.learned(rows[row].first)[i].value;
+    grid.round_doubles(given, learning ? values : given.data(), releases.empty() ? 1 : releases[row],
+                       &batch.weights[at], values);
   }
   // A weight's sign picks its cell, and one that is not finite is past the limit with either.
   for (std::size_t i = 0; i < batch.size; ++i) batch.weights[i] = batch.doubles[i] < 0 ? -1 : 1;

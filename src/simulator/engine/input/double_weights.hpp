@@ -11,7 +11,7 @@ inline constexpr int parts_of_a_double = 3;
 
 /// Fills the batch's `doubles`, after its rows have passed their spikes. `releases` has a factor for each
 /// row, or is empty.
-void find_doubles(const InputGrid& grid, const SynapseStore& store, std::span<const RowSpike> rows,
+void find_doubles(const InputGrid& grid, SynapseStore& store, std::span<const RowSpike> rows,
                   std::span<const double> releases, DeliveryBatch& batch);
 
 /// Replaces each of the batch's `weights` by the leading digits of its double, which loses those. False if no

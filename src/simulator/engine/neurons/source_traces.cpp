@@ -52,8 +52,19 @@ void SourceTraces::clear() {
 
 void SourceTraces::for_own_rows(Worker worker,
                                 const std::function<void(SynapseType, const Row&)>& visit) const {
-  for (const SynapseType type : row_types_)
-    network_.for_own_rows(worker, type, [&](const Row& row) { visit(type, row); });
+  for (const SynapseType type : row_types_) {
+    if (network_.blocks() == nullptr) {
+      network_.for_own_rows(worker, type, [&](const Row& row) { visit(type, row); });
+      continue;
+    }
+    const Worker workers = network_.share().workers();
+    for (std::uint32_t first_id = 0; const SourceRange range : network_.blocks()->sources(type)) {
+      const std::uint64_t size = range.end - range.first;
+      for (std::uint32_t nth = size * worker / workers; nth < size * (worker + 1) / workers; ++nth)
+        visit(type, {.id = first_id + nth, .source = range.first + nth});
+      first_id += size;
+    }
+  }
 }
 
 void SourceTraces::reset_rows(Workers& workers) {
@@ -93,11 +104,7 @@ void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
   // Rows come in the lists' order, so they only move a cursor on.
   workers.run([&](Worker worker) {
     std::vector<ByteReader> cursors(all.begin(), all.end());
-    std::pair<SynapseType, SourceId> last;
     for_own_rows(worker, [&](SynapseType type, const Row& row) {
-      // Each block begins anew.
-      if (std::pair(type, row.source) < std::exchange(last, {type, row.source}))
-        cursors = {all.begin(), all.end()};
       ByteReader& cursor = cursors[network_.placement().rank_of(row.source)];
       for (ByteReader in = cursor; !in.empty(); cursor = in) {
         const auto row_type = static_cast<SynapseType>(in.varint());

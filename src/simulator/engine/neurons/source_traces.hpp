@@ -45,7 +45,7 @@ class SourceTraces {
     SourceTrace trace;
   };
 
-  /// Those with a trace, by row type and then by source.
+  /// Those with a trace, by row type and then by source. With blocks, one stands for all of a source.
   void for_own_rows(Worker worker, const std::function<void(SynapseType, const Row&)>& visit) const;
   /// This process's traces, by row type and then by source.
   Bytes list_by_type(Rank rank) const;

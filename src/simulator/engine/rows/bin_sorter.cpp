@@ -15,12 +15,12 @@ constexpr std::size_t copy_ahead_bytes = 128;
 
 /// Calls `visit(record)` for the bin's places from `first` to before `end`.
 template <std::size_t bytes, class Visit>
-void for_each_record(const std::byte* records, const SourceBins::Slots& slots, std::uint32_t first,
-                     std::uint32_t end, const Visit& visit) {
+void for_each_record(const std::byte* records, std::size_t stride, const SourceBins::Slots& slots,
+                     std::uint32_t first, std::uint32_t end, const Visit& visit) {
   while (first < end) {
     const std::uint32_t end_of_run = first < slots.sizes[0] ? std::min(end, slots.sizes[0]) : end;
-    const std::byte* at = records + slots.at(first) * bytes;
-    for (const std::byte* stop = at + (end_of_run - first) * bytes; at < stop; at += bytes) {
+    const std::byte* at = records + slots.at(first) * stride;
+    for (const std::byte* stop = at + (end_of_run - first) * stride; at < stop; at += stride) {
       prefetch(at + read_ahead_bytes);
       visit(PackedRecord<bytes>::read(at));
     }
@@ -41,14 +41,14 @@ void BinSorter::sort(SynapseType type, SynapseStore& store, std::span<const Row>
   by_delay_ = by_delay;
   bin_ = bins_.bin_of(type, rows.front().source);
   slots_ = bins_.slots(worker_, bin_);
-  const std::size_t needed = slots_.size() * SourceBins::copy_bytes(store.record_bytes());
+  const std::size_t needed = slots_.size() * SourceBins::copy_bytes(store.format().bytes);
   if (copy_.size() < needed) copy_ = LargeArray<std::byte>(needed + needed / 8, RaggedEnd::thrifty);
   const bool learning = learns(store.type());
   moved_to_.resize(learning || !store.model_types().empty() ? slots_.size() : 0);
   const std::size_t mask = next_slots_.size() - 1;
   for (const Row& row : rows) next_slots_[row.source & mask] = row.first;
 
-  with_record_of(store.record_bytes(), [&]<class Record>(Record) { move_records<Record::bytes>(store); });
+  with_record_of(store.format().bytes, [&]<class Record>(Record) { move_records<Record::bytes>(store); });
   for (const Row& row : rows) {
     if (next_slots_[row.source & mask] != row.first + row.count)
       throw Error("other connections were stored than were counted");
@@ -90,13 +90,14 @@ void BinSorter::copy_tile(const SynapseStore& store, Worker writer, std::uint32_
   const auto next_copy = [next_copies, shift = geometry_.target_bits, mask = next_copies_.size() - 1](
                              std::uint64_t record) { return next_copies[record >> shift & mask]++; };
 
-  if (next_copies_.size() > 1) for_each_record<bytes>(records, slots, place, end_of_tile, next_copy);
+  if (next_copies_.size() > 1)
+    for_each_record<bytes>(records, store.record_bytes(), slots, place, end_of_tile, next_copy);
   std::exclusive_scan(next_copies_.begin(), next_copies_.end(), next_copies_.begin(), place);
   for (std::uint32_t group = first; group < end; ++group) {
     const std::uint64_t first_target =
         share_.first_position(writer) - geometry_.first_target(writer) + (group << group_bits);
     const std::uint32_t end_place = bins_.end_of_group(writer, group, bin_);
-    for_each_record<bytes>(records, slots, place, end_place, [=](std::uint64_t record) {
+    for_each_record<bytes>(records, store.record_bytes(), slots, place, end_place, [=](std::uint64_t record) {
       constexpr std::size_t copy_bytes = SourceBins::copy_bytes(bytes);
       std::byte* to = copies + next_copy(record) * copy_bytes;
       prefetch_to_write(to + copy_ahead_bytes);
@@ -112,23 +113,27 @@ void BinSorter::write_back(SynapseStore& store) {
   constexpr std::size_t copy_bytes = SourceBins::copy_bytes(bytes);
   // Copies that the stores below cannot alias.
   std::byte* records = store.record(0);
+  const std::size_t stride = store.record_bytes();
   const std::byte* copies = copy_.data();
   Slot* next_slots = next_slots_.data();
   Slot* moved_to = moved_to_.empty() ? nullptr : moved_to_.data();
   for (std::size_t i = 0, size = slots_.size(); i < size; ++i) {
     const Slot slot = next_slots[load_unaligned<std::uint16_t>(copies + (i + 1) * copy_bytes - 2)]++;
     PackedRecord<bytes>::write(load_unaligned<std::uint64_t>(copies + i * copy_bytes),
-                               records + slot * bytes);
-    prefetch_to_write(records + (slot + 2) * bytes);  // the end of the row's next record
+                               records + slot * stride);
+    prefetch_to_write(records + (slot + 2) * stride);  // the end of the row's next record
     if (moved_to != nullptr) moved_to[i] = slot;
   }
 }
 
-template <class T>
-void BinSorter::follow_records(T* array) {
-  std::memcpy(copy_.data(), array + slots_.firsts[0], slots_.sizes[0] * sizeof(T));
-  std::memcpy(copy_.data() + slots_.sizes[0] * sizeof(T), array + slots_.firsts[1],
-              slots_.sizes[1] * sizeof(T));
+template <class Array>
+void BinSorter::follow_records(Array array) {
+  using T = std::remove_reference_t<decltype(array[0])>;
+  std::byte* to = copy_.data();
+  for (std::size_t run = 0; run < std::size(slots_.sizes); ++run) {
+    for (Slot slot = slots_.firsts[run], end = slot + slots_.sizes[run]; slot < end; ++slot, to += sizeof(T))
+      store_unaligned(array[slot], to);
+  }
   for (const std::byte* from = copy_.data(); const Slot slot : moved_to_) {
     array[slot] = load_unaligned<T>(from);
     from += sizeof(T);

@@ -28,8 +28,8 @@ class BinSorter {
   template <std::size_t bytes>
   void write_back(SynapseStore& store);
   /// Moves another array's elements as the records were moved.
-  template <class T>
-  void follow_records(T* array);
+  template <class Array>
+  void follow_records(Array array);
 
   const SourceBins& bins_;
   const Share& share_;

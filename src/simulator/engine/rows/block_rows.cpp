@@ -6,6 +6,19 @@
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+std::vector<SourceRange> joined(std::vector<SourceRange> ranges) {
+  std::ranges::sort(ranges, {}, &SourceRange::first);
+  std::vector<SourceRange> covers;
+  for (const SourceRange range : ranges) {
+    if (covers.empty() || covers.back().end < range.first) covers.push_back(range);
+    covers.back().end = std::max(covers.back().end, range.end);
+  }
+  return covers;
+}
+
+}  // namespace
 
 void SourceCounters::start(std::span<const Feed> feeds) {
   feeds_ = feeds;
@@ -53,15 +66,22 @@ void BlockRows::assign_slots(Workers& workers) {
       OfType& type = types_[feeds(block)[nth].type];
       if (type.starts.empty() || type.starts.back().block != block)
         type.starts.push_back({type.slots, block});
-      index.attach(std::exchange(words, words + index.words()), type.slots, type.rows);
+      index.attach(std::exchange(words, words + index.words()), type.slots);
       type.slots += index.synapses();
-      type.rows += index.sources().end - index.sources().first;
+      type.sources.push_back(index.sources());
     }
   }
+  for (OfType& type : types_) type.sources = joined(std::move(type.sources));
   workers.run([&](Worker worker) {
     for (std::uint32_t block = worker; block < blocks_.size(); block += workers.size())
       std::ranges::copy(std::exchange(blocks_[block].words, {}), words_.data() + first_words[block]);
   });
+}
+
+std::uint32_t BlockRows::source_count(SynapseType type) const {
+  std::uint32_t count = 0;
+  for (const SourceRange range : sources(type)) count += range.end - range.first;
+  return count;
 }
 
 std::uint32_t BlockRows::first_position(SynapseType type, Slot slot) const {

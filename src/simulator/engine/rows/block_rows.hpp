@@ -55,7 +55,9 @@ class BlockRows {
   /// By feed.
   std::span<const RowIndex> indices(std::uint32_t block) const { return blocks_[block].indices; }
   Slot slot_count(SynapseType type) const { return types_[type].slots; }
-  std::uint32_t row_count(SynapseType type) const { return types_[type].rows; }
+  /// The ranges that the type's feeds cover, ascending and apart. Each of their sources has one trace.
+  std::span<const SourceRange> sources(SynapseType type) const { return types_[type].sources; }
+  std::uint32_t source_count(SynapseType type) const;
   /// That of the first neuron of the block whose synapse this is.
   std::uint32_t first_position(SynapseType type, Slot slot) const;
   /// Those of the worker's blocks, block by block and then by source.
@@ -75,7 +77,7 @@ class BlockRows {
   };
   struct OfType {
     Slot slots = 0;
-    std::uint32_t rows = 0;
+    std::vector<SourceRange> sources;
     std::vector<Start> starts;  // of the blocks that have some
   };
 

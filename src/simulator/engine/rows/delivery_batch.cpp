@@ -1,5 +1,7 @@
 #include "simulator/engine/rows/delivery_batch.hpp"
 
+#include "simulator/engine/rows/packed_record.hpp"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/engine/rows/delivery_batch.cpp"
 #include <hwy/foreach_target.h>
@@ -35,13 +37,31 @@ HWY_EXPORT(unpack_rows);
 
 void DeliveryBatch::unpack(const SynapseStore& store, std::span<const RowSpike> rows,
                            std::uint32_t first_target) {
-  size = 0;
-  for (const RowSpike& row : rows) size += row.count;
+  std::size_t synapses = 0;
+  for (const RowSpike& row : rows) synapses += row.count;
+  resize(synapses);
+  if (!learns(store.type())) return HWY_DYNAMIC_DISPATCH(unpack_rows)(store, rows, first_target, *this);
+
+  std::uint32_t* addresses = positions.data();
+  for (std::size_t at = 0, stride = store.record_bytes(); const RowSpike row : rows) {
+    std::fill_n(&sent[at], row.count, row.step);
+    const std::byte* records = store.record(row.first);
+    for (std::size_t i = 0; i < row.count; ++i)
+      addresses[at++] = load_unaligned<std::uint32_t>(records + i * stride);
+  }
+  const AddressFormat format = store.format();
+  for (std::size_t i = 0; i < synapses; ++i) {
+    delays[i] = format.delay_of(addresses[i]);
+    addresses[i] = first_target + format.target_of(addresses[i]);
+  }
+}
+
+void DeliveryBatch::resize(std::size_t synapses) {
+  size = synapses;
   if (size + slack > positions.size()) {
     for (auto* array : {&positions, &delays, &sent}) array->resize(size + slack);
     weights.resize(size + slack);
   }
-  HWY_DYNAMIC_DISPATCH(unpack_rows)(store, rows, first_target, *this);
 }
 
 }  // namespace spikemux::sim

@@ -14,6 +14,7 @@ struct DeliveryBatch {
 
   /// Fills `positions`, `delays`, `sent` and, unless they learn, `weights`. See InputGeometry::first_target.
   void unpack(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target);
+  void resize(std::size_t synapses);
 
   std::size_t size = 0;
   std::vector<std::uint32_t> positions;

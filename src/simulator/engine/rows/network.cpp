@@ -42,7 +42,7 @@ void Network::make_stores(Step longest_delay, const EngineOptions& options) {
     const SynapseType model_type = row_types_.model_type(type);
     const SynapseTypeSpec& spec = model_.synapse_types[model_type];
     stores_.emplace_back(spec, RecordFormat(spec, bounds_[type], grid_, *geometry_), slot_count(type),
-                         blocks_ ? blocks_->row_count(type) : exchange_.row_count(type),
+                         blocks_ ? blocks_->source_count(type) : exchange_.row_count(type),
                          options.audit && row_types_.is_mixed(type), grid_.has_doubles(model_type));
   }
 }

@@ -14,7 +14,7 @@ namespace {
 template <class D>
 HWY_INLINE hn::Vec<D> compress([[maybe_unused]] D words, hn::Vec<D> values, hn::Mask<D> chosen) {
 #if HWY_TARGET == HWY_AVX2
-  const auto& order = permutations<8, true, 1>[bits_of(words, chosen, 8)];
+  const auto& order = permutations<8>[bits_of(words, chosen, 8)];
   return hn::TableLookupLanes(values, hn::SetTableIndices(words, order.data()));
 #else
   return hn::Compress(values, chosen);

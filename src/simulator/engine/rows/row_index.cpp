@@ -100,41 +100,41 @@ void RowIndex::fill(std::span<const std::uint32_t> lengths, std::uint64_t* words
   with_form([&](auto form) { form.fill(lengths, words); });
 }
 
-void RowIndex::attach(const std::uint64_t* words, Slot first_slot, std::uint32_t first_id) {
+void RowIndex::attach(const std::uint64_t* words, Slot first_slot) {
   words_ = words;
   bases_ = words + length_words();
   first_slot_ = first_slot;
-  first_id_ = first_id;
 }
 
 Row RowIndex::row_of(SourceId source) const {
   const std::uint32_t nth = source - sources_.first;
   const Extent extent = with_form([&](auto form) { return form.find(words_, bases_, nth); });
-  return {first_slot_ + extent.first, extent.count, first_id_ + nth, source};
+  return {first_slot_ + extent.first, extent.count, 0, source};
 }
 
-RowSpike* RowIndex::look_up(std::span<const Spike> spikes, RowSpike* rows) const {
-  return with_form([spikes, rows, index = *this](auto form) {  // a copy that the stores cannot alias
-    const auto fetch = [&](Spike spike) {
-      prefetch(index.words_ + (spike.source - index.sources_.first) / form.per_word);
-    };
-    RowSpike* out = rows;
-    const auto find = [&](Spike spike) {
-      const std::uint32_t nth = spike.source - index.sources_.first;
-      const Extent extent = form.find(index.words_, index.bases_, nth);
-      *out = {{index.first_slot_ + extent.first, extent.count, index.first_id_ + nth, spike.source},
-              spike.step};
-      out += extent.count != 0 ? 1 : 0;
-    };
-    const std::size_t lead = std::min(word_lead, spikes.size());
-    std::ranges::for_each(spikes.first(lead), fetch);
-    for (std::size_t i = lead; i < spikes.size(); ++i) {
-      fetch(spikes[i]);
-      find(spikes[i - lead]);
-    }
-    std::ranges::for_each(spikes.last(lead), find);
-    return out;
-  });
+RowSpike* RowIndex::look_up(std::span<const Spike> spikes, std::uint32_t first_id, RowSpike* rows) const {
+  return with_form(
+      [spikes, first_id, rows, index = *this](auto form) {  // a copy that the stores cannot alias
+        const auto fetch = [&](Spike spike) {
+          prefetch(index.words_ + (spike.source - index.sources_.first) / form.per_word);
+        };
+        RowSpike* out = rows;
+        std::uint32_t id = first_id;
+        const auto find = [&](Spike spike) {
+          const std::uint32_t nth = spike.source - index.sources_.first;
+          const Extent extent = form.find(index.words_, index.bases_, nth);
+          *out = {{index.first_slot_ + extent.first, extent.count, id++, spike.source}, spike.step};
+          out += extent.count != 0 ? 1 : 0;
+        };
+        const std::size_t lead = std::min(word_lead, spikes.size());
+        std::ranges::for_each(spikes.first(lead), fetch);
+        for (std::size_t i = lead; i < spikes.size(); ++i) {
+          fetch(spikes[i]);
+          find(spikes[i - lead]);
+        }
+        std::ranges::for_each(spikes.last(lead), find);
+        return out;
+      });
 }
 
 }  // namespace spikemux::sim

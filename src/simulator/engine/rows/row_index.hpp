@@ -27,15 +27,16 @@ class RowIndex {
   /// Writes that many.
   void fill(std::span<const std::uint32_t> lengths, std::uint64_t* words) const;
   /// Says where those, or their copies, stay, and where the first row begins.
-  void attach(const std::uint64_t* words, Slot first_slot, std::uint32_t first_id);
+  void attach(const std::uint64_t* words, Slot first_slot);
 
   SourceRange sources() const { return sources_; }
   Slot synapses() const { return synapses_; }
   Slot first_slot() const { return first_slot_; }
   /// It may be empty.
   Row row_of(SourceId source) const;
-  /// Writes the rows that are not empty, and returns their end. There must be room for all.
-  RowSpike* look_up(std::span<const Spike> spikes, RowSpike* rows) const;
+  /// Writes the rows that are not empty, and returns their end. There must be room for all. Their ids count
+  /// the spikes, from `first_id`.
+  RowSpike* look_up(std::span<const Spike> spikes, std::uint32_t first_id, RowSpike* rows) const;
 
  private:
   template <unsigned bits>
@@ -47,7 +48,6 @@ class RowIndex {
 
   SourceRange sources_;
   unsigned length_bits_ = 0;  // 0 for words that are slots
-  std::uint32_t first_id_ = 0;
   Slot synapses_ = 0;
   Slot first_slot_ = 0;
   const std::uint64_t* words_ = nullptr;

@@ -144,7 +144,7 @@ bool SourceBins::is_affordable(std::span<const SynapseStore> stores) const {
   for (SynapseType type = 0; type < stores.size(); ++type) {
     all_bytes += static_cast<double>(stores[type].bytes());
     const std::size_t bytes =
-        copy_bytes(stores[type].record_bytes()) + (learns(stores[type].type()) ? sizeof(Slot) : 0);
+        copy_bytes(stores[type].format().bytes) + (learns(stores[type].type()) ? sizeof(Slot) : 0);
     for (const std::vector<Slots>& table : tables_) {
       for (std::uint32_t bin = first_bins_[type]; bin < first_bins_[type + 1]; ++bin)
         copies.push_back(static_cast<double>(table[bin].size() * bytes));

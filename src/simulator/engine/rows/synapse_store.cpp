@@ -21,32 +21,31 @@ void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
 }  // namespace
 
 void SynapseStore::touch(Worker part, Worker parts) {
-  const auto touch_part = [&](auto& array) {
-    const std::span bytes = std::as_writable_bytes(std::span(array));
-    const std::size_t pages = bytes.size() / page_bytes;
-    for (std::size_t nth = pages * part / parts; nth < pages * (part + 1) / parts; ++nth)
-      bytes[nth * page_bytes] = {};
-  };
-  touch_part(records_);
-  touch_part(learned_);
+  const std::size_t pages = records_.size() / page_bytes;
+  for (std::size_t nth = pages * part / parts; nth < pages * (part + 1) / parts; ++nth)
+    records_[nth * page_bytes] = {};
 }
 
 void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
                        std::span<const float> weights, SynapseType model_type,
                        std::vector<std::uint32_t>& scratch) {
-  scratch.resize(std::max(scratch.size(), slots.size()));
-  format_.encode(weights, scratch.data());
-  with_record_of(format_.bytes, [&]<class Record>(Record) {
-    scatter(
-        slots, [records = records_.data()](Slot slot) { return records + slot * Record::bytes; },
-        [addresses, codes = scratch.data()](std::byte* at, std::size_t i) {
-          Record::write(addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * Record::bytes), at);
-        });
-  });
+  const auto address_of = [records = records_.data(), bytes = record_bytes_](Slot slot) {
+    return records + slot * bytes;
+  };
   if (learns(type_)) {
-    scatter(
-        slots, [all = learned_.data()](Slot slot) { return all + slot; },
-        [weights](double* weight, std::size_t i) { *weight = first_weight(weights[i]); });
+    scatter(slots, address_of,
+            [addresses, weights, address_bytes = format_.bytes](std::byte* at, std::size_t i) {
+              store_unaligned(addresses[i], at);
+              store_unaligned<double>(first_weight(weights[i]), at + address_bytes);
+            });
+  } else {
+    scratch.resize(std::max(scratch.size(), slots.size()));
+    format_.encode(weights, scratch.data());
+    with_record_of(format_.bytes, [&]<class Record>(Record) {
+      scatter(slots, address_of, [addresses, codes = scratch.data()](std::byte* at, std::size_t i) {
+        Record::write(addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * Record::bytes), at);
+      });
+    });
   }
   static_assert(max_synapse_types <= UINT16_MAX);
   if (model_types_.size() == 0) return;
@@ -56,7 +55,7 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
 void SynapseStore::put_doubles(std::span<const Slot> slots, std::span<const double> doubles) {
   for (std::size_t i = 0; i < doubles.size() && doubles_.size() > 0; ++i) {
     doubles_[slots[i]] = doubles[i];
-    if (learns(type_) && doubles[i] != 0) learned_[slots[i]] = doubles[i];
+    if (learns(type_) && doubles[i] != 0) learned(0)[slots[i]].value = doubles[i];
   }
 }
 

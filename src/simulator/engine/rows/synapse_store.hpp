@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "simulator/dynamics/learned_weight.hpp"
 #include "simulator/dynamics/synapses.hpp"
 #include "simulator/engine/layout/record_format.hpp"
 #include "spikemux/exchange.hpp"
@@ -10,7 +11,8 @@
 
 namespace spikemux::sim {
 
-/// A synapse is a packed record; see RecordFormat. A weight that learns is a double in an array of its own.
+/// A synapse is a packed record; see RecordFormat. A weight that learns is a double that follows it, so that
+/// a short row is one cache miss.
 class SynapseStore {
  public:
   /// `lists_types` is for an audit of rows that mix the model's types.
@@ -18,35 +20,35 @@ class SynapseStore {
                bool lists_types, bool has_doubles)
       : type_(type),
         format_(std::move(format)),
-        records_(slots * format_.bytes + slack_bytes),
-        learned_(learns(type) ? slots : 0),
+        record_bytes_(record_bytes(type, format_)),
+        records_(slots * record_bytes_ + slack_bytes),
         doubles_(has_doubles ? slots : 0),
         traces_(has_trace(type) ? rows : 0),
         model_types_(lists_types ? slots : 0) {}
 
   /// Of each array.
-  static std::array<double, 4> predict_bytes(const SynapseTypeSpec& type, const RecordFormat& format,
+  static std::array<double, 3> predict_bytes(const SynapseTypeSpec& type, const RecordFormat& format,
                                              double slots, double rows, bool has_doubles) {
-    return {has_doubles ? slots * sizeof(double) : 0, slots * format.bytes,
-            learns(type) ? slots * sizeof(double) : 0, has_trace(type) ? rows * sizeof(SourceTrace) : 0};
+    return {has_doubles ? slots * sizeof(double) : 0, slots * record_bytes(type, format),
+            has_trace(type) ? rows * sizeof(SourceTrace) : 0};
   }
 
   const SynapseTypeSpec& type() const { return type_; }
   std::size_t bytes() const {
-    return records_.bytes() + learned_.bytes() + doubles_.bytes() + traces_.bytes() + model_types_.bytes();
+    return records_.bytes() + doubles_.bytes() + traces_.bytes() + model_types_.bytes();
   }
 
   const RecordFormat& format() const { return format_; }
-  std::size_t record_bytes() const { return format_.bytes; }
-  std::byte* record(Slot slot) { return records_.data() + slot * format_.bytes; }
-  const std::byte* record(Slot slot) const { return records_.data() + slot * format_.bytes; }
+  std::size_t record_bytes() const { return record_bytes_; }
+  std::byte* record(Slot slot) { return records_.data() + slot * record_bytes_; }
+  const std::byte* record(Slot slot) const { return records_.data() + slot * record_bytes_; }
 
   /// Whether neighbours in a row mostly go to one queue.
   bool has_stretches() const { return has_stretches_; }
   void set_has_stretches() { has_stretches_ = true; }
 
-  double* learned(Slot slot) { return learned_.data() + slot; }
-  const double* learned(Slot slot) const { return learned_.data() + slot; }
+  /// From that slot on.
+  LearnedWeights learned(Slot slot) { return {record(slot) + format_.bytes, record_bytes_}; }
   /// By slot: as in ConnectionBatch::doubles. Empty unless InputGrid::has_doubles().
   std::span<const double> doubles() const { return doubles_; }
   std::span<SourceTrace> traces() { return traces_; }
@@ -66,13 +68,17 @@ class SynapseStore {
   /// Vector loads may reach this far past a row.
   static constexpr std::size_t slack_bytes = 256;
 
+  static std::size_t record_bytes(const SynapseTypeSpec& type, const RecordFormat& format) {
+    return format.bytes + (learns(type) ? sizeof(LearnedWeight) : 0);
+  }
+
   const SynapseTypeSpec& type_;
   RecordFormat format_;
+  std::size_t record_bytes_;
   bool has_stretches_ = false;
   LargeArray<std::byte> records_;
-  LargeArray<double> learned_;
   LargeArray<double> doubles_;
-  LargeArray<SourceTrace> traces_;  // by row
+  LargeArray<SourceTrace> traces_;  // by row, or with blocks by BlockRows::sources()
   LargeArray<std::uint16_t> model_types_;
 };
 

@@ -43,10 +43,13 @@ void visit_chosen(Network& network, Workers& workers, const SynapseChoice& choic
         if (!is_source[row.source]) return;
         const RowSpike whole{row};
         network.unpack(worker, type, {&whole, 1}, batch);
-        double* weights = network.stores()[type].learned(row.first);
+        const LearnedWeights weights = network.stores()[type].learned(row.first);
         for (std::size_t i = 0; i < batch.size; ++i) {
           const SourceId target = neurons[batch.positions[i]];
-          if (is_target[target]) visit(worker, {row.source, target, port, batch.delays[i]}, weights[i]);
+          if (!is_target[target]) continue;
+          double weight = weights[i].value;
+          visit(worker, {row.source, target, port, batch.delays[i]}, weight);
+          weights[i].value = weight;
         }
       });
     }

@@ -92,7 +92,7 @@ class WeightLists {
       std::vector<std::uint64_t> chosen;
       std::vector<std::uint32_t> order;
       runs_.read(reader, [&, geometry = network_.geometry(), first = first_, width = width_](
-                             std::span<const std::uint32_t> positions, double* weights) {
+                             std::span<const std::uint32_t> positions, LearnedWeights weights) {
         chosen.resize((positions.size() + 63) / 64);
         HWY_DYNAMIC_DISPATCH(choose_by_index)(positions, geometry.index_bits, first, width, chosen.data());
         const auto for_each_chosen = [&](auto visit) {
@@ -105,7 +105,7 @@ class WeightLists {
         order.resize(positions.size());
         std::uint32_t* end = order.data();
         for_each_chosen([&](std::uint32_t i) {
-          prefetch(weights + i);
+          prefetch(&weights[i]);
           *end++ = i;
         });
         for (const std::uint32_t i : std::span(order.data(), end)) {
@@ -142,7 +142,7 @@ class WeightLists {
       const Worker list = shared ? reader + 1 : 1;
       if (list >= lists) return;
       std::uint32_t* counts = earlier_[list].data();
-      runs_.read(reader, [&](std::span<const std::uint32_t> positions, double* /*weights*/) {
+      runs_.read(reader, [&](std::span<const std::uint32_t> positions, LearnedWeights /*weights*/) {
         for (const std::uint32_t position : positions) ++counts[position];
       });
     });
@@ -207,7 +207,7 @@ void read_weight_list(ByteReader& in, std::span<double> weights) {
 void read_learned_weights(Network& network, Workers& workers, const WeightList& take, Slices slices) {
   if (slices == 0) return skip_learned_weights(network, workers, take);
   for (WeightLists lists(network, workers, slices); lists.next();) {
-    lists.for_each_weight([](double in_store, double& in_list) { in_list = in_store; });
+    lists.for_each_weight([](LearnedWeight in_store, double& in_list) { in_list = in_store.value; });
     lists.for_each_list(take);
   }
 }
@@ -231,7 +231,7 @@ void write_learned_weights(Network& network, Workers& workers, const WeightList&
   if (slices == 0) return skip_learned_weights(network, workers, fill);
   for (WeightLists lists(network, workers, slices); lists.next();) {
     lists.for_each_list(fill);
-    lists.for_each_weight([](double& in_store, double in_list) { in_store = in_list; });
+    lists.for_each_weight([](LearnedWeight& in_store, double in_list) { in_store.value = in_list; });
   }
 }
 

@@ -15,7 +15,7 @@ namespace spikemux::sim {
 class LearningRuns {
  public:
   /// Gets some synapses' targets as positions, with the slack of a DeliveryBatch, and their weights.
-  using Visit = std::function<void(std::span<const std::uint32_t> positions, double* weights)>;
+  using Visit = std::function<void(std::span<const std::uint32_t> positions, LearnedWeights weights)>;
 
   /// `synapses` counts those of all slices.
   LearningRuns(Network& network, std::uint64_t synapses, Slices slices);

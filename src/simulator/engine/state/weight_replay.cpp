@@ -96,7 +96,7 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
   if (const auto common = common_first_weights(model)) {
     return workers.run([&](Worker worker) {
       for_own_learning_rows(network, worker, [&](const LearningRow& row) {
-        std::fill_n(row.weights, row.targets.size(), (*common)[row.type]);
+        for (std::size_t i = 0; i < row.targets.size(); ++i) row.weights[i].value = (*common)[row.type];
       });
     });
   }
@@ -166,7 +166,7 @@ Digest digest_of_weights(Network& network, Workers& workers) {
     Digest sum = 0;
     for_own_learning_rows(network, worker, [&](const LearningRow& row) {
       for (std::size_t i = 0; i < row.targets.size(); ++i) {
-        sum += weight_digest(row.source, neurons[row.targets[i]], row.weights[i]);
+        sum += weight_digest(row.source, neurons[row.targets[i]], row.weights[i].value);
       }
     });
     sums[worker] = sum;

@@ -112,7 +112,7 @@ class StoredWeights {
     for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
       for (Connection& each : lists[nth]) {
         if (is_in(stage.past.needed, each.source))
-          replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, &each.weight});
+          replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, {&each.weight}});
       }
     }
     replayer.finish();

@@ -1,0 +1,23 @@
+// Learned weights that lie within their synapses' records.
+#pragma once
+
+#include <cstddef>
+
+namespace spikemux::sim {
+
+/// At any address.
+struct [[gnu::packed, gnu::may_alias]] LearnedWeight {
+  double value;
+};
+
+/// Those of neighbouring synapses.
+struct LearnedWeights {
+  LearnedWeight& operator[](std::size_t i) const {
+    return *reinterpret_cast<LearnedWeight*>(static_cast<std::byte*>(first) + i * stride);
+  }
+
+  void* first = nullptr;
+  std::size_t stride = sizeof(double);
+};
+
+}  // namespace spikemux::sim

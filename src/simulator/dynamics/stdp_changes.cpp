@@ -1,0 +1,166 @@
+// StdpKernel's arithmetic. A synapse's potentiations are a serial chain, and targets fire unevenly. So it
+// goes round by round, from the earliest pairings to the newest, and each round fills its vectors.
+#include "simulator/dynamics/interleave_chains.hpp"
+//
+#include "simulator/dynamics/neuron_parameters.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "simulator/dynamics/stdp_changes.cpp"
+#include <hwy/foreach_target.h>
+
+#include "simulator/dynamics/stdp_equations-inl.hpp"
+#include "simulator/dynamics/stdp_vectors-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE::stdp {
+namespace {
+
+struct alignas(line_bytes) StrideOfDoubles : std::array<double, StdpWork::stride> {};
+
+HWY_INLINE V load_as_doubles(const std::int32_t* numbers) {
+  return hn::PromoteTo(d, hn::Load(hn::Rebind<std::int32_t, Doubles>(), numbers));
+}
+
+/// Sets the vector at each position below `size` to value(position). A power is a long chain of operations,
+/// so several values come before their stores, and the compiler interleaves them. It calls done(position) a
+/// little later: single loads and stores are then free, since the arithmetic leaves their units idle.
+template <class Value, class Done>
+HWY_INLINE void fill_vectors(double* out, std::size_t size, Value value, Done done) {
+  constexpr std::size_t side_by_side = 4;
+  std::size_t at = 0, finished = 0;
+  for (; at + side_by_side * lanes <= size; at += side_by_side * lanes) {
+    V values[side_by_side];
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < side_by_side; ++i) values[i] = value(at + i * lanes);
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < side_by_side; ++i) hn::Store(values[i], d, out + at + i * lanes);
+    for (; finished < at; finished += lanes) done(finished);
+  }
+  for (; at < size; at += lanes) hn::Store(value(at), d, out + at);
+  for (; finished < size; finished += lanes) done(finished);
+}
+
+/// The logarithms have a loop of their own, since both polynomials' coefficients would not fit the registers.
+HWY_NOINLINE void potentiate(StdpWork& work, const StdpSynapse& rule, Round& round) {
+  const V mu = hn::Set(d, rule.mu);
+  const V source_exponent = hn::Set(d, trace_exponent(work.step_ms, rule.tau_plus));
+  // The rest of the last vector changes a weight that no synapse has.
+  hn::StoreU(hn::Set(ints, StdpBatch::capacity), ints, &round.keys[round.size]);
+  work.weights[StdpBatch::capacity] = 1;
+  const double* gains = work.batch->gains.data();
+  StrideOfDoubles weights, log_powers, own_gains;
+  for (std::size_t first = 0; first < round.size; first += StdpWork::stride) {
+    const std::size_t size = std::min(StdpWork::stride, round.size - first);
+    const SynapseKey* keys = &round.keys[first];
+    const std::int32_t* ages = &round.ages[first];
+    work.fetch_some();
+    fill_vectors(
+        log_powers.data(), size,
+        [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+          const V weight =
+              load_scattered(d, [&](std::size_t lane) { return &work.weights[synapse_of(keys[at + lane])]; });
+          hn::Store(weight, d, &weights[at]);
+          return log_power(d, weight, mu);
+        },
+        [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+#pragma GCC unroll 8
+          for (std::size_t lane = 0; lane < lanes; ++lane)
+            copy_singly<std::uint64_t>(gains + row_of(keys[at + lane]), &own_gains[at + lane]);
+        });
+    work.fetch_some();
+    fill_vectors(
+        weights.data(), size,
+        [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+          return potentiated(d, hn::Load(d, &weights[at]), hn::Load(d, &own_gains[at]),
+                             hn::Load(d, &log_powers[at]), load_as_doubles(ages + at) * source_exponent);
+        },
+        [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+#pragma GCC unroll 8
+          for (std::size_t lane = 0; lane < lanes; ++lane)
+            copy_singly<std::uint64_t>(&weights[at + lane], &work.weights[synapse_of(keys[at + lane])]);
+        });
+    work.fetch_some();
+  }
+}
+
+/// Takes all chains forwards together, one spike at a time.
+HWY_NOINLINE void potentiate_chains(StdpWork& work, const StdpSynapse& rule) {
+  Chain* chains = work.chains.data();
+  Round& round = work.of_chains;
+  for (std::size_t left = work.chains.size(); left > 0;) {
+    const std::size_t size = round.size = std::exchange(left, 0);
+    for (std::size_t i = 0; i < size; ++i) {
+      Chain chain = chains[i];
+      round.keys[i] = chain.key;
+      round.ages[i] = *chain.next++ - chain.origin;
+      chains[left] = chain;
+      left += chain.next != chain.end ? 1 : 0;
+    }
+    potentiate(work, rule, round);
+  }
+  work.chains.clear();
+}
+
+/// exponent(i) gives the trace_exponent() of the targets from the i-th synapse on.
+template <class Exponent>
+HWY_NOINLINE void depress(StdpWork& work, const StdpSynapse& rule, Exponent exponent) {
+  const hn::Rebind<float, Doubles> floats;
+  const V rate = hn::Set(d, rule.lambda * rule.alpha);
+  std::byte* stored = work.batch->base + work.batch->synapses.address_bytes;
+  asm("" : "+r"(stored));  // or the compiler adds the two for each synapse
+  for (std::size_t first = 0; first < work.batch->size; first += StdpWork::stride) {
+    const std::size_t size = std::min(StdpWork::stride, work.batch->size - first);
+    double* weights = &work.weights[first];
+    work.fetch_some();
+    const std::int32_t* offsets = &work.offsets[first];
+    fill_vectors(
+        weights, size,
+        [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+          const V trace = decayed(d, hn::Load(d, &work.traces[first + at]),
+                                  load_as_doubles(&work.trace_ages[first + at]) * exponent(first + at));
+          return depressed(d, hn::Load(d, weights + at), rate, trace);
+        },
+        [&, copies = work.deliveries.weights + first](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+          hn::StoreU(hn::DemoteTo(floats, hn::Load(d, weights + at)), floats, copies + at);
+#pragma GCC unroll 8
+          for (std::size_t lane = 0; lane < lanes; ++lane)
+            copy_singly<std::uint64_t>(weights + at + lane, stored + offsets[at + lane]);
+        });
+    work.fetch_some();
+  }
+}
+
+}  // namespace
+
+void change_batch(StdpWork& work) {
+  const auto& rule = std::get<StdpSynapse>(work.batch->synapses.type->model);
+  potentiate_chains(work, rule);
+  for (auto round = work.rounds.rbegin(); round != work.rounds.rend(); ++round) {
+    if (round->size > 0) potentiate(work, rule, *round);
+  }
+  if (const std::optional<double> common = work.history.common_exponent)
+    return depress(work, rule,
+                   [exponent = *common](std::size_t) SPIKEMUX_INLINE_LAMBDA { return hn::Set(d, exponent); });
+  depress(work, rule,
+          [exponents = work.history.exponents.data(), targets = work.deliveries.targets](std::size_t i)
+              SPIKEMUX_INLINE_LAMBDA {
+                return load_scattered(d, [&](std::size_t lane) { return exponents + targets[i + lane]; });
+              });
+}
+
+}  // namespace spikemux::sim::HWY_NAMESPACE::stdp
+
+namespace spikemux::sim::HWY_NAMESPACE {
+using stdp::change_batch;
+}
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace spikemux::sim {
+
+HWY_EXPORT(change_batch);
+
+void change_weights(StdpWork& work) { HWY_DYNAMIC_DISPATCH(change_batch)(work); }
+
+}  // namespace spikemux::sim
+#endif
