@@ -31,6 +31,8 @@ struct DeliveryLimits {
   std::uint32_t block_neurons = 0;
   /// A block's rows are claimed in pieces that usually bring so many deliveries in an interval.
   double piece_deliveries = 4096;
+  /// A block's static rows are read as they fall due, if an interval takes at least so many synapses of each.
+  double shortest_part_due = getenv("DUE") ? atof(getenv("DUE")) : 12;
 };
 
 struct EngineOptions {

@@ -39,9 +39,10 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
   const RowIndex* index = network_.blocks()->indices(block).data();
   for (const Feed& feed : network_.blocks()->feeds(block)) {
     const std::uint64_t sources = feed.sources.end - feed.sources.first;
-    const double work = static_cast<double>(index->synapses()) + look_up_work * static_cast<double>(sources);
-    const bool is_late = feed.min_delay >= RowTypes::late_delay(network_.model());
-    if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late &&
+    const auto kept_delays = network_.keeps_rows(feed) ? std::optional(feed.delays) : std::nullopt;
+    const double work = static_cast<double>(kept_delays ? 0 : index->synapses()) + look_up_work * static_cast<double>(sources);
+    const bool is_late = feed.delays.first >= RowTypes::late_delay(network_.model());
+    if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late && pieces.back().kept_delays == kept_delays &&
         work_of_last + work <= work_per_piece) {
       pieces.back().indices = {pieces.back().indices.data(), index + 1};
       pieces.back().sources.end = feed.sources.end;
@@ -52,7 +53,7 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
         return static_cast<SourceId>(feed.sources.first + sources * part / parts);
       };
       for (std::uint64_t part = 0; part < parts; ++part)
-        pieces.push_back({{index, 1}, {start(part), start(part + 1)}, feed.type, is_late});
+        pieces.push_back({{index, 1}, {start(part), start(part + 1)}, feed.type, is_late, kept_delays});
       work_of_last = work / static_cast<double>(parts);
     }
     ++index;
@@ -107,7 +108,7 @@ void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSp
     std::uint64_t deliveries = 0;
     for (const RowSpike& row : rows) deliveries += row.count;
     own.deliveries += deliveries;
-    if (!rows.empty()) reader.read_now(piece.type, rows, own.arrivals.data());
+    if (!rows.empty() && !(piece.kept_delays && reader.keep_rows(piece.type, *piece.kept_delays, rows))) reader.read_now(piece.type, rows, own.arrivals.data());
     own.arrivals.clear();
   };
   for (const RowIndex& index : piece.indices) {

@@ -32,6 +32,7 @@ class BlockReader {
     SourceRange sources;                ///< It may begin and end within one of them.
     SynapseType type;
     bool is_late;
+    std::optional<Interval> kept_delays;  ///< Set if Network::keeps_rows().
   };
   struct alignas(64) PerWorker {
     std::vector<Piece> pieces;  // the late ones first

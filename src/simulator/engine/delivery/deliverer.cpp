@@ -43,6 +43,11 @@ void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows, const
   transmitter_.transmit(type, rows, arrivals);
 }
 
+bool Deliverer::keep_rows(SynapseType type, Interval delays, std::span<const RowSpike> rows) {
+  const std::uint32_t tile = network_.first_target(worker_, type, rows) >> network_.geometry().tile_bits;
+  return input_of(type).keep_rows(tile, network_.stores()[type], delays, rows);
+}
+
 bool Deliverer::catch_up() {
   const LateRows::Due due = late_rows_.claim(worker_);
   if (due.rows.empty()) {

@@ -16,6 +16,8 @@ class Deliverer final : public RowReader {
   void read(SynapseType type, std::span<const RowSpike> rows) override;
   /// See Transmitter::transmit.
   void read_now(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals = nullptr);
+  /// See PendingInput::keep_rows.
+  bool keep_rows(SynapseType type, Interval delays, std::span<const RowSpike> rows);
   /// After an exchange's last rows.
   void finish() { transmitter_.finish(); }
   bool catch_up() override;

@@ -10,7 +10,7 @@
 #define HWY_TARGET_INCLUDE "simulator/engine/input/input_writer.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/engine/rows/records-inl.hpp"
+#include "simulator/engine/input/cells-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
@@ -24,32 +24,6 @@ constexpr std::size_t most_staged = RowBatches::synapses + longest_piece;
 constexpr std::size_t cached_ring_bytes = 1 << 20;
 /// A ring's cells are asked for so many deliveries ahead.
 constexpr std::size_t cell_lead = 32;
-
-HWY_INLINE WordVector all(std::uint32_t value) { return hn::Set(words, value); }
-
-/// The part of a cell that the target and the weight's sign give.
-class TargetCells {
- public:
-  HWY_INLINE explicit TargetCells(const InputGeometry& geometry)
-      : in_tile_(all(geometry.tile_size() - 1)), sign_cells_(all(geometry.sign_cells)) {}
-
-  HWY_INLINE WordVector operator()(WordVector position, hn::Vec<Floats> weight) const {
-    const WordVector negative = hn::BitCast(words, hn::BroadcastSignBit(hn::BitCast(ints, weight)));
-    return hn::And(position, in_tile_) + hn::And(negative, sign_cells_);
-  }
-
- private:
-  WordVector in_tile_;
-  WordVector sign_cells_;
-};
-
-/// See Amount.
-HWY_INLINE WordVector amounts_of(hn::Vec<Floats> weight, float per_unit) {
-  if (per_unit == 0) return hn::BitCast(words, weight);
-  return hn::BitCast(words, hn::ConvertTo(ints, hn::Abs(weight) * hn::Set(floats, per_unit)));
-}
-
-float per_unit_of(const InputGrid& grid) { return grid.unit() > 0 ? static_cast<float>(1 / grid.unit()) : 0; }
 
 /// The two ways have the same calls. stager() gives a function that takes vectors of deliveries to the place
 /// `at` in the first-level cache, and flush() takes them from there one by one.
@@ -325,6 +299,17 @@ HWY_EXPORT(write_batch);
 void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
               std::uint32_t first_target) {
   HWY_DYNAMIC_DISPATCH(write_rows)(input, worker, store, rows, first_target);
+}
+
+void queue_kept_rows(PendingInput& input, Worker worker, std::uint32_t tile) {
+  for (const KeptRows& kept : input.take_kept_rows(tile)) {
+    const SynapseStore& store = *kept.store;
+    std::vector<RowSpike> rows;
+    rows.reserve(kept.rests.size());
+    for (const KeptRows::Rest& rest : kept.rests)
+      rows.push_back({{(rest.records - store.record(0)) / store.record_bytes(), rest.count}, rest.sent});
+    add_rows(input, worker, store, rows, tile << input.geometry().tile_bits);
+  }
 }
 
 void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {

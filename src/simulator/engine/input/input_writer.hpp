@@ -11,6 +11,9 @@ namespace spikemux::sim {
 void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
               std::uint32_t first_target);
 
+/// Queues what is left of a tile's KeptRows.
+void queue_kept_rows(PendingInput& input, Worker worker, std::uint32_t tile);
+
 /// For any others. The batch's weights are what the targets are to add, and are overwritten.
 void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch);
 

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t queue_allowance = 6;
 
 QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synapses) {
-  const Worker writers = geometry.shares_work ? workers : 1;
+  const Worker writers = geometry.shares_rows ? workers : 1;
   const double per_step = usual_activity * synapses;
   return {.workers = workers,
           .queues = geometry.is_direct ? 0 : geometry.queues(),
@@ -45,7 +45,7 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const QueueShape shape = shape_for(geometry, workers, synapses);
   const double open_windows =
       std::min<double>(geometry.windows(), 1.0 * geometry.max_delay / geometry.window_steps + 1);
-  const double lanes = geometry.tiles * open_windows * (geometry.shares_work ? workers : 1);
+  const double lanes = geometry.tiles * open_windows * (geometry.shares_rows ? workers : 1);
   const double wanted = queued * QueuedDelivery::bytes / lanes;
   const auto allowed = static_cast<double>(shape.long_lane_bytes);
   const double blocks = wanted > allowed || grid.has_tiny_planes() ? geometry.queues()
@@ -79,6 +79,7 @@ void PendingInput::restart_at(Step step) {
   queues_.clear();
   for (Tile& tile : tiles_) {
     tile.has_taken_input = false;
+    tile.kept.clear();
     for (std::unique_ptr<SumBlock>& block : tile.blocks) {
       if (block) block->clear();
       if (block && !geometry_.is_direct) spare_blocks_.push_back(std::move(block));
@@ -125,8 +126,19 @@ void PendingInput::add_unqueued(Worker worker, std::uint32_t position, Step arri
   block_of(worker, geometry_.queue_of(arrival, tile)).add_doubles({&digits, 1}, &cell);
 }
 
+bool PendingInput::keep_rows(std::uint32_t tile, const SynapseStore& store, Interval delays,
+                                std::span<const RowSpike> rows) {
+  const std::lock_guard lock(tiles_[tile].mutex);
+  std::vector<KeptRows>& all = tiles_[tile].kept;
+  const auto found = std::ranges::find_if(all, [&](const KeptRows& each) { return each.store == &store && each.delays == delays; });
+  std::vector<KeptRows::Rest>& rests = (found != all.end() ? *found : all.emplace_back(KeptRows{&store, delays})).rests;
+  if ((rests.size() + rows.size()) * sizeof(KeptRows::Rest) > geometry_.block_cells() * sizeof(double)) return false;
+  for (const RowSpike& row : rows) rests.push_back({store.record(row.first), row.count, row.step, row.step + delays.first});
+  return true;
+}
+
 void PendingInput::add_ahead(Worker worker) {
-  if (!geometry_.shares_work || geometry_.first_tile(1) > 1) return;
+  if (!geometry_.shares_rows || geometry_.first_tile(1) > 1) return;
   const std::uint32_t queue = geometry_.queue_of(now_ + 1, worker);
   if (queues_.full_bytes(queue) > 0) add_full_chunks(worker, queue);
 }
@@ -144,6 +156,7 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
       borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
     });
   }
+  for (KeptRows& rows : tiles_[tile].kept) rows.add_due(geometry_, grid_, steps, block);
   return block.take(steps, neurons, with_rests);
 }
 

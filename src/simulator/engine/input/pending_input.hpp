@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "simulator/engine/input/sum_block.hpp"
+#include "simulator/engine/input/kept_rows.hpp"
 #include "spikemux/shared_queues.hpp"
 
 namespace spikemux::sim {
@@ -53,6 +54,11 @@ class PendingInput {
   }
   /// Off the direct way, for digits that are too small for a queue's float32.
   void add_unqueued(Worker worker, std::uint32_t position, Step arrival, double digits);
+  /// In place of queueing them, for rows that are sorted by delay and lead to this tile alone. False if a burst
+  /// has left no room.
+  bool keep_rows(std::uint32_t tile, const SynapseStore& store, Interval delays, std::span<const RowSpike> rows);
+  /// Gives those up, since peek() shows only what is queued.
+  std::vector<KeptRows> take_kept_rows(std::uint32_t tile) { return std::exchange(tiles_[tile].kept, {}); }
   /// If the worker has one tile, whose block stays in its cache: adds most of what is queued for the next
   /// update. With more tiles that costs more than it takes off the critical path.
   void add_ahead(Worker worker);
@@ -77,6 +83,7 @@ class PendingInput {
   struct alignas(64) Tile {
     std::mutex mutex;                               // for adding before the update
     std::vector<std::unique_ptr<SumBlock>> blocks;  // by window; most are null
+    std::vector<KeptRows> kept;
     bool borrows_block = false;                     // for one take() alone
     bool has_taken_input = false;                   // in its present window's queue, after such a take()
   };

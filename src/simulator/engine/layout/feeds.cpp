@@ -1,5 +1,8 @@
 #include "simulator/engine/layout/feeds.hpp"
 
+#include <cmath>
+
+#include "simulator/engine/layout/exchange_options.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -14,11 +17,12 @@ std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, Neuron
     const ProjectionBounds bounds = bounds_of(model, projection);
     if (bounds.expected_connections == 0) continue;
     const SourceId shift = sources.first - targets.first;
+    const auto long_delay = static_cast<Step>(std::lround(2 * mean_delay_steps(model, projection))) - bounds.min_delay;
     all.push_back(
         {row_types.of(projection),
          projection.rule == Rule::one_to_one ? SourceRange{first + shift, end + shift}
                                              : SourceRange{sources.first, sources.first + sources.size},
-         bounds.min_delay, bounds.max_delay, bounds.expected_connections * (end - first) / targets.size});
+         {bounds.min_delay, std::min(bounds.max_delay, long_delay)}, bounds.expected_connections * (end - first) / targets.size});
   }
   std::ranges::stable_sort(all, {},
                            [](const Feed& feed) { return std::pair(feed.type, feed.sources.first); });
@@ -31,8 +35,7 @@ std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, Neuron
     }
     Feed& last = feeds.back();
     last.sources.end = std::max(last.sources.end, next.sources.end);
-    last.min_delay = std::min(last.min_delay, next.min_delay);
-    last.max_delay = std::max(last.max_delay, next.max_delay);
+    last.delays = {std::min(last.delays.first, next.delays.first), std::max(last.delays.last, next.delays.last)};
     last.synapses += next.synapses;
   }
   return feeds;

@@ -9,9 +9,15 @@ namespace spikemux::sim {
 struct Feed {
   SynapseType type = 0;
   SourceRange sources;
-  Step min_delay = 0;
-  Step max_delay = 0;
+  /// From the shortest, to one that few exceed.
+  Interval delays;
   double synapses = 0;  ///< Expected.
+
+  double mean_row() const { return synapses / (sources.end - sources.first); }
+  /// How many of a row's synapses fall due in one interval.
+  double mean_part_due(Step interval_steps) const {
+    return mean_row() * interval_steps / (delays.steps() + interval_steps - 1);
+  }
 };
 
 /// By type and then by source. Projections whose sources overlap make one feed.

@@ -14,6 +14,7 @@ namespace {
 
 /// A delay bound up to this is used as it is. A larger one may be far too large, so the draws decide.
 constexpr Step trusted_delay_bound = 256;
+constexpr std::uint64_t rows_per_sample = 64;
 
 }  // namespace
 
@@ -59,14 +60,17 @@ void Network::build_blocks(Workers& workers, const EngineOptions& options) {
   exchange_.subscribe(sources);
   exchange_.assign_slots();
   make_stores(longest_delay, options);
+  if (!options.audit && geometry_->tile_bits == geometry_->target_bits)
+    shortest_part_due_ = options.delivery.shortest_part_due;
   std::atomic<Digest> digest = 0;
+  std::vector<StretchMeter> stretches(stores_.size());
   workers.run([&](Worker worker) {
-    for (std::uint32_t block = worker; block < share_.blocks(); block += workers.size())
+    for (std::uint32_t block = worker; block < share_.blocks(); block += workers.size()) {
       digest += store_in_block(block, counters[worker]);
+      sort_block(block, options, stretches);
+    }
   });
   digest_ = digest;
-  std::vector<StretchMeter> stretches(stores_.size());
-  sort_rows(workers, options, stretches);
   for (SynapseType type = 0; type < stores_.size(); ++type) {
     if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
   }
@@ -273,8 +277,27 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOp
   });
 }
 
+bool Network::keeps_rows(const Feed& feed) const {
+  return has_plain_weights(feed.type) && feed.mean_part_due(model_.interval_steps) >= shortest_part_due_;
+}
+
+void Network::sort_block(std::uint32_t block, const EngineOptions& options, std::span<StretchMeter> stretches) {
+  const RowIndex* next_index = blocks_->indices(block).data();
+  for (const Feed& feed : blocks_->feeds(block)) {
+    const RowIndex& index = *next_index++;
+    const bool keeps = keeps_rows(feed);
+    if (!keeps && (!may_have_stretches(feed.type, options) ||
+                   feed.mean_part_due(geometry_->window_steps) <= options.delivery.shortest_stretch)) continue;
+    RowSorter sorter(stores_[feed.type], *geometry_, 0);
+    for (SourceId source = feed.sources.first; source < feed.sources.end; ++source) {
+      const Row row = index.row_of(source);
+      sorter.sort(row);
+      if (!keeps && source % rows_per_sample == 0) stretches[feed.type].add(stores_[feed.type], *geometry_, row);
+    }
+  }
+}
+
 void Network::sort_rows(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches) {
-  constexpr std::uint64_t rows_per_sample = 64;
   workers.run([&](Worker worker) {
     for (SynapseType type = 0; type < stores_.size(); ++type) {
       if (!may_have_stretches(type, options)) continue;

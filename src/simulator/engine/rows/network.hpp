@@ -39,6 +39,8 @@ class Network {
 
   /// Whether a row type's records hold just what their targets are to add.
   bool has_plain_weights(SynapseType type) const;
+  /// Whether a block's rows of this feed are sorted by delay, to be KeptRows.
+  bool keeps_rows(const Feed& feed) const;
   /// For rows that the exchange gave to `reader`, or those of one block.
   void unpack(Worker reader, SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch) const {
     batch.unpack(stores_[type], rows, first_target(reader, type, rows));
@@ -89,9 +91,10 @@ class Network {
   Digest store_in_rows(Worker worker);
   Digest store_synapses(const Targets& targets, const Locate& locate);
   bool may_have_stretches(SynapseType type, const EngineOptions& options) const;
-  /// Both add a sample of each type's sorted rows to its meter.
+  /// These add a sample of each type's sorted rows to its meter.
   void sort_bins(Workers& workers, const SourceBins& bins, const EngineOptions& options,
                  std::span<StretchMeter> stretches);
+  void sort_block(std::uint32_t block, const EngineOptions& options, std::span<StretchMeter> stretches);
   void sort_rows(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches);
 
   const Model& model_;
@@ -103,6 +106,7 @@ class Network {
   std::vector<TypeBounds> bounds_;
   Exchange exchange_;
   std::unique_ptr<BlockRows> blocks_;
+  double shortest_part_due_ = infinity;
   Step longest_delay_ = 0;
   std::optional<InputGeometry> geometry_;
   std::vector<SynapseStore> stores_;

@@ -76,30 +76,30 @@ inline constexpr RecordLoader loaders[] = {RecordLoader(0), RecordLoader(1), Rec
                                            RecordLoader(3), RecordLoader(4), RecordLoader(5),
                                            RecordLoader(6), RecordLoader(7), RecordLoader(8)};
 
-/// Calls take(used, positions, delays, sent, weights) for each vector of the rows'
-/// synapses, whose first `used` lanes count. All that it reads are copies, which no store can alias.
-template <class Take>
-HWY_INLINE void for_each_vector(const RecordFormat& format, const std::byte* records,
-                                std::span<const RowSpike> rows, std::uint32_t first_target, Take take) {
+/// Some neighbouring synapses.
+struct Opened {
+  WordVector targets;
+  WordVector delays;
+  hn::Vec<Floats> weights;
+};
+
+/// Calls use(open) once, where open(record) gives the Opened from there on. All that it reads are copies,
+/// which no store can alias.
+template <class Use>
+HWY_INLINE void with_opener(const RecordFormat& format, Use use) {
   const RecordLoader loader = loaders[format.bytes];
   const int target_bits = static_cast<int>(format.target_bits);
   const WordVector target_mask = hn::Set(words, (1U << target_bits) - 1);
   const WordVector delay_mask = hn::Set(words, (1U << format.delay_bits) - 1);
   const WordVector min_delay = hn::Set(words, format.min_delay);
-  const auto for_each = [&](auto load, auto decode) SPIKEMUX_INLINE_LAMBDA {
-    for (const RowSpike row : rows) {
-      const WordVector sent = hn::Set(words, row.step);
-      const std::byte* first = records + row.first * loader.record_bytes;
-      // The partly used vector comes first, since a load past the row's end would wait for another line.
-      for (std::size_t i = 0, used = (row.count - 1) % hn::Lanes(words) + 1; i < row.count;
-           i += std::exchange(used, hn::Lanes(words))) {
-        WordVector address;
-        WordVector code;
-        load(first + i * loader.record_bytes, address, code);
-        take(used, hn::And(address, target_mask) + hn::Set(words, first_target),
-             hn::And(hn::ShiftRightSame(address, target_bits), delay_mask) + min_delay, sent, decode(code));
-      }
-    }
+  const auto use_with = [&](auto load, auto decode) SPIKEMUX_INLINE_LAMBDA {
+    use([&](const std::byte* record) SPIKEMUX_INLINE_LAMBDA {
+      WordVector address;
+      WordVector code;
+      load(record, address, code);
+      return Opened{hn::And(address, target_mask),
+                    hn::And(hn::ShiftRightSame(address, target_bits), delay_mask) + min_delay, decode(code)};
+    });
   };
   const auto load_any = [&](const std::byte* at, WordVector& address, WordVector& code)
                             HWY_ATTR { loader.load(words, at, address, code); };
@@ -114,17 +114,17 @@ HWY_INLINE void for_each_vector(const RecordFormat& format, const std::byte* rec
   if (format.weight_bits == 0) {
     const auto same = [weight = format.palette.empty() ? 0 : palette[0]](WordVector)
                           HWY_ATTR { return hn::Set(floats, weight); };
-    return format.bytes == 2 ? for_each(load_two_bytes, same) : for_each(load_any, same);
+    return format.bytes == 2 ? use_with(load_two_bytes, same) : use_with(load_any, same);
   }
   if (format.palette.size() > hn::Lanes(words)) {
-    return for_each(load_any, [=](WordVector code) HWY_ATTR {
+    return use_with(load_any, [=](WordVector code) HWY_ATTR {
       return hn::GatherIndex(floats, palette, hn::BitCast(ints, hn::ShiftRightSame(code, shift)));
     });
   }
   if (!format.palette.empty()) {
     float table[most_lanes] = {};
     std::ranges::copy(format.palette, table);
-    return for_each(load_any, [&](WordVector code) HWY_ATTR {
+    return use_with(load_any, [&](WordVector code) HWY_ATTR {
       const auto positions = hn::BitCast(ints, hn::ShiftRightSame(code, shift));
       return hn::TableLookupLanes(hn::LoadU(floats, table), hn::IndicesFromVec(floats, positions));
     });
@@ -132,12 +132,12 @@ HWY_INLINE void for_each_vector(const RecordFormat& format, const std::byte* rec
   // Mostly a type has one sign and no tiny weights. The shorter chain then saves a third of the opening.
   if (format.sign_mask == 0 &&
       format.magnitude_offset >= std::bit_cast<std::uint32_t>(format.smallest_whole)) {
-    return for_each(load_any,
+    return use_with(load_any,
                     [shift, least = format.magnitude_offset | format.common_sign](WordVector code) HWY_ATTR {
                       return hn::BitCast(floats, hn::ShiftRightSame(code, shift) + hn::Set(words, least));
                     });
   }
-  for_each(load_any,
+  use_with(load_any,
            [shift, sign_mask = format.sign_mask, offset = format.magnitude_offset,
             common_sign = format.common_sign, whole = format.smallest_whole](WordVector code) HWY_ATTR {
              const WordVector sign = hn::And(code, hn::Set(words, sign_mask));
@@ -146,6 +146,25 @@ HWY_INLINE void for_each_vector(const RecordFormat& format, const std::byte* rec
              const auto unstored = hn::Min(stored, (stored + stored) - hn::Set(floats, whole));
              return hn::Or(unstored, hn::BitCast(floats, hn::Or(sign, hn::Set(words, common_sign))));
            });
+}
+
+/// Calls take(used, positions, delays, sent, weights) for each vector of the rows' synapses, whose first
+/// `used` lanes count.
+template <class Take>
+HWY_INLINE void for_each_vector(const RecordFormat& format, const std::byte* records,
+                                std::span<const RowSpike> rows, std::uint32_t first_target, Take take) {
+  with_opener(format, [&, bytes = std::size_t{format.bytes}](auto open) SPIKEMUX_INLINE_LAMBDA {
+    for (const RowSpike row : rows) {
+      const WordVector sent = hn::Set(words, row.step);
+      const std::byte* first = records + row.first * bytes;
+      // The partly used vector comes first, since a load past the row's end would wait for another line.
+      for (std::size_t i = 0, used = (row.count - 1) % hn::Lanes(words) + 1; i < row.count;
+           i += std::exchange(used, hn::Lanes(words))) {
+        const Opened synapses = open(first + i * bytes);
+        take(used, synapses.targets + hn::Set(words, first_target), synapses.delays, sent, synapses.weights);
+      }
+    }
+  });
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE

@@ -21,23 +21,28 @@ void RowSorter::sort(const Row& row) {
 
 template <class Record>
 void RowSorter::sort_records(const Row& row) {
-  next_.assign(keys_, 0);
+  next_.resize(keys_);
   copies_.resize(row.count);
   // Copies that the stores below cannot alias.
   std::byte* records = store_.record(row.first);
-  const auto take_place = [next = next_.data(), format = AddressFormat(store_.format()),
+  const auto key_of = [format = AddressFormat(store_.format()),
                            tile_bits = tile_bits_](std::uint64_t record) {
     const auto address = static_cast<std::uint32_t>(record);
     const std::uint32_t tile = format.target_of(address) >> tile_bits;
-    return next[tile << format.delay_bits | (format.delay_of(address) - format.min_delay)]++;
+    return tile << format.delay_bits | (format.delay_of(address) - format.min_delay);
   };
+  std::uint32_t* next = next_.data();
+  std::uint32_t lowest = ~0U, highest = 0;
   for (const std::byte* from = records; std::uint64_t & record : copies_) {
-    take_place(record = Record::read(from));
+    const std::uint32_t key = key_of(record = Record::read(from));
+    ++next[key];
+    lowest = std::min(lowest, key), highest = std::max(highest, key);
     from += Record::bytes;
   }
-  std::exclusive_scan(next_.begin(), next_.end(), next_.begin(), 0U);
+  std::exclusive_scan(next + lowest, next + highest + 1, next + lowest, 0U);
   for (const std::uint64_t record : copies_)
-    Record::write(record, records + take_place(record) * Record::bytes);
+    Record::write(record, records + next[key_of(record)]++ * Record::bytes);
+  std::fill(next + lowest, next + highest + 1, 0);
 }
 
 }  // namespace spikemux::sim

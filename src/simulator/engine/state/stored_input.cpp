@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulator/engine/input/input_writer.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -75,6 +77,7 @@ StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, s
     : geometry_(geometry), input_(input), grid_(grid), fixed_bits_(fixed_bits) {}
 
 void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
+  queue_kept_rows(input_, worker, tile);
   const Step now = input_.now();
   for (Bytes& bytes : neurons) bytes.clear();
   std::vector<KeyedRow> rows;

@@ -1,0 +1,43 @@
+// Vectors of deliveries as cells and amounts. Highway includes it once for each instruction set.
+#if defined(SPIKEMUX_CELLS_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef SPIKEMUX_CELLS_INL
+#undef SPIKEMUX_CELLS_INL
+#else
+#define SPIKEMUX_CELLS_INL
+#endif
+
+#include "simulator/engine/rows/records-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+
+HWY_INLINE WordVector all(std::uint32_t value) { return hn::Set(words, value); }
+
+/// The part of a cell that the target and the weight's sign give.
+class TargetCells {
+ public:
+  HWY_INLINE explicit TargetCells(const InputGeometry& geometry)
+      : in_tile_(all(geometry.tile_size() - 1)), sign_cells_(all(geometry.sign_cells)) {}
+
+  HWY_INLINE WordVector operator()(WordVector position, hn::Vec<Floats> weight) const {
+    const WordVector negative = hn::BitCast(words, hn::BroadcastSignBit(hn::BitCast(ints, weight)));
+    return hn::And(position, in_tile_) + hn::And(negative, sign_cells_);
+  }
+
+ private:
+  WordVector in_tile_;
+  WordVector sign_cells_;
+};
+
+/// See Amount.
+HWY_INLINE WordVector amounts_of(hn::Vec<Floats> weight, float per_unit) {
+  if (per_unit == 0) return hn::BitCast(words, weight);
+  return hn::BitCast(words, hn::ConvertTo(ints, hn::Abs(weight) * hn::Set(floats, per_unit)));
+}
+
+inline float per_unit_of(const InputGrid& grid) { return grid.unit() > 0 ? static_cast<float>(1 / grid.unit()) : 0; }
+
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
