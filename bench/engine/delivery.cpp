@@ -118,7 +118,8 @@ Digest measure(Network& network, Host* host, double rate_hz, Step steps) {
         constexpr std::size_t rows_per_batch = 256;  // as the exchange gives them
         for (std::size_t at = 0; at < spikes.size(); at += rows_per_batch) {
           const auto batch = std::span(spikes).subspan(at, std::min(rows_per_batch, spikes.size() - at));
-          host != nullptr ? host->read(type, batch) : add_rows(input, 0, network.stores()[type], batch, 0);
+          host != nullptr ? host->read(type, batch)
+                          : add_rows(input, 0, network.stores()[type], batch, 0, geometry.max_delay);
         }
       });
     }

@@ -40,7 +40,7 @@ class Generator {
              .late_rows = one_of<std::size_t>({8, 1 << 16}),
              .block_neurons = one_of<std::uint32_t>({0, 1, 1, 2, 13, 64, 150}),
              .piece_deliveries = one_of({0.1, 4096.0}),
-.shortest_part_due = one_of({0.0, 12.0})},
+             .shortest_part_due = one_of({0.0, 12.0})},
             static_cast<Step>(between(0, 600)),
             between(0, 2) > 0};
   }

@@ -11,26 +11,37 @@ namespace {
 constexpr double look_up_work = 2;
 /// The rows of a burst are read so many at a time.
 constexpr std::size_t rows_at_once = 2048;
+const bool nosteal = getenv("NOSTEAL");
 
 }  // namespace
 
 BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
     : network_(network),
       workers_(network.share().workers()),
-      claims_(network.share().workers(), true),
+      early_(network.share().workers()),
+      late_(network.share().workers()),
       traces_(network) {
   const double work_per_piece = limits.piece_deliveries / usual_activity / network.model().interval_steps;
   for (std::uint32_t block = 0; block < network.share().blocks(); ++block) {
     const std::vector<Piece> pieces = cut(block, work_per_piece);
-    for (std::size_t nth = 0; nth < pieces.size(); ++nth) {
-      const double part = static_cast<double>(nth) / static_cast<double>(pieces.size());
-      workers_[network.share().home_of(block, part)].pieces.push_back(pieces[nth]);
+    const auto is_bound = [&](const Piece& piece) { return fits_ring(piece.max_delay) || piece.kept_delays; };
+    // Those that need the block's own worker count as its first.
+    auto earlier = static_cast<double>(std::ranges::count_if(pieces, is_bound));
+    for (const Piece& piece : pieces) {
+      const double part = is_bound(piece) ? 0 : earlier++ / static_cast<double>(pieces.size());
+      (piece.is_late ? late_ : early_).pieces[network.share().home_of(block, part)].push_back(piece);
     }
   }
-  for (PerWorker& own : workers_) {
-    std::ranges::stable_partition(own.pieces, &Piece::is_late);
-    own.rows.resize(rows_at_once);
-  }
+  for (PerWorker& own : workers_) own.rows.resize(rows_at_once);
+}
+
+const BlockReader::Piece* BlockReader::Pieces::claim(Worker worker, bool only_own) {
+  const std::optional<Claims::Claim> claim = only_own ? claims.claim_own(worker) : claims.claim(worker);
+  return claim ? &pieces[claim->owner][claim->piece] : nullptr;
+}
+
+bool BlockReader::fits_ring(Step max_delay) const {
+  return std::min(max_delay, network_.geometry().max_delay) <= network_.geometry().ring_steps;
 }
 
 std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double work_per_piece) const {
@@ -40,12 +51,15 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
   for (const Feed& feed : network_.blocks()->feeds(block)) {
     const std::uint64_t sources = feed.sources.end - feed.sources.first;
     const auto kept_delays = network_.keeps_rows(feed) ? std::optional(feed.delays) : std::nullopt;
-    const double work = static_cast<double>(kept_delays ? 0 : index->synapses()) + look_up_work * static_cast<double>(sources);
+    const double work = static_cast<double>(kept_delays ? 0 : index->synapses()) +
+                        look_up_work * static_cast<double>(sources);
     const bool is_late = feed.delays.first >= RowTypes::late_delay(network_.model());
-    if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late && pieces.back().kept_delays == kept_delays &&
-        work_of_last + work <= work_per_piece) {
+    if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late &&
+        fits_ring(pieces.back().max_delay) == fits_ring(feed.max_delay) &&
+        pieces.back().kept_delays == kept_delays && work_of_last + work <= work_per_piece) {
       pieces.back().indices = {pieces.back().indices.data(), index + 1};
       pieces.back().sources.end = feed.sources.end;
+      pieces.back().max_delay = std::max(pieces.back().max_delay, feed.max_delay);
       work_of_last += work;
     } else {
       const auto parts = std::clamp<std::uint64_t>(std::llround(work / work_per_piece), 1, sources);
@@ -53,7 +67,8 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
         return static_cast<SourceId>(feed.sources.first + sources * part / parts);
       };
       for (std::uint64_t part = 0; part < parts; ++part)
-        pieces.push_back({{index, 1}, {start(part), start(part + 1)}, feed.type, is_late, kept_delays});
+        pieces.push_back(
+            {{index, 1}, {start(part), start(part + 1)}, feed.type, is_late, feed.max_delay, kept_delays});
       work_of_last = work / static_cast<double>(parts);
     }
     ++index;
@@ -64,29 +79,32 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
 Duration BlockReader::read(Worker worker, Deliverer& reader) {
   Exchange& exchange = network_.exchange();
   PerWorker& own = workers_[worker];
-  std::optional<NumberedSpikes> latest;
-  const auto pull = [&]() -> const NumberedSpikes& {
-    if (latest) return *latest;
-    while (!exchange.progress(worker) && reader.work_ahead()) continue;
-    latest = NumberedSpikes{exchange.pull(worker), own.earlier.exchange + 1};
-    traces_.pass_own(worker, *latest);
-    return *latest;
-  };
-  while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
-    const Piece& piece = workers_[claim->owner].pieces[claim->piece];
-    read_piece(worker, piece, piece.is_late ? own.earlier : pull(), reader);
-    if (!latest) exchange.progress(worker);
+  // A worker that is done takes no other's late pieces yet: those even out the end.
+  while (!exchange.progress(worker)) {
+    if (const Piece* piece = late_.claim(worker, true)) {
+      read_piece(worker, *piece, own.earlier, reader);
+    } else if (!reader.work_ahead()) {
+      break;
+    }
   }
-  own.earlier = pull();
-  return own.earlier.waited();
+  const NumberedSpikes latest = {exchange.pull(worker), own.earlier.exchange + 1};
+  traces_.pass_own(worker, latest);
+  for (const bool only_own : {true, false}) {
+    if (!only_own && nosteal) break;
+    // Only a block's own worker adds to its ring, so that one begins with the early pieces and others do not.
+    for (Pieces* pieces : {only_own ? &early_ : &late_, only_own ? &late_ : &early_}) {
+      while (const Piece* piece = pieces->claim(worker, only_own))
+        read_piece(worker, *piece, piece->is_late ? own.earlier : latest, reader);
+    }
+  }
+  reader.finish();
+  own.earlier = latest;
+  return latest.waited();
 }
 
 void BlockReader::read_late(Worker worker, Deliverer& reader) {
   PerWorker& own = workers_[worker];
-  while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
-    const Piece& piece = workers_[claim->owner].pieces[claim->piece];
-    if (piece.is_late) read_piece(worker, piece, own.earlier, reader);
-  }
+  while (const Piece* piece = late_.claim(worker, false)) read_piece(worker, *piece, own.earlier, reader);
   reader.finish();
   own.earlier = {{}, own.earlier.exchange};
 }
@@ -108,7 +126,8 @@ void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSp
     std::uint64_t deliveries = 0;
     for (const RowSpike& row : rows) deliveries += row.count;
     own.deliveries += deliveries;
-    if (!rows.empty() && !(piece.kept_delays && reader.keep_rows(piece.type, *piece.kept_delays, rows))) reader.read_now(piece.type, rows, own.arrivals.data());
+    if (!rows.empty() && !(piece.kept_delays && reader.keep_rows(piece.type, *piece.kept_delays, rows)))
+      reader.read_now(piece.type, rows, own.arrivals.data());
     own.arrivals.clear();
   };
   for (const RowIndex& index : piece.indices) {

@@ -16,7 +16,10 @@ class BlockReader {
   BlockReader(Network& network, const DeliveryLimits& limits);
 
   /// Before each read() or read_late(), while no worker is in one.
-  void offer(Worker worker) { claims_.offer(worker, workers_[worker].pieces.size()); }
+  void offer(Worker worker) {
+    early_.claims.offer(worker, early_.pieces[worker].size());
+    late_.claims.offer(worker, late_.pieces[worker].size());
+  }
   /// Called by all workers, after their contributions. Returns the time spent in the exchange.
   Duration read(Worker worker, Deliverer& reader);
   /// Called by all workers, for the late pieces that would wait for the next exchange.
@@ -32,22 +35,32 @@ class BlockReader {
     SourceRange sources;                ///< It may begin and end within one of them.
     SynapseType type;
     bool is_late;
+    Step max_delay;
     std::optional<Interval> kept_delays;  ///< Set if Network::keeps_rows().
   };
+  struct Pieces {
+    explicit Pieces(Worker workers) : pieces(workers), claims(workers, true) {}
+    /// Null if none is left.
+    const Piece* claim(Worker worker, bool only_own);
+
+    std::vector<std::vector<Piece>> pieces;  ///< By worker.
+    Claims claims;
+  };
   struct alignas(64) PerWorker {
-    std::vector<Piece> pieces;  // the late ones first
-    alignas(64) NumberedSpikes earlier;
+    NumberedSpikes earlier;
     std::vector<RowSpike> rows;
     std::vector<Arrival> arrivals;  // of all spikes that were looked up for those
     std::uint64_t deliveries = 0;
   };
 
   std::vector<Piece> cut(std::uint32_t block, double work_per_piece) const;
+  bool fits_ring(Step max_delay) const;
   void read_piece(Worker worker, const Piece& piece, const NumberedSpikes& spikes, Deliverer& reader);
 
   Network& network_;
   std::vector<PerWorker> workers_;
-  Claims claims_;
+  Pieces early_;
+  Pieces late_;
   PulledTraces traces_;
 };
 

@@ -36,10 +36,11 @@ void Deliverer::read(SynapseType type, std::span<const RowSpike> rows) {
   if (!network_.row_types().is_late(type) || !late_rows_.keep(worker_, type, rows)) read_now(type, rows);
 }
 
-void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals) {
+void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals,
+                         Step longest_delay) {
   if (!audit_ && network_.has_plain_weights(type))
     return add_rows(input_of(type), worker_, network_.stores()[type], rows,
-                    network_.first_target(worker_, type, rows));
+                    network_.first_target(worker_, type, rows), longest_delay);
   transmitter_.transmit(type, rows, arrivals);
 }
 

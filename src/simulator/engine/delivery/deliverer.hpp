@@ -15,7 +15,8 @@ class Deliverer final : public RowReader {
 
   void read(SynapseType type, std::span<const RowSpike> rows) override;
   /// See Transmitter::transmit.
-  void read_now(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals = nullptr);
+  void read_now(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals = nullptr,
+                Step longest_delay = max_step);
   /// See PendingInput::keep_rows.
   bool keep_rows(SynapseType type, Interval delays, std::span<const RowSpike> rows);
   /// After an exchange's last rows.

@@ -35,7 +35,9 @@ HWY_INLINE WordVector amounts_of(hn::Vec<Floats> weight, float per_unit) {
   return hn::BitCast(words, hn::ConvertTo(ints, hn::Abs(weight) * hn::Set(floats, per_unit)));
 }
 
-inline float per_unit_of(const InputGrid& grid) { return grid.unit() > 0 ? static_cast<float>(1 / grid.unit()) : 0; }
+inline float per_unit_of(const InputGrid& grid) {
+  return grid.unit() > 0 ? static_cast<float>(1 / grid.unit()) : 0;
+}
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

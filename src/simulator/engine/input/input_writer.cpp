@@ -30,16 +30,16 @@ constexpr std::size_t cell_lead = 32;
 class Direct {
  public:
   /// For static rows, which gain from prefetches even if the ring is small.
-  Direct(PendingInput& input, Worker worker) : input_(input), ring_(input.ring_of(worker)) {}
+  Direct(PendingInput& input, SumBlock& ring) : input_(input), ring_(ring) {}
   /// Learning has prefetches of its own under way, and loses by those for a cached ring.
-  Direct(PendingInput& input, Worker worker, DeliveryBatch& batch)
+  Direct(PendingInput& input, SumBlock& ring, DeliveryBatch& batch)
       : input_(input),
-        ring_(input.ring_of(worker)),
+        ring_(ring),
         doubles_(batch.doubles.empty() ? nullptr : batch.doubles.data()),
-        prefetches_(SumBlock::bytes_for(input.geometry(), input.grid()) > cached_ring_bytes) {}
+        prefetches_(SumBlock::bytes_for(input.ring_geometry(), input.grid()) > cached_ring_bytes) {}
 
   HWY_INLINE auto stager() {
-    const InputGeometry& geometry = input_.geometry();
+    const InputGeometry& geometry = input_.ring_geometry();
     return [this, target_cells = TargetCells(geometry), per_unit = per_unit_of(input_.grid()),
             rows = all(geometry.window_steps),
             to_row = all(input_.now() % geometry.window_steps - (input_.now() + 1)),
@@ -237,7 +237,8 @@ void write_rows_through(Way&& way, const SynapseStore& store, std::span<const Ro
   write(pieces);
 }
 
-HWY_NOINLINE void write_short_rows(Queued&& way, const SynapseStore& store, std::span<const RowSpike> rows,
+template <class Way>
+HWY_NOINLINE void write_short_rows(Way&& way, const SynapseStore& store, std::span<const RowSpike> rows,
                                    std::uint32_t first_target) {
   ShortRows short_rows(store, rows);
   while (const std::uint32_t size = short_rows.next()) {
@@ -271,20 +272,42 @@ void write_batch_through(Way&& way, const DeliveryBatch& batch) {
   }
 }
 
-}  // namespace
-
-void write_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
-                std::uint32_t first_target) {
-  if (!input.geometry().is_direct && ShortRows::suit(rows))
-    return write_short_rows(Queued(input, worker, false), store, rows, first_target);
-  if (!input.geometry().is_direct)
-    return write_rows_through(Queued(input, worker, store.has_stretches()), store, rows, first_target);
-  write_rows_through(Direct(input, worker), store, rows, first_target);
+/// Null unless all deliveries can go to one.
+SumBlock* ring_for(const PendingInput& input, Worker worker, const DeliveryBatch& batch) {
+  const InputGeometry& geometry = input.geometry();
+  if (geometry.is_direct) return input.ring_for(worker, worker, 0);
+  if (geometry.ring_steps == 0 || batch.size == 0) return nullptr;
+  std::uint32_t differences = 0;
+  Step last = 0;
+  for (std::size_t i = 0; i < batch.size; ++i) {
+    differences |= batch.positions[i] ^ batch.positions[0];
+    last = std::max(last, batch.sent[i] + batch.delays[i]);
+  }
+  if (differences >> geometry.tile_bits != 0) return nullptr;
+  return input.ring_for(worker, batch.positions[0] >> geometry.tile_bits, last);
 }
 
-void write_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
-  if (!input.geometry().is_direct) return write_batch_through(Queued(input, worker, false), batch);
-  write_batch_through(Direct(input, worker, batch), batch);
+}  // namespace
+
+void write_rows(PendingInput& input, Worker worker, SumBlock* ring, const SynapseStore& store,
+                std::span<const RowSpike> rows, std::uint32_t first_target) {
+  if (ShortRows::suit(rows)) {
+    if (ring != nullptr) return write_short_rows(Direct(input, *ring), store, rows, first_target);
+    return write_short_rows(Queued(input, worker, false), store, rows, first_target);
+  }
+  if (ring != nullptr) return write_rows_through(Direct(input, *ring), store, rows, first_target);
+  write_rows_through(Queued(input, worker, store.has_stretches()), store, rows, first_target);
+}
+
+/// False if it has to be queued.
+bool add_batch_to_ring(PendingInput& input, Worker worker, DeliveryBatch& batch) {
+  SumBlock* ring = ring_for(input, worker, batch);
+  if (ring != nullptr) write_batch_through(Direct(input, *ring, batch), batch);
+  return ring != nullptr;
+}
+
+void queue_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
+  write_batch_through(Queued(input, worker, false), batch);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -294,11 +317,15 @@ HWY_AFTER_NAMESPACE();
 namespace spikemux::sim {
 
 HWY_EXPORT(write_rows);
-HWY_EXPORT(write_batch);
+HWY_EXPORT(add_batch_to_ring);
+HWY_EXPORT(queue_batch);
 
 void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
-              std::uint32_t first_target) {
-  HWY_DYNAMIC_DISPATCH(write_rows)(input, worker, store, rows, first_target);
+              std::uint32_t first_target, Step longest_delay) {
+  SumBlock* ring =
+      input.ring_for(worker, first_target >> input.geometry().tile_bits,
+                     std::uint64_t{input.now()} + std::min(longest_delay, input.geometry().max_delay));
+  HWY_DYNAMIC_DISPATCH(write_rows)(input, worker, ring, store, rows, first_target);
 }
 
 void queue_kept_rows(PendingInput& input, Worker worker, std::uint32_t tile) {
@@ -308,14 +335,13 @@ void queue_kept_rows(PendingInput& input, Worker worker, std::uint32_t tile) {
     rows.reserve(kept.rests.size());
     for (const KeptRows::Rest& rest : kept.rests)
       rows.push_back({{(rest.records - store.record(0)) / store.record_bytes(), rest.count}, rest.sent});
-    add_rows(input, worker, store, rows, tile << input.geometry().tile_bits);
+    add_rows(input, worker, store, rows, tile << input.geometry().tile_bits, max_step);
   }
 }
 
 void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
-  const auto write = [&] { HWY_DYNAMIC_DISPATCH(write_batch)(input, worker, batch); };
-  if (input.geometry().is_direct) return write();
-  deliver_as_floats(batch, write);
+  if (HWY_DYNAMIC_DISPATCH(add_batch_to_ring)(input, worker, batch)) return;
+  deliver_as_floats(batch, [&] { HWY_DYNAMIC_DISPATCH(queue_batch)(input, worker, batch); });
   if (batch.doubles.empty() || !input.grid().has_tiny_planes()) return;
   for (std::size_t i = 0; i < batch.size; ++i) {
     if (batch.doubles[i] != 0)

@@ -9,7 +9,7 @@ namespace spikemux::sim {
 /// For synapses whose records hold just what their targets are to add. It opens each record once, in
 /// registers.
 void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
-              std::uint32_t first_target);
+              std::uint32_t first_target, Step longest_delay);
 
 /// Queues what is left of a tile's KeptRows.
 void queue_kept_rows(PendingInput& input, Worker worker, std::uint32_t tile);

@@ -46,7 +46,8 @@ class DueFetcher {
     if (next_ == end_) return false;
     const Rest& rest = *next_++;
     const float likely = rows_.parts_due[age_of(rows_, rest, last_)] * static_cast<float>(rest.count);
-    const std::size_t records = std::min<std::size_t>(rest.count, static_cast<std::uint32_t>(1.1F * likely) + 2) + hn::Lanes(words);
+    const std::size_t records =
+        std::min<std::size_t>(rest.count, static_cast<std::uint32_t>(1.1F * likely) + 2) + hn::Lanes(words);
     at_ = rest.records - reinterpret_cast<std::uintptr_t>(rest.records) % line_bytes;
     stop_ = rest.records + records * rows_.store->record_bytes();
     return true;
@@ -98,12 +99,14 @@ void add_due_rows(KeptRows& rows, const InputGeometry& geometry, const InputGrid
         for (std::size_t used = hn::Lanes(words); used == hn::Lanes(words);) {
           const Opened synapses = open(rest.records);
           const WordVector row = synapses.delays + to_row;
-          hn::StoreU(row * row_cells + target_cells(synapses.targets, synapses.weights), words, &staged.cells[size]);
+          hn::StoreU(row * row_cells + target_cells(synapses.targets, synapses.weights), words,
+                     &staged.cells[size]);
           hn::StoreU(amounts_of(synapses.weights, per_unit), words, &staged.amounts[size]);
           const auto is_due = hn::Lt(hn::BitCast(ints, row), end_row);
           // A branch lets the next vector begin before this one is open.
           if (HWY_UNLIKELY(rest.count < hn::Lanes(words) || !hn::AllTrue(ints, is_due)))
-            used = std::min<std::size_t>(rest.count, std::countr_one(bits_of(ints, is_due, hn::Lanes(words))));
+            used =
+                std::min<std::size_t>(rest.count, std::countr_one(bits_of(ints, is_due, hn::Lanes(words))));
           rest.records += used * bytes;
           rest.count -= used;
           unfetched_bytes += hn::Lanes(words) * bytes * 9 / 8;
@@ -112,7 +115,8 @@ void add_due_rows(KeptRows& rows, const InputGeometry& geometry, const InputGrid
           if ((size += used) >= staged_at_once) staged.add_to(sums, std::exchange(size, 0));
         }
         float& part_due = rows.parts_due[age_of(rows, rest, steps.last)];
-        part_due += (static_cast<float>(listed.count - rest.count) / static_cast<float>(listed.count) - part_due) / 8;
+        part_due +=
+            (static_cast<float>(listed.count - rest.count) / static_cast<float>(listed.count) - part_due) / 8;
         rest.due = rest.sent + format.delay_of(load_unaligned<std::uint32_t>(rest.records));
       }
       *kept = rest;

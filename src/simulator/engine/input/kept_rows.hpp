@@ -1,8 +1,8 @@
 // Rows that a spike has reached, and that are read only as their synapses fall due.
 //
-// A long static row is sorted by delay, so what arrives in an interval is one part of it. Read just before the
-// update, that part goes straight into sums that are in the cache. A queue would take each delivery to memory
-// and back.
+// A long static row is sorted by delay, so what arrives in an interval is one part of it. Read just before
+// the update, that part goes straight into sums that are in the cache. A queue would take each delivery to
+// memory and back.
 #pragma once
 
 #include <array>
@@ -23,7 +23,8 @@ struct KeptRows {
     Step due;  ///< None arrives earlier.
   };
 
-  /// Adds what arrives in `steps`, which lie in the window of `sums`. All that arrives earlier has been added.
+  /// Adds what arrives in `steps`, which lie in the window of `sums`. All that arrives earlier has been
+  /// added.
   void add_due(const InputGeometry& geometry, const InputGrid& grid, Interval steps, SumBlock& sums);
 
   const SynapseStore* store;

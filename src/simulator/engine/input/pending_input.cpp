@@ -20,17 +20,17 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
           .long_lane_bytes = queue_allowance * geometry.block_cells() * sizeof(double) / writers};
 }
 
-/// `read(use)` is to call use(item) for queued deliveries.
+/// `read(use)` is to call use(item) for queued deliveries, whose window begins at cell `first`.
 template <class Read>
-void add_queued(SumBlock& block, Read read) {
+void add_queued(SumBlock& block, Read read, Cell first = 0) {
   block.add_all([&]<class Sum>(const Sum*, auto add) {
     constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
-    read([add](const std::byte* item) {
+    read([add, first](const std::byte* item) {
       std::uint32_t front = 0;
       std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
       std::memcpy(&front, item, sizeof front);
       std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
-      add(back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back)),
+      add(first + (back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back))),
           front & ~0U >> (32 - amount_bits));
     });
   });
@@ -58,31 +58,44 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
 PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers,
                            double synapses)
     : geometry_(geometry),
+      ring_geometry_(geometry.of_ring()),
       grid_(grid),
       queues_(shape_for(geometry, workers.size(), synapses)),
       tiles_(geometry.tiles),
+      rings_(geometry.tiles),
       workers_(workers.size()),
-      block_memory_(SumBlock::bytes_for(geometry, grid)) {
+      block_memory_(SumBlock::bytes_for(geometry, grid)),
+      ring_memory_(SumBlock::bytes_for(ring_geometry_, grid)) {
   for (Tile& tile : tiles_) tile.blocks.resize(geometry.windows());
   // A fresh page can take milliseconds in a virtual machine, for which all processes would wait.
   const double queued_steps = std::min((geometry.max_delay + 2.0 * geometry.min_delay) / 2, 64.0);
   const double queued = usual_activity * synapses / workers.size() * queued_steps;
   workers.run([&](Worker worker) {
-    if (geometry.is_direct) return void(ring_of(worker));
+    if (geometry.is_direct) return make_ring(worker, worker);
     queues_.reserve(worker, static_cast<std::size_t>(queued) * QueuedDelivery::bytes);
     keep_spare(worker, zero_block(worker));
   });
 }
 
+void PendingInput::make_ring(Worker worker, std::uint32_t tile) {
+  std::vector<std::byte*> memory;
+  ring_memory_.take(1, memory);
+  rings_[tile] = {std::make_unique<SumBlock>(ring_geometry_, grid_, memory.front()), worker};
+}
+
 void PendingInput::restart_at(Step step) {
   now_ = step;
   queues_.clear();
+  for (const Ring& ring : rings_) {
+    if (ring.sums) ring.sums->clear();
+  }
   for (Tile& tile : tiles_) {
     tile.has_taken_input = false;
     tile.kept.clear();
     for (std::unique_ptr<SumBlock>& block : tile.blocks) {
-      if (block) block->clear();
-      if (block && !geometry_.is_direct) spare_blocks_.push_back(std::move(block));
+      if (!block) continue;
+      block->clear();
+      spare_blocks_.push_back(std::move(block));
     }
   }
 }
@@ -127,13 +140,17 @@ void PendingInput::add_unqueued(Worker worker, std::uint32_t position, Step arri
 }
 
 bool PendingInput::keep_rows(std::uint32_t tile, const SynapseStore& store, Interval delays,
-                                std::span<const RowSpike> rows) {
+                             std::span<const RowSpike> rows) {
   const std::lock_guard lock(tiles_[tile].mutex);
   std::vector<KeptRows>& all = tiles_[tile].kept;
-  const auto found = std::ranges::find_if(all, [&](const KeptRows& each) { return each.store == &store && each.delays == delays; });
-  std::vector<KeptRows::Rest>& rests = (found != all.end() ? *found : all.emplace_back(KeptRows{&store, delays})).rests;
-  if ((rests.size() + rows.size()) * sizeof(KeptRows::Rest) > geometry_.block_cells() * sizeof(double)) return false;
-  for (const RowSpike& row : rows) rests.push_back({store.record(row.first), row.count, row.step, row.step + delays.first});
+  const auto found = std::ranges::find_if(
+      all, [&](const KeptRows& each) { return each.store == &store && each.delays == delays; });
+  std::vector<KeptRows::Rest>& rests =
+      (found != all.end() ? *found : all.emplace_back(KeptRows{&store, delays})).rests;
+  if ((rests.size() + rows.size()) * sizeof(KeptRows::Rest) > geometry_.block_cells() * sizeof(double))
+    return false;
+  for (const RowSpike& row : rows)
+    rests.push_back({store.record(row.first), row.count, row.step, row.step + delays.first});
   return true;
 }
 
@@ -143,26 +160,40 @@ void PendingInput::add_ahead(Worker worker) {
   if (queues_.full_bytes(queue) > 0) add_full_chunks(worker, queue);
 }
 
+void PendingInput::move_to_ring(Worker worker, std::uint32_t tile, Step step) {
+  const std::uint32_t queue = geometry_.queue_of(step, tile);
+  SumBlock& ring = *rings_[tile].sums;
+  add_queued(
+      ring, [&](auto use) { queues_.drain(worker, queue, use); },
+      ring_geometry_.row_of(step, false) - geometry_.row_of(step, false));
+  if (std::unique_ptr<SumBlock> block = std::move(slot_of(queue))) {
+    ring.add_steps(*block, rest_of_window(step));
+    block->clear();
+    keep_spare(worker, std::move(block));
+  }
+}
+
 InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
                              std::span<const SourceId> neurons, bool with_rests) {
+  if (SumBlock* ring = rings_[tile].sums.get()) {
+    if (!geometry_.is_direct) move_to_ring(worker, tile, steps.first);
+    return ring->take(steps, neurons, with_rests);
+  }
   const std::uint32_t queue = geometry_.queue_of(steps.first, tile);
   // A rare cut, as at the end of a run, must not leave every tile with a block. So its queue stays as it is.
-  const bool borrows =
-      !geometry_.is_direct && !geometry_.cuts_windows() && !ends_window(steps) && !slot_of(queue);
+  const bool borrows = !geometry_.cuts_windows() && !ends_window(steps) && !slot_of(queue);
   tiles_[tile].borrows_block = borrows;
   SumBlock& block = block_of(worker, queue);
-  if (!geometry_.is_direct) {
-    add_queued(block, [&](auto use) {
-      borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
-    });
-  }
+  add_queued(block, [&](auto use) {
+    borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
+  });
   for (KeptRows& rows : tiles_[tile].kept) rows.add_due(geometry_, grid_, steps, block);
   return block.take(steps, neurons, with_rests);
 }
 
 void PendingInput::end_taking(Worker worker, std::uint32_t tile, Interval steps) {
   Tile& own = tiles_[tile];
-  if (geometry_.is_direct || !(ends_window(steps) || own.borrows_block)) return;
+  if (rings_[tile].sums || !(ends_window(steps) || own.borrows_block)) return;
   std::unique_ptr<SumBlock>& block = slot_of(geometry_.queue_of(steps.last, tile));
   if (std::exchange(own.has_taken_input, own.borrows_block) || own.borrows_block) block->clear();
   keep_spare(worker, std::move(block));
@@ -172,9 +203,13 @@ void PendingInput::peek(Worker worker, std::uint32_t tile, Step step,
                         const std::function<void(SumBlock&)>& visit) {
   const std::uint32_t queue = geometry_.queue_of(step, tile);
   SumBlock* block = slot_of(queue).get();
-  if (geometry_.is_direct || queues_.is_empty(queue)) return block != nullptr ? visit(*block) : void();
+  SumBlock* ring = rings_[tile].sums.get();
+  if (geometry_.is_direct) return visit(*ring);
+  const Interval in_ring = geometry_.part_of_window(step, now_ + geometry_.ring_steps);
+  if (in_ring.last < step && queues_.is_empty(queue)) return block != nullptr ? visit(*block) : void();
   std::unique_ptr<SumBlock> copy = zero_block(worker);
   if (block != nullptr) copy->copy_from(*block);
+  if (ring != nullptr) copy->add_steps(*ring, in_ring);
   add_queued(*copy, [&](auto use) { queues_.peek(worker, queue, use); });
   visit(*copy);
   copy->clear();
@@ -185,21 +220,23 @@ void PendingInput::add_sum(Worker worker, std::uint32_t position, Step arrival, 
                            std::size_t plane, double sum) {
   const std::uint32_t queue = geometry_.queue_of(arrival, position >> geometry_.tile_bits);
   const Cell cell = geometry_.row_of(arrival, inhibitory) + position % geometry_.tile_size();
+  if (geometry_.is_direct) return rings_[worker].sums->add_sum(cell, plane, sum);
   // Releases up to 0.5.0 could save such a sum. It must stop the run under any layout.
   if (!grid_.is_exact(plane, sum)) return block_of(worker, queue).add_sum(cell, plane, sum);
   // As a few deliveries where that is exact, so that long delays need no blocks.
   const double units = grid_.unit() > 0 ? std::abs(sum) / grid_.unit() : 0;
   const std::uint64_t in_cell = std::uint64_t{cell} << QueuedDelivery::amount_bits(grid_.unit() > 0);
-  if (!geometry_.is_direct && units > 0 && units < 0x1p31 && units == std::trunc(units))
+  if (units > 0 && units < 0x1p31 && units == std::trunc(units))
     return writer(worker).append(queue, QueuedDelivery{in_cell | static_cast<Amount>(units)});
-  while (!geometry_.is_direct && grid_.unit() == 0 && std::abs(sum) >= FLT_MIN &&
-         std::isnormal(leading_part(sum))) {
+  while (grid_.unit() == 0 && std::abs(sum) >= FLT_MIN && std::isnormal(leading_part(sum))) {
     writer(worker).append(queue, QueuedDelivery{in_cell | std::bit_cast<Amount>(leading_part(sum))});
     sum -= leading_part(sum);
   }
   if (sum != 0) block_of(worker, queue).add_sum(cell, plane, sum);
 }
 
-std::size_t PendingInput::bytes() const { return queues_.bytes() + block_memory_.bytes(); }
+std::size_t PendingInput::bytes() const {
+  return queues_.bytes() + block_memory_.bytes() + ring_memory_.bytes();
+}
 
 }  // namespace spikemux::sim

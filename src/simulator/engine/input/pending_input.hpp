@@ -10,8 +10,8 @@
 #include <mutex>
 #include <vector>
 
-#include "simulator/engine/input/sum_block.hpp"
 #include "simulator/engine/input/kept_rows.hpp"
+#include "simulator/engine/input/sum_block.hpp"
 #include "spikemux/shared_queues.hpp"
 
 namespace spikemux::sim {
@@ -45,8 +45,16 @@ class PendingInput {
 
   const InputGeometry& geometry() const { return geometry_; }
   const InputGrid& grid() const { return grid_; }
-  /// On the direct way.
-  SumBlock& ring_of(Worker worker) { return block_of(worker, worker); }
+  /// Gives the tile a ring, to which this worker alone may add.
+  void make_ring(Worker worker, std::uint32_t tile);
+  /// Null unless the worker may add to it, up to step `last`.
+  SumBlock* ring_for(Worker worker, std::uint32_t tile, std::uint64_t last) const {
+    const Ring& ring = rings_[tile];
+    return ring.worker == worker && last <= std::uint64_t{now_} + ring_geometry_.window_steps
+               ? ring.sums.get()
+               : nullptr;
+  }
+  const InputGeometry& ring_geometry() const { return ring_geometry_; }
   /// Off the direct way. Call bound_queues() after every few hundred deliveries.
   Queues::Writer writer(Worker worker) { return {queues_, worker}; }
   void bound_queues(Worker worker) {
@@ -54,9 +62,10 @@ class PendingInput {
   }
   /// Off the direct way, for digits that are too small for a queue's float32.
   void add_unqueued(Worker worker, std::uint32_t position, Step arrival, double digits);
-  /// In place of queueing them, for rows that are sorted by delay and lead to this tile alone. False if a burst
-  /// has left no room.
-  bool keep_rows(std::uint32_t tile, const SynapseStore& store, Interval delays, std::span<const RowSpike> rows);
+  /// In place of queueing them, for rows that are sorted by delay and lead to this tile alone. False if a
+  /// burst has left no room.
+  bool keep_rows(std::uint32_t tile, const SynapseStore& store, Interval delays,
+                 std::span<const RowSpike> rows);
   /// Gives those up, since peek() shows only what is queued.
   std::vector<KeptRows> take_kept_rows(std::uint32_t tile) { return std::exchange(tiles_[tile].kept, {}); }
   /// If the worker has one tile, whose block stays in its cache: adds most of what is queued for the next
@@ -84,8 +93,12 @@ class PendingInput {
     std::mutex mutex;                               // for adding before the update
     std::vector<std::unique_ptr<SumBlock>> blocks;  // by window; most are null
     std::vector<KeptRows> kept;
-    bool borrows_block = false;                     // for one take() alone
-    bool has_taken_input = false;                   // in its present window's queue, after such a take()
+    bool borrows_block = false;    // for one take() alone
+    bool has_taken_input = false;  // in its present window's queue, after such a take()
+  };
+  struct Ring {
+    std::unique_ptr<SumBlock> sums;
+    Worker worker = 0;
   };
   struct alignas(64) PerWorker {
     std::unique_ptr<SumBlock> spare;  // zero, and in its cache
@@ -98,18 +111,26 @@ class PendingInput {
   SumBlock& block_of(Worker worker, std::uint32_t queue);
   std::unique_ptr<SumBlock> zero_block(Worker worker);
   void keep_spare(Worker worker, std::unique_ptr<SumBlock> block);
+  /// From `step` to the end of its window.
+  Interval rest_of_window(Step step) const {
+    return geometry_.part_of_window(step, max_step + geometry_.max_delay);
+  }
+  void move_to_ring(Worker worker, std::uint32_t tile, Step step);
   void add_full_chunks(Worker worker, std::uint32_t queue);
 
   const InputGeometry& geometry_;
+  InputGeometry ring_geometry_;
   const InputGrid& grid_;
   Queues queues_;
   std::vector<Tile> tiles_;
+  std::vector<Ring> rings_;  // by tile
   std::vector<PerWorker> workers_;
   alignas(64) Step now_ = 0;
 
   alignas(64) std::mutex spare_mutex_;
   std::vector<std::unique_ptr<SumBlock>> spare_blocks_;
   BlockPool block_memory_;
+  BlockPool ring_memory_;
 };
 
 }  // namespace spikemux::sim

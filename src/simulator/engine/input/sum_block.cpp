@@ -134,6 +134,18 @@ std::size_t SumBlock::settle(Step step) {
   return listed.empty() ? usual_planes_ : grid_.planes();
 }
 
+void SumBlock::add_steps(SumBlock& other, Interval steps) {
+  for (Step step = steps.first; step <= steps.last; ++step) {
+    const Cell first = geometry_.row_of(step, false);
+    for (std::size_t plane = 0, planes = other.settle(step); plane < planes; ++plane) {
+      const double* sums = other.sums_of(step, false, plane);
+      for (Cell cell = 0; cell < 2 * geometry_.sign_cells; ++cell) {
+        if (sums[cell] != 0) add_sum(first + cell, plane, sums[cell]);
+      }
+    }
+  }
+}
+
 void SumBlock::copy_from(const SumBlock& other) {
   for (const std::uint32_t row : other.carried_rows_) use_doubles(row);
   std::ranges::copy(other.counts_, counts_.begin());

@@ -86,6 +86,8 @@ class SumBlock {
   const double* sums_of(Step step, bool inhibitory, std::size_t plane) const {
     return &doubles_[plane * plane_cells_ + geometry_.row_of(step, inhibitory)];
   }
+  /// Adds the sums of `steps` in a block that may have other rows, and settles those.
+  void add_steps(SumBlock& other, Interval steps);
   void copy_from(const SumBlock& other);
   void clear();
 

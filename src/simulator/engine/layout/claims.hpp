@@ -29,14 +29,17 @@ class Claims {
     visits_[worker].done = 0;
   }
 
+  std::optional<Claim> claim_own(Worker owner) {
+    Pieces& offered = owners_[owner];
+    if (offered.next.load(std::memory_order_relaxed) >= offered.pieces) return std::nullopt;
+    const std::uint32_t piece = offered.next.fetch_add(1, std::memory_order_relaxed);
+    return piece < offered.pieces ? std::optional(Claim{owner, piece}) : std::nullopt;
+  }
+
   std::optional<Claim> claim(Worker worker) {
     for (Worker& done = visits_[worker].done; done < visited_; ++done) {
       const auto owner = static_cast<Worker>((worker + done) % owners_.size());
-      Pieces& offered = owners_[owner];
-      if (offered.next.load(std::memory_order_relaxed) < offered.pieces) {
-        const std::uint32_t piece = offered.next.fetch_add(1, std::memory_order_relaxed);
-        if (piece < offered.pieces) return Claim{owner, piece};
-      }
+      if (const std::optional<Claim> claim = claim_own(owner)) return claim;
       for (Worker other = 0; done == 0 && visited_ > 1 && other < visited_; ++other)
         prefetch(&owners_[other]);
     }

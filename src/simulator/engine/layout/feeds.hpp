@@ -11,6 +11,7 @@ struct Feed {
   SourceRange sources;
   /// From the shortest, to one that few exceed.
   Interval delays;
+  Step max_delay = 0;
   double synapses = 0;  ///< Expected.
 
   double mean_row() const { return synapses / (sources.end - sources.first); }
@@ -22,5 +23,8 @@ struct Feed {
 
 /// By type and then by source. Projections whose sources overlap make one feed.
 std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, NeuronRange block);
+
+/// The shortest delay that is a bound for at least half of all synapses.
+Step near_delay(const Model& model);
 
 }  // namespace spikemux::sim

@@ -109,6 +109,20 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
                     "use more processes",
                     process.neurons_per_worker, max_delay));
   }
+  if (process.block_neurons == 1 || tile_bits < target_bits) return;
+  const Step steps =
+      divide_up(std::clamp(process.near_delay, min_delay, max_delay), window_steps) * window_steps;
+  const double bytes = process.ports.most * 2.0 * steps * sign_cells *
+                       divide_up(process.neurons_per_worker, tile_size()) *
+                       static_cast<double>(cell_bytes(grid) * grid.usual_planes());
+  if (bytes <= static_cast<double>(limits.ring_bytes)) ring_steps = steps;
+  if (getenv("RING")) ring_steps = atoi(getenv("RING"));
+}
+
+InputGeometry InputGeometry::of_ring() const {
+  InputGeometry ring = *this;
+  if (ring_steps > 0) ring.window_steps = ring_steps;
+  return ring;
 }
 
 }  // namespace spikemux::sim

@@ -51,6 +51,7 @@ struct InputGeometry {
     Step longest_delay;
     PortCounts ports = {};
     std::uint32_t block_neurons = 1;  ///< See Placement::block_size().
+    Step near_delay = 0;              ///< Most synapses have no longer one.
 
     bool ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const;
     /// How many of the process's queues hold deliveries, if delays reach so far.
@@ -77,6 +78,11 @@ struct InputGeometry {
   std::uint32_t tiles;       ///< Some may be empty.
   std::uint32_t sign_cells;  ///< From a neuron's excitatory cell to its inhibitory one.
 
+  /// If not 0, each tile has a ring of sums for so many steps beside its queues. They are whole windows.
+  Step ring_steps = 0;
+
+  /// The layout of such a ring, or of that of the direct way.
+  InputGeometry of_ring() const;
   std::uint32_t tile_size() const { return 1U << tile_bits; }
   std::uint32_t block_cells() const { return 2 * sign_cells * window_steps; }
   /// Whether whole intervals end inside windows.

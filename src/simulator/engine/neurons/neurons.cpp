@@ -27,8 +27,9 @@ Neurons::Neurons(Network& network, Workers& workers, PortInputs& input)
       samples_(network.model(), by_worker(network.share())),
       tiles_(geometry_.tiles),
       tile_neurons_(geometry_.tiles),
-      // With one tile each, none is ever left.
-      claims_(workers.size(), geometry_.shares_work && geometry_.first_tile(1) > 1),
+      // With one tile each, none is ever left. A ring costs more to move than to wait for.
+      claims_(workers.size(),
+              geometry_.shares_work && geometry_.first_tile(1) > 1 && geometry_.ring_steps == 0),
       results_(workers.size()),
       traces_(network),
       in_flight_(network.model(), workers.size()) {
@@ -40,8 +41,11 @@ Neurons::Neurons(Network& network, Workers& workers, PortInputs& input)
   const bool stay_cached = network.share().size() <= workers.size() * most_cached_neurons;
   workers.run([&](Worker worker) {
     workers_[worker].input.resize(input.size());
-    for (const std::uint32_t tile : workers_[worker].tiles)
+    for (const std::uint32_t tile : workers_[worker].tiles) {
       tiles_[tile] = std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_, stay_cached);
+      for (Port port = 0; geometry_.ring_steps > 0 && port < tiles_[tile]->ports(); ++port)
+        input[port].make_ring(worker, tile);
+    }
   });
 }
 

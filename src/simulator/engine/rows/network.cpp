@@ -36,9 +36,10 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
 }
 
 void Network::make_stores(Step longest_delay, const EngineOptions& options) {
-  geometry_.emplace(InputGeometry::Process{share_.largest(), share_.workers(), model_.interval_steps,
-                                           longest_delay, PortCounts(model_), placement_.block_size()},
-                    exchange_.sharing(), grid_, options.delivery);
+  geometry_.emplace(
+      InputGeometry::Process{share_.largest(), share_.workers(), model_.interval_steps, longest_delay,
+                             PortCounts(model_), placement_.block_size(), near_delay(model_)},
+      exchange_.sharing(), grid_, options.delivery);
   for (SynapseType type = 0; type < row_types_.size(); ++type) {
     const SynapseType model_type = row_types_.model_type(type);
     const SynapseTypeSpec& spec = model_.synapse_types[model_type];
@@ -60,7 +61,7 @@ void Network::build_blocks(Workers& workers, const EngineOptions& options) {
   exchange_.subscribe(sources);
   exchange_.assign_slots();
   make_stores(longest_delay, options);
-  if (!options.audit && geometry_->tile_bits == geometry_->target_bits)
+  if (!options.audit && geometry_->ring_steps == 0 && geometry_->tile_bits == geometry_->target_bits)
     shortest_part_due_ = options.delivery.shortest_part_due;
   std::atomic<Digest> digest = 0;
   std::vector<StretchMeter> stretches(stores_.size());
@@ -281,18 +282,22 @@ bool Network::keeps_rows(const Feed& feed) const {
   return has_plain_weights(feed.type) && feed.mean_part_due(model_.interval_steps) >= shortest_part_due_;
 }
 
-void Network::sort_block(std::uint32_t block, const EngineOptions& options, std::span<StretchMeter> stretches) {
+void Network::sort_block(std::uint32_t block, const EngineOptions& options,
+                         std::span<StretchMeter> stretches) {
   const RowIndex* next_index = blocks_->indices(block).data();
   for (const Feed& feed : blocks_->feeds(block)) {
     const RowIndex& index = *next_index++;
+    if (std::min(feed.max_delay, geometry_->max_delay) <= geometry_->ring_steps) continue;
     const bool keeps = keeps_rows(feed);
     if (!keeps && (!may_have_stretches(feed.type, options) ||
-                   feed.mean_part_due(geometry_->window_steps) <= options.delivery.shortest_stretch)) continue;
+                   feed.mean_part_due(geometry_->window_steps) <= options.delivery.shortest_stretch))
+      continue;
     RowSorter sorter(stores_[feed.type], *geometry_, 0);
     for (SourceId source = feed.sources.first; source < feed.sources.end; ++source) {
       const Row row = index.row_of(source);
       sorter.sort(row);
-      if (!keeps && source % rows_per_sample == 0) stretches[feed.type].add(stores_[feed.type], *geometry_, row);
+      if (!keeps && source % rows_per_sample == 0)
+        stretches[feed.type].add(stores_[feed.type], *geometry_, row);
     }
   }
 }

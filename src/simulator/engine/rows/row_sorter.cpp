@@ -26,7 +26,7 @@ void RowSorter::sort_records(const Row& row) {
   // Copies that the stores below cannot alias.
   std::byte* records = store_.record(row.first);
   const auto key_of = [format = AddressFormat(store_.format()),
-                           tile_bits = tile_bits_](std::uint64_t record) {
+                       tile_bits = tile_bits_](std::uint64_t record) {
     const auto address = static_cast<std::uint32_t>(record);
     const std::uint32_t tile = format.target_of(address) >> tile_bits;
     return tile << format.delay_bits | (format.delay_of(address) - format.min_delay);
