@@ -73,7 +73,7 @@ void report(Communicator& communicator, const std::vector<Duration>& times, Dura
 
 void run(const Setup& setup, const Variant& variant, Communicator& communicator) {
   SpikeRouter router(communicator, setup.placement(), variant.shape);
-  router.subscribe(setup.all_sources());
+  router.subscribe({setup.all_sources()});
   PlainEntries plain(setup.processes, variant.plain_entries);
   std::vector<Spike> fired;
   std::vector<Spike> received;

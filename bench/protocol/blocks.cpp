@@ -68,7 +68,6 @@ void unpack(benchmark::State& state) {
     block_bytes += inbox.back().size() - sizeof(Interval) - sizeof(Ballot);
     for (const Spike spike : senders.fired(rank)) expected += digest_of(spike);
   }
-  const std::vector<SourceSet> wanted(processes, SourceSet::all());
   Frames frames = senders.frames(0);
   std::vector<Spike> received;
   while (state.KeepRunning()) {
@@ -76,8 +75,7 @@ void unpack(benchmark::State& state) {
     frames.begin(senders.interval(), {});
     for (Rank rank = 1; rank < processes; ++rank) frames.read({rank, {rank, 1}}, inbox[rank - 1], head);
     received.clear();
-    for (std::size_t block = 0; block < frames.packed_blocks(); ++block)
-      frames.unpack_block(block, wanted, received);
+    for (std::size_t block = 0; block < frames.packed_blocks(); ++block) frames.unpack_block(block, received);
   }
   for (const Spike spike : received) expected -= digest_of(spike);
   if (expected != 0) state.SkipWithError("the spikes changed");

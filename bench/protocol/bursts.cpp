@@ -75,7 +75,7 @@ void fire_all(const Setup& setup, Rank rank, Step k, std::vector<Spike>& fired) 
 
 void run(const Setup& setup, const Pattern& pattern, Design design, Communicator& communicator) {
   SpikeRouter router(communicator, setup.placement());
-  router.subscribe(setup.all_sources());
+  router.subscribe({setup.all_sources()});
   PlainBuffers plain(router, setup.processes, design == Design::fixed_buffer);
   std::vector<Spike> fired;
   std::vector<Spike> received;

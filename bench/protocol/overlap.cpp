@@ -115,7 +115,7 @@ class Host {
         load_(load),
         rank_(communicator.rank()),
         router_(communicator, setup.placement(), shape_for(communicator)) {
-    router_.subscribe(setup.all_sources());
+    router_.subscribe({setup.all_sources()});
   }
 
   void advance(const std::string& way, Step k) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "spikemux/digest.hpp"
@@ -54,6 +55,8 @@ class Placement {
   SourceId source_at(Rank rank, std::uint32_t index) const;
   /// How many of the rank's sources are below `source`, which may be any up to sources().
   std::uint32_t count_below(Rank rank, SourceId source) const;
+  /// From the first source of each of the rank's blocks to that of its next, if the shares are equal.
+  std::optional<std::uint64_t> stride_on(Rank rank) const;
   Digest digest() const;
 
  private:

@@ -1,7 +1,7 @@
 // Plays all other processes of a run, so that one machine can time one rank of it.
 //
 // The rank has its real plan, and reads, relays and sends real frames. What it sends is dropped, and its
-// collectives return its own value. The stand-ins want all of its spikes, and send it all of theirs.
+// collectives return its own value. Frames hold what the rank and the processes beyond it have subscribed to.
 //
 //   StandIns others(machines, rank);
 //   Communicator communicator(others.transport(), scheduler, {.stand_ins = &others});
@@ -14,13 +14,17 @@
 #include <span>
 
 #include "spikemux/communicator.hpp"
+#include "spikemux/placement.hpp"
 
 namespace spikemux {
 
 /// Not for use while a call of the communicator is under way.
 class StandIns {
  public:
-  StandIns(Machines machines, Rank rank);
+  /// The sources whose spikes another rank wants. Without it, each wants all.
+  using Wishes = std::function<std::vector<SourceRange>(Rank)>;
+
+  StandIns(Machines machines, Rank rank, Wishes wishes = {});
   ~StandIns();
 
   Transport& transport();

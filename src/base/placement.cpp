@@ -222,6 +222,12 @@ std::uint32_t Placement::count_below(Rank rank, SourceId source) const {
          (in_block > 0 && rank_of(source - 1) == rank ? in_block : 0);
 }
 
+std::optional<std::uint64_t> Placement::stride_on(Rank rank) const {
+  const Group group = group_of_rank(rank);
+  if (group.turns != nullptr) return std::nullopt;
+  return std::uint64_t{group.ranks} * block_size_;
+}
+
 Digest Placement::digest() const {
   Digest digest = mix(sources_ << 20 | processes_);
   if (block_size_ > 1) digest = mix(digest + block_size_);

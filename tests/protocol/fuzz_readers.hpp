@@ -20,17 +20,18 @@ inline void read_as_frame(ByteView bytes) {
   const FuzzedRun run;
   routing::Frames frames(run.layout, 0, run.placement);
   routing::FrameHead head(run.interval, {});
-  frames.begin(run.interval, {});
-  frames.read({1, {1, 3}}, bytes, head);
-
   routing::SourceSet::Words bitmap = routing::SourceSet::empty_bitmap(run.sources);
+  routing::SourceSet::add_run(1, 3, bitmap);
+  routing::SourceSet::add_run(200, 700, bitmap);
+  const routing::SourceSet runs(bitmap, run.sources);
   std::fill(bitmap.begin(), bitmap.end(), 0x55);
   const routing::SourceSet some(bitmap, run.sources);
-  frames.write(head, {1, 3}, frames.arrived(), {some, some, some});
+  frames.want({some, some, routing::SourceSet::all(), runs});
+  frames.begin(run.interval, {});
+  frames.read({1, {1, 3}}, bytes, head);
+  frames.write(head, {1, 3}, frames.arrived(), routing::Filter({runs, some, runs}));
   std::vector<Spike> spikes;
-  for (std::size_t block = 0; block < frames.packed_blocks(); ++block) {
-    frames.unpack_block(block, {some, some, routing::SourceSet::all(), some}, spikes);
-  }
+  for (std::size_t block = 0; block < frames.packed_blocks(); ++block) frames.unpack_block(block, spikes);
   const auto is_possible = [&](Spike spike) {
     return spike.source < run.placement.sources() && spike.step >= run.interval.first &&
            spike.step <= run.interval.last;

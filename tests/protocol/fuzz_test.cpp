@@ -33,19 +33,23 @@ std::vector<Bytes> valid_inputs() {
     Bytes& frame = inputs.emplace_back();
     ByteWriter writer(frame);
     routing::FrameHead(run.interval, {}).write(writer);
-    writer.varint(0);
-    writer.varint(3);
+    routing::ArcWriter blocks(frame, 0, 3);
     for (int origin = 0; origin < 3; ++origin) {
       std::vector<routing::Key> keys;
       for (std::uint32_t i = 0; i < spikes; ++i) keys.push_back(i * i / 20 + origin);
       Bytes block;
       routing::write_block(keys, run.sources * run.interval.steps(), block);
-      writer.array(block);
+      Bytes scratch;
+      const routing::BlockReader reader(block, run.sources * run.interval.steps());
+      const std::array<std::uint32_t, 2> edges{spikes == 40 ? 2U : 0U, run.sources};
+      blocks.add(origin, reader.cut(edges, routing::KeyCoder(run.interval), scratch));
     }
+    blocks.finish();
   }
-  for (const std::uint32_t word : {0x5U, 0x0U}) {
+  for (const std::uint32_t word : {0x5U, 0x0U, ~0U}) {
     routing::SourceSet::Words bitmap(32, word);
     bitmap[3] = 0x111;
+    bitmap[31] &= 0xff;
     ByteWriter writer(inputs.emplace_back());
     routing::SourceSet(bitmap, run.sources).write(writer);
   }

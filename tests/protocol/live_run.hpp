@@ -77,7 +77,7 @@ class LiveProcess {
   }
 
   void run_epoch(const Workload& work, SpikeRouter& router) {
-    router.subscribe(work.wanted(group.rank()));
+    router.subscribe({work.wanted(group.rank())});
     std::vector<Spike> received;
     for (Step k = 0, stopping = 0; stopping == 0; ++k) {
       do std::this_thread::sleep_for(1ms);

@@ -213,7 +213,7 @@ TEST(SteadyPath, SendsOnlyFrames) {
     group.join();
     const Workload work{Placement::round_robin(100, 16), 1, 5};
     SpikeRouter router(group, work.placement);
-    router.subscribe(work.wanted(rank));
+    router.subscribe({work.wanted(rank)});
     for (Step k = 0; k < intervals; ++k) EXPECT_TRUE(work.exchange(router, rank, k));
     EXPECT_EQ(group.traffic().messages_sent, 6 * intervals);
     group.leave();

@@ -22,7 +22,7 @@ class Router : public testing::TestWithParam<std::tuple<Size, Routing>> {
   static void check(const Workload& work, Step intervals = 4) {
     run([&](Communicator& group) {
       SpikeRouter router(group, work.placement);
-      router.subscribe(work.wanted(group.rank()));
+      router.subscribe({work.wanted(group.rank())});
       for (Step k = 0; k < intervals; ++k) {
         EXPECT_TRUE(work.exchange(router, group.rank(), k));
         EXPECT_EQ(group.liveness().done_step, work.interval(k).first - 1);
@@ -64,7 +64,7 @@ TEST_P(Router, CanLeaveUnpackingToTheCaller) {
   run([](Communicator& group) {
     const Workload work{Placement::round_robin(900, group.size()), 15, 300, 92};
     SpikeRouter router(group, work.placement);
-    router.subscribe(work.wanted(group.rank()));
+    router.subscribe({work.wanted(group.rank())});
     router.begin(work.interval(0), work.fired(group.rank(), 0), {});
     router.complete();
     router.close();
@@ -86,7 +86,7 @@ TEST_P(Router, TalliesBallotsAndDeliversAddressedFrames) {
     const Ballot cast{1U << rank, 100 - rank};
     const Ballot tally{(1U << size) - 1, 101 - size};
     SpikeRouter router(group, work.placement);
-    router.subscribe(work.wanted(rank));
+    router.subscribe({work.wanted(rank)});
     std::vector<Spike> received;
     EXPECT_EQ(router.exchange({1, 1}, {}, cast, received), tally);
 
@@ -105,7 +105,7 @@ TEST(RouterTraffic, IsBackToNormalRightAfterABurst) {
   run_group(make_machines(6, 3), {.routing = Routing::routed}, [](Communicator& group) {
     const Workload quiet{Placement::round_robin(600'000, 6), 15, 60};
     SpikeRouter router(group, quiet.placement);
-    router.subscribe(quiet.wanted(group.rank()));
+    router.subscribe({quiet.wanted(group.rank())});
     std::vector<Spike> all;
     for (SourceId source = group.rank(); source < 600'000; source += 6) all.push_back({20, source});
 
@@ -128,7 +128,7 @@ TEST(RouterTraffic, LeavesOutWhatNobodyBeyondWants) {
       run_group(make_machines(16, 8), {.routing = routing}, [&](Communicator& group) {
         const Workload work{Placement::round_robin(20'000, 16), 15, 20'000, sparse ? 1U : 100U};
         SpikeRouter router(group, work.placement);
-        router.subscribe(work.wanted(group.rank()));
+        router.subscribe({work.wanted(group.rank())});
         EXPECT_TRUE(work.exchange(router, group.rank(), 0));
         bytes[sparse] += group.traffic().bytes_sent;
       });
@@ -137,13 +137,46 @@ TEST(RouterTraffic, LeavesOutWhatNobodyBeyondWants) {
   }
 }
 
+/// The most that any rank sends in an interval, and keeps for subscriptions, in groups of four ranks.
+std::pair<std::uint64_t, std::uint64_t> costs_of_areas(Rank processes, SourceId area_size) {
+  const Workload work{Placement::blocks(processes * area_size, processes, area_size / 10, 4), 15,
+                      processes * 2000};
+  std::vector<std::uint64_t> sent(processes);
+  std::vector<std::uint64_t> kept(processes);
+  run_group(make_machines(processes, processes), {.routing = Routing::routed}, [&](Communicator& group) {
+    const Rank rank = group.rank();
+    const routing::SourceRanges ranges = areas_heard_by(rank, work.placement, area_size);
+    SpikeRouter router(group, work.placement);
+    router.subscribe({.ranges = ranges});
+    const Traffic before = group.traffic();
+    std::vector<Spike> received;
+    router.exchange(work.interval(0), work.fired(rank, 0), {}, received);
+    sent[rank] = group.traffic().bytes_sent - before.bytes_sent;
+    kept[rank] = router.table_bytes();
+    router.close();
+    std::vector<Spike> expected = work.spikes_where(0, [&](SourceId source) {
+      return routing::includes(ranges, {source, source + 1});
+    });
+    std::ranges::sort(received);
+    std::ranges::sort(expected);
+    EXPECT_TRUE(received == expected);
+  });
+  return {std::ranges::max(sent), std::ranges::max(kept)};
+}
+
+TEST(RouterTraffic, RangesCostNeitherForEachSourceNorForDistantGroups) {
+  const auto [sent, kept] = costs_of_areas(32, 10'000);
+  EXPECT_LT(sent, 32 * 2000 / 3) << "a spike takes about a byte";
+  EXPECT_EQ(costs_of_areas(32, 1'000'000).second, kept);
+}
+
 TEST(RouterStages, TakeTheFramesOfLaterOnesWhileAnEarlierOneIsLate) {
   // Two stages, in pairs: 0 swaps with the late 1, and then with 2, which brings the blocks of 2 and 3.
   std::atomic<bool> has_all_others = false;
   run_group(make_machines(4, 4), {.routing = Routing::routed}, [&](Communicator& group) {
     const Workload work{Placement::round_robin(4000, 4), 15, 300};
     SpikeRouter router(group, work.placement, {.radix = 2});
-    router.subscribe(work.wanted(group.rank()));
+    router.subscribe({work.wanted(group.rank())});
     while (group.rank() == 1 && !has_all_others) std::this_thread::sleep_for(1ms);
     router.begin(work.interval(0), work.fired(group.rank(), 0), {});
     if (group.rank() == 0) {
@@ -166,7 +199,7 @@ TEST(RouterStages, SpreadWithinAMachineWhileAnotherIsLate) {
   run_group({36, 3}, [&](Communicator& group) {
     const Workload work{Placement::round_robin(36'000, 36), 15, 1000};
     SpikeRouter router(group, work.placement, {.most_held_bytes = 0});
-    router.subscribe(work.wanted(group.rank()));
+    router.subscribe({work.wanted(group.rank())});
     while (group.rank() == late && served < 24) std::this_thread::sleep_for(1ms);
     router.begin(work.interval(0), work.fired(group.rank(), 0), {.any = group.rank() == late ? 1U : 0U});
     if (group.rank() < 24) {
@@ -189,7 +222,7 @@ TEST(RouterStages, HubsServeTheirPoolsWhileAnotherIsLate) {
   run_group({24, 12}, [&](Communicator& group) {
     const Workload work{Placement::round_robin(24'000, 24), 15, 2000, 60};
     SpikeRouter router(group, work.placement, {.most_held_bytes = 0, .hubs = {1, 3, 8, 11}});
-    router.subscribe(work.wanted(group.rank()));
+    router.subscribe({work.wanted(group.rank())});
     while (group.rank() == late && served < 18) std::this_thread::sleep_for(1ms);
     router.begin(work.interval(0), work.fired(group.rank(), 0), {.any = group.rank() == late ? 1U : 0U});
     if (group.rank() < 18) {
@@ -208,14 +241,14 @@ TEST(RouterMisuse, GivesAUsageError) {
     SpikeRouter router(group, Placement::round_robin(100, 1));
     std::vector<Spike> received;
     EXPECT_THROW(router.exchange({1, 5}, {}, {}, received), UsageError);
-    EXPECT_THROW(router.subscribe(std::vector<std::uint64_t>(1)), UsageError);
+    EXPECT_THROW(router.subscribe({std::vector<std::uint64_t>(1)}), UsageError);
   });
 }
 
 TEST(RouterMisuse, DifferentPlacementsAreRefused) {
   const auto body = [](Communicator& group) {
     SpikeRouter router(group, Placement::round_robin(100 + group.rank(), 2));
-    router.subscribe(std::vector<std::uint64_t>(2));
+    router.subscribe({std::vector<std::uint64_t>(2)});
   };
   EXPECT_THAT(
       [&] {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "exchange/routing/spike_router.hpp"
-#include "support/local_network.hpp"
+#include "protocol/group.hpp"
+#include "protocol/workload.hpp"
 
 namespace spikemux {
 namespace {
@@ -16,7 +16,7 @@ struct LoneRouter {
         communicator(others.transport(), *scheduler, {.routing = routing, .stand_ins = &others}),
         router(communicator, Placement::round_robin(sources, machines.processes())) {
     communicator.join();
-    router.subscribe(std::vector<std::uint64_t>(sources / 64 + 1, ~std::uint64_t{0}));
+    router.subscribe({std::vector<std::uint64_t>(sources / 64 + 1, ~std::uint64_t{0})});
   }
 
   std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
@@ -53,6 +53,38 @@ TEST(StandIns, EveryRankOfEveryPlanGetsEachSpikeOnce) {
       for (const Routing routing : {Routing::automatic, Routing::direct, Routing::routed})
         expect_all_spikes(test::make_machines(processes, machines), rank, routing, 2);
     }
+  }
+}
+
+TEST(StandIns, SendAndWantWhatRealPeersWould) {
+  constexpr SourceId area_size = 10'000;
+  const test::Workload work{Placement::blocks(22 * area_size, 22, 700, 4), 15, 200'000};
+  const auto wishes = [&](Rank rank) { return test::areas_heard_by(rank, work.placement, area_size); };
+  const std::vector<Spike> all = work.spikes_where(0, [](SourceId) { return true; });
+  // What it keeps for its filters, and the spikes that it has got and that it delivers.
+  const auto play = [&](Communicator& communicator, StandIns* others) {
+    SpikeRouter router(communicator, work.placement);
+    router.subscribe({.ranges = wishes(communicator.rank())});
+    if (others != nullptr) {
+      others->prepare(work.interval(0), all);
+      others->release(work.interval(0).last);
+    }
+    std::vector<Spike> received;
+    router.exchange(work.interval(0), work.fired(communicator.rank(), 0), {}, received);
+    std::size_t packed = 0;
+    for (std::size_t block = 0; block < router.packed_blocks(); ++block) packed += router.packed_count(block);
+    router.close();
+    return std::tuple(router.table_bytes(), packed, received.size());
+  };
+  for (const Machines& machines : {test::make_machines(22, 22), test::make_machines(22, 5)}) {
+    test::run_group(machines, {}, [&](Communicator& real) {
+      const auto expected = play(real, nullptr);
+      const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
+      StandIns others(machines, real.rank(), wishes);
+      Communicator lone(others.transport(), *scheduler, {.stand_ins = &others});
+      lone.join();
+      EXPECT_EQ(play(lone, &others), expected) << "rank " << real.rank();
+    });
   }
 }
 

@@ -8,6 +8,17 @@
 
 namespace spikemux::test {
 
+/// Areas on a ring. A rank wants the first 80% of each area that it has a part of, and of the next one.
+inline routing::SourceRanges areas_heard_by(Rank rank, const Placement& placement, SourceId area_size) {
+  std::vector<SourceRange> ranges;
+  for (SourceId first = 0; first < placement.sources(); first += area_size) {
+    if (placement.count_below(rank, first) == placement.count_below(rank, first + area_size)) continue;
+    for (const auto start : {first, static_cast<SourceId>((first + area_size) % placement.sources())})
+      ranges.push_back({start, start + area_size / 5 * 4});
+  }
+  return routing::union_of(ranges);
+}
+
 struct Workload {
   Placement placement;
   Step steps = 15;

@@ -11,6 +11,44 @@ struct WireHead {
 };
 static_assert(sizeof(WireHead) == 16);
 
+/// One rank's sources and their indices, without a division where its blocks lie at equal distances.
+class EvenBlocks {
+ public:
+  EvenBlocks(const Placement& placement, Rank rank, std::uint64_t stride)
+      : first_(placement.source_at(rank, 0)),
+        gap_(stride - placement.block_size()),
+        by_size_(placement.block_size()),
+        by_stride_(stride) {}
+
+  SourceId source_at(std::uint32_t index) const {
+    return static_cast<SourceId>(first_ + index + by_size_(index) * gap_);
+  }
+  std::uint32_t index_of(SourceId source) const {
+    return static_cast<std::uint32_t>(source - first_ - by_stride_(source - first_) * gap_);
+  }
+
+ private:
+  SourceId first_;
+  std::uint64_t gap_;
+  Divider by_size_;
+  Divider by_stride_;
+};
+
+struct AnyBlocks {
+  SourceId source_at(std::uint32_t index) const { return placement.source_at(rank, index); }
+  std::uint32_t index_of(SourceId source) const { return placement.index_of(source); }
+
+  const Placement& placement;
+  Rank rank;
+};
+
+/// Calls `job` with the faster of those two that suits the rank.
+template <class Job>
+void with_blocks_of(const Placement& placement, Rank rank, Job job) {
+  const std::optional<std::uint64_t> stride = placement.stride_on(rank);
+  stride ? job(EvenBlocks(placement, rank, *stride)) : job(AnyBlocks{placement, rank});
+}
+
 }  // namespace
 
 void FrameHead::write(ByteWriter& writer) const {
@@ -33,12 +71,52 @@ void FrameHead::read(Rank from, ByteReader& reader) {
   tally_.merge(head.tally);
 }
 
+ArcWriter::ArcWriter(Bytes& frame, std::uint32_t start, std::uint32_t count)
+    : writer_(frame), next_(start), end_(start + count) {
+  writer_.varint(start);
+  writer_.varint(count);
+}
+
+void ArcWriter::add(std::uint32_t origin, ByteView block) {
+  if (block.empty()) return;
+  skip_to(origin);
+  ++next_;
+  writer_.varint(2 * block.size());
+  writer_.raw(block);
+}
+
+void ArcWriter::skip_to(std::uint32_t origin) {
+  if (origin > next_) writer_.varint(2 * (origin - std::exchange(next_, origin)) - 1);
+}
+
+ByteView BlockFilter::select(ByteView block, const KeyCoder& coder, std::uint32_t sources,
+                             const SourceSet& set) {
+  if (set.is_all() || block.empty()) return block;
+  const BlockReader reader(block, coder.limit(sources));
+  if (!set.edges().empty() && set.edges().size() <= BlockReader::most_cut_edges)
+    return reader.cut(set.edges(), coder, block_);
+  keys_.resize(reader.count());
+  Key* end = keys_.data();
+  reader.for_each([&, coder](Key key) {
+    *end = key;
+    end += set.contains(coder.index(key));
+  });
+  const std::span kept(keys_.data(), end);
+  if (kept.size() == reader.count()) return block;
+  write_block(kept, coder.limit(sources), block_);
+  return block_;
+}
+
+void BlockFilter::shrink_after_burst() {
+  group::shrink_after_burst(keys_);
+  group::shrink_after_burst(block_);
+}
+
 Frames::Frames(const group::Layout& layout, Rank rank, Placement placement)
     : layout_(layout),
       own_(layout.position_of(rank)),
       placement_(std::move(placement)),
-      round_robin_(placement_.digest() ==
-                   Placement::round_robin(placement_.sources(), layout.size()).digest()),
+      wanted_(layout.size(), SourceSet::all()),
       blocks_(layout.size()) {
   if (placement_.processes() != layout.size()) {
     throw UsageError(fmt::format("sources are placed on {} processes, but the run has {}",
@@ -52,10 +130,15 @@ Frames::Frames(const group::Layout& layout, Rank rank, Placement placement)
 
 void Frames::begin(Interval interval, std::span<const Spike> fired) {
   group::shrink_after_burst(scratch_keys_);
-  group::shrink_after_burst(scratch_block_);
+  block_filter_.shrink_after_burst();
   group::shrink_after_burst(frame_);
   coder_ = KeyCoder(interval);
-  make_keys(fired);
+  own_keys_.resize(fired.size());
+  with_blocks_of(placement_, layout_.rank_at(own_), [&](auto blocks) {
+    std::ranges::transform(fired, own_keys_.begin(), [blocks, coder = coder_](Spike spike) {
+      return coder.key(blocks.index_of(spike.source), spike.step);
+    });
+  });
   sort_keys(own_keys_, limit_at(own_), scratch_keys_);
   if (layout_.size() > 1) write_block(own_keys_, limit_at(own_), own_block_);
   group::shrink_after_burst(own_keys_);
@@ -63,17 +146,7 @@ void Frames::begin(Interval interval, std::span<const Spike> fired) {
   blocks_[own_] = own_block_;
   arrived_.assign(1, {own_, 1});
   packed_.clear();
-  if (!fired.empty()) packed_.push_back(own_);
-}
-
-void Frames::make_keys(std::span<const Spike> fired) {
-  const Rank size = layout_.size();
-  own_keys_.resize(fired.size());
-  Key* key = own_keys_.data();
-  for (const Spike spike : fired) {
-    const SourceId source = spike.source;
-    *key++ = coder_.key(round_robin_ ? source / size : placement_.index_of(source), spike.step);
-  }
+  if (!fired.empty() && !wanted_[own_].is_none()) packed_.push_back({own_, fired.size()});
 }
 
 ByteView Frames::write(const FrameHead& head, group::Arc origins, std::span<const group::Arc> arcs,
@@ -84,30 +157,14 @@ ByteView Frames::write(const FrameHead& head, group::Arc origins, std::span<cons
     const std::uint32_t start = layout_.index_in(origins, arc.first);
     if (start >= origins.count) continue;
     if (frame_.empty()) head.write(writer);
-    writer.varint(start);
-    writer.varint(arc.count);
-    for (std::uint32_t i = start; i < start + arc.count; ++i) {
+    ArcWriter blocks(frame_, start, arc.count);
+    filter.for_each(start, start + arc.count, [&](std::uint32_t i, const SourceSet& set) {
       const group::Position origin = layout_.at(origins, i);
-      writer.array(filter.empty() ? blocks_[origin] : select(origin, filter[i]));
-    }
+      blocks.add(i, block_filter_.select(blocks_[origin], coder_, sources_at_[origin], set));
+    });
+    blocks.finish();
   }
   return frame_;
-}
-
-ByteView Frames::select(group::Position origin, const SourceSet& set) {
-  if (set.is_all() || blocks_[origin].empty()) return blocks_[origin];
-  if (set.is_none()) return {};
-  const BlockReader reader(blocks_[origin], limit_at(origin));
-  scratch_keys_.resize(reader.count());
-  Key* end = scratch_keys_.data();
-  reader.for_each([&, coder = coder_](Key key) {
-    *end = key;
-    end += set.contains(coder.index(key));
-  });
-  const std::span kept(scratch_keys_.data(), end);
-  if (kept.size() == reader.count()) return blocks_[origin];
-  write_block(kept, limit_at(origin), scratch_block_);
-  return scratch_block_;
 }
 
 std::uint32_t Frames::read(const group::Transfer& transfer, ByteView frame, FrameHead& head) {
@@ -123,10 +180,17 @@ std::uint32_t Frames::read(const group::Transfer& transfer, ByteView frame, Fram
     }
     const group::Arc arc = arrived_.emplace_back(group::Arc{
         layout_.at(transfer.origins, static_cast<std::uint32_t>(start)), static_cast<std::uint32_t>(count)});
-    for (std::uint32_t i = 0; i < arc.count; ++i) {
-      const group::Position origin = layout_.at(arc, i);
-      blocks_[origin] = reader.view();
-      if (!blocks_[origin].empty()) packed_.push_back(origin);
+    for (std::uint32_t i = 0; i < arc.count;) {
+      const std::uint64_t tag = reader.varint();
+      if (tag % 2 != 0) {
+        if (tag / 2 >= arc.count - i) throw FormatError("a frame skips more origins than it has");
+        for (const std::uint64_t last = i + tag / 2; i <= last; ++i) blocks_[layout_.at(arc, i)] = {};
+        continue;
+      }
+      const group::Position origin = layout_.at(arc, i++);
+      const ByteView block = blocks_[origin] = reader.raw(tag / 2);
+      if (!block.empty() && !wanted_[origin].is_none())
+        packed_.push_back({origin, BlockReader::count_of(block)});
     }
     origins += arc.count;
   }
@@ -134,50 +198,53 @@ std::uint32_t Frames::read(const group::Transfer& transfer, ByteView frame, Fram
 }
 
 template <class ForEachKey>
-void Frames::append(group::Position origin, const SourceSet& wanted, std::size_t count,
-                    ForEachKey for_each_key, std::vector<Spike>& spikes) const {
-  const Rank rank = layout_.rank_at(origin);
-  const Rank size = layout_.size();
-  const KeyCoder coder = coder_;
+void Frames::append(group::Position origin, std::size_t count, ForEachKey for_each_key,
+                    std::vector<Spike>& spikes) const {
+  const SourceSet& wanted = wanted_[origin];
   spikes.resize(spikes.size() + count);
-  Spike* end = spikes.data() + spikes.size() - count;
-  if (round_robin_ && wanted.is_all()) {
-    for_each_key([&](Key key) {
-      const std::uint32_t index = coder.index(key);
-      *end++ = {coder.step(key, index), index * size + rank};
-    });
-    return;
-  }
-  for_each_key([&](Key key) {
-    const std::uint32_t index = coder.index(key);
-    *end = {coder.step(key, index), round_robin_ ? index * size + rank : placement_.source_at(rank, index)};
-    end += wanted.contains(index);
+  with_blocks_of(placement_, layout_.rank_at(origin), [&, coder = coder_](auto blocks) {
+    Spike* end = spikes.data() + spikes.size() - count;
+    const auto keep_if = [&](auto is_wanted) {
+      for_each_key([&](Key key) {
+        const std::uint32_t index = coder.index(key);
+        *end = {coder.step(key, index), blocks.source_at(index)};
+        end += is_wanted(index);
+      });
+    };
+    wanted.is_all() ? keep_if([](std::uint32_t) { return true; })
+                    : keep_if([&](std::uint32_t index) { return wanted.contains(index); });
+    spikes.resize(end - spikes.data());
   });
-  spikes.resize(end - spikes.data());
 }
 
-std::size_t Frames::packed_count(std::size_t block) const {
-  const group::Position origin = packed_[block];
-  return origin == own_ ? own_keys_.size() : BlockReader(blocks_[origin], limit_at(origin)).count();
-}
-
-void Frames::unpack_block(std::size_t block, const std::vector<SourceSet>& wanted,
-                          std::vector<Spike>& spikes) const {
-  const group::Position origin = packed_[block];
-  if (wanted[origin].is_none()) return;
+// Flattened, so that the loop's values stay in registers.
+[[gnu::flatten]] void Frames::unpack_block(std::size_t block, std::vector<Spike>& spikes) const {
+  const group::Position origin = packed_[block].origin;
   if (origin == own_) {
     const auto for_each_key = [&](auto visit) { std::for_each(own_keys_.begin(), own_keys_.end(), visit); };
-    append(origin, wanted[origin], own_keys_.size(), for_each_key, spikes);
-  } else {
-    const BlockReader reader(blocks_[origin], limit_at(origin));
-    append(
-        origin, wanted[origin], reader.count(), [&](auto visit) { reader.for_each(visit); }, spikes);
+    return append(origin, own_keys_.size(), for_each_key, spikes);
   }
+  const BlockReader reader(blocks_[origin], limit_at(origin));
+  BlockReader::Place first;
+  std::size_t count = reader.count();
+  // The rest is here only to be passed on.
+  if (const std::span<const std::uint32_t> edges = wanted_[origin].edges(); !edges.empty()) {
+    first = reader.seek({}, coder_.limit(edges.front()));
+    count = reader.seek(first, coder_.limit(edges.back())).keys - first.keys;
+  }
+  append(
+      origin, count, [&](auto visit) { reader.for_each(first, count, visit); }, spikes);
+}
+
+std::size_t Frames::table_bytes() const {
+  std::size_t total = 0;
+  for (const SourceSet& set : wanted_) total += set.bytes();
+  return total;
 }
 
 std::size_t Frames::buffer_bytes() const {
   return (own_keys_.capacity() + scratch_keys_.capacity()) * sizeof(Key) + own_block_.capacity() +
-         scratch_block_.capacity() + frame_.capacity();
+         block_filter_.bytes() + frame_.capacity();
 }
 
 }  // namespace spikemux::routing

@@ -2,7 +2,7 @@
 // the frames that it sends and the spikes that it delivers.
 //
 // A frame is a FrameHead and then arcs of its transfer's origins: each has its start among them, its length,
-// and for each origin a block with its length.
+// and then its origins' blocks. A block comes after twice its length, and n origins without one are 2n - 1.
 #pragma once
 
 #include <span>
@@ -10,7 +10,7 @@
 
 #include "exchange/group/parcels.hpp"
 #include "exchange/routing/block.hpp"
-#include "exchange/routing/subscriptions.hpp"
+#include "exchange/routing/filter.hpp"
 #include "spikemux/ballot.hpp"
 
 namespace spikemux::routing {
@@ -31,9 +31,41 @@ class FrameHead final : public group::Preamble {
   std::uint32_t number_;
 };
 
+/// Writes one arc of a frame, whose blocks must be added in order.
+class ArcWriter {
+ public:
+  ArcWriter(Bytes& frame, std::uint32_t start, std::uint32_t count);
+  /// `origin` counts the transfer's, as `start` does.
+  void add(std::uint32_t origin, ByteView block);
+  void finish() { skip_to(end_); }
+
+ private:
+  void skip_to(std::uint32_t origin);
+
+  ByteWriter writer_;
+  std::uint32_t next_;
+  std::uint32_t end_;
+};
+
+/// Picks the spikes of some sources from blocks.
+class BlockFilter {
+ public:
+  /// Valid until the next call.
+  ByteView select(ByteView block, const KeyCoder& coder, std::uint32_t sources, const SourceSet& set);
+  void shrink_after_burst();
+  std::size_t bytes() const { return keys_.capacity() * sizeof(Key) + block_.capacity(); }
+
+ private:
+  std::vector<Key> keys_;
+  Bytes block_;
+};
+
 class Frames {
  public:
   Frames(const group::Layout& layout, Rank rank, Placement placement);
+
+  /// By position: what to deliver of the blocks that come. At first that is all.
+  void want(std::vector<SourceSet> wanted) { wanted_ = std::move(wanted); }
 
   /// Starts an interval with this process's spikes.
   void begin(Interval interval, std::span<const Spike> fired);
@@ -45,36 +77,40 @@ class Frames {
   std::uint32_t read(const group::Transfer& transfer, ByteView frame, FrameHead& head);
   /// The origins whose blocks are here, in the order in which they came.
   std::span<const group::Arc> arrived() const { return arrived_; }
-  /// The blocks that have come. While one thread reads frames, others may unpack blocks that it has counted.
+  /// The blocks that have come, if any of their sources is wanted. While one thread reads frames, others may
+  /// unpack blocks that it has counted.
   std::size_t packed_blocks() const { return packed_.size(); }
-  std::size_t packed_count(std::size_t block) const;
-  void unpack_block(std::size_t block, const std::vector<SourceSet>& wanted,
-                    std::vector<Spike>& spikes) const;
+  std::size_t packed_count(std::size_t block) const { return packed_[block].count; }
+  void unpack_block(std::size_t block, std::vector<Spike>& spikes) const;
 
   const Placement& placement() const { return placement_; }
+  std::size_t table_bytes() const;
   std::size_t buffer_bytes() const;
 
  private:
-  void make_keys(std::span<const Spike> fired);
-  ByteView select(group::Position origin, const SourceSet& set);
+  struct Packed {
+    group::Position origin;
+    std::size_t count;
+  };
+
   template <class ForEachKey>
-  void append(group::Position origin, const SourceSet& wanted, std::size_t count, ForEachKey for_each_key,
+  void append(group::Position origin, std::size_t count, ForEachKey for_each_key,
               std::vector<Spike>& spikes) const;
   Key limit_at(group::Position origin) const { return coder_.limit(sources_at_[origin]); }
 
   const group::Layout& layout_;
   group::Position own_;
   Placement placement_;
-  bool round_robin_;
   std::vector<std::uint32_t> sources_at_;  // by position
+  std::vector<SourceSet> wanted_;
   KeyCoder coder_{{1, 1}};
   std::vector<Key> own_keys_;
   Bytes own_block_;
-  std::vector<ByteView> blocks_;         // by position
-  std::vector<group::Position> packed_;  // origins with spikes, as they came; never reallocated
+  std::vector<ByteView> blocks_;  // by position
+  std::vector<Packed> packed_;    // as they came; never reallocated
   std::vector<group::Arc> arrived_;
   std::vector<Key> scratch_keys_;
-  Bytes scratch_block_;
+  BlockFilter block_filter_;
   Bytes frame_;
 };
 

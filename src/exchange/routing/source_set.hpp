@@ -1,4 +1,4 @@
-// Some of one rank's sources, by index, in the smallest of three forms: all, a bitmap or a list.
+// Some of one rank's sources, by index, in the smallest of four forms: all, runs, a list or a bitmap.
 #pragma once
 
 #include <algorithm>
@@ -13,6 +13,7 @@ class SourceSet {
   using Words = std::vector<std::uint32_t>;
   static constexpr std::uint32_t word_bits = 32;
   static Words empty_bitmap(std::uint32_t sources) { return Words((sources + word_bits - 1) / word_bits); }
+  static void add_run(std::uint32_t first, std::uint32_t end, Words& bitmap);
 
   SourceSet() = default;
   SourceSet(Words bitmap, std::uint32_t sources);
@@ -22,30 +23,36 @@ class SourceSet {
 
   bool is_all() const { return form_ == Form::all; }
   bool is_none() const { return form_ == Form::list && words_.empty(); }
+  /// Where its runs begin and end, in turn. Empty unless it has that form.
+  std::span<const std::uint32_t> edges() const {
+    return std::span(words_).first(form_ == Form::runs ? words_.size() : 0);
+  }
   bool contains(std::uint32_t index) const {
     if (form_ == Form::bitmap) return (words_[index / word_bits] >> index % word_bits & 1) != 0;
-    return is_all() || is_listed(index);
+    if (words_.empty()) return is_all();
+    const std::uint32_t* const word = last_word_up_to(index);
+    return form_ == Form::list ? *word == index : (word - words_.data() + (*word <= index ? 1 : 0)) % 2 != 0;
   }
-  /// Whether it holds at least this share of the sources.
-  bool covers(double share, std::uint32_t sources) const;
   SourceSet merged(const SourceSet& other, std::uint32_t sources) const;
+  /// A superset that is cheaper to pick from a block. It takes in gaps of up to `slack` of the sources.
+  SourceSet widened(double slack, std::uint32_t sources) const;
   std::size_t bytes() const { return sizeof(*this) + words_.capacity() * sizeof(Words::value_type); }
   friend bool operator==(const SourceSet&, const SourceSet&) = default;
 
  private:
-  enum class Form : std::uint8_t { list, bitmap, all };
+  enum class Form : std::uint8_t { list, bitmap, all, runs };
 
   SourceSet(Form form, Words words) : words_(std::move(words)), form_(form) {}
+  std::uint64_t count(std::uint32_t sources) const;
   void add_to(Words& bitmap) const;
 
-  /// A binary search without a branch to mispredict.
-  bool is_listed(std::uint32_t index) const {
-    if (words_.empty()) return false;
+  /// Or else the first. A binary search without a branch to mispredict.
+  const std::uint32_t* last_word_up_to(std::uint32_t index) const {
     const std::uint32_t* first = words_.data();
     for (std::size_t count = words_.size(); count > 1; count -= count / 2) {
       first += first[count / 2] <= index ? count / 2 : 0;
     }
-    return *first == index;
+    return first;
   }
 
   Words words_;

@@ -4,14 +4,15 @@
 
 #include "exchange/routing/frames.hpp"
 #include "exchange/routing/leftovers.hpp"
+#include "exchange/routing/stand_ins.hpp"
 
 namespace spikemux {
 namespace {
 
 /// Up to here a relay would save no message worth its delay.
 constexpr Rank most_direct_processes = 4;
-/// Repacking a block for each link costs more than a tenth of its bytes does.
-constexpr double relay_whole_share = 0.9;
+/// Cutting a block for each link costs more than a tenth of its bytes does.
+constexpr double relay_slack = 0.1;
 
 bool is_direct(const group::Member& member) {
   const Routing routing = member.options().routing;
@@ -19,8 +20,9 @@ bool is_direct(const group::Member& member) {
          (routing == Routing::automatic && member.layout().size() <= most_direct_processes);
 }
 
-group::RoutePlan make_plan(const group::Member& member, bool direct, const group::RouteShape& shape) {
-  return direct ? member.layout().direct(member.rank()) : member.layout().routed(member.rank(), shape);
+group::RoutePlan make_plan(const group::Member& member, Rank rank, bool direct,
+                           const group::RouteShape& shape) {
+  return direct ? member.layout().direct(rank) : member.layout().routed(rank, shape);
 }
 
 }  // namespace
@@ -38,12 +40,12 @@ class SpikeRouter::Impl final : group::Round::Content {
         member_(communicator.impl().member),
         open_exchange_(communicator.impl().open_exchange),
         scheduler_(communicator.scheduler()),
-        most_held_bytes_(shape.most_held_bytes),
-        plan_(make_plan(member_, is_direct(member_), shape)),
+        shape_(shape),
+        plan_(make_plan(member_, member_.rank(), is_direct(member_), shape)),
         frames_(member_.layout(), member_.rank(), std::move(placement)),
         round_(member_, group::spike_stream, plan_),
         post_(member_, group::spike_stream,
-              make_plan(member_, member_.options().routing != Routing::routed, shape)) {}
+              make_plan(member_, member_.rank(), member_.options().routing != Routing::routed, shape)) {}
 
   bool is_under_way() const { return number_ != 0 && open_exchange_ == number_ && epoch_ == member_.check(); }
 
@@ -72,11 +74,20 @@ class SpikeRouter::Impl final : group::Round::Content {
     routing::drop_leftover_frames(communicator_);
   }
 
-  void subscribe(std::span<const std::uint64_t> wanted) {
+  void subscribe(const routing::Wish& wish) {
     subscribed_in_ = 0;
     const Epoch epoch = member_.check();
-    subscriptions_ = routing::subscribe(member_, plan_, frames_.placement(), wanted,
-                                        is_direct(member_) ? 1 : relay_whole_share);
+    const group::Layout& layout = member_.layout();
+    const Placement& placement = frames_.placement();
+    const double slack = is_direct(member_) ? 0 : relay_slack;
+    std::vector<routing::SourceSet> wanted = wish.by_origin({0, layout.size()}, placement, layout);
+    const auto plan_of = [&](Rank rank) { return make_plan(member_, rank, is_direct(member_), shape_); };
+    StandIns* const stand_ins = member_.options().stand_ins;
+    routing::Subscriptions agreed =
+        stand_ins != nullptr ? stand_ins->impl().serve(plan_of, placement, std::move(wanted), slack)
+                             : routing::subscribe(member_, plan_, placement, std::move(wanted), slack);
+    frames_.want(std::move(agreed.wanted));
+    filters_ = std::move(agreed.filters);
     subscribed_in_ = epoch;
   }
 
@@ -129,11 +140,14 @@ class SpikeRouter::Impl final : group::Round::Content {
   }
 
   const routing::Frames& frames() const { return frames_; }
-  void unpack(std::size_t block, std::vector<Spike>& spikes) const {
-    frames_.unpack_block(block, subscriptions_.wanted, spikes);
-  }
   RouterTimes times() const { return times_; }
-  std::size_t table_bytes() const { return subscriptions_.bytes(); }
+  std::size_t table_bytes() const {
+    std::size_t total = frames_.table_bytes();
+    for (const std::vector<routing::Filter>& stage : filters_) {
+      for (const routing::Filter& filter : stage) total += filter.bytes();
+    }
+    return total;
+  }
   std::size_t buffer_bytes() const { return buffer_bytes_; }
 
  private:
@@ -188,7 +202,7 @@ class SpikeRouter::Impl final : group::Round::Content {
     const Cursor& spread = spread_[stage];
     const std::optional<Rank>& origins = plan_[stage].early_origins;
     return origins && read_.origins - spread.origins >= *origins &&
-           read_.bytes - spread.bytes > most_held_bytes_;
+           read_.bytes - spread.bytes > shape_.most_held_bytes;
   }
 
   /// Sends the stage's peers what has come since the last call.
@@ -196,7 +210,7 @@ class SpikeRouter::Impl final : group::Round::Content {
     const std::span<const group::Arc> news = frames_.arrived().subspan(spread_[stage].arcs);
     const std::vector<group::Transfer>& sends = plan_[stage].sends;
     for (std::size_t i = 0; i < sends.size(); ++i) {
-      const ByteView frame = frames_.write(head_, sends[i].origins, news, subscriptions_.filters[stage][i]);
+      const ByteView frame = frames_.write(head_, sends[i].origins, news, filters_[stage][i]);
       if (!frame.empty()) member_.send(group::spike_stream, sends[i].peer, frame);
     }
     spread_[stage] = {frames_.arrived().size(), read_.origins, read_.bytes};
@@ -205,11 +219,11 @@ class SpikeRouter::Impl final : group::Round::Content {
   void send(std::size_t stage) override {
     if (plan_[stage].early_origins) return spread(stage);
     const std::vector<group::Transfer>& sends = plan_[stage].sends;
-    const std::vector<routing::Filter>& filters = subscriptions_.filters[stage];
+    const std::vector<routing::Filter>& filters = filters_[stage];
     ByteView frame;
     for (std::size_t i = 0; i < sends.size(); ++i) {
-      const bool as_before =
-          i > 0 && filters[i].empty() && filters[i - 1].empty() && sends[i].origins == sends[i - 1].origins;
+      const bool as_before = i > 0 && filters[i].passes_all() && filters[i - 1].passes_all() &&
+                             sends[i].origins == sends[i - 1].origins;
       if (!as_before) frame = frames_.write(head_, sends[i].origins, {&sends[i].origins, 1}, filters[i]);
       member_.send(group::spike_stream, sends[i].peer, frame);
     }
@@ -226,12 +240,12 @@ class SpikeRouter::Impl final : group::Round::Content {
   group::Member& member_;
   std::atomic<std::uint32_t>& open_exchange_;
   Scheduler& scheduler_;
-  std::size_t most_held_bytes_;
+  group::RouteShape shape_;
   group::RoutePlan plan_;
   routing::Frames frames_;
   group::Round round_;
   group::ParcelPost post_;
-  routing::Subscriptions subscriptions_;
+  std::vector<std::vector<routing::Filter>> filters_;  // by stage and send
   Epoch subscribed_in_ = 0;
   std::uint32_t number_ = 0;  // from connect()
   std::vector<group::Addressed> parcels_;
@@ -257,7 +271,7 @@ SpikeRouter::~SpikeRouter() = default;
 bool SpikeRouter::is_under_way() const { return impl_->is_under_way(); }
 void SpikeRouter::relay_during(const std::function<void()>& collective) { impl_->relay_during(collective); }
 void SpikeRouter::connect() { impl_->connect(); }
-void SpikeRouter::subscribe(std::span<const std::uint64_t> wanted) { impl_->subscribe(wanted); }
+void SpikeRouter::subscribe(const routing::Wish& wish) { impl_->subscribe(wish); }
 
 void SpikeRouter::begin(Interval interval, std::span<const Spike> fired, Ballot ballot) {
   impl_->begin(interval, fired, ballot);
@@ -290,7 +304,7 @@ Ballot SpikeRouter::exchange(Interval interval, std::span<const Spike> fired, Ba
 std::size_t SpikeRouter::packed_blocks() const { return impl_->frames().packed_blocks(); }
 std::size_t SpikeRouter::packed_count(std::size_t block) const { return impl_->frames().packed_count(block); }
 void SpikeRouter::unpack(std::size_t block, std::vector<Spike>& spikes) const {
-  impl_->unpack(block, spikes);
+  impl_->frames().unpack_block(block, spikes);
 }
 
 Ballot SpikeRouter::exchange_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,

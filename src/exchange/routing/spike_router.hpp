@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "exchange/group/plan.hpp"
+#include "exchange/routing/filter.hpp"
 #include "spikemux/ballot.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/placement.hpp"
@@ -36,9 +37,9 @@ class SpikeRouter {
   /// Collective. Ends every exchange that is under way on the communicator, and sets this router's frames
   /// apart from all others'.
   void connect();
-  /// Once in every epoch, before begin(). Bit s % 64 of wanted[s / 64] says that source s has targets
-  /// here. Senders and relays learn what to pass on, and both ends of every link compare a digest of it.
-  void subscribe(std::span<const std::uint64_t> wanted);
+  /// Once in every epoch, before begin(). Senders and relays learn what to pass on, and both ends of every
+  /// link compare a digest of it.
+  void subscribe(const routing::Wish& wish);
 
   /// `fired` holds this process's spikes of the interval, in any order. The caller has checked that.
   void begin(Interval interval, std::span<const Spike> fired, Ballot ballot);
@@ -54,7 +55,7 @@ class SpikeRouter {
   Ballot complete();
   Ballot tally() const;
 
-  /// Spikes come in one block for each sender that has any, this process included.
+  /// Spikes come in one block for each wanted sender that has any, this process included.
   std::size_t packed_blocks() const;
   /// Any threads may call these two at any time, for blocks that have been counted. Unwanted spikes may be
   /// among the count.

@@ -12,22 +12,55 @@ constexpr group::Incarnation stand_in_incarnation = 1;
 
 }  // namespace
 
-StandIns::Impl::Impl(Machines machines, Rank rank)
-    : machines_(std::move(machines)), rank_(rank), layout_(machines_) {
+StandIns::Impl::Impl(Machines machines, Rank rank, Wishes wishes)
+    : machines_(std::move(machines)), rank_(rank), wishes_(std::move(wishes)), layout_(machines_) {
   if (rank >= machines_.processes())
     throw UsageError(fmt::format("there is no rank {} among {} processes", rank, machines_.processes()));
 }
 
-void StandIns::Impl::serve(const group::RoutePlan& plan, const Placement& placement) {
+routing::Subscriptions StandIns::Impl::serve(const PlanOf& plan_of, const Placement& placement,
+                                             std::vector<routing::SourceSet> wanted, double slack) {
   placement_ = placement;
+  const group::RoutePlan plan = plan_of(rank_);
+  routing::Subscriptions result{std::move(wanted), {}};
+  routing::Needs needs(layout_, placement, result.wanted, slack);
+  for (const group::Stage& stage : plan) {
+    std::vector<routing::Filter>& filters = result.filters.emplace_back();
+    for (const auto [peer, origins] : stage.sends) {
+      links_.try_emplace(peer);
+      std::vector<SourceRange> ranges;
+      add_wishes(peer, layout_.rank_at(origins.first), plan_of, ranges);
+      ranges = routing::union_of(std::move(ranges));
+      if (!ranges.empty() && ranges.back().end > placement.sources())
+        throw UsageError(
+            fmt::format("a stand-in wishes for sources beyond the last of {}", placement.sources()));
+      filters.push_back(
+          needs.grant(origins, routing::Wish{.ranges = ranges}.by_origin(origins, placement, layout_)));
+    }
+  }
   receives_.clear();
   for (const group::Stage& stage : plan) {
-    receives_.insert(receives_.end(), stage.receives.begin(), stage.receives.end());
-    for (const group::Transfer& transfer : stage.sends) links_.try_emplace(transfer.peer);
-    for (const group::Transfer& transfer : stage.receives) links_.try_emplace(transfer.peer);
+    for (const group::Transfer& transfer : stage.receives) {
+      links_.try_emplace(transfer.peer);
+      receives_.emplace_back(transfer, needs.grant(transfer.origins, needs.of(transfer.origins)));
+    }
   }
+  needs.drop_redundant(rank_, result.wanted);
   frames_.clear();
   prepared_bytes_ = released_step_ = 0;
+  return result;
+}
+
+// A transfer's origins stay together on all further ones, so one of them stands for all.
+void StandIns::Impl::add_wishes(Rank rank, Rank origin, const PlanOf& plan_of,
+                                std::vector<SourceRange>& ranges) const {
+  if (!wishes_) return ranges.push_back({0, static_cast<SourceId>(placement_->sources())});
+  std::ranges::copy(wishes_(rank), std::back_inserter(ranges));
+  for (const group::Stage& stage : plan_of(rank)) {
+    for (const group::Transfer& transfer : stage.sends) {
+      if (layout_.contains(transfer.origins, origin)) add_wishes(transfer.peer, origin, plan_of, ranges);
+    }
+  }
 }
 
 void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired) {
@@ -46,19 +79,21 @@ void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired) {
 
   std::vector<routing::Key> scratch;
   Bytes block;
-  for (const group::Transfer& transfer : receives_) {
+  routing::BlockFilter block_filter;
+  for (const auto& [transfer, filter] : receives_) {
     Bytes message(group::header_bytes);
     ByteWriter writer(message);
     routing::FrameHead(interval, {}).write(writer);
-    writer.varint(0);
-    writer.varint(transfer.origins.count);
-    for (std::uint32_t i = 0; i < transfer.origins.count; ++i) {
-      const Rank origin = layout_.rank_at(layout_.at(transfer.origins, i));
-      const routing::Key limit = coder.limit(placement_->count_on(origin));
-      routing::sort_keys(keys[origin], limit, scratch);
-      routing::write_block(keys[origin], limit, block);
-      writer.array(block);
-    }
+    routing::ArcWriter blocks(message, 0, transfer.origins.count);
+    filter.for_each(0, transfer.origins.count,
+                    [&, origins = transfer.origins](std::uint32_t i, const routing::SourceSet& set) {
+                      const Rank origin = layout_.rank_at(layout_.at(origins, i));
+                      const std::uint32_t sources = placement_->count_on(origin);
+                      routing::sort_keys(keys[origin], coder.limit(sources), scratch);
+                      routing::write_block(keys[origin], coder.limit(sources), block);
+                      blocks.add(i, block_filter.select(block, coder, sources, set));
+                    });
+    blocks.finish();
     prepared_bytes_ += message.size();
     frames_.push_back({interval.last, transfer.peer, std::move(message)});
   }
@@ -115,7 +150,8 @@ void StandIns::Impl::deliver(Rank from, group::Kind kind, Bytes& message, Receiv
   receiver.on_message(from, message);
 }
 
-StandIns::StandIns(Machines machines, Rank rank) : impl_(std::make_unique<Impl>(std::move(machines), rank)) {}
+StandIns::StandIns(Machines machines, Rank rank, Wishes wishes)
+    : impl_(std::make_unique<Impl>(std::move(machines), rank, std::move(wishes))) {}
 StandIns::~StandIns() = default;
 
 Transport& StandIns::transport() { return *impl_; }

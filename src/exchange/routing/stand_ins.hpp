@@ -7,17 +7,20 @@
 
 #include "exchange/group/plan.hpp"
 #include "exchange/group/wire.hpp"
-#include "spikemux/placement.hpp"
+#include "exchange/routing/subscriptions.hpp"
 #include "spikemux/stand_ins.hpp"
 
 namespace spikemux {
 
 class StandIns::Impl final : public Transport {
  public:
-  Impl(Machines machines, Rank rank);
+  Impl(Machines machines, Rank rank, Wishes wishes);
 
-  /// In place of the negotiation of subscriptions: tells which frames the rank expects.
-  void serve(const group::RoutePlan& plan, const Placement& placement);
+  using PlanOf = std::function<group::RoutePlan(Rank)>;
+
+  /// In place of the negotiation of subscriptions, with the same outcome.
+  routing::Subscriptions serve(const PlanOf& plan_of, const Placement& placement,
+                               std::vector<routing::SourceSet> wanted, double slack);
   void prepare(Interval interval, std::span<const Spike> fired);
   std::size_t prepared_bytes() const { return prepared_bytes_; }
   void release(Step step) { released_step_ = step; }
@@ -47,14 +50,17 @@ class StandIns::Impl final : public Transport {
     Bytes message;  ///< It begins with room for the header.
   };
 
+  /// Adds those of `rank`, and of all that it passes the spikes of `origin` on to.
+  void add_wishes(Rank rank, Rank origin, const PlanOf& plan_of, std::vector<SourceRange>& ranges) const;
   void bring_up(Rank peer, Receiver& receiver);
   void deliver(Rank from, group::Kind kind, Bytes& message, Receiver& receiver);
 
   Machines machines_;
   Rank rank_;
+  Wishes wishes_;
   group::Layout layout_;
   std::optional<Placement> placement_;
-  std::vector<group::Transfer> receives_;
+  std::vector<std::pair<group::Transfer, routing::Filter>> receives_;
   std::map<Rank, PeerStream> links_;
   group::Header heard_;  // the rank's last, with its run, epoch and incarnation
   std::deque<Frame> frames_;

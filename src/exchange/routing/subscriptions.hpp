@@ -5,22 +5,40 @@
 #include <vector>
 
 #include "exchange/group/member.hpp"
-#include "exchange/routing/source_set.hpp"
-#include "spikemux/placement.hpp"
+#include "exchange/routing/filter.hpp"
 
 namespace spikemux::routing {
-
-/// One set for each origin of a transfer, or no sets if all is passed on.
-using Filter = std::vector<SourceSet>;
 
 struct Subscriptions {
   std::vector<SourceSet> wanted;             ///< By position: what to deliver of the blocks that come.
   std::vector<std::vector<Filter>> filters;  ///< By stage and send.
-  std::size_t bytes() const;
 };
 
-/// Collective. Where at least `whole_share` of an origin's sources are wanted, its block is passed on whole.
+/// By position: the sources that a process needs for itself, or for those that it relays to.
+class Needs {
+ public:
+  /// Keeps the references. Its filters have that `slack`.
+  Needs(const group::Layout& layout, const Placement& placement, std::vector<SourceSet> wanted, double slack)
+      : layout_(layout), placement_(placement), sets_(std::move(wanted)), slack_(slack) {}
+
+  std::vector<SourceSet> of(group::Arc origins) const;
+  /// Takes on a peer's needs, of which each of `origins` has a set. Returns what to pass on to it.
+  Filter grant(group::Arc origins, std::span<const SourceSet> sets);
+  /// Where the sender leaves out all that the rank has not `wanted`, there is nothing to check on arrival.
+  void drop_redundant(Rank rank, std::vector<SourceSet>& wanted) const;
+  std::uint32_t sources_at(group::Position position) const {
+    return placement_.count_on(layout_.rank_at(position));
+  }
+
+ private:
+  const group::Layout& layout_;
+  const Placement& placement_;
+  std::vector<SourceSet> sets_;
+  double slack_;
+};
+
+/// Collective. `wanted` is by position, and the filters have that `slack`.
 Subscriptions subscribe(group::Member& member, const group::RoutePlan& plan, const Placement& placement,
-                        std::span<const std::uint64_t> wanted, double whole_share);
+                        std::vector<SourceSet> wanted, double slack);
 
 }  // namespace spikemux::routing

@@ -49,6 +49,13 @@ PopulationActivity activity_of(std::span<const HalfCounts> neurons, double span_
           std::clamp(std::sqrt(std::max(0.0, variance)), least_spread, most_spread)};
 }
 
+Activity with_guesses(const PartialActivity& known) {
+  constexpr PopulationActivity guess{.rate_hz = 5, .spread = 0.5};
+  Activity activity;
+  for (const auto& population : known) activity.push_back(population.value_or(guess));
+  return activity;
+}
+
 double mean_rate_hz(const sim::Model& model, const Activity& activity) {
   double sum = 0;
   for (std::size_t i = 0; i < activity.size(); ++i)

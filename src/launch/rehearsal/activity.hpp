@@ -26,6 +26,9 @@ using HalfCounts = std::array<std::uint32_t, 2>;
 /// From some of a population's neurons, at least one.
 PopulationActivity activity_of(std::span<const HalfCounts> neurons, double span_ms);
 
+/// With a typical rate for each population that has none.
+Activity with_guesses(const PartialActivity& known);
+
 double mean_rate_hz(const sim::Model& model, const Activity& activity);
 
 /// With the same ratios between the populations, or with equal rates if all are silent.

@@ -9,7 +9,8 @@ LoneRank::LoneRank(const sim::Model& model, const Settings& settings, const Mach
     : model_(model),
       workers_(workers),
       placement_(settings.engine.placement(model, settings.processes)),
-      others_(machines, rank),
+      inputs_(model, placement_),
+      others_(machines, rank, [this](Rank other) { return inputs_.sources_of(other); }),
       communicator_(others_.transport(), *scheduler_, {.routing = settings.routing, .stand_ins = &others_}),
       engine_(model, communicator_, workers, settings.engine),
       maker_(model) {

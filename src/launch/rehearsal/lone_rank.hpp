@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/rehearsal/assumed_layout.hpp"
+#include "launch/rehearsal/rank_inputs.hpp"
 #include "launch/rehearsal/spike_maker.hpp"
 #include "spikemux/stand_ins.hpp"
 
@@ -14,6 +15,7 @@ class LoneRank {
            Workers& workers);
 
   const sim::Model& model() const { return model_; }
+  Rank number() const { return communicator_.rank(); }
   /// The rank's own neurons, ascending.
   std::vector<SourceId> neurons() const;
   sim::Engine& engine() { return engine_; }
@@ -35,6 +37,7 @@ class LoneRank {
   const sim::Model& model_;
   Workers& workers_;
   Placement placement_;
+  RankInputs inputs_;
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
   StandIns others_;
   Communicator communicator_;

@@ -10,8 +10,10 @@
 #include "launch/rehearsal/timed_run.hpp"
 #include "launch/rehearsal/warm_up.hpp"
 #include "launch/system/binding.hpp"
+#include "launch/system/child_process.hpp"
 #include "launch/system/cores.hpp"
 #include "launch/system/limits.hpp"
+#include "launch/system/shared_array.hpp"
 #include "simulator/engine/plan.hpp"
 
 namespace spikemux::launch {
@@ -22,6 +24,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr double longest_default_ms = 1000;
 constexpr double typical_rate_hz = 5;
+/// So many give the rates within a few percent.
+constexpr std::uint64_t sampled_neurons = 16384;
 constexpr Duration binding_review_period = 100ms;
 
 class ItemCounter final : public ItemWriter {
@@ -33,7 +37,7 @@ class ItemCounter final : public ItemWriter {
 void check(const RehearsalRequest& request, const Settings& settings) {
   if (request.rank >= settings.processes) {
     throw InputError(
-        fmt::format("--rank must be below --processes, {}, not {}", settings.processes, request.rank));
+        fmt::format("--rank must be below --processes, {}, not {}", settings.processes, *request.rank));
   }
   if (settings.engine.compression == Compression::off)
     throw InputError("--compression off cannot be rehearsed, since its senders need the tables of all ranks");
@@ -93,6 +97,41 @@ struct RehearsedRank {
   TimedRun run;
 };
 
+/// Whether a rank's neurons tell the rates of all. Blocks of them miss small populations and distant areas.
+bool are_fair_samples(const Placement& placement) {
+  return placement.block_size() == 1 || placement.processes() == 1;
+}
+
+/// Finds the rates on a rank of a run that deals its neurons out one by one. That rank's memory must not
+/// count as the rehearsed one's.
+Activity settle_on_a_sample(const sim::Model& model, Settings settings, const PartialActivity& known) {
+  const SharedArray<PopulationActivity> found(known.size());
+  settings.processes = static_cast<Rank>(
+      std::clamp<std::uint64_t>(model.neurons() / sampled_neurons, settings.processes, max_processes));
+  settings.engine.shares.clear();
+  settings.engine.delivery.block_neurons = 1;
+  settings.routing = Routing::automatic;
+  say("finding the rates");
+  run_in_child([&] {
+    const AssumedLayout layout(settings, {});
+    const std::unique_ptr<Workers> workers = make_thread_pool(layout.workers);
+    LoneRank rank(model, settings, layout.machines, 0, *workers);
+    std::ranges::copy(WarmUp(rank).settle(known), found.begin());
+  });
+  return {found.begin(), found.end()};
+}
+
+/// The rates that the rehearsed rank does not have to find itself.
+PartialActivity known_activity(const RehearsalRequest& request, const Settings& settings,
+                               const Placement& placement) {
+  PartialActivity known = request.rates_from.empty() ? PartialActivity(request.model.populations.size())
+                                                     : activity_in_run(request.model, request.rates_from);
+  if (are_fair_samples(placement) || std::ranges::all_of(known, [](auto each) { return each.has_value(); }))
+    return known;
+  const Activity settled = settle_on_a_sample(with_all_recorded(request.model), settings, known);
+  return {settled.begin(), settled.end()};
+}
+
 Report traffic_per_interval(const TimedRun& run) {
   const auto mean = [&](std::uint64_t total) {
     return static_cast<double>(total) / static_cast<double>(run.interval_times.count());
@@ -119,7 +158,7 @@ Report forecasts_of(RehearsedRank& rehearsed, const RehearsalRequest& request) {
   learning != nullptr ? learning->save_brief(checkpoint) : rehearsed.rank.engine().save(checkpoint);
   const std::uint64_t weight_bytes = learning != nullptr ? learning->replayable_bytes() : 0;
 
-  Report forecasts = {{"rank", request.rank},
+  Report forecasts = {{"rank", rehearsed.rank.number()},
                       {"own_rate_hz", static_cast<double>(result.recorded_spikes) / neurons / span_s},
                       {"rate_hz", mean_rate_hz(model, rehearsed.activity)},
                       {"delivery_core_ns", core_ns(rehearsed.run.stats.deliver)},
@@ -156,12 +195,15 @@ Report rehearse(const RehearsalRequest& request) {
   check(request, settings);
   const Step last_step = steps_to_rehearse(request.model, settings);
   const AssumedLayout& layout = request.layout;
-  const std::span<const Rank> ranks = layout.machines.ranks_on(layout.machines.of(request.rank));
+  check_memory(request, settings,
+               layout.machines.ranks_on(layout.machines.of(request.rank.value_or(0))).size(),
+               request.rate_hz.value_or(typical_rate_hz));
+  const Placement placement = settings.engine.placement(request.model, settings.processes);
+  const PartialActivity known = known_activity(request, settings, placement);
+  const Rank rank =
+      request.rank ? *request.rank : RankInputs(request.model, placement).most_loaded(with_guesses(known));
+  const std::span<const Rank> ranks = layout.machines.ranks_on(layout.machines.of(rank));
   const auto count = static_cast<Rank>(ranks.size());
-  check_memory(request, settings, count, request.rate_hz.value_or(typical_rate_hz));
-  const PartialActivity known = request.rates_from.empty()
-                                    ? PartialActivity(request.model.populations.size())
-                                    : activity_in_run(request.model, request.rates_from);
 
   // The ranks of a machine compete for its caches and memory, so all of them play.
   const sim::Model model = with_all_recorded(request.model);
@@ -176,7 +218,7 @@ Report rehearse(const RehearsalRequest& request) {
 
   say("warming up");
   Activity activity;
-  const Worker chosen = request.rank - ranks.front();
+  const Worker chosen = rank - ranks.front();
   side_by_side->run([&](Worker i) {
     if (i == chosen) activity = rehearsed[i]->warm_up.settle(known);
   });

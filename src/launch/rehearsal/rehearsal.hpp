@@ -10,7 +10,7 @@ struct RehearsalRequest {
   sim::Model model;
   Options options;  ///< The duration is that of the rehearsal, not of the run that it is for.
   AssumedLayout layout;
-  Rank rank = 0;
+  std::optional<Rank> rank;  ///< By default the most loaded.
   std::optional<double> rate_hz;
   Path rates_from;  ///< Or empty.
 };

@@ -8,7 +8,6 @@
 namespace spikemux::launch {
 namespace {
 
-constexpr PopulationActivity first_guess{.rate_hz = 5, .spread = 0.5};
 /// The others follow the rank's neurons this slowly. Faster, a strongly inhibited network would oscillate.
 constexpr double following_ms = 40;
 constexpr double settling_ms = 150;
@@ -56,8 +55,7 @@ WarmUp::WarmUp(LoneRank& rank)
 }
 
 Activity WarmUp::settle(const PartialActivity& known) {
-  Activity activity;
-  for (const auto& population : known) activity.push_back(population.value_or(first_guess));
+  Activity activity = with_guesses(known);
   const std::vector<AlikePopulations> groups = group_alike(known);
   if (groups.empty()) return activity;
   follow(settling_ms, groups, activity);

@@ -1,5 +1,4 @@
-// Finds the rates for the made-up spikes, by untimed runs of the rank. Its neurons are a fair sample of every
-// population, so they show how all would answer. The model must record all of them.
+// Finds the rates for the made-up spikes, by untimed runs of the rank. The model must record all neurons.
 #pragma once
 
 #include "launch/rehearsal/lone_rank.hpp"
@@ -12,7 +11,7 @@ class WarmUp {
   explicit WarmUp(LoneRank& rank);
 
   /// The activity at which the rank's neurons fire as the others do. It lets the rates that are not
-  /// `known` follow theirs.
+  /// `known` follow theirs, so they must be a fair sample of every population.
   Activity settle(const PartialActivity& known);
 
   /// `activity` with the same mean, but with the share of inhibition at which the rank's neurons have that

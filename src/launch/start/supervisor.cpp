@@ -1,7 +1,6 @@
 #include "launch/start/supervisor.hpp"
 
 #include <fmt/format.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 
 #include "launch/start/crash_count.hpp"
 #include "launch/start/shared_outcomes.hpp"
+#include "launch/system/child_process.hpp"
 #include "launch/system/signals.hpp"
 #include "spikemux/record.hpp"
 
@@ -28,16 +28,6 @@ constexpr Duration look_period = 250ms;
 
 /// The agreement process adds its Dismissal to this exit status, which no error gives.
 constexpr int exit_of_agreement = 10;
-
-/// `body` must end the child.
-pid_t fork_child(const std::function<void()>& body) {
-  const pid_t parent = getpid();
-  const pid_t child = checked(fork(), "start a process");
-  if (child != 0) return child;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() == parent) body();
-  _exit(exit_other);
-}
 
 class Supervisor {
  public:

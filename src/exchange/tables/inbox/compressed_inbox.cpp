@@ -36,20 +36,12 @@ class CompressedInbox final : public Inbox {
         parts_(options.placement.processes()) {}
 
   void connect() override {
-    SourceBitmap wanted = tables_.wanted(sources_, workers_);
-    for (const SourceRange range : subscribed_) {
-      for (SourceId source = range.first; source < range.end; ++source) wanted.insert(source);
-    }
-    router_.subscribe(wanted.words());
+    const SourceBitmap with_rows = tables_.slots() > 0 ? tables_.wanted(sources_, workers_) : SourceBitmap();
+    const routing::Wish wish{with_rows.words(), subscribed_};
+    router_.subscribe(wish);
     clear();
     if (subscribed_.empty()) return;
-    routing::SourceRanges heard;
-    for (std::uint64_t first = 0; first < sources_; first += 64) {
-      if (wanted.words()[first / 64] != 0)
-        routing::append(
-            heard, {static_cast<SourceId>(first), static_cast<SourceId>(std::min(first + 64, sources_))});
-    }
-    auto part = std::make_unique<PulledPart>(tables_, router_, sources_, heard);
+    auto part = std::make_unique<PulledPart>(tables_, router_, sources_, wish.outline(sources_));
     pulled_ = part.get();
     parts_[0] = std::move(part);
   }
