@@ -48,6 +48,8 @@ class Placement {
   Rank processes() const { return processes_; }
   /// 1 unless it was made by blocks().
   std::uint32_t block_size() const { return block_size_; }
+  /// Their sizes differ by at most one, and the larger ones come first.
+  Rank groups() const;
   std::uint32_t count_on(Rank rank) const;
   std::uint32_t largest_count() const;
   Rank rank_of(SourceId source) const;

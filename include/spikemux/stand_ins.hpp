@@ -29,6 +29,8 @@ class StandIns {
 
   Transport& transport();
 
+  /// False only if no spike of these sources would reach the rank, so that prepare() need not get them.
+  bool may_reach(SourceRange sources) const;
   /// Packs and keeps the frames of the next exchange. Spikes of the rank's own sources are left out.
   void prepare(Interval interval, std::span<const Spike> fired);
   /// Of the frames that are kept.

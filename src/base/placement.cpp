@@ -155,15 +155,15 @@ Placement Placement::custom(std::uint64_t sources, Rank processes,
 }
 
 void Placement::form_groups(std::span<const double> shares, Rank group_size) {
-  const std::uint64_t count = std::max<Rank>(1, (processes_ + group_size / 2) / group_size);
+  const Rank count = std::max<Rank>(1, (processes_ + group_size / 2) / group_size);
   if (count == 1 && shares.empty()) return;
   auto groups = std::make_shared<Groups>();
   const double all = shares.empty() ? processes_ : sum_of(shares);
   double dealt = 0;
   Group group{};
-  for (std::uint64_t nth = 1; nth <= count; ++nth) {
+  for (Rank nth = 0; nth < count; ++nth) {
     group.first_rank += group.ranks;
-    group.ranks = static_cast<Rank>(processes_ * nth / count) - group.first_rank;
+    group.ranks = (processes_ + count - 1 - nth) / count;
     if (shares.empty()) {
       dealt += group.ranks;
     } else {
@@ -178,13 +178,15 @@ void Placement::form_groups(std::span<const double> shares, Rank group_size) {
   groups_ = std::move(groups);
 }
 
+Rank Placement::groups() const { return groups_ ? static_cast<Rank>(groups_->each.size()) : 1; }
+
 std::uint32_t Placement::block_count() const {
   return static_cast<std::uint32_t>((sources_ + block_size_ - 1) / block_size_);
 }
 
 Placement::Group Placement::group_of_rank(Rank rank) const {
   if (!groups_) return {0, processes_, 0, block_count()};
-  return groups_->each[((rank + std::uint64_t{1}) * groups_->each.size() - 1) / processes_];
+  return std::ranges::upper_bound(groups_->each, rank, {}, &Group::first_rank)[-1];
 }
 
 Placement::Group Placement::group_of_block(std::uint32_t block) const {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "exchange/harness.hpp"
-#include "exchange/routing/nth_one.hpp"
+#include "exchange/tables/lookup/nth_one.hpp"
 #include "spikemux/sorted_dispatcher.hpp"
 
 namespace spikemux::test {
@@ -362,8 +362,8 @@ TEST(NthOne, BothWaysDropTheLowestOnes) {
     for (int thinning = 0; thinning < trial % 8; ++thinning) word &= random();
     std::uint64_t rest = word;
     for (unsigned dropped = 0; dropped < 64; ++dropped, rest &= rest - 1) {
-      ASSERT_EQ(routing::NthOneBySums::from(word, dropped), rest);
-      routing::with_fastest_nth_one([&](auto way) { ASSERT_EQ(way.from(word, dropped), rest); });
+      ASSERT_EQ(tables::NthOneBySums::from(word, dropped), rest);
+      tables::with_fastest_nth_one([&](auto way) { ASSERT_EQ(way.from(word, dropped), rest); });
     }
   }
 }

@@ -44,40 +44,12 @@ TEST(Block, KeepsEverySpikeUpToTheLimits) {
   }
 }
 
-TEST(Block, KeepsExactlyTheRunsThatAreCutOutAgainAndAgain) {
-  std::mt19937_64 random(3);
-  for (int trial = 0; trial < 3000; ++trial) {
-    const std::uint32_t sources = 1 + random() % (1U << random() % 32);
-    const KeyCoder coder({1, static_cast<Step>(1 + random() % (1U << random() % 31))});
-    const Key limit = coder.limit(sources);
-    std::vector<Key> keys(random() % (1 << random() % 11));
-    for (Key& key : keys) key = random() % limit;
-    std::ranges::sort(keys);
-    Bytes block;
-    write_block(keys, limit, block);
-    for (int relay = 0; relay < 3; ++relay) {
-      std::vector<std::uint32_t> edges(2 + random() % 4 * 2);
-      for (std::uint32_t& edge : edges) edge = random() % (sources + 1);
-      std::ranges::sort(edges);
-      std::erase_if(keys, [&](Key key) {
-        return (std::ranges::upper_bound(edges, coder.index(key)) - edges.begin()) % 2 == 0;
-      });
-      Bytes scratch;
-      const ByteView cut = BlockReader(block, limit).cut(edges, coder, scratch);
-      block = Bytes(cut.begin(), cut.end());
-      std::vector<Key> read;
-      BlockReader(block, limit).for_each([&](Key key) { read.push_back(key); });
-      ASSERT_EQ(read, keys) << "trial " << trial;
-    }
-  }
-}
-
-TEST(Block, TakesUnder1Point66BytesAnEntryAtTheTargetSize) {
+TEST(Block, TakesUnder1Point6BytesAnEntryAtTheTargetSize) {
   std::mt19937_64 random(2);
   constexpr std::size_t length_bytes = 2;
   std::size_t bytes = 0;
   for (int i = 0; i < 256; ++i) bytes += length_bytes + check_round_trip(15'625, {1, 15}, 117, random);
-  EXPECT_LT(bytes, 1.66 * 256 * 117);
+  EXPECT_LT(bytes, 1.6 * 256 * 117);
 }
 
 }  // namespace

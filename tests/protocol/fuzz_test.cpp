@@ -39,10 +39,7 @@ std::vector<Bytes> valid_inputs() {
       for (std::uint32_t i = 0; i < spikes; ++i) keys.push_back(i * i / 20 + origin);
       Bytes block;
       routing::write_block(keys, run.sources * run.interval.steps(), block);
-      Bytes scratch;
-      const routing::BlockReader reader(block, run.sources * run.interval.steps());
-      const std::array<std::uint32_t, 2> edges{spikes == 40 ? 2U : 0U, run.sources};
-      blocks.add(origin, reader.cut(edges, routing::KeyCoder(run.interval), scratch));
+      blocks.add(origin, block);
     }
     blocks.finish();
   }

@@ -46,9 +46,9 @@ void check_plans(const Layout& layout, const std::vector<RoutePlan>& plans) {
   for (Rank rank = 0; rank < size; ++rank) ASSERT_EQ(copies[rank], std::vector<int>(size, 1));
 }
 
-void check_routed(const Machines& machines, const RouteShape& shape = {}) {
+void check_routed(const Machines& machines, const RouteShape& shape = {}, std::uint32_t rows = 1) {
   SCOPED_TRACE(testing::Message() << machines.processes() << " on " << machines.count());
-  const Layout layout(machines);
+  const Layout layout(machines, rows);
   std::vector<RoutePlan> plans;
   for (Rank rank = 0; rank < layout.size(); ++rank) plans.push_back(layout.routed(rank, shape));
   check_plans(layout, plans);
@@ -77,6 +77,21 @@ TEST(RoutePlan, ReachesEveryoneOnceForAnyCount) {
   check_routed(test::make_machines(1024));
   check_routed(test::make_machines(600, 3));
   check_routed(test::make_machines(997, 997));
+}
+
+TEST(RoutePlan, ReachesEveryoneOnceAndLeavesItsRowOnlyAtFirst) {
+  for (Machine count = 1; count <= 70; ++count) {
+    for (const std::uint32_t rows : {2, 3, 7})
+      check_routed(test::make_machines(count + count / 4, count), {}, rows);
+  }
+  const Layout layout(test::make_machines(1003, 1003), 10);
+  const auto row_of = [](Rank rank) { return rank < 303 ? rank / 101 : (rank - 3) / 100; };
+  for (Rank rank = 0; rank < layout.size(); ++rank) {
+    for (const Stage& stage : layout.routed(rank)) {
+      for (const Transfer& send : stage.sends)
+        EXPECT_TRUE(row_of(send.peer) == row_of(rank) || send.origins.count < 10);
+    }
+  }
 }
 
 TEST(RoutePlan, ServesRanksThatAreDealtOutToMachines) {

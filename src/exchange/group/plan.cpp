@@ -78,8 +78,11 @@ class Layout::Units {
   const std::vector<Position>* starts_;
 };
 
-Layout::Layout(const Machines& machines) : position_of_(machines.processes()) {
-  for (Machine machine = 0; machine < machines.count(); ++machine) {
+Layout::Layout(const Machines& machines, std::uint32_t rows)
+    : rows_(machines.count() >= 2 * rows ? rows : 1), position_of_(machines.processes()) {
+  const std::vector<Arc> each_row = split({0, machines.count()}, rows_);
+  for (Machine nth = 0; nth < machines.count(); ++nth) {
+    const Machine machine = each_row[nth % rows_].first + nth / rows_;
     machine_starts_.push_back(size());
     for (const Rank rank : machines.ranks_on(machine)) {
       position_of_[rank] = size();
@@ -101,22 +104,28 @@ RoutePlan Layout::direct(Rank rank) const {
 }
 
 // Each piece of `group` first shares its data within itself. Then every member swaps that with the member at
-// the same place in each other piece. A shorter piece's last member also serves a longer piece's last.
+// the same place in each other piece. Where that piece is too short, its last member of the same row serves.
 void Layout::add_butterfly(RoutePlan& plan, const Units& units, Arc group, std::uint32_t self,
-                           std::uint32_t radix, std::uint32_t last_radix) const {
+                           std::uint32_t radix, std::uint32_t last_radix, std::uint32_t rows) const {
   if (group.count == 1) return;
-  std::vector<Arc> pieces = split(group, last_radix);
+  std::vector<Arc> pieces = split({0, group.count / rows}, last_radix);
+  for (Arc& piece : pieces) piece = {group.first + piece.first * rows, piece.count * rows};
+  pieces.back().count += group.count % rows;
   const Arc own = piece_with(pieces, self);
-  add_butterfly(plan, units, own, self, radix, even_radix(own.count, radix));
+  const std::uint32_t own_rows = own.count >= 2 * rows ? rows : 1;
+  add_butterfly(plan, units, own, self, radix, even_radix(own.count / own_rows, radix), own_rows);
 
   std::rotate(pieces.begin(), std::find(pieces.begin(), pieces.end(), own), pieces.end());
   const std::uint32_t place = self - own.first;
   const auto member = [&](Arc piece, std::uint32_t at) { return rank_at(units.start(piece.first + at)); };
+  const auto serving = [&](Arc piece, std::uint32_t at) {
+    while (at >= piece.count) at -= rows;
+    return at;
+  };
   Stage& stage = plan.emplace_back();
   for (const Arc other : std::span(pieces).subspan(1)) {
-    stage.receives.push_back({member(other, std::min(place, other.count - 1)), units.positions(other)});
-    const std::uint32_t end = place + 1 == own.count ? other.count : std::min(place + 1, other.count);
-    for (std::uint32_t at = place; at < end; ++at) {
+    stage.receives.push_back({member(other, serving(other, place)), units.positions(other)});
+    for (std::uint32_t at = place; at < other.count && serving(own, at) == place; at += rows) {
       stage.sends.push_back({member(other, at), units.positions(own)});
     }
   }
@@ -146,7 +155,8 @@ RoutePlan Layout::between_machines(Machine machine, const RouteShape& shape) con
   const Units each(&machine_starts_);
   RoutePlan plan;
   if (shape.hubs.empty()) {
-    add_butterfly(plan, each, {0, machines()}, machine, shape.radix, last_radix_between(machines(), shape));
+    add_butterfly(plan, each, {0, machines()}, machine, shape.radix,
+                  last_radix_between(machines() / rows_, shape), rows_);
     return plan;
   }
 

@@ -8,7 +8,7 @@
 
 namespace spikemux::group {
 
-/// A rank's place when ranks are ordered by machine.
+/// A rank's place when ranks are ordered by machine, and machines by column.
 using Position = std::uint32_t;
 
 /// Consecutive positions, which wrap around after the last.
@@ -52,7 +52,10 @@ struct RouteShape {
 
 class Layout {
  public:
-  explicit Layout(const Machines& machines);
+  /// The machines form so many `rows` of consecutive ones, the longer rows first. A routed plan then takes
+  /// data along its column, and afterwards only within rows, so a row relays only what it wants itself. Hubs
+  /// need one row.
+  explicit Layout(const Machines& machines, std::uint32_t rows = 1);
 
   Rank size() const { return static_cast<Rank>(rank_at_.size()); }
   Rank rank_at(Position position) const { return rank_at_[position]; }
@@ -80,10 +83,12 @@ class Layout {
   /// Gathers the data of `children` from their first positions before `plan`, and gives them all other after
   /// it.
   RoutePlan pooling(const std::vector<Arc>& children, RoutePlan plan) const;
-  /// The last stage joins `last_radix` pieces of `group`, and each earlier one at most `radix`.
+  /// The last stage joins `last_radix` pieces of `group`, and each earlier one at most `radix`. Pieces are
+  /// whole columns of so many `rows`, as long as there are several.
   void add_butterfly(RoutePlan& plan, const Units& units, Arc group, std::uint32_t self, std::uint32_t radix,
-                     std::uint32_t last_radix) const;
+                     std::uint32_t last_radix, std::uint32_t rows = 1) const;
 
+  std::uint32_t rows_;
   std::vector<Rank> rank_at_;
   std::vector<Position> position_of_;
   std::vector<Position> machine_starts_;  // and the end

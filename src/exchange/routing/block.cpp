@@ -5,8 +5,6 @@
 #include <numeric>
 #include <utility>
 
-#include "exchange/routing/nth_one.hpp"
-
 namespace spikemux::routing {
 namespace {
 
@@ -23,11 +21,6 @@ class BitWriter {
     out_ += used_ / 8;
     pending_ >>= used_ / 8 * 8;
     used_ %= 8;
-  }
-
-  void put_zeros(std::uint64_t zeros) {
-    for (; zeros >= 56; zeros -= 56) put(0, 56);
-    put(0, zeros);
   }
 
   void put_unary(std::uint64_t zeros) {
@@ -92,99 +85,11 @@ void write_block(std::span<const Key> keys, Key limit, Bytes& block) {
 
   BitWriter writer(block.data() + start);
   const std::uint64_t low_mask = (std::uint64_t{1} << low_bits) - 1;
-  for (const Key key : keys) writer.put(key & low_mask, low_bits);
-  std::uint64_t high = 0;
-  for (const Key key : keys) writer.put_unary((key >> low_bits) - std::exchange(high, key >> low_bits));
+  Key previous = 0;
+  for (const Key key : keys) writer.put((key - std::exchange(previous, key)) & low_mask, low_bits);
+  previous = 0;
+  for (const Key key : keys) writer.put_unary((key - std::exchange(previous, key)) >> low_bits);
   block.resize(writer.end() - block.data());
-}
-
-// A block begins with its count. One that was cut begins with a zero, and after the count also tells its
-// number of low bits and its first high bits.
-std::size_t BlockReader::count_of(ByteView block) {
-  if (block.empty()) return 0;
-  const std::uint64_t count = ByteReader(block.subspan(block[0] == std::byte{0} ? 1 : 0)).varint();
-  if (count == 0 || count > 8 * block.size()) fail();
-  return count;
-}
-
-BlockReader::BlockReader(ByteView block, Key limit) : block_(block), limit_(limit) {
-  if (block.empty()) return;
-  ByteReader reader(block);
-  count_ = reader.varint();
-  if (count_ > 0) {
-    low_bits_ = low_bits_for(count_, limit);
-  } else {
-    count_ = reader.varint();
-    low_bits_ = reader.get<std::uint8_t>();
-    first_high_ = reader.varint();
-  }
-  bits_ = reader.rest();
-  if (count_ == 0 || count_ > 8 * bits_.size() || low_bits_ > 56 || first_high_ > limit) fail();
-  if (count_ * (low_bits_ + 1) > 8 * bits_.size()) fail();
-}
-
-BlockReader::Place BlockReader::seek(Place place, Key key) const {
-  if (key >> low_bits_ < first_high_) return place;
-  const std::uint64_t zeros = (key >> low_bits_) - first_high_;
-  while (place.zeros < zeros && place.keys < count_) {
-    const std::uint64_t bit = unary_bit(place);
-    if (bit >= 8 * bits_.size()) fail();
-    const unsigned width = std::min<std::uint64_t>(56, 8 * bits_.size() - bit);
-    const std::uint64_t inverse = ~bits_from(bit) & ((std::uint64_t{1} << width) - 1);
-    const unsigned here = std::popcount(inverse);
-    const std::uint64_t lacking = zeros - place.zeros;
-    const unsigned taken = std::min<std::uint64_t>(here, lacking);
-    place.keys +=
-        (lacking > here ? width : std::countr_zero(NthOneBySums::from(inverse, taken - 1)) + 1) - taken;
-    place.zeros += taken;
-  }
-  if (place.keys > count_) fail();
-  const std::uint64_t low_mask = (std::uint64_t{1} << low_bits_) - 1;
-  while (place.keys < count_ && bits_from(unary_bit(place)) % 2 != 0 &&
-         (bits_from(place.keys * low_bits_) & low_mask) < (key & low_mask)) {
-    ++place.keys;
-  }
-  return place;
-}
-
-ByteView BlockReader::cut(std::span<const std::uint32_t> edges, const KeyCoder& coder, Bytes& scratch) const {
-  struct Run {
-    std::uint64_t first_key, keys, first_zero, zeros;
-  };
-  std::array<Run, most_cut_edges / 2> room;
-  std::size_t used = 0;
-  std::uint64_t count = 0;
-  Place end;
-  for (std::size_t i = 0; i < edges.size(); i += 2) {
-    const Place first = seek(end, coder.limit(edges[i]));
-    end = seek(first, coder.limit(edges[i + 1]));
-    if (end.keys > first.keys)
-      room[used++] = {first.keys, end.keys - first.keys, first.zeros, end.zeros - first.zeros};
-    count += end.keys - first.keys;
-  }
-  if (count == 0 || count == count_) return block_.first(count == 0 ? 0 : block_.size());
-
-  const std::span runs(room.data(), used);
-  scratch.assign(1, std::byte{0});
-  ByteWriter head(scratch);
-  for (const std::uint64_t number : {count, std::uint64_t{low_bits_}, first_high_ + runs[0].first_zero})
-    head.varint(number);
-  const std::size_t start = scratch.size();
-  scratch.resize(start + bits_.size() + sizeof(std::uint64_t));
-  BitWriter writer(scratch.data() + start);
-  const auto copy = [&](std::uint64_t bit, std::uint64_t bits) {
-    for (const std::uint64_t last = bit + bits; bit < last; bit += 56) {
-      const unsigned width = std::min<std::uint64_t>(56, last - bit);
-      writer.put(bits_from(bit) & ((std::uint64_t{1} << width) - 1), width);
-    }
-  };
-  for (const Run& run : runs) copy(run.first_key * low_bits_, run.keys * low_bits_);
-  std::uint64_t zeros = runs[0].first_zero;
-  for (const Run& run : runs) {
-    writer.put_zeros(run.first_zero - std::exchange(zeros, run.first_zero + run.zeros));
-    copy(unary_bit({run.first_key, run.first_zero}), run.keys + run.zeros);
-  }
-  return {scratch.data(), writer.end()};
 }
 
 void BlockReader::fail() { throw FormatError("a block of spikes is damaged"); }

@@ -93,8 +93,6 @@ ByteView BlockFilter::select(ByteView block, const KeyCoder& coder, std::uint32_
                              const SourceSet& set) {
   if (set.is_all() || block.empty()) return block;
   const BlockReader reader(block, coder.limit(sources));
-  if (!set.edges().empty() && set.edges().size() <= BlockReader::most_cut_edges)
-    return reader.cut(set.edges(), coder, block_);
   keys_.resize(reader.count());
   Key* end = keys_.data();
   reader.for_each([&, coder](Key key) {
@@ -225,15 +223,8 @@ void Frames::append(group::Position origin, std::size_t count, ForEachKey for_ea
     return append(origin, own_keys_.size(), for_each_key, spikes);
   }
   const BlockReader reader(blocks_[origin], limit_at(origin));
-  BlockReader::Place first;
-  std::size_t count = reader.count();
-  // The rest is here only to be passed on.
-  if (const std::span<const std::uint32_t> edges = wanted_[origin].edges(); !edges.empty()) {
-    first = reader.seek({}, coder_.limit(edges.front()));
-    count = reader.seek(first, coder_.limit(edges.back())).keys - first.keys;
-  }
   append(
-      origin, count, [&](auto visit) { reader.for_each(first, count, visit); }, spikes);
+      origin, reader.count(), [&](auto visit) { reader.for_each(visit); }, spikes);
 }
 
 std::size_t Frames::table_bytes() const {

@@ -89,20 +89,6 @@ std::uint64_t SourceSet::count(std::uint32_t sources) const {
   return count;
 }
 
-SourceSet SourceSet::widened(double slack, std::uint32_t sources) const {
-  const auto is_slight = [&](std::uint64_t gap) { return static_cast<double>(gap) <= slack * sources; };
-  if (is_slight(sources - count(sources))) return all();
-  if (form_ != Form::runs) return *this;
-  SourceSet wide(Form::runs, {is_slight(words_.front()) ? 0 : words_.front()});
-  for (std::size_t i = 2; i < words_.size(); i += 2) {
-    if (!is_slight(words_[i] - words_[i - 1]))
-      wide.words_.insert(wide.words_.end(), {words_[i - 1], words_[i]});
-  }
-  wide.words_.push_back(is_slight(sources - words_.back()) ? sources : words_.back());
-  if (wide.count(sources) > 2 * count(sources)) return *this;  // Its many gaps add up.
-  return wide.count(sources) == sources ? all() : wide;
-}
-
 SourceSet SourceSet::merged(const SourceSet& other, std::uint32_t sources) const {
   if (is_all() || other.is_none()) return *this;
   if (other.is_all() || is_none()) return other;

@@ -23,19 +23,15 @@ class SourceSet {
 
   bool is_all() const { return form_ == Form::all; }
   bool is_none() const { return form_ == Form::list && words_.empty(); }
-  /// Where its runs begin and end, in turn. Empty unless it has that form.
-  std::span<const std::uint32_t> edges() const {
-    return std::span(words_).first(form_ == Form::runs ? words_.size() : 0);
-  }
+  bool is_runs() const { return form_ == Form::runs; }
   bool contains(std::uint32_t index) const {
     if (form_ == Form::bitmap) return (words_[index / word_bits] >> index % word_bits & 1) != 0;
     if (words_.empty()) return is_all();
     const std::uint32_t* const word = last_word_up_to(index);
     return form_ == Form::list ? *word == index : (word - words_.data() + (*word <= index ? 1 : 0)) % 2 != 0;
   }
+  std::uint64_t count(std::uint32_t sources) const;
   SourceSet merged(const SourceSet& other, std::uint32_t sources) const;
-  /// A superset that is cheaper to pick from a block. It takes in gaps of up to `slack` of the sources.
-  SourceSet widened(double slack, std::uint32_t sources) const;
   std::size_t bytes() const { return sizeof(*this) + words_.capacity() * sizeof(Words::value_type); }
   friend bool operator==(const SourceSet&, const SourceSet&) = default;
 
@@ -43,7 +39,6 @@ class SourceSet {
   enum class Form : std::uint8_t { list, bitmap, all, runs };
 
   SourceSet(Form form, Words words) : words_(std::move(words)), form_(form) {}
-  std::uint64_t count(std::uint32_t sources) const;
   void add_to(Words& bitmap) const;
 
   /// Or else the first. A binary search without a branch to mispredict.
@@ -55,7 +50,7 @@ class SourceSet {
     return first;
   }
 
-  Words words_;
+  Words words_;  // for runs, where they begin and end, in turn
   Form form_ = Form::list;
 };
 

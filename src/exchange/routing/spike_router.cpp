@@ -20,9 +20,9 @@ bool is_direct(const group::Member& member) {
          (routing == Routing::automatic && member.layout().size() <= most_direct_processes);
 }
 
-group::RoutePlan make_plan(const group::Member& member, Rank rank, bool direct,
+group::RoutePlan make_plan(const group::Layout& layout, Rank rank, bool direct,
                            const group::RouteShape& shape) {
-  return direct ? member.layout().direct(rank) : member.layout().routed(rank, shape);
+  return direct ? layout.direct(rank) : layout.routed(rank, shape);
 }
 
 }  // namespace
@@ -41,11 +41,13 @@ class SpikeRouter::Impl final : group::Round::Content {
         open_exchange_(communicator.impl().open_exchange),
         scheduler_(communicator.scheduler()),
         shape_(shape),
-        plan_(make_plan(member_, member_.rank(), is_direct(member_), shape)),
-        frames_(member_.layout(), member_.rank(), std::move(placement)),
+        layout_(communicator.machines(), shape.hubs.empty() ? placement.groups() : 1),
+        plan_(make_plan(layout_, member_.rank(), is_direct(member_), shape)),
+        frames_(layout_, member_.rank(), std::move(placement)),
         round_(member_, group::spike_stream, plan_),
         post_(member_, group::spike_stream,
-              make_plan(member_, member_.rank(), member_.options().routing != Routing::routed, shape)) {}
+              make_plan(member_.layout(), member_.rank(), member_.options().routing != Routing::routed,
+                        shape)) {}
 
   bool is_under_way() const { return number_ != 0 && open_exchange_ == number_ && epoch_ == member_.check(); }
 
@@ -77,15 +79,15 @@ class SpikeRouter::Impl final : group::Round::Content {
   void subscribe(const routing::Wish& wish) {
     subscribed_in_ = 0;
     const Epoch epoch = member_.check();
-    const group::Layout& layout = member_.layout();
     const Placement& placement = frames_.placement();
     const double slack = is_direct(member_) ? 0 : relay_slack;
-    std::vector<routing::SourceSet> wanted = wish.by_origin({0, layout.size()}, placement, layout);
-    const auto plan_of = [&](Rank rank) { return make_plan(member_, rank, is_direct(member_), shape_); };
+    std::vector<routing::SourceSet> wanted = wish.by_origin({0, layout_.size()}, placement, layout_);
+    const auto plan_of = [&](Rank rank) { return make_plan(layout_, rank, is_direct(member_), shape_); };
     StandIns* const stand_ins = member_.options().stand_ins;
     routing::Subscriptions agreed =
-        stand_ins != nullptr ? stand_ins->impl().serve(plan_of, placement, std::move(wanted), slack)
-                             : routing::subscribe(member_, plan_, placement, std::move(wanted), slack);
+        stand_ins != nullptr
+            ? stand_ins->impl().serve(layout_, plan_of, placement, std::move(wanted), slack)
+            : routing::subscribe(member_, layout_, plan_, placement, std::move(wanted), slack);
     frames_.want(std::move(agreed.wanted));
     filters_ = std::move(agreed.filters);
     subscribed_in_ = epoch;
@@ -241,6 +243,7 @@ class SpikeRouter::Impl final : group::Round::Content {
   std::atomic<std::uint32_t>& open_exchange_;
   Scheduler& scheduler_;
   group::RouteShape shape_;
+  group::Layout layout_;
   group::RoutePlan plan_;
   routing::Frames frames_;
   group::Round round_;

@@ -18,37 +18,47 @@ StandIns::Impl::Impl(Machines machines, Rank rank, Wishes wishes)
     throw UsageError(fmt::format("there is no rank {} among {} processes", rank, machines_.processes()));
 }
 
-routing::Subscriptions StandIns::Impl::serve(const PlanOf& plan_of, const Placement& placement,
+routing::Subscriptions StandIns::Impl::serve(const group::Layout& layout, const PlanOf& plan_of,
+                                             const Placement& placement,
                                              std::vector<routing::SourceSet> wanted, double slack) {
+  layout_ = layout;
   placement_ = placement;
   const group::RoutePlan plan = plan_of(rank_);
-  routing::Subscriptions result{std::move(wanted), {}};
-  routing::Needs needs(layout_, placement, result.wanted, slack);
+  routing::Needs needs(layout, rank_, placement, std::move(wanted), slack);
+  routing::Needs::Wishes wishes;
   for (const group::Stage& stage : plan) {
-    std::vector<routing::Filter>& filters = result.filters.emplace_back();
+    wishes.emplace_back();
     for (const auto [peer, origins] : stage.sends) {
       links_.try_emplace(peer);
       std::vector<SourceRange> ranges;
-      add_wishes(peer, layout_.rank_at(origins.first), plan_of, ranges);
+      add_wishes(peer, layout.rank_at(origins.first), plan_of, ranges);
       ranges = routing::union_of(std::move(ranges));
       if (!ranges.empty() && ranges.back().end > placement.sources())
         throw UsageError(
             fmt::format("a stand-in wishes for sources beyond the last of {}", placement.sources()));
-      filters.push_back(
-          needs.grant(origins, routing::Wish{.ranges = ranges}.by_origin(origins, placement, layout_)));
+      wishes.back().push_back(routing::Wish{.ranges = ranges}.by_origin(origins, placement, layout));
+      needs.add(origins, wishes.back().back());
     }
   }
   receives_.clear();
+  std::vector<SourceRange> reaching;
   for (const group::Stage& stage : plan) {
     for (const group::Transfer& transfer : stage.receives) {
       links_.try_emplace(transfer.peer);
-      receives_.emplace_back(transfer, needs.grant(transfer.origins, needs.of(transfer.origins)));
+      receives_.emplace_back(transfer, needs.filter_of_sender(transfer.origins));
+      receives_.back().second.for_each(
+          0, transfer.origins.count, [&](std::uint32_t i, const routing::SourceSet&) {
+            const Rank origin = layout.rank_at(layout.at(transfer.origins, i));
+            if (const std::uint32_t count = placement.count_on(origin); count > 0)
+              reaching.push_back(
+                  {placement.source_at(origin, 0), placement.source_at(origin, count - 1) + 1});
+          });
     }
   }
-  needs.drop_redundant(rank_, result.wanted);
+  reaching_ = routing::union_of(std::move(reaching));
   frames_.clear();
   prepared_bytes_ = released_step_ = 0;
-  return result;
+  return needs.settle(plan, std::move(wishes));
 }
 
 // A transfer's origins stay together on all further ones, so one of them stands for all.
@@ -61,6 +71,11 @@ void StandIns::Impl::add_wishes(Rank rank, Rank origin, const PlanOf& plan_of,
       if (layout_.contains(transfer.origins, origin)) add_wishes(transfer.peer, origin, plan_of, ranges);
     }
   }
+}
+
+bool StandIns::Impl::may_reach(SourceRange sources) const {
+  const auto next = std::ranges::upper_bound(reaching_, sources.first, {}, &SourceRange::end);
+  return next != reaching_.end() && next->first < sources.end;
 }
 
 void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired) {
@@ -155,6 +170,7 @@ StandIns::StandIns(Machines machines, Rank rank, Wishes wishes)
 StandIns::~StandIns() = default;
 
 Transport& StandIns::transport() { return *impl_; }
+bool StandIns::may_reach(SourceRange sources) const { return impl_->may_reach(sources); }
 void StandIns::prepare(Interval interval, std::span<const Spike> fired) { impl_->prepare(interval, fired); }
 std::size_t StandIns::prepared_bytes() const { return impl_->prepared_bytes(); }
 void StandIns::release(Step step) { impl_->release(step); }

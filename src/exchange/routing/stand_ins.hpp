@@ -19,8 +19,9 @@ class StandIns::Impl final : public Transport {
   using PlanOf = std::function<group::RoutePlan(Rank)>;
 
   /// In place of the negotiation of subscriptions, with the same outcome.
-  routing::Subscriptions serve(const PlanOf& plan_of, const Placement& placement,
+  routing::Subscriptions serve(const group::Layout& layout, const PlanOf& plan_of, const Placement& placement,
                                std::vector<routing::SourceSet> wanted, double slack);
+  bool may_reach(SourceRange sources) const;
   void prepare(Interval interval, std::span<const Spike> fired);
   std::size_t prepared_bytes() const { return prepared_bytes_; }
   void release(Step step) { released_step_ = step; }
@@ -61,6 +62,7 @@ class StandIns::Impl final : public Transport {
   group::Layout layout_;
   std::optional<Placement> placement_;
   std::vector<std::pair<group::Transfer, routing::Filter>> receives_;
+  routing::SourceRanges reaching_;  // they hold all sources whose spikes pass those filters
   std::map<Rank, PeerStream> links_;
   group::Header heard_;  // the rank's last, with its run, epoch and incarnation
   std::deque<Frame> frames_;

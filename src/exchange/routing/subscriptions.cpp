@@ -13,8 +13,8 @@ constexpr group::StreamId stream = group::collective_stream(Channel::main);
 /// digests travel with the plan.
 class Negotiation {
  public:
-  Negotiation(group::Member& member, const Placement& placement, Needs& needs)
-      : member_(member), layout_(member.layout()), placement_digest_(placement.digest()), needs_(needs) {}
+  Negotiation(group::Member& member, const group::Layout& layout, const Placement& placement, Needs& needs)
+      : member_(member), layout_(layout), placement_digest_(placement.digest()), needs_(needs) {}
 
   /// Returns the digest of each wish sent.
   std::vector<Digest> ask(const group::Stage& stage) {
@@ -27,16 +27,18 @@ class Negotiation {
     return digests;
   }
 
-  /// Appends a filter for each of the stage's sends, and returns the digest of each wish as understood here.
-  std::vector<Digest> listen(const group::Stage& stage, std::vector<Filter>& filters) {
+  /// Appends the wishes for each of the stage's sends, and returns the digest of each wish as understood
+  /// here.
+  std::vector<Digest> listen(const group::Stage& stage, std::vector<std::vector<SourceSet>>& heard) {
     std::vector<Bytes> wishes(stage.sends.size());
     member_.receive(stream, stage.sends, wishes);
     std::vector<Digest> digests;
     for (std::size_t i = 0; i < wishes.size(); ++i) {
       const group::Arc origins = stage.sends[i].origins;
-      const std::vector<SourceSet> sets = decode(stage.sends[i], std::exchange(wishes[i], {}));
+      const std::vector<SourceSet>& sets =
+          heard.emplace_back(decode(stage.sends[i], std::exchange(wishes[i], {})));
       digests.push_back(checksum(encode(origins, sets)));
-      filters.push_back(needs_.grant(origins, sets));
+      needs_.add(origins, sets);
     }
     return digests;
   }
@@ -93,40 +95,62 @@ std::vector<SourceSet> Needs::of(group::Arc origins) const {
   return sets;
 }
 
-Filter Needs::grant(group::Arc origins, std::span<const SourceSet> sets) {
-  std::vector<SourceSet> passed(origins.count);
+void Needs::add(group::Arc origins, std::span<const SourceSet> wishes) {
   for (std::uint32_t i = 0; i < origins.count; ++i) {
     const group::Position position = layout_.at(origins, i);
-    sets_[position] = sets_[position].merged(sets[i], sources_at(position));
-    passed[i] = sets[i].widened(slack_, sources_at(position));
+    sets_[position] = sets_[position].merged(wishes[i], sources_at(position));
   }
-  return Filter(std::move(passed));
 }
 
-void Needs::drop_redundant(Rank rank, std::vector<SourceSet>& wanted) const {
+bool Needs::is_nearly(const SourceSet& offered, const SourceSet& wish, group::Position position) const {
+  const std::uint32_t sources = sources_at(position);
+  return static_cast<double>(offered.count(sources) - wish.count(sources)) <= slack_ * sources;
+}
+
+Filter Needs::filter_for(group::Arc origins, std::vector<SourceSet> wishes, bool has_whole_blocks) const {
+  const SourceSet all = SourceSet::all();
+  for (std::uint32_t i = 0; i < origins.count; ++i) {
+    const group::Position position = layout_.at(origins, i);
+    // Neighbours mostly want the same runs, so whoever leaves out the rest first does so for all.
+    const bool comes_cut = !has_whole_blocks && position != own_ && wishes[i].is_runs();
+    if (is_nearly(comes_cut ? sets_[position] : all, wishes[i], position)) wishes[i] = all;
+  }
+  return Filter(std::move(wishes));
+}
+
+Filter Needs::filter_of_sender(group::Arc origins) const { return filter_for(origins, of(origins), true); }
+
+Subscriptions Needs::settle(const group::RoutePlan& plan, Wishes wishes) const {
+  Subscriptions result{wanted_, std::vector<std::vector<Filter>>(plan.size())};
+  for (std::size_t stage = 0; stage < plan.size(); ++stage) {
+    for (std::size_t i = 0; i < plan[stage].sends.size(); ++i)
+      result.filters[stage].push_back(
+          filter_for(plan[stage].sends[i].origins, std::move(wishes[stage][i]), false));
+  }
+  // Where the sender leaves out all that this process does not want, there is nothing to check on arrival.
+  std::vector<SourceSet>& wanted = result.wanted;
   for (group::Position position = 0; position < wanted.size(); ++position) {
-    if (position != layout_.position_of(rank) &&
-        sets_[position].widened(slack_, sources_at(position)) == wanted[position]) {
+    const bool comes_exactly =
+        wanted[position].is_runs() ? slack_ == 0 : !is_nearly(SourceSet::all(), wanted[position], position);
+    if (position != own_ && sets_[position] == wanted[position] && comes_exactly)
       wanted[position] = SourceSet::all();
-    }
   }
+  return result;
 }
 
-Subscriptions subscribe(group::Member& member, const group::RoutePlan& plan, const Placement& placement,
-                        std::vector<SourceSet> wanted, double slack) {
-  Subscriptions result{std::move(wanted), {}};
-  result.filters.resize(plan.size());
-  Needs needs(member.layout(), placement, result.wanted, slack);
-  Negotiation negotiation(member, placement, needs);
+Subscriptions subscribe(group::Member& member, const group::Layout& layout, const group::RoutePlan& plan,
+                        const Placement& placement, std::vector<SourceSet> wanted, double slack) {
+  Needs::Wishes wishes(plan.size());
+  Needs needs(layout, member.rank(), placement, std::move(wanted), slack);
+  Negotiation negotiation(member, layout, placement, needs);
   std::vector<std::vector<Digest>> asked(plan.size());
   std::vector<std::vector<Digest>> understood(plan.size());
   for (std::size_t i = plan.size(); i-- > 0;) {
     asked[i] = negotiation.ask(plan[i]);
-    understood[i] = negotiation.listen(plan[i], result.filters[i]);
+    understood[i] = negotiation.listen(plan[i], wishes[i]);
   }
   for (std::size_t i = 0; i < plan.size(); ++i) negotiation.compare(plan[i], asked[i], understood[i]);
-  needs.drop_redundant(member.rank(), result.wanted);
-  return result;
+  return needs.settle(plan, std::move(wishes));
 }
 
 }  // namespace spikemux::routing

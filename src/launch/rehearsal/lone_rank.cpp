@@ -26,7 +26,11 @@ std::vector<SourceId> LoneRank::neurons() const {
   return neurons;
 }
 
-void LoneRank::prepare(Interval interval, const Activity& activity) {
+void LoneRank::prepare(Interval interval, Activity activity) {
+  for (std::size_t i = 0; i < activity.size(); ++i) {
+    const sim::NeuronRange neurons = model_.populations[i].neurons;
+    if (!others_.may_reach({neurons.first, neurons.first + neurons.size})) activity[i].rate_hz = 0;
+  }
   for (Interval exchange{0, interval.first - 1}; exchange.last < interval.last;) {
     exchange = {exchange.last + 1, interval.last};
     exchange.last = sim::first_weight_sample(model_, exchange).value_or(interval.last);

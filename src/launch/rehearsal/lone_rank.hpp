@@ -23,7 +23,7 @@ class LoneRank {
   Traffic traffic() const { return communicator_.traffic(); }
 
   /// Makes up the others' spikes of the next interval that has none yet, and packs them.
-  void prepare(Interval interval, const Activity& activity);
+  void prepare(Interval interval, Activity activity);
   /// Through the next prepared interval. Returns the spikes for the record, valid until the next call.
   std::span<const Spike> advance(Interval interval);
   /// Awake workers spare the next interval the cost of their sleep.

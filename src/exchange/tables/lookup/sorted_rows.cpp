@@ -5,9 +5,9 @@
 #include <array>
 #include <numeric>
 
-#include "exchange/routing/nth_one.hpp"
 #include "exchange/tables/check_id.hpp"
 #include "exchange/tables/lookup/bit_string.hpp"
+#include "exchange/tables/lookup/nth_one.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
@@ -75,7 +75,7 @@ SortedRows::SortedRows(SynapseType type, std::uint32_t synapses, const SourceOf&
   for (;; position += bits_at_once) {
     const std::uint64_t zeros = ~bits_from(unary_.data(), position) & low_mask(bits_at_once);
     const unsigned count = std::popcount(zeros);
-    if (skipped < count) return position + std::countr_zero(routing::NthOneBySums::from(zeros, skipped));
+    if (skipped < count) return position + std::countr_zero(NthOneBySums::from(zeros, skipped));
     skipped -= count;
   }
 }
@@ -157,7 +157,7 @@ void SortedRows::find_with(std::span<const Spike> spikes, Batcher& batcher) cons
 }
 
 void SortedRows::find(std::span<const Spike> spikes, Batcher& batcher) const {
-  routing::with_fastest_nth_one([&]<class NthOne>(NthOne) { find_with<NthOne>(spikes, batcher); });
+  with_fastest_nth_one([&]<class NthOne>(NthOne) { find_with<NthOne>(spikes, batcher); });
 }
 
 }  // namespace spikemux::tables

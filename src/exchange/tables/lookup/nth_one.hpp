@@ -9,7 +9,7 @@
 #include <immintrin.h>
 #endif
 
-namespace spikemux::routing {
+namespace spikemux::tables {
 
 struct NthOneBySums {
   /// `word` without its `dropped` lowest ones, which are fewer than 64.
@@ -65,4 +65,4 @@ void with_fastest_nth_one(const Job& job) {
   job(NthOneBySums{});
 }
 
-}  // namespace spikemux::routing
+}  // namespace spikemux::tables
