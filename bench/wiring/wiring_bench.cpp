@@ -1,6 +1,8 @@
 // The time to draw one connection on one core, by rule, in-degree and detail. Obeys SPIKEMUX_VECTORS.
 #include <benchmark/benchmark.h>
 
+#include "simulator/model/expression_parser.hpp"
+#include "simulator/model/members.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -16,10 +18,26 @@ struct Case {
   bool multapses = true;
   bool normal_delays = false;
   std::uint32_t populations = 1;  ///< Each gets projections from up to 20 of them.
+  const char* weight = nullptr;   ///< An expression in place of the normal distribution ...
+  const char* delay = nullptr;    ///< ... and of the uniform one.
+  std::uint32_t source_runs = 0;  ///< If not 0, the sources have a gap after each of so many runs.
 };
 
 constexpr std::uint32_t neurons = 64'000;
 constexpr std::uint32_t worker_stride = 128;
+
+Distribution distribution_of(const char* text) {
+  const auto expression = parse_expression(text);
+  const ValueRange range = expression->whole().values.range();
+  return {.kind = Kind::expression, .min = range.low, .max = range.high, .expression = expression};
+}
+
+std::shared_ptr<const ProjectionEnds> ends_with_gaps(std::uint32_t source_runs) {
+  Members sources;
+  for (SourceId first = 0; first < neurons; first += neurons / source_runs)
+    sources.append({first, neurons / source_runs - 1});
+  return std::make_shared<const ProjectionEnds>(sources, Members({0, neurons}), false);
+}
 
 Model model_of(const Case& what) {
   Model model;
@@ -32,7 +50,7 @@ Model model_of(const Case& what) {
       projection.sources = {source * size, size};
       projection.targets = {target * size, size};
       projection.count =
-          what.rule == Rule::fixed_indegree ? what.indegree : std::uint64_t{what.indegree} * size;
+          what.rule == Rule::fixed_total_number ? std::uint64_t{what.indegree} * size : what.indegree;
       projection.probability = static_cast<double>(what.indegree) / size;
       projection.allow_autapses = false;
       projection.allow_multapses = what.multapses;
@@ -40,6 +58,9 @@ Model model_of(const Case& what) {
       projection.delay_ms = what.normal_delays
                                 ? Distribution{.kind = Kind::normal, .mean = 1.5, .std = 0.75, .min = 0.05}
                                 : Distribution{.kind = Kind::uniform, .min = 1.5, .max = 4.5};
+      if (what.weight != nullptr) projection.weight = distribution_of(what.weight);
+      if (what.delay != nullptr) projection.delay_ms = distribution_of(what.delay);
+      if (what.source_runs > 0) projection.gaps = ends_with_gaps(what.source_runs);
     }
   }
   return model;
@@ -63,6 +84,15 @@ void register_cases() {
       {"indegree_11000", Rule::fixed_indegree, 11'000},
       {"indegree_11000_normal_delays", Rule::fixed_indegree, 11'000, true, true},
       {"indegree_11000_no_multapses", Rule::fixed_indegree, 11'000, false},
+      {"same_as_expressions", Rule::fixed_indegree, 11'000, true, false, 1, "redraw(normal(87.8, 8.78), 0)",
+       "uniform(1.5, 4.5)"},
+      {"other_expressions", Rule::fixed_indegree, 11'000, true, false, 1,
+       "conditional(uniform() < 0.8, lognormal(4, 0.5), -exponential(300))", "1.5 + lognormal(0, 0.3)"},
+      {"sources_in_2_runs", Rule::fixed_indegree, 11'000, true, false, 1, nullptr, nullptr, 2},
+      {"sources_in_1000_runs", Rule::fixed_indegree, 11'000, true, false, 1, nullptr, nullptr, 1000},
+      {"outdegree_11000", Rule::fixed_outdegree, 11'000},
+      {"outdegree_11000_no_multapses", Rule::fixed_outdegree, 11'000, false},
+      {"outdegree_500_no_multapses", Rule::fixed_outdegree, 500, false},
       {"indegree_1", Rule::fixed_indegree, 1},
       {"indegree_14", Rule::fixed_indegree, 14},
       {"indegree_7_4000_projections", Rule::fixed_indegree, 7, true, false, 200},

@@ -15,6 +15,7 @@ struct Arguments {
   sim::SpikeFilter filter;
   std::string synapse_type;
   std::string recorder;
+  std::string expression;
   std::uint32_t sample_size = 256;
   std::uint64_t sample_seed = 0;
   sim::TraceFormat trace_format = sim::TraceFormat::csv;
@@ -39,6 +40,7 @@ int plan(const Arguments& arguments);
 int rehearse(const Arguments& arguments);
 int models(const Arguments& arguments);
 int census(const Arguments& arguments);
+int bounds(const Arguments& arguments);
 int terms(const Arguments& arguments);
 
 }  // namespace spikemux::cli

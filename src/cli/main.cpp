@@ -87,6 +87,9 @@ class CommandLine {
     add_path(checking, "--output", "FILE", arguments_.output, "That is to be written");
     add_path(checking, "--secret-file", "FILE", request_.host_options.secret_file, "That is to be used");
     add_model(*add_command("census", "For the Python package: count the connections", census).group(""));
+    add_command("bounds", "For the Python package: the range of an expression", bounds)
+        .group("")
+        ->add_option("--expression", arguments_.expression);
     add_options(*add_command("terms", "For the Python package: how long runs wait", terms).group(""),
                 {"timeout", "evict-after"});
   }

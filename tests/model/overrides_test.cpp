@@ -46,7 +46,7 @@ TEST(Overrides, ARefusalNamesTheOption) {
       {"populaton.E.size=1", "unknown section 'populaton'; did you mean 'population'?"},
       {"population.e.size=1", "unknown population 'e'; did you mean 'E'?"},
       {"population.E.params.Ie=1", "unknown parameter of iaf_psc_exp 'Ie'; did you mean 'I_e'?"},
-      {"population.E.params.I_e=ten", "I_e must be a number, not the text 'ten'"},
+      {"population.E.params.I_e=ten", "in the expression of I_e, at character 1, 'ten': unknown name"},
       {"population.E.size.x=1", "size is not a table"},
       {"stimulus.1.rate=1", "there is no stimulus 1"},
       {"simulation.step_ms=0.0005", "step_ms must be a whole number of microseconds"}};

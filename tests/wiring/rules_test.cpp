@@ -183,5 +183,64 @@ TEST(PairwiseBernoulli, HandlesTheEndsOfTheProbability) {
   }
 }
 
+TEST(FixedOutdegree, IsExactWithBinomialIndegrees) {
+  for (const bool autapses : {true, false}) {
+    for (const bool multapses : {true, false}) {
+      const Projection projection = recurrent(Rule::fixed_outdegree, 3001, 40, autapses, multapses);
+      const Incoming incoming = draw_one(projection);
+      EXPECT_THAT(outdegrees(incoming, projection.sources), testing::Each(40));
+      if (!autapses) expect_no_autapses(incoming);
+      if (!multapses) expect_no_multapses(incoming);
+      const double trials = (autapses ? 3001 : 3000) * (multapses ? 40 : 1);
+      expect_binomial_indegrees(incoming, trials, 40 / trials);
+    }
+  }
+}
+
+/// Sources 0 and 1 are no targets, and 2 and 3 are among the five.
+TEST(FixedOutdegree, MakesAllChoicesOfTwoSourcesEquallyLikely) {
+  for (const bool multapses : {true, false}) {
+    Projection projection = projection_of(Rule::fixed_outdegree, {0, 4}, {2, 5}, 2);
+    projection.allow_autapses = false;
+    projection.allow_multapses = multapses;
+    Model model = model_of(7, {projection});
+    using Choice = std::vector<SourceId>;
+    std::array<std::map<std::pair<Choice, Choice>, double>, 3> seen;
+    for (model.seed = 0; model.seed < 8000; ++model.seed) {
+      const Incoming incoming = draw_all(model, Detail::sources);
+      std::array<Choice, 4> choices;
+      for (SourceId target = 0; target < incoming.size(); ++target) {
+        for (const Drawn& each : incoming[target]) choices.at(each.source).push_back(target);
+      }
+      for (std::size_t source = 0; source < 3; ++source)
+        ++seen[source][{choices[source], choices[source + 1]}];
+    }
+    const auto chance = [&](std::size_t source, const Choice& choice) {
+      const double pool = source < 2 ? 5 : 4;
+      return (choice.at(0) == choice.at(1) ? 1 : 2) / (pool * (multapses ? pool : pool - 1));
+    };
+    for (std::size_t source = 0; source < 3; ++source) {
+      std::vector<double> counts, chances;
+      for (const auto& [choices, count] : seen[source]) {
+        counts.push_back(count);
+        chances.push_back(chance(source, choices.first) * chance(source + 1, choices.second));
+      }
+      EXPECT_NEAR(std::accumulate(chances.begin(), chances.end(), 0.0), 1, 1e-9);
+      expect_counts_fit(counts, chances);
+    }
+  }
+}
+
+TEST(FixedOutdegree, ReachesEverySourceOfMoreConnectionsThan32BitsCount) {
+  const Model model = model_of(4'000'000, {recurrent(Rule::fixed_outdegree, 4'000'000, 11'000, true, true)});
+  std::vector<double> counts(100);
+  Wiring(model, {}).draw(std::vector<SourceId>{0, 1, 3'999'999}, Detail::sources,
+                         [&](const ConnectionBatch& batch) {
+                           for (const SourceId source : batch.sources) ++counts.at(source / 40'000);
+                         });
+  EXPECT_NEAR(std::accumulate(counts.begin(), counts.end(), 0.0), 33'000, 800);
+  expect_even_counts(counts);
+}
+
 }  // namespace
 }  // namespace spikemux::sim

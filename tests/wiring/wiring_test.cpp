@@ -26,11 +26,11 @@ Model assorted_model() {
                                                {.kind = Kind::lognormal, .mean = 1, .std = 0.5, .min = 1}}};
   std::vector<Projection> projections;
   for (const Rule rule : {Rule::fixed_indegree, Rule::fixed_total_number, Rule::pairwise_bernoulli,
-                          Rule::one_to_one, Rule::all_to_all}) {
+                          Rule::one_to_one, Rule::all_to_all, Rule::fixed_outdegree}) {
     for (std::uint32_t i = 0; i < 16; ++i) {
       const std::uint32_t indegree = i < 8 ? 3 : 47;
       Projection projection = projection_of(rule, populations[i / 4 % 2], populations[1],
-                                            rule == Rule::fixed_indegree ? indegree : indegree * 61);
+                                            rule == Rule::fixed_total_number ? indegree * 61 : indegree);
       projection.probability = indegree / 61.0;
       projection.allow_autapses = i % 2 == 0;
       projection.allow_multapses = i / 2 % 2 == 0;

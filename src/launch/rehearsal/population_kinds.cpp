@@ -66,8 +66,9 @@ std::vector<Digest> firing_classes(const sim::Model& model) {
       classes[i] += is_even && targets.size == model.populations[i].neurons.size ? input : mix(~i);
   };
   for (const sim::Projection& projection : model.projections) {
-    if (projection.targets.size > 0)
-      add(projection.targets, projection.rule != sim::Rule::from_file, input_digest(model, projection));
+    const bool is_even =
+        projection.rule != sim::Rule::from_file && !projection.gaps && !projection.varying_probability;
+    if (projection.targets.size > 0) add(projection.targets, is_even, input_digest(model, projection));
   }
   for (const sim::Stimulus& stimulus : model.stimuli) {
     const bool is_even = stimulus.targets.listed.empty() && stimulus.listed_weights.empty();

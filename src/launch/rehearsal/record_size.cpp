@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "simulator/model/members.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::launch {
@@ -28,7 +29,7 @@ double samples_in_a_step(const sim::Model& model, const sim::Recorder& recorder)
     for (const sim::Projection& projection : model.projections) {
       if (projection.type == sampler->type && sim::learns(model.synapse_types[projection.type]) &&
           projection.targets.contains(recorder.neurons[0])) {
-        per_neuron += sim::bounds_of(model, projection).expected_connections / projection.targets.size;
+        per_neuron += sim::bounds_of(model, projection).expected_connections / sim::target_count(projection);
       }
     }
   }

@@ -8,7 +8,7 @@
 
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/given_weights.hpp"
-#include "simulator/numerics/math.hpp"
+#include "simulator/model/members.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -30,22 +30,11 @@ struct Needs {
   int quantum = SumGrid::highest_limit;
 };
 
-/// A bound that 99.9% of the draws keep, or `largest`. An unbounded tail need not fit 2^16 times.
-double large_draw(const Distribution& weight, double largest) {
-  constexpr double z = 3.1;
-  if (weight.kind == Distribution::Kind::normal) {
-    const double centre = std::clamp(weight.mean, weight.min, weight.max);
-    return std::min(largest, (std::abs(centre) + z * weight.std) * std::abs(weight.scale));
-  }
-  if (weight.kind != Distribution::Kind::lognormal) return largest;
-  const double centre = std::max(math::exp(weight.mean), weight.min);
-  return std::min(largest, centre * math::exp(z * weight.std) * std::abs(weight.scale));
-}
-
 Needs needs_of(const Model& model, const Projection& projection, const ProjectionBounds& bounds) {
   const bool listed = projection.rule == Rule::from_file;
-  Needs needs = {listed ? bounds.largest_weight : large_draw(projection.weight, bounds.largest_weight),
-                 bounds.largest_weight, bounds.small_weight};
+  Needs needs = {
+      listed ? bounds.largest_weight : std::min(bounds.largest_weight, large_magnitude_of(projection.weight)),
+      bounds.largest_weight, bounds.small_weight};
   const SynapseTypeSpec& type = model.synapse_types[projection.type];
   if (const auto* rule = std::get_if<StdpSynapse>(&type.model);
       rule != nullptr && rule->mu == 0 && needs.largest == 0) {
@@ -77,9 +66,10 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   return needs;
 }
 
-/// The mean, but a file may well have a hub that every source reaches.
+/// The mean, but a varying probability or a file may well have a hub that every source reaches.
 double indegree_of(const Projection& projection, const ProjectionBounds& bounds) {
-  const double mean = bounds.expected_connections / projection.targets.size;
+  if (projection.varying_probability) return projection.probability * source_count(projection);
+  const double mean = bounds.expected_connections / target_count(projection);
   if (projection.rule != Rule::from_file) return mean;
   return std::max(mean,
                   std::min<double>(bounds.expected_connections, projection.sources.size) / SumGrid::volleys);

@@ -11,6 +11,7 @@
 #include "simulator/engine/neurons/source_traces.hpp"
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
+#include "simulator/model/members.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -43,9 +44,9 @@ using Group = std::tuple<SynapseType, SourceId, std::uint32_t>;
 
 /// The chance that a projection leads from one of its sources to none of `parts` equal parts of its targets.
 double miss_chance(const Projection& projection, double connections, double parts) {
-  const double reached_parts = std::min<double>(parts, projection.targets.size);
-  const double per_part = connections / projection.sources.size / reached_parts;
-  const double targets = projection.targets.size / reached_parts;
+  const double reached_parts = std::min<double>(parts, target_count(projection));
+  const double per_part = connections / source_count(projection) / reached_parts;
+  const double targets = target_count(projection) / reached_parts;
   double miss = 0;
   if (projection.rule == Rule::one_to_one) {
     miss = 1 - per_part;
@@ -53,10 +54,12 @@ double miss_chance(const Projection& projection, double connections, double part
     miss = std::exp(-per_part);
   } else {
     const bool repeats = projection.allow_multapses && (projection.rule == Rule::fixed_indegree ||
+                                                        projection.rule == Rule::fixed_outdegree ||
                                                         projection.rule == Rule::fixed_total_number);
     miss = repeats ? std::exp(-per_part) : std::pow(std::max(0.0, 1 - per_part / targets), targets);
   }
-  return 1 - (1 - miss) * reached_parts / parts;
+  const double share_of_sources = static_cast<double>(source_count(projection)) / projection.sources.size;
+  return 1 - (1 - miss) * share_of_sources * reached_parts / parts;
 }
 
 /// The entries that all processes get if every neuron fires once.

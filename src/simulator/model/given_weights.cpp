@@ -35,10 +35,15 @@ void GivenWeightCounter::add(std::size_t target_population, double weight) {
     noted.include({size, size, stays ? size : infinity});
 }
 
+bool has_doubles_onto(const Projection& projection, std::size_t population) {
+  const auto found = projection.given.find(population);
+  return found != projection.given.end() &&
+         (found->second[0].has_doubles() || found->second[1].has_doubles());
+}
+
 bool has_doubles(const Projection& projection) {
-  return std::ranges::any_of(projection.given, [](const auto& entry) {
-    return entry.second[0].has_doubles() || entry.second[1].has_doubles();
-  });
+  return std::ranges::any_of(projection.given,
+                             [&](const auto& entry) { return has_doubles_onto(projection, entry.first); });
 }
 
 }  // namespace spikemux::sim

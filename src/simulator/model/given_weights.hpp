@@ -46,5 +46,7 @@ class GivenWeightCounter {
 
 /// Whether any of the projection's weights stays a double.
 bool has_doubles(const Projection& projection);
+/// The same for those onto the population at one position.
+bool has_doubles_onto(const Projection& projection, std::size_t population);
 
 }  // namespace spikemux::sim

@@ -61,7 +61,15 @@ struct Population {
   std::uint32_t last_id() const { return id_of(neurons.first + neurons.size - 1); }
 };
 
-enum class Rule { fixed_indegree, fixed_total_number, pairwise_bernoulli, one_to_one, all_to_all, from_file };
+enum class Rule {
+  fixed_indegree,
+  fixed_total_number,
+  pairwise_bernoulli,
+  one_to_one,
+  all_to_all,
+  from_file,
+  fixed_outdegree
+};
 
 struct Hub {
   SourceId target = 0;
@@ -129,16 +137,20 @@ struct Rescaling {
   Gain by;
 };
 
+struct ProjectionEnds;
+
 struct Projection {
   Rule rule = Rule::all_to_all;
-  NeuronRange sources;  ///< For from_file, the smallest ranges that cover the rows.
+  NeuronRange sources;  ///< For from_file and with gaps, the smallest ranges that cover them.
   NeuronRange targets;
+  std::shared_ptr<const ProjectionEnds> gaps;  ///< Null if a rule's neurons fill both: see members.hpp.
   SynapseType type = 0;
   Receptor receptor = 0;
   Stream stream = 0;
   std::optional<Draws> draws;  ///< In place of the stream.
-  std::uint64_t count = 0;     ///< `indegree` or `N`.
-  double probability = 0;
+  std::uint64_t count = 0;     ///< `indegree`, `outdegree` or `N`.
+  double probability = 0;      ///< If it varies, the largest.
+  std::shared_ptr<const Expression> varying_probability;
   bool allow_autapses = true;
   bool allow_multapses = true;
   Distribution weight =
@@ -148,7 +160,7 @@ struct Projection {
   std::optional<Rescaling> rescaling;
   Distribution delay_ms = Distribution::constant(1);
   EdgeFile file;
-  /// By the target population's position; excitatory, then inhibitory. Empty if the weights are drawn.
+  /// By the target population's position; excitatory, then inhibitory. Of drawn weights, only doubles.
   std::map<std::size_t, std::array<GivenWeights, 2>> given;
   std::set<std::size_t>
       given_onto;  ///< The same positions, and those of the populations that get only zeros.

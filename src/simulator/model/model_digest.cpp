@@ -1,5 +1,7 @@
 #include "simulator/model/given_weights.hpp"
+#include "simulator/model/members.hpp"
 #include "simulator/model/sections.hpp"
+#include "simulator/numerics/expression.hpp"
 #include "simulator/stimuli/poisson_generator.hpp"
 #include "simulator/stimuli/spike_generator.hpp"
 
@@ -48,7 +50,12 @@ class Digester {
   }
 
   void add(const NeuronRange& range) { (*this)(range.first, range.size); }
+  void add(const Members& members) {
+    add(members.runs().size());
+    for (const Members::Run& run : members.runs()) (*this)(run.first, run.size, run.step);
+  }
   void add(const Distribution& d) {
+    if (d.expression) return (*this)(d.kind, d.expression->whole().digest, d.scale, d.draws);
     (*this)(d.kind, d.mean, d.std, d.min, d.max, d.scale);
     if (d.clips) add(std::string_view("clip"));
     add(d.draws);
@@ -89,6 +96,8 @@ class Digester {
     if (p.rescaling) (*this)(std::string_view("rescale"), p.rescaling->step, p.rescaling->by);
     add(p.draws);
     add_receptor(p.receptor);
+    if (p.gaps) (*this)(std::string_view("gaps"), p.gaps->sources, p.gaps->targets);
+    if (p.varying_probability) (*this)(std::string_view("p"), p.varying_probability->whole().digest);
   }
   void add(const Stimulus& s) {
     constexpr StimulusParameter rate = PoissonGenerator::rate;

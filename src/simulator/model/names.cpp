@@ -22,7 +22,7 @@ constexpr std::string_view unsupported_names =
     " ac_generator sinusoidal_poisson_generator"
     " poisson_generator_ps pulsepacket_generator mip_generator"
     " voltmeter spike_recorder weight_recorder"
-    " fixed_outdegree symmetric_pairwise_bernoulli pairwise_poisson exponential"
+    " symmetric_pairwise_bernoulli pairwise_poisson exponential"
     " make_symmetric mask positions delta rho frozen"
     " std_mod frequency phase origin precise_times allow_offgrid_times spike_weights spike_multiplicities ";
 constexpr std::string_view unsupported_families[] = {"iaf_cond_", "iaf_psc_exp_", "iaf_psc_alpha_", "aeif_",

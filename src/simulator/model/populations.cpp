@@ -40,7 +40,7 @@ Distribution read_drawn(const Field& field, Form form, std::uint32_t neurons) {
 
 NeuronValue read_value(const Field& field, const NeuronParameter& parameter, std::uint32_t neurons,
                        double step_ms) {
-  if (field.node().is_table() && parameter.form != Form::flag)
+  if ((field.node().is_table() || field.node().is_string()) && parameter.form != Form::flag)
     return read_drawn(field, parameter.form, neurons);
   if (!field.node().is_array()) return Distribution::constant(read_number(field, parameter, step_ms));
   std::vector<double> values;

@@ -7,6 +7,7 @@
 #include "simulator/model/gain.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/neuron_set.hpp"
+#include "simulator/model/pair_inputs.hpp"
 #include "simulator/model/receptors.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/values.hpp"
@@ -16,16 +17,15 @@ namespace spikemux::sim {
 namespace {
 
 constexpr Named<Rule> rules[] = {{"fixed_indegree", Rule::fixed_indegree},
+                                 {"fixed_outdegree", Rule::fixed_outdegree},
                                  {"fixed_total_number", Rule::fixed_total_number},
                                  {"pairwise_bernoulli", Rule::pairwise_bernoulli},
                                  {"one_to_one", Rule::one_to_one},
                                  {"all_to_all", Rule::all_to_all},
                                  {"from_file", Rule::from_file}};
-constexpr Named<Rule> rule_keys[] = {{"indegree", Rule::fixed_indegree},
-                                     {"N", Rule::fixed_total_number},
-                                     {"p", Rule::pairwise_bernoulli},
-                                     {"file", Rule::from_file},
-                                     {"part", Rule::from_file}};
+constexpr Named<Rule> rule_keys[] = {{"indegree", Rule::fixed_indegree}, {"outdegree", Rule::fixed_outdegree},
+                                     {"N", Rule::fixed_total_number},    {"p", Rule::pairwise_bernoulli},
+                                     {"file", Rule::from_file},          {"part", Rule::from_file}};
 constexpr std::string_view keys_of_drawn_rules[] = {"source", "target", "weight", "delay", "draws"};
 
 constexpr std::uint64_t max_indegree = (std::uint64_t{1} << 31) - 1;
@@ -61,54 +61,28 @@ bool read_permission(const Table& table, std::string_view key, Rule rule) {
   return false;
 }
 
-/// A population's name, or a table with the `first` and the `last` id of any consecutive neurons.
-NeuronRange read_neurons(const Field& field, const ModelDraft& draft) {
-  if (!field.node().is_table()) return draft.neurons_of(field);
-  const Table ids = field.table();
-  ids.allow_only({"first", "last"});
-  const Model& model = draft.model;
-  const auto neuron_at = [&](std::string_view key, std::uint64_t least) {
-    const std::uint64_t id = ids.get(key).whole_number(least, model.populations.back().last_id());
-    if (const std::optional<SourceId> neuron = neuron_with_id(model, id)) return *neuron;
-    ids.get(key).refuse(fmt::format("{} is {}, but {}", key, id, describe_ids_near(id, model)));
-  };
-  const SourceId first = neuron_at("first", 1);
-  return {first, neuron_at("last", id_of(model, first)) - first + 1};
+void read_ends(const Table& table, const ModelDraft& draft, Projection& projection) {
+  Members sources = read_members(table.get("source"), draft);
+  Members targets = read_members(table.get("target"), draft);
+  projection.sources = sources.range();
+  projection.targets = targets.range();
+  if (sources.size() == projection.sources.size && targets.size() == projection.targets.size) return;
+  projection.gaps = std::make_shared<const ProjectionEnds>(std::move(sources), std::move(targets),
+                                                           projection.allow_autapses);
 }
 
-/// With one neuron model, a weight has one precision for all targets.
-void require_one_model(const Field& field, const Model& model, NeuronRange targets) {
-  const std::size_t first = find_population(model.populations, targets.first);
-  const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
-  for (std::size_t position = first; position <= last; ++position) {
-    if (model.populations[position].model != model.populations[first].model) {
-      field.refuse(fmt::format("the targets must have one neuron model, but have {} and {}",
-                               model.populations[first].model->name,
-                               model.populations[position].model->name));
-    }
-  }
-}
-
-/// An edge file's rows may leave out some of the populations in their range.
 void check_receptors(const Table& table, const Model& model, const Projection& projection) {
-  const NeuronRange targets = projection.targets;
-  if (targets.size == 0) return;
-  const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
-  for (std::size_t position = find_population(model.populations, targets.first); position <= last;
-       ++position) {
-    if (projection.rule != Rule::from_file || projection.given_onto.contains(position))
-      check_receptor(table, projection.receptor, model.populations[position]);
-  }
+  for (const std::size_t position : target_populations(model, projection))
+    check_receptor(table, projection.receptor, model.populations[position]);
 }
 
-/// `indegree` or `N`, which is spread over so many `targets`.
-std::uint64_t read_count(const Field& field, const Projection& projection, std::uint64_t targets,
-                         std::uint64_t limit) {
+/// A number of connections that are chosen among those of so many `neurons` with so many `partners` each.
+std::uint64_t read_count(const Field& field, const Projection& projection, std::uint64_t neurons,
+                         std::uint64_t partners, std::uint64_t limit) {
   const std::uint64_t count = field.whole_number(0, limit);
-  const std::uint64_t autapses =
-      projection.allow_autapses ? 0 : overlap(projection.sources, projection.targets);
+  const std::uint64_t autapses = banned_autapses(projection, projection.targets);
   const bool loses_itself = autapses > 0;
-  const std::uint64_t distinct = projection.sources.size * targets - std::min(autapses, targets);
+  const std::uint64_t distinct = partners * neurons - std::min(autapses, neurons);
   if (count > 0 && distinct == 0) field.must_be("0 for a single neuron without autapses");
   if (count > distinct && !projection.allow_multapses) {
     field.must_be(
@@ -117,37 +91,53 @@ std::uint64_t read_count(const Field& field, const Projection& projection, std::
   return count;
 }
 
+/// As in NEST, an expression's values outside 0 ... 1 count as the nearer of the two.
+void read_probability(const Field& field, Projection& projection) {
+  const auto expression =
+      field.node().is_string() ? read_expression(field, pair_inputs(projection)) : nullptr;
+  projection.probability = expression ? expression->whole().values.range().high : field.number();
+  if (expression && !expression->whole().values.is_one_number()) {
+    projection.probability = std::clamp(projection.probability, 0.0, 1.0);
+    projection.varying_probability = expression;
+  }
+  if (projection.probability < 0 || projection.probability > 1) field.must_be("from 0 to 1");
+}
+
 void read_rule_parameters(const Table& table, Projection& projection) {
+  const std::uint64_t sources = source_count(projection);
+  const std::uint64_t targets = target_count(projection);
   if (projection.rule == Rule::fixed_indegree) {
-    projection.count = read_count(table.get("indegree"), projection, 1, max_indegree);
+    projection.count = read_count(table.get("indegree"), projection, 1, sources, max_indegree);
+  } else if (projection.rule == Rule::fixed_outdegree) {
+    const std::uint64_t most = std::min(max_indegree * targets, max_total_number) / sources;
+    projection.count =
+        read_count(table.get("outdegree"), projection, 1, targets, std::min(most, max_indegree));
   } else if (projection.rule == Rule::fixed_total_number) {
-    projection.count = read_count(table.get("N"), projection, projection.targets.size, max_total_number);
+    projection.count = read_count(table.get("N"), projection, targets, sources, max_total_number);
   } else if (projection.rule == Rule::pairwise_bernoulli) {
-    projection.probability = table.get("p").number();
-    if (projection.probability < 0 || projection.probability > 1) table.get("p").must_be("from 0 to 1");
-  } else if (projection.rule == Rule::one_to_one && projection.sources.size != projection.targets.size) {
+    read_probability(table.get("p"), projection);
+  } else if (projection.rule == Rule::one_to_one && sources != targets) {
     table.get("rule").refuse(
         fmt::format("one_to_one needs populations of equal size, but the source has {} and the target {}",
-                    projection.sources.size, projection.targets.size));
+                    sources, targets));
   }
 }
 
 void read_drawn(const Table& table, const ModelDraft& draft, Projection& projection) {
   const double step_ms = draft.model.step_ms;
-  projection.sources = read_neurons(table.get("source"), draft);
-  projection.targets = read_neurons(table.get("target"), draft);
+  read_ends(table, draft, projection);
   projection.draws = read_draws(table);
   read_rule_parameters(table, projection);
-  require_one_model(table.get("target"), draft.model, projection.targets);
   check_receptors(table, draft.model, projection);
-  if (const auto weight = table.find("weight")) projection.weight_before_gain = read_weight(*weight);
+  const std::vector<ExpressionInput> inputs = pair_inputs(projection);
+  if (const auto weight = table.find("weight")) projection.weight_before_gain = read_weight(*weight, inputs);
   apply_gain(draft.model, projection);
   for (const double weight : {range_of(projection.weight).low, range_of(projection.weight).high}) {
     if (!is_valid_weight(weight)) table.get("gain").refuse("with this gain, " + describe_bad_weight(weight));
   }
   const auto delay = table.find("delay");
   projection.delay_ms =
-      delay ? read_delay(*delay, step_ms) : Distribution::constant(default_delay_ms(step_ms));
+      delay ? read_delay(*delay, step_ms, inputs) : Distribution::constant(default_delay_ms(step_ms));
 }
 
 std::filesystem::path find_edge_file(const Field& file, const std::filesystem::path& folder) {

@@ -161,8 +161,8 @@ Distribution read_for_targets(const Field& field, const std::optional<Field>& ne
 void read_synapses(const Table& table, Stimulus& stimulus, double step_ms) {
   const auto neurons = table.find("neurons");
   if (const auto weight = table.find("weight"))
-    stimulus.weight =
-        read_for_targets(*weight, neurons, stimulus.targets, stimulus.listed_weights, read_weight);
+    stimulus.weight = read_for_targets(*weight, neurons, stimulus.targets, stimulus.listed_weights,
+                                       [](const Field& field) { return read_weight(field); });
   stimulus.delay_ms = Distribution::constant(step_ms);
   if (const auto delay = table.find("delay")) {
     stimulus.delay_ms = read_for_targets(*delay, neurons, stimulus.targets, stimulus.listed_delays_ms,

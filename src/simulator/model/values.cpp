@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numbers>
 
+#include "simulator/model/expression_parser.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/numerics/distribution.hpp"
 
@@ -17,9 +18,6 @@ constexpr Named<Kind> kinds[] = {
     {"normal", Kind::normal}, {"lognormal", Kind::lognormal}, {"uniform", Kind::uniform}};
 
 constexpr Named<bool> clipping[] = {{"redraw", false}, {"clip", true}};
-
-/// Bounds that keep less would cost more than 10,000 draws a value.
-constexpr double least_kept_share = 1e-4;
 
 /// The share below `value`, before bounds and scale.
 double unbounded_share_below(const Distribution& d, double value) {
@@ -60,6 +58,22 @@ Distribution read_distribution_table(const Table& table) {
   if (const auto scale = table.find("scale")) d.scale = scale->number();
   d.draws = read_draws(table);
   return d;
+}
+
+/// Text, or a table that has it beside `draws`.
+Distribution read_formula(const Field& field, Inputs inputs) {
+  const bool is_table = field.node().is_table();
+  if (is_table) field.table().allow_only({"expression", "draws"}, "key of an expression");
+  const auto expression =
+      read_expression(is_table ? Field(field.table().get("expression").node(), field.key()) : field, inputs);
+  const std::optional<Draws> draws = is_table ? read_draws(field.table()) : std::nullopt;
+  const ValueRange range = expression->whole().values.range();
+  if (range.low == range.high) return Distribution::constant(range.low);
+  return {.kind = Kind::expression,
+          .min = range.low,
+          .max = range.high,
+          .draws = draws,
+          .expression = expression};
 }
 
 double read_factor(const Field& field) {
@@ -109,18 +123,30 @@ Gain read_ratio(const Table& table) {
 
 }  // namespace
 
+std::shared_ptr<const Expression> read_expression(const Field& field, Inputs inputs) {
+  const std::string& text = field.text();
+  try {
+    return parse_expression(text, inputs);
+  } catch (const InputError& error) {
+    field.refuse(fmt::format("in the expression of {}, {}", field.key(), error.what()));
+  }
+}
+
 double share_below(const Distribution& d, double value) {
   const ValueRange range = range_of(d);
   if (value <= range.low) return 0;
   if (value > range.high) return 1;
+  if (d.expression) return 0;
   const double redrawn_below = d.clips ? 0 : unbounded_share_below(d, d.min);
   const double share = (unbounded_share_below(d, value / d.scale) - redrawn_below) / kept_share(d);
   return d.scale > 0 ? share : 1 - share;
 }
 
-Distribution read_distribution(const Field& field) {
+Distribution read_distribution(const Field& field, Inputs inputs) {
   if (field.node().is_number()) return Distribution::constant(field.number());
-  if (!field.node().is_table()) field.must_be("a number or a distribution");
+  if (field.node().is_string()) return read_formula(field, inputs);
+  if (!field.node().is_table()) field.must_be("a number, a distribution or an expression");
+  if (field.table().find("expression")) return read_formula(field, inputs);
   const Distribution d = read_distribution_table(field.table());
   const ValueRange range = range_of(d);
   if (!std::isfinite(range.low) || !std::isfinite(range.high)) {
@@ -135,8 +161,8 @@ Distribution read_distribution(const Field& field) {
   return d;
 }
 
-Distribution read_weight(const Field& field) {
-  const Distribution d = read_distribution(field);
+Distribution read_weight(const Field& field, Inputs inputs) {
+  const Distribution d = read_distribution(field, inputs);
   const ValueRange range = range_of(d);
   const double largest =
       std::max(range.low, range.high, [](double a, double b) { return std::abs(a) < std::abs(b); });
@@ -145,14 +171,19 @@ Distribution read_weight(const Field& field) {
                (d.kind == Kind::constant ? "" : "; that is the largest that this distribution can give"));
 }
 
-Distribution read_delay(const Field& field, double step_ms) {
-  const Distribution d = read_distribution(field);
+Distribution read_delay(const Field& field, double step_ms, Inputs inputs) {
+  const Distribution d = read_distribution(field, inputs);
   const auto require_valid = [&](double delay_ms, std::string_view advice) {
     if (is_valid_delay(delay_in_steps(delay_ms, step_ms))) return;
     field.refuse(describe_bad_delay(delay_ms, step_ms).append(advice));
   };
   if (d.kind == Kind::constant) {
     require_valid(d.mean, "");
+    return d;
+  }
+  if (d.expression) {
+    for (const double end : {d.min, d.max})
+      require_valid(end, "; the expression may give it, so bound it with redraw, min or max");
     return d;
   }
   if (d.scale <= 0) field.table().get("scale").must_be("above 0 for a delay");

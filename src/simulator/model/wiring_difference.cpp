@@ -71,7 +71,10 @@ void compare(const Projection& before, const Projection& now, Differences& diffe
   differences.require_same("target", are_same(before.targets, now.targets));
   differences.require_same("synapse_type", before.type == now.type);
   differences.compare("receptor_type", before.receptor, now.receptor);
-  differences.compare(now.rule == Rule::fixed_indegree ? "indegree" : "N", before.count, now.count);
+  differences.compare(now.rule == Rule::fixed_indegree    ? "indegree"
+                      : now.rule == Rule::fixed_outdegree ? "outdegree"
+                                                          : "N",
+                      before.count, now.count);
   differences.compare("p", before.probability, now.probability);
   differences.compare("allow_autapses", before.allow_autapses, now.allow_autapses);
   differences.compare("allow_multapses", before.allow_multapses, now.allow_multapses);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulator/numerics/expression.hpp"
 #include "spikemux/errors.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -161,8 +162,6 @@ HWY_EXPORT(fill_words);
 HWY_EXPORT(fill_normal);
 HWY_EXPORT(try_words);
 
-constexpr std::uint32_t max_tries = 1 << 20;
-
 /// Tries again, all together, at the positions that missed.
 void redraw(const Distribution& distribution, const RandomKey& key, const Sites& sites, std::size_t misses,
             Column<std::uint64_t>& positions, Column<double>& values) {
@@ -202,9 +201,15 @@ void random_words(const RandomKey& key, const Sites& sites, std::array<Column<st
 }
 
 void draw(const Distribution& distribution, const RandomKey& key, const Sites& sites,
-          const Column<std::uint32_t>& words, Column<double>& values) {
-  if (!distribution.draws) return draw_from(distribution, key, sites, words, values);
+          const Column<std::uint32_t>& words, Column<double>& values,
+          std::span<const Column<double>> inputs) {
   const RandomKey own = RandomKey{key.seed, Purpose::own_value}.with_draws(distribution.draws);
+  if (distribution.expression) {
+    distribution.expression->evaluate(distribution.draws ? own : key, sites, inputs, values);
+    if (distribution.scale != 1) operate(Operation::multiply, sites.size, values, distribution.scale);
+    return;
+  }
+  if (!distribution.draws) return draw_from(distribution, key, sites, words, values);
   std::array<Column<std::uint32_t>, 4> own_words;
   random_words(own, sites, own_words);
   draw_from(distribution, own, sites, own_words[0], values);

@@ -10,6 +10,11 @@
 
 namespace spikemux::sim {
 
+inline constexpr double largest_deviate = 6.34;
+/// Bounds that keep less would cost more than 10,000 draws a value.
+inline constexpr double least_kept_share = 1e-4;
+inline constexpr std::uint32_t max_tries = 1 << 20;
+
 /// Each of these throws InputError if min and max leave so little that a million tries all miss. Of
 /// `key`, a distribution with its own Draws takes only the seed, which must be the run's.
 double draw(const Distribution& distribution, const RandomKey& key, SourceId neuron);
@@ -17,9 +22,10 @@ double draw(const Distribution& distribution, const RandomKey& key, SourceId neu
 void draw(const Distribution& distribution, const RandomKey& key, std::span<const SourceId> neurons,
           std::span<double> values);
 /// For a caller that has random words to spare: they serve for the first try, and `key` only for further
-/// ones.
+/// ones. An expression takes no words, but its `inputs`.
 void draw(const Distribution& distribution, const RandomKey& key, const Sites& sites,
-          const Column<std::uint32_t>& words, Column<double>& values);
+          const Column<std::uint32_t>& words, Column<double>& values,
+          std::span<const Column<double>> inputs = {});
 
 /// A standard normal deviate from the first word of each site's block.
 void draw_normal(const RandomKey& key, const Sites& sites, Column<double>& values);
@@ -27,15 +33,13 @@ void draw_normal(const RandomKey& key, const Sites& sites, Column<double>& value
 /// The four words of each site's block.
 void random_words(const RandomKey& key, const Sites& sites, std::array<Column<std::uint32_t>, 4>& words);
 
-struct ValueRange {
-  double low = 0;
-  double high = 0;
-};
-
 /// No draw lies outside it.
 ValueRange range_of(const Distribution& distribution);
 
 /// A magnitude that 99.9% of the draws reach, but for those that are clipped to 0. 0 only if all draws are.
 double small_magnitude_of(const Distribution& distribution);
+/// One that 99.9% of the draws keep below, or infinity. An unbounded tail need not be provided for 2^16
+/// times.
+double large_magnitude_of(const Distribution& distribution);
 
 }  // namespace spikemux::sim

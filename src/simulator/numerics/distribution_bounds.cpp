@@ -3,17 +3,18 @@
 #include <cmath>
 
 #include "simulator/numerics/distribution.hpp"
+#include "simulator/numerics/expression.hpp"
 #include "simulator/numerics/math.hpp"
 
 namespace spikemux::sim {
 namespace {
 
 using Kind = Distribution::Kind;
-constexpr double largest_deviate = 6.34;
 
 ValueRange unscaled_range(const Distribution& distribution) {
   if (distribution.kind == Kind::constant) return {distribution.mean, distribution.mean};
-  if (distribution.kind == Kind::uniform) return {distribution.min, distribution.max};
+  if (distribution.kind == Kind::uniform || distribution.expression)
+    return {distribution.min, distribution.max};
   const auto value_at = [&](double z) {
     const double normal = distribution.mean + z * distribution.std;
     const double value = distribution.kind == Kind::lognormal ? math::exp(normal) : normal;
@@ -38,6 +39,17 @@ double mass_below(const Distribution& distribution, double value) {
   return normal_cdf((normal - distribution.mean) / distribution.std);
 }
 
+/// The sample may have missed a rare part, so each part also counts, down to a thousandth of its largest
+/// value.
+double small_magnitude_of(const Expression& expression) {
+  double small = expression.sample().smallest;
+  for (const PossibleValues::Part part : expression.whole().values.parts) {
+    const double largest = std::max(-part.low, part.high);
+    if (largest > 0) small = std::min(small, std::max({part.low, -part.high, largest * 0x1p-10}));
+  }
+  return small;
+}
+
 }  // namespace
 
 ValueRange range_of(const Distribution& distribution) {
@@ -47,7 +59,25 @@ ValueRange range_of(const Distribution& distribution) {
   return {std::min(first, second), std::max(first, second)};
 }
 
+double large_magnitude_of(const Distribution& distribution) {
+  constexpr double z = 3.1;
+  const double scale = std::abs(distribution.scale);
+  if (distribution.kind == Kind::normal) {
+    const double centre = std::clamp(distribution.mean, distribution.min, distribution.max);
+    return (std::abs(centre) + z * distribution.std) * scale;
+  }
+  if (distribution.kind == Kind::lognormal)
+    return std::max(math::exp(distribution.mean), distribution.min) * math::exp(z * distribution.std) * scale;
+  // What depends on the pair may be rare among all connections, and yet common onto one target.
+  const Expression* expression = distribution.expression.get();
+  const bool is_sampled =
+      expression != nullptr && !expression->has_inputs() && expression->sample().largest > 0;
+  return is_sampled ? expression->sample().largest * scale : infinity;
+}
+
 double small_magnitude_of(const Distribution& distribution) {
+  if (distribution.expression)
+    return small_magnitude_of(*distribution.expression) * std::abs(distribution.scale);
   const ValueRange range = unscaled_range(distribution);
   if (range.low == range.high) return std::abs(range.low * distribution.scale);
   const auto mass_within = [&](double magnitude) {

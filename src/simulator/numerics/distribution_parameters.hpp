@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <optional>
 
 namespace spikemux::sim {
@@ -17,9 +18,16 @@ struct Draws {
   std::uint32_t first_step = 0;    ///< ... and a stimulus's steps from this one.
 };
 
+struct ValueRange {
+  double low = 0;
+  double high = 0;
+};
+
+class Expression;
+
 /// A draw outside min ... max is drawn again or clipped, and then multiplied by `scale`.
 struct Distribution {
-  enum class Kind { constant, uniform, normal, lognormal };
+  enum class Kind { constant, uniform, normal, lognormal, expression };
   Kind kind = Kind::constant;
   double mean = 0;  ///< A constant's value; for lognormal, of the logarithm.
   double std = 0;
@@ -28,6 +36,8 @@ struct Distribution {
   double scale = 1;
   bool clips = false;               ///< A draw outside becomes the nearer bound.
   std::optional<Draws> draws = {};  ///< In place of its section's.
+  /// For that kind. Then min and max are the bounds that follow from it.
+  std::shared_ptr<const Expression> expression = {};
 
   static Distribution constant(double value) { return {.mean = value}; }
 };

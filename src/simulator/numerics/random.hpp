@@ -20,8 +20,10 @@ enum class Purpose : std::uint32_t {
   connection_weight,
   connection_delay,
   connection_count,
-  stimulus_noise,  ///< The stimulus's stream.
-  own_value,       ///< The stream of a distribution's own Draws, whatever the value is for.
+  stimulus_noise,          ///< The stimulus's stream.
+  own_value,               ///< The stream of a distribution's own Draws, whatever the value is for.
+  connection_probability,  ///< The projection's stream, as for the next.
+  connection_trial,
 };
 
 /// Seven rounds are the fewest with which Philox4x32 passes BigCrush (Salmon et al., SC 2011).

@@ -30,6 +30,9 @@ class BatchWriter {
     return room;
   }
 
+  /// Drops the last `count` connections of the last append().
+  void take_back(std::size_t count) { size_ -= count; }
+
   /// For the weights that stay doubles among the `count` connections of the last append(). Starts as 0.
   double* doubles_of_last(std::size_t count) {
     if (doubles_.empty()) doubles_.resize(column_capacity);

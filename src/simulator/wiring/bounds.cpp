@@ -1,22 +1,42 @@
 #include "simulator/model/time_grid.hpp"
 #include "simulator/numerics/distribution.hpp"
+#include "simulator/numerics/expression.hpp"
 #include "simulator/wiring/pools.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
 namespace {
 
+/// 0 only if no pair can be connected, also where the sample has missed the few that can.
+double mean_probability(const Projection& projection) {
+  if (!projection.varying_probability) return projection.probability;
+  const double mean = projection.varying_probability->sample().mean_probability;
+  return std::max(mean, projection.probability / Expression::Sample::size);
+}
+
+/// For one_to_one. Without gaps, either all pairs are autapses or none is.
+double allowed_pairs(const Projection& projection) {
+  const std::uint32_t pairs = target_count(projection);
+  if (banned_autapses(projection, projection.targets) == 0) return pairs;
+  if (!projection.gaps) return is_banned_pair(projection, 0) ? 0 : pairs;
+  std::uint32_t allowed = 0;
+  for (std::uint32_t nth = 0; nth < pairs; ++nth) allowed += is_banned_pair(projection, nth) ? 0 : 1;
+  return allowed;
+}
+
 double expected_connections(const Projection& projection) {
-  const auto pairs = static_cast<double>(pairs_onto(projection, projection.targets));
+  const auto pairs = static_cast<double>(pairs_onto(projection, 0, target_count(projection)));
   switch (projection.rule) {
     case Rule::fixed_indegree:
-      return static_cast<double>(projection.count) * projection.targets.size;
+      return static_cast<double>(projection.count) * target_count(projection);
+    case Rule::fixed_outdegree:
+      return static_cast<double>(projection.count) * source_count(projection);
     case Rule::fixed_total_number:
       return static_cast<double>(projection.count);
     case Rule::pairwise_bernoulli:
-      return pairs * projection.probability;
+      return pairs * mean_probability(projection);
     case Rule::one_to_one:
-      return has_only_banned_autapses(projection) ? 0 : projection.targets.size;
+      return allowed_pairs(projection);
     case Rule::all_to_all:
       return pairs;
     case Rule::from_file:

@@ -5,8 +5,10 @@
 #include <cmath>
 
 #include "simulator/model/given_weights.hpp"
+#include "simulator/model/pair_inputs.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/math.hpp"
+#include "simulator/wiring/outdegree.hpp"
 #include "simulator/wiring/pools.hpp"
 #include "simulator/wiring/total_number.hpp"
 #include "spikemux/errors.hpp"
@@ -26,59 +28,91 @@ std::uint32_t gaps_to_draw(std::uint32_t sources, double probability) {
 
 }  // namespace
 
-void RuleDrawer::draw(std::uint32_t projection_index, const TargetSlice& slice) {
+void RuleDrawer::draw(std::uint32_t projection_index, const ProjectionEnds* ends, const TargetSlice& slice) {
   projection_ = &model_.projections[projection_index];
+  choose_targets(slice);
   const Rule rule = projection_->rule;
   if (rule == Rule::one_to_one) {
-    draw_one_to_one(slice);
+    draw_one_to_one();
   } else if (rule == Rule::fixed_indegree || rule == Rule::fixed_total_number) {
-    draw_sampled(slice);
+    draw_sampled();
+  } else if (rule == Rule::fixed_outdegree) {
+    draw_outdegree(*ends);
   } else if (rule == Rule::all_to_all || projection_->probability >= 1) {
-    draw_all_to_all(slice);
+    draw_all_to_all();
   } else if (projection_->probability > 0) {
-    draw_bernoulli(slice);
+    draw_bernoulli();
   }
   write_queue();
 }
 
-void RuleDrawer::draw_one_to_one(const TargetSlice& slice) {
-  if (has_only_banned_autapses(*projection_)) return;
-  ranks_from_ = Ranks::counted;
-  std::uint32_t position = slice.first_position;
-  for (const SourceId target : slice.neurons)
-    add({position++, target, 0, 1, target - projection_->targets.first});
+void RuleDrawer::choose_targets(const TargetSlice& slice) {
+  targets_ = slice.neurons;
+  first_position_ = slice.first_position;
+  if (!projection_->gaps) return;
+  members_.clear();
+  offsets_.clear();
+  for (std::uint32_t i = 0; i < slice.neurons.size(); ++i) {
+    if (!projection_->gaps->targets.contains(slice.neurons[i])) continue;
+    members_.push_back(slice.neurons[i]);
+    offsets_.push_back(i);
+  }
+  targets_ = members_;
 }
 
-void RuleDrawer::draw_all_to_all(const TargetSlice& slice) {
+void RuleDrawer::draw_one_to_one() {
   ranks_from_ = Ranks::counted;
-  std::uint32_t position = slice.first_position;
-  for (const SourceId target : slice.neurons)
-    add({position++, target, 0, pool_size(*projection_, target), 0});
+  for (std::uint32_t i = 0; i < targets_.size(); ++i) {
+    const std::uint32_t nth = target_index(*projection_, targets_[i]);
+    if (!is_banned_pair(*projection_, nth)) add({position_of(i), targets_[i], 0, 1, nth});
+  }
 }
 
-void RuleDrawer::draw_sampled(const TargetSlice& slice) {
+void RuleDrawer::draw_all_to_all() {
+  ranks_from_ = Ranks::counted;
+  for (std::uint32_t i = 0; i < targets_.size(); ++i)
+    add({position_of(i), targets_[i], 0, pool_size(*projection_, targets_[i]), 0});
+}
+
+void RuleDrawer::draw_outdegree(const ProjectionEnds& ends) {
+  ranks_from_ = Ranks::found;
+  OutdegreeSources finder(*projection_, ends, key(Purpose::connection_count),
+                          key(Purpose::connection_source));
+  for (std::uint32_t i = 0; i < targets_.size(); ++i) {
+    const std::span<const SourceId> sources = finder.of(targets_[i]);
+    for (std::size_t done = 0; done < sources.size();) {
+      const auto part = static_cast<std::uint32_t>(
+          std::min<std::size_t>(sources.size() - done, queue_capacity - queued_connections_));
+      std::copy_n(&sources[done], part, &listed_ranks_[queued_connections_]);
+      add({position_of(i), targets_[i], static_cast<std::uint32_t>(done), part, 0});
+      done += part;
+    }
+  }
+}
+
+void RuleDrawer::draw_sampled() {
   const bool repeats = projection_->allow_multapses;
   ranks_from_ = repeats ? Ranks::random : Ranks::distinct;
-  indegrees_.assign(slice.neurons.size(), projection_->count);
+  indegrees_.assign(targets_.size(), projection_->count);
   if (projection_->rule == Rule::fixed_total_number) {
-    draw_indegrees(*projection_, key(Purpose::connection_count), slice.neurons, indegrees_);
+    draw_indegrees(*projection_, key(Purpose::connection_count), targets_, indegrees_);
   }
-  for (std::uint32_t i = 0; i < slice.neurons.size(); ++i) {
-    const SourceId target = slice.neurons[i];
+  for (std::uint32_t i = 0; i < targets_.size(); ++i) {
+    const SourceId target = targets_[i];
     const std::uint32_t pool = pool_size(*projection_, target);
     if (indegrees_[i] > (repeats && pool > 0 ? std::numeric_limits<std::uint32_t>::max() : pool)) {
       throw InputError(fmt::format("{}: neuron {} cannot have {} connections from {} sources",
                                    projection_->origin, id_of(model_, target), indegrees_[i], pool));
     }
     const auto count = static_cast<std::uint32_t>(indegrees_[i]);
-    add({slice.first_position + i, target, 0, count, repeats ? pool : pool - count + 1});
+    add({position_of(i), target, 0, count, repeats ? pool : pool - count + 1});
   }
 }
 
-void RuleDrawer::draw_bernoulli(const TargetSlice& slice) {
+void RuleDrawer::draw_bernoulli() {
   ranks_from_ = Ranks::skipped;
-  std::uint32_t position = slice.first_position;
-  for (const SourceId target : slice.neurons) unfinished_.push_back({position++, target, 0, 0, 0});
+  for (std::uint32_t i = 0; i < targets_.size(); ++i)
+    unfinished_.push_back({position_of(i), targets_[i], 0, 0, 0});
   while (!unfinished_.empty()) {
     open_.swap(unfinished_);
     unfinished_.clear();
@@ -111,11 +145,10 @@ void RuleDrawer::write_queue() {
     if (ranks_from_ == Ranks::random || ranks_from_ == Ranks::distinct)
       pick_ranks(sites_.size, words(), ranks_);
     if (ranks_from_ == Ranks::distinct) make_ranks_distinct();
-    const bool skip_self = !projection_->allow_autapses && projection_->rule != Rule::one_to_one;
-    ranks_to_sources(sites_, ranks_from_ == Ranks::skipped ? skipped_ranks_ : ranks_,
-                     projection_->sources.first, skip_self, room.sources);
-    if (room.weights != nullptr) write_weights(room.weights);
-    if (room.delays != nullptr) write_delays(room.delays);
+    write_sources(room.sources);
+    if (projection_->varying_probability) thin_out(room);
+    if (room.weights != nullptr) write_weights(room);
+    if (room.delays != nullptr) write_delays(room);
   }
   queued_runs_ = 0;
   queued_connections_ = 0;
@@ -134,7 +167,7 @@ void RuleDrawer::skip_through_queue() {
     std::int64_t rank = std::int64_t{run.base} - 1;
     for (std::uint32_t i = 0; i < drawn; ++i) {
       rank += static_cast<std::int64_t>(gaps[i]) + 1;
-      skipped_ranks_[hits] = static_cast<std::uint32_t>(rank);
+      listed_ranks_[hits] = static_cast<std::uint32_t>(rank);
       hits += rank < pool ? 1 : 0;
     }
     gaps += drawn;
@@ -144,7 +177,7 @@ void RuleDrawer::skip_through_queue() {
           {run.position, run.neuron, run.first_counter + drawn, 0, static_cast<std::uint32_t>(rank + 1)});
     }
   }
-  std::fill_n(&skipped_ranks_[hits], max_lanes, 0);
+  std::fill_n(&listed_ranks_[hits], max_lanes, 0);
   queued_connections_ = hits;
 }
 
@@ -163,26 +196,86 @@ void RuleDrawer::make_ranks_distinct() {
   }
 }
 
-void RuleDrawer::write_weights(float* weights) {
-  draw_values(projection_->weight, Purpose::connection_weight, weight_word);
-  to_weights(sites_.size, values_, weights);
-  if (has_doubles(*projection_))
-    std::fill_n(out_.doubles_of_last(sites_.size), sites_.size, listed_double(projection_->weight.mean));
+void RuleDrawer::write_sources(SourceId* sources) {
+  const bool skip_self = !projection_->allow_autapses && projection_->rule != Rule::one_to_one;
+  const Column<std::uint32_t>& ranks = ranks_from_ == Ranks::skipped ? listed_ranks_ : ranks_;
+  if (ranks_from_ == Ranks::found) {
+    std::copy_n(listed_ranks_.begin(), sites_.size, sources);
+  } else if (source_count(*projection_) == projection_->sources.size) {
+    ranks_to_sources(sites_, ranks, projection_->sources.first, skip_self, sources);
+  } else {
+    const Members& members = projection_->gaps->sources;
+    const std::uint32_t* rank = ranks.data();
+    for (const TargetRun run : queue()) {
+      const std::uint32_t own =
+          skip_self && members.contains(run.neuron) ? members.position_of(run.neuron) : members.size();
+      for (std::uint32_t i = 0; i < run.count; ++i, ++rank)
+        *sources++ = members[*rank + (*rank < own ? 0 : 1)];
+    }
+  }
 }
 
-void RuleDrawer::write_delays(Step* delays) {
-  draw_values(projection_->delay_ms, Purpose::connection_delay, delay_word);
-  if (to_delays(sites_.size, values_, model_.step_ms, delays)) return;
+void RuleDrawer::thin_out(const BatchWriter::Room& room) {
+  const Distribution probability = {.kind = Distribution::Kind::expression,
+                                    .expression = projection_->varying_probability};
+  draw_values(probability, Purpose::connection_probability, 0, room.sources);
+  Column<double> trials;
+  draw_deviates(Operation::uniform, 0, key(Purpose::connection_trial), sites_, trials);
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < sites_.size; ++i) {
+    room.sources[kept] = room.sources[i];
+    room.targets[kept] = room.targets[i];
+    sites_.neurons[kept] = sites_.neurons[i];
+    sites_.counters[kept] = sites_.counters[i];
+    kept += trials[i] * projection_->probability < values_[i] ? 1 : 0;
+  }
+  out_.take_back(sites_.size - kept);
+  sites_.size = kept;
+  sites_.pad();
+}
+
+void RuleDrawer::write_weights(const BatchWriter::Room& room) {
+  draw_values(projection_->weight, Purpose::connection_weight, weight_word, room.sources);
+  to_weights(sites_.size, values_, room.weights);
+  if (has_doubles(*projection_) && sites_.size > 0) write_doubles();
+}
+
+void RuleDrawer::write_doubles() {
+  double* doubles = out_.doubles_of_last(sites_.size);
+  const std::span<const SourceId> targets(sites_.neurons.data(), sites_.size);  // They ascend.
+  for (std::size_t first = 0, end = 0; first < targets.size(); first = end) {
+    const std::size_t position = find_population(model_.populations, targets[first]);
+    const Population& population = model_.populations[position];
+    end = std::ranges::lower_bound(targets, population.neurons.first + population.neurons.size) -
+          targets.begin();
+    if (!has_doubles_onto(*projection_, position)) continue;
+    if (!projection_->weight.expression) {
+      std::fill(doubles + first, doubles + end, listed_double(projection_->weight.mean));
+      continue;
+    }
+    for (std::size_t i = first; i < end; ++i)
+      doubles[i] =
+          stays_double(model_, projection_->type, population, values_[i]) ? listed_double(values_[i]) : 0;
+  }
+}
+
+void RuleDrawer::write_delays(const BatchWriter::Room& room) {
+  draw_values(projection_->delay_ms, Purpose::connection_delay, delay_word, room.sources);
+  if (to_delays(sites_.size, values_, model_.step_ms, room.delays)) return;
   throw InputError(
       fmt::format("{}: a drawn delay lies outside 1 ... {} steps of {} ms; bound it with min and max",
                   projection_->origin, max_delay_steps, model_.step_ms));
 }
 
-void RuleDrawer::draw_values(const Distribution& distribution, Purpose purpose, std::size_t word) {
-  const bool takes_words = distribution.kind != Distribution::Kind::constant && !distribution.draws;
+void RuleDrawer::draw_values(const Distribution& distribution, Purpose purpose, std::size_t word,
+                             const SourceId* sources) {
+  const Expression* expression = distribution.expression.get();
+  if (expression != nullptr) fill_pair_inputs(*projection_, *expression, sources, sites_, inputs_);
+  const bool takes_words =
+      distribution.kind != Distribution::Kind::constant && !distribution.draws && expression == nullptr;
   try {
     sim::draw(distribution, distribution.draws ? RandomKey{model_.seed} : key(purpose), sites_,
-              (takes_words ? words() : words_)[word], values_);
+              (takes_words ? words() : words_)[word], values_, inputs_);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", projection_->origin, error.what()));
   }

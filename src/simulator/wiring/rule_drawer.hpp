@@ -18,16 +18,24 @@ class RuleDrawer {
  public:
   RuleDrawer(const Model& model, BatchWriter& out) : model_(model), out_(out) {}
 
-  void draw(std::uint32_t projection_index, const TargetSlice& slice);
+  /// Only fixed_outdegree needs the `ends`.
+  void draw(std::uint32_t projection_index, const ProjectionEnds* ends, const TargetSlice& slice);
 
  private:
-  /// Where the connections' ranks come from.
-  enum class Ranks { counted, random, distinct, skipped };
+  /// Where the connections' ranks come from. `found` ones are the sources themselves.
+  enum class Ranks { counted, random, distinct, skipped, found };
 
-  void draw_one_to_one(const TargetSlice& slice);
-  void draw_all_to_all(const TargetSlice& slice);
-  void draw_sampled(const TargetSlice& slice);
-  void draw_bernoulli(const TargetSlice& slice);
+  /// Sets `targets_` to those of the slice that lie in no gap.
+  void choose_targets(const TargetSlice& slice);
+  std::uint32_t position_of(std::uint32_t nth) const {
+    return first_position_ + (projection_->gaps ? offsets_[nth] : nth);
+  }
+
+  void draw_one_to_one();
+  void draw_all_to_all();
+  void draw_sampled();
+  void draw_bernoulli();
+  void draw_outdegree(const ProjectionEnds& ends);
 
   /// Queues a target's connections, and writes the queue whenever it is full.
   void add(const TargetRun& run);
@@ -35,9 +43,14 @@ class RuleDrawer {
   /// Turns queued trials into the connections that they hit. Targets that may have more go to `unfinished_`.
   void skip_through_queue();
   void make_ranks_distinct();
-  void write_weights(float* weights);
-  void write_delays(Step* delays);
-  void draw_values(const Distribution& distribution, Purpose purpose, std::size_t word);
+  void write_sources(SourceId* sources);
+  /// Of connections that were drawn with the largest probability, keeps each with the rest of its own.
+  void thin_out(const BatchWriter::Room& room);
+  void write_weights(const BatchWriter::Room& room);
+  void write_doubles();
+  void write_delays(const BatchWriter::Room& room);
+  void draw_values(const Distribution& distribution, Purpose purpose, std::size_t word,
+                   const SourceId* sources);
   const Words& words();
 
   RandomKey key(Purpose purpose) const {
@@ -48,7 +61,7 @@ class RuleDrawer {
   Sites sites_;
   Words words_;
   Column<std::uint32_t> ranks_;
-  Column<std::uint32_t> skipped_ranks_;
+  Column<std::uint32_t> listed_ranks_;  ///< The skipped or found ones.
   Column<double> values_;
   std::array<TargetRun, column_capacity> queue_;
   std::size_t queued_runs_ = 0;
@@ -59,6 +72,11 @@ class RuleDrawer {
   BatchWriter& out_;
   const Projection* projection_ = nullptr;
   Ranks ranks_from_ = Ranks::counted;
+  std::span<const SourceId> targets_;
+  std::uint32_t first_position_ = 0;
+  std::vector<SourceId> members_;       ///< With gaps: the targets ...
+  std::vector<std::uint32_t> offsets_;  ///< ... and their places in the slice.
+  std::vector<Column<double>> inputs_;
   RankSet taken_;
   std::vector<std::uint64_t> indegrees_;
   std::vector<TargetRun> open_;

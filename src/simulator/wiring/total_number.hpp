@@ -11,7 +11,7 @@
 
 namespace spikemux::sim {
 
-/// `targets` ascend within the projection's range.
+/// `targets` ascend and are among the projection's.
 void draw_indegrees(const Projection& projection, const RandomKey& key, std::span<const SourceId> targets,
                     std::span<std::uint64_t> indegrees);
 

@@ -1,5 +1,6 @@
 #include "simulator/wiring/wiring.hpp"
 
+#include "simulator/model/members.hpp"
 #include "simulator/wiring/kept_edges.hpp"
 #include "simulator/wiring/rule_drawer.hpp"
 
@@ -25,8 +26,9 @@ class Wiring::Impl {
         continue;
       }
       const bool from_file = projection.rule == Rule::from_file;
-      entries_.push_back(
-          {projection.targets, from_file ? std::make_unique<KeptEdges>(model, projection, wanted) : nullptr});
+      entries_.push_back({projection.targets,
+                          from_file ? std::make_unique<KeptEdges>(model, projection, wanted) : nullptr,
+                          projection.rule == Rule::fixed_outdegree ? ends_of(projection) : nullptr});
     }
   }
 
@@ -41,7 +43,7 @@ class Wiring::Impl {
       if (entry.edges) {
         entry.edges->write(slice, out);
       } else {
-        drawer.draw(index, slice);
+        drawer.draw(index, entry.ends.get(), slice);
       }
     }
   }
@@ -51,6 +53,7 @@ class Wiring::Impl {
   struct Entry {
     NeuronRange targets;
     std::unique_ptr<const KeptEdges> edges;
+    std::shared_ptr<const ProjectionEnds> ends;
   };
 
   const Model& model_;

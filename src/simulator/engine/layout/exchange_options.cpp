@@ -5,6 +5,7 @@
 
 #include "simulator/engine/layout/input_geometry.hpp"
 #include "simulator/engine/layout/share.hpp"
+#include "simulator/numerics/expression.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -56,12 +57,16 @@ Step delay_reached(const Model& model, double processes) {
     const bool is_lognormal = delay.kind == Distribution::Kind::lognormal;
     // So many synapses for each process leave none without one.
     const double enough = 10 * processes;
-    if (projection.targets.size < processes || bounds.expected_connections < enough) continue;
+    if (projection.targets.size < processes || projection.gaps || projection.varying_probability ||
+        bounds.expected_connections < enough)
+      continue;
     double steps =
         bounds.max_delay - (bounds.max_delay - bounds.min_delay) * enough / bounds.expected_connections;
     if (projection.rule == Rule::from_file) {
       const std::vector<Step>& delays = projection.file.long_delays;
       steps = delays[std::min<std::size_t>(std::ilogb(enough) + 1, delays.size() - 1)];
+    } else if (delay.expression) {
+      steps = bounds.min_delay;
     } else if (is_lognormal || delay.kind == Distribution::Kind::normal) {
       // The largest of n normal draws lies about 0.5 below the root.
       const double z = std::sqrt(2 * std::log1p(bounds.expected_connections / processes)) - 1.5;
@@ -80,6 +85,7 @@ double mean_delay_steps(const Model& model, const Projection& projection) {
   if (projection.rule == Rule::from_file || delay.kind == Distribution::Kind::uniform) {
     return (bounds.min_delay + bounds.max_delay) / 2.0;
   }
+  if (delay.expression) return delay.expression->sample().mean / model.step_ms;
   const double ms = delay.kind == Distribution::Kind::lognormal
                         ? std::exp(delay.mean + delay.std * delay.std / 2)
                         : delay.mean;

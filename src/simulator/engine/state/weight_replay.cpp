@@ -43,7 +43,10 @@ std::uint32_t position_of(const Network& network, Worker worker, std::uint32_t i
 std::optional<double> common_weight_of(const Projection& projection) {
   const Distribution& weight = projection.weight;
   if (projection.rule == Rule::from_file || weight.kind != Distribution::Kind::constant) return std::nullopt;
-  return first_weight(has_doubles(projection) ? weight.mean : static_cast<float>(weight.mean * weight.scale));
+  if (!has_doubles(projection)) return first_weight(static_cast<float>(weight.mean * weight.scale));
+  const auto stays = [&](std::size_t population) { return has_doubles_onto(projection, population); };
+  return std::ranges::all_of(projection.given_onto, stays) ? std::optional(first_weight(weight.mean))
+                                                           : std::nullopt;
 }
 
 /// By type. None unless all synapses of each learning type start with one weight.
