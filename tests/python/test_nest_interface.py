@@ -166,7 +166,10 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Create('iaf_psc_exp_multisynapse', params={'tau_syn': []})", "without entries"),
         ("nest.Connect(a, a, {'rule': 'one_to_one', 'make_symmetric': True})", "make_symmetric"),
         ("nest.Connect(a, a, {'rule': 'pairwise_bernoulli', 'p': 1, 'mask': {}})", "mask"),
-        ("nest.Connect(a, a, {'rule': 'fixed_outdegree', 'outdegree': 10**8})", "fixed_outdegree"),
+        (
+            "nest.Connect(nest.Create('dc_generator'), a, {'rule': 'fixed_outdegree', 'outdegree': 10**8})",
+            "fixed_outdegree",
+        ),
         ("nest.Connect(nest.Create('spike_generator'), a, syn_spec='tsodyks2_synapse')", "from a generator"),
         ("nest.Connect(nest.Create('voltmeter'), nest.Create('noise_generator'))", "on a noise_generator"),
         (

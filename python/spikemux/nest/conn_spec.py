@@ -41,7 +41,9 @@ def read_rule(conn_spec: Any) -> Table:
     return rule
 
 
-def _read_amount(key: str, value: Any) -> float:
+def _read_amount(key: str, value: Any) -> float | Parameter:
+    if key == "p" and isinstance(value, Parameter) and value.varies:
+        return value
     is_count = key in ("indegree", "outdegree", "N")
     number = single(key, value, 0.0)
     if not 0 <= number <= (1 if key == "p" else 1 << 48):

@@ -1,4 +1,4 @@
-"""Makes links of each `Connect`: a rule where a model file can say it, and else a list."""
+"""Makes links of each `Connect`: a rule that the program draws, or a list of connections."""
 
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
@@ -18,10 +18,11 @@ from .conn_spec import check_sizes, connects_nothing
 from .conversion import without_labels
 from .devices import Devices, recordables
 from .errors import NESTError, WrongType, script_line, unaccessed, unsupported
+from .laws import Law, expression_law
 from .links import Link, Piece
 from .neurons import MOST_DRAWN_AT_ONCE, Neurons
 from .nodes import Ids, Nodes
-from .pairs import RULES, draw_pairs, expected_count, pairing_of, shape_of
+from .pairs import RULES, as_total_number, draw_pairs, expected_count, pairing_of, shape_of
 from .parameters import Parameter
 from .pieces import cut_rule
 from .receptors import check_receptors, note_connected
@@ -32,6 +33,7 @@ MOST_DELAY_STEPS = 65535
 # A list is cheaper than many projections with few connections each.
 FEW_PIECES = 4
 CONNECTIONS_PER_PIECE = 100
+MOST_TRIED_DELAYS = 1_000_000
 
 
 class Connector:
@@ -57,6 +59,10 @@ class Connector:
             raise NESTError(f"the targets of {rule['rule']} must be neurons")
         if connects_nothing(rule, sources, targets):  # Its delay must not shorten the interval.
             return
+        if self._is_large_drive_of_many(sources, targets, rule, values):
+            for nth in range(len(sources)):  # One generator's connections need no list.
+                self._connect(sources[nth : nth + 1], targets, rule, syn_spec)
+            return
         roles, line = ("neuron", "neuron"), script_line()
         link = Link(roles, sources, targets, synapse, values, line, self._calls, pairing_of(rule), rule)
         links = [link] if self._cut_into_projections(link) else list(self._listed(link))
@@ -68,17 +74,42 @@ class Connector:
             note_connected(each, self._nodes)
         self.links += links
 
-    def as_law(self, key: str, value: Any, targets: Ids) -> Any:
-        """The Parameter as the program can draw it for a weight or a delay, or else None."""
-        law = value.law if key in ("weight", "delay") else None
-        if law and key == "weight" and not law.survives_float32() and self._nodes.take_jumps(targets):
+    def _is_large_drive_of_many(self, sources: Ids, targets: Ids, rule: Table, values: Table) -> bool:
+        return (
+            rule["rule"] == "all_to_all"
+            and len(sources) * len(targets) > max(MOST_LISTED, len(targets))
+            and not _arrays(values)
+            and list(self._by_role(sources)) == ["generator"]
+        )
+
+    def as_law(self, key: str, value: Parameter, link: Link) -> Parameter | None:
+        """The Parameter as the program is to draw it for a rule's weight or delay, or else None."""
+        if key not in ("weight", "delay"):
             return None
+        law, count = value.law, _expected(link)
+        if law and key == "weight" and not law.survives_float32() and self._nodes.take_jumps(link.targets):
+            law = None  # An expression keeps such weights as doubles.
         if law and key == "delay":
-            least, most = self._delay_limits()
-            shortest, longest = self._settings.delay_steps(law.extremes())
-            # Otherwise only the draws themselves can tell whether NEST would take them.
-            law = law.as_delay() if least <= shortest and longest <= most else None
-        return law and Parameter(value.draw, law)
+            law = law.as_delay() if self._allows_delays(law) else None
+        if law is None and count > MOST_DRAWN_AT_ONCE:
+            law = expression_law(value.text)
+            if key == "delay" and not (law and self._allows_delays(law)):
+                law = self._allowed_delays(value, count)
+        return value.with_law(law) if law else None
+
+    def _allows_delays(self, law: Law) -> bool:
+        least, most = self._delay_limits()
+        shortest, longest = self._settings.delay_steps(law.extremes())
+        return bool(least <= shortest and longest <= most)
+
+    def _allowed_delays(self, value: Parameter, count: float) -> Law | None:
+        """NEST fails if it draws a delay outside its limits. Whenever it does not, its delays are these."""
+        tried = value.draw(np.random.default_rng(0), min(int(count), MOST_TRIED_DELAYS))
+        self.check_delays(tried.min(), tried.max())
+        least, most = self._delay_limits()
+        reach = 0.5 - 1e-9  # Steps, of rounding.
+        low, high = (self._settings.delay_ms(steps) for steps in (least - reach, most + reach))
+        return expression_law(f"redraw({value.text}, {low}, {high})")
 
     def check_delays(self, shortest_ms: float, longest_ms: float) -> None:
         settings = self._settings
@@ -116,21 +147,33 @@ class Connector:
         sides = (link.sources, link.targets)
         if any(not _ascends(ids) or list(self._by_role(ids)) != ["neuron"] for ids in sides):
             return False
-        laws = {
-            key: self.as_law(key, value, link.targets)
+        if _arrays(link.values):
+            return False
+        laws: Table = {
+            key: self.as_law(key, value, link)
             for key, value in link.values.items()
             if isinstance(value, Parameter)
         }
-        if not all(laws.values()) or any(isinstance(value, np.ndarray) for value in link.values.values()):
+        probability = link.rule.get("p")
+        if not all(laws.values()) or (
+            isinstance(probability, Parameter) and not expression_law(probability.text)
+        ):
             return False
-        spans = cut_rule(link.rule["rule"], link.sources, link.targets, self._nodes)
-        connections = expected_count(link.rule, len(link.sources), len(link.targets))
-        if spans is None or len(spans) > FEW_PIECES + connections / CONNECTIONS_PER_PIECE:
-            return False
+        spans = cut_rule(link.rule["rule"], link.sources, link.targets, self._nodes) or []
+        is_whole = not 0 < len(spans) <= FEW_PIECES + _expected(link) / CONNECTIONS_PER_PIECE
+        if is_whole:
+            if _expected(link) <= MOST_DRAWN_AT_ONCE or link.rule["rule"] == "one_to_one":
+                return False
+            sources, targets = (self._nodes.model_ids(ids[[0, -1]]).tolist() for ids in sides)
+            spans = [((sources[0], sources[1]), (targets[0], targets[1]))]
+        if link.rule["rule"] == "pairwise_poisson":
+            link.rule = as_total_number(link.rule, *sides, self._settings.rng)
         link.values |= laws
         is_random = bool(laws) or RULES[link.rule["rule"]] is not None
         link.pieces = [
-            Piece(sources, targets, self._settings.draws("wiring", targets[0]) if is_random else None)
+            Piece(
+                sources, targets, self._settings.draws("wiring", targets[0]) if is_random else None, is_whole
+            )
             for sources, targets in spans
         ]
         return True
@@ -140,17 +183,18 @@ class Connector:
         rule, sides, rng = link.rule, (link.sources, link.targets), self._settings.rng
         assert rule is not None
         sizes = [len(ids) for ids in sides]
-        if expected_count(rule, *sizes) > max(MOST_LISTED, *sizes):
+        if _expected(link) > max(MOST_LISTED, *sizes, *(np.size(each) for each in _arrays(link.values))):
             raise unsupported(
-                f"more than {MOST_LISTED:,} connections by this {rule['rule']}: a model file cannot say "
-                "its rule, its scattered nodes or its values, so each connection would have to be listed"
+                f"more than {MOST_LISTED:,} connections by this {rule['rule']}: each would have to be "
+                "listed, because it joins devices, draws a synapse's own parameter, or has an expression "
+                "that may give no finite number, which nest.math.redraw can bound"
             )
         sources, targets = draw_pairs(rule, *sides, rng)
         values = dict(link.values)
         is_large_drive = len(sources) > MOST_DRAWN_AT_ONCE and list(self._by_role(sides[0])) == ["generator"]
         for key, value in values.items():
             if isinstance(value, Parameter):
-                law = is_large_drive and self.as_law(key, value, link.targets)
+                law = is_large_drive and self.as_law(key, value, link)
                 values[key] = law or value.draw(rng, len(sources))
             elif isinstance(value, np.ndarray):
                 if value.shape != shape_of(rule, *sizes):
@@ -245,6 +289,16 @@ class Connector:
             if len(pairs) < len(link.targets) or not self._metered.isdisjoint(pairs):
                 raise NESTError("a multimeter can be connected to a neuron only once")
             self._metered |= pairs
+
+
+def _expected(link: Link) -> float:
+    """The connections of a rule."""
+    assert link.rule is not None
+    return expected_count(link.rule, len(link.sources), len(link.targets))
+
+
+def _arrays(values: Table) -> list[NDArray[Any]]:
+    return [value for value in values.values() if isinstance(value, np.ndarray)]
 
 
 def _refuse_shifted_values(values: Table, allowed: NDArray[np.bool_]) -> None:

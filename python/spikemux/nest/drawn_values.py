@@ -20,7 +20,7 @@ def drawn_values(parameter: Parameter, size: int, settings: Settings) -> NDArray
     law = replace(parameter.law, draws=replace(parameter.law.draws, first_id=1))
     step_ms = settings.file_ms(1)
     model = Model(step_ms, step_ms=step_ms, seed=settings.model_seed())
-    params = {"V_m": law.table(), "E_L": 0, "V_th": math.inf, "tau_m": 1e100}
+    params = {"V_m": law.file_value(), "E_L": 0, "V_th": math.inf, "tau_m": 1e100}
     model.add_population("drawn", size, "iaf_psc_delta", params=params)
     model.add_recorder("values", "multimeter", "drawn", record_from=["V_m"], interval=step_ms)
     with temporary_folder() as folder:

@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import json
 import math
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from statistics import NormalDist
 
 import numpy as np
 
+from ..errors import InputError
 from ..model import Table
+from ..program import call
 from .seeding import Draws
 
 LARGEST_DEVIATE = 6.34  # No normal draw of the program lies further out.
@@ -28,6 +32,7 @@ class Law:
     clips: bool = False
     scale: float = 1.0  # Only a lognormal's differs from 1. It applies after the bounds.
     draws: Draws | None = None  # Without them, its section's count.
+    text: str = ""  # Of the kind "expression", which takes no further arithmetic.
 
     def times(self, factor: float) -> Law | None:
         if not math.isfinite(factor):
@@ -74,7 +79,7 @@ class Law:
     def extremes(self) -> tuple[float, float]:
         """No draw lies outside them."""
         ends = [self.mean + sign * LARGEST_DEVIATE * self.std for sign in (-1, 1)]
-        if self.kind == "uniform":
+        if self.kind in ("uniform", "expression"):
             ends = [self.low, self.high]
         elif self.kind == "lognormal":
             ends = [math.exp(min(end, 700)) for end in ends]
@@ -83,7 +88,7 @@ class Law:
 
     def is_one_value(self) -> bool:
         least, most = self.extremes()
-        return least == most
+        return least == most and self.kind != "expression"
 
     def survives_float32(self) -> bool:
         """Whether rounding moves no value that is likely to be drawn, and so could equal a threshold."""
@@ -97,7 +102,9 @@ class Law:
         """With the `min` that a delay needs."""
         return replace(self, low=self.extremes()[0] / self.scale)
 
-    def table(self) -> Table:
+    def file_value(self) -> Table | str:
+        if self.kind == "expression":
+            return {"expression": self.text, "draws": self.draws.table()} if self.draws else self.text
         bounds = {key: end for key, end in {"min": self.low, "max": self.high}.items() if math.isfinite(end)}
         shape = {} if self.kind == "uniform" else {"mean": self.mean, "std": self.std}
         rest = {"outside": "clip" if self.clips else None, "scale": None if self.scale == 1 else self.scale}
@@ -108,3 +115,13 @@ class Law:
             **rest,
             "draws": self.draws and self.draws.table(),
         }
+
+
+@lru_cache(maxsize=1024)
+def expression_law(text: str) -> Law | None:
+    """With the bounds that the program works out. None if it refuses the text, as it does without bounds."""
+    try:
+        low, high = json.loads(call("bounds", f"--expression={text}"))
+    except InputError:
+        return None
+    return Law("expression", low=low, high=high, text=text)

@@ -76,7 +76,7 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     if key == "delay":
         kernel.delays.keep(link)
     if rows is None and isinstance(value, Parameter) and link.rule is not None:
-        if law := kernel.connector.as_law(key, value, link.targets):
+        if law := kernel.connector.as_law(key, value, link):
             value = law.with_draws(kernel.settings.draws("value", 1, streams=len(link.pieces)))
         else:
             value = value.draw(kernel.settings.rng, kernel.listing.count(link))

@@ -22,6 +22,7 @@ class Piece:
     sources: tuple[int, int]
     targets: tuple[int, int]
     draws: Draws | None  # If anything about it is random.
+    is_whole: bool = False  # Then it has all of its link's neurons, with any gaps between them.
 
 
 @dataclass(frozen=True)
@@ -87,7 +88,7 @@ class Link:
         draws = value.law.draws
         if draws and piece is not None:
             draws = replace(draws, stream=draws.stream + piece, first_id=self.pieces[piece].targets[0])
-        return replace(value.law, draws=draws).table()
+        return replace(value.law, draws=draws).file_value()
 
     def column(self, key: str) -> NDArray[Any]:
         """For a link without a rule."""

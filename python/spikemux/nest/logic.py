@@ -13,5 +13,6 @@ def conditional(condition: Parameter, param_if_true: Any, param_if_false: Any) -
     test, yes, no = require_parameter(condition), as_parameter(param_if_true), as_parameter(param_if_false)
     return Parameter(
         lambda rng, size: np.where(test.draw(rng, size), yes.draw(rng, size), no.draw(rng, size)),
+        f"conditional({test.text}, {yes.text}, {no.text})",
         varies=test.varies or yes.varies or no.varies,
     )

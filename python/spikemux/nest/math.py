@@ -14,23 +14,23 @@ MOST_REDRAWS = 1000  # As in NEST.
 
 
 def exp(parameter: Parameter) -> Parameter:
-    return require_parameter(parameter).mapped(np.exp, parameter.law and parameter.law.exp())
+    return require_parameter(parameter).mapped(np.exp, "exp({})", parameter.law and parameter.law.exp())
 
 
 def sin(parameter: Parameter) -> Parameter:
-    return require_parameter(parameter).mapped(np.sin)
+    return require_parameter(parameter).mapped(np.sin, "sin({})")
 
 
 def cos(parameter: Parameter) -> Parameter:
-    return require_parameter(parameter).mapped(np.cos)
+    return require_parameter(parameter).mapped(np.cos, "cos({})")
 
 
 def min(parameter: Parameter, value: float) -> Parameter:
-    return _clipped(parameter, -np.inf, float(value))
+    return _clipped(parameter, -np.inf, float(value), f"min({{}}, {float(value)})")
 
 
 def max(parameter: Parameter, value: float) -> Parameter:
-    return _clipped(parameter, float(value), np.inf)
+    return _clipped(parameter, float(value), np.inf, f"max({{}}, {float(value)})")
 
 
 def redraw(parameter: Parameter, min: float, max: float) -> Parameter:
@@ -48,10 +48,11 @@ def redraw(parameter: Parameter, min: float, max: float) -> Parameter:
         raise NESTError(f"redraw found no value from {min} to {max} in {MOST_REDRAWS} draws")
 
     law = require_parameter(parameter).law
-    return Parameter(draw, law and law.bounded(float(min), float(max), clips=False), parameter.varies)
+    text = f"redraw({parameter.text}, {float(min)}, {float(max)})"
+    return Parameter(draw, text, law and law.bounded(float(min), float(max), clips=False), parameter.varies)
 
 
-def _clipped(parameter: Parameter, low: float, high: float) -> Parameter:
+def _clipped(parameter: Parameter, low: float, high: float, form: str) -> Parameter:
     law = require_parameter(parameter).law
     law = law and law.bounded(low, high, clips=True)
-    return parameter.mapped(lambda values: np.clip(values, low, high), law)
+    return parameter.mapped(lambda values: np.clip(values, low, high), form, law)

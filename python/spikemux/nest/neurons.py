@@ -13,6 +13,7 @@ from ..nest_rules.sections import merged, neuron_params
 from .catalog import NestModel
 from .drawn_values import drawn_values
 from .errors import script_line
+from .laws import expression_law
 from .parameters import Parameter
 from .ports import Ports
 from .settings import Settings
@@ -55,6 +56,8 @@ class Neurons:
         for key, value in values.items():
             is_whole = len(offsets) == self.size
             if isinstance(value, Parameter):
+                if is_whole and self.size > MOST_DRAWN_AT_ONCE:
+                    value = value.with_law(value.law or expression_law(value.text))
                 if value.law and is_whole and (key in STATE or self.size > MOST_DRAWN_AT_ONCE):
                     value = value.with_draws(settings.draws("value", self.first_id))
                 else:
@@ -97,7 +100,7 @@ class Neurons:
                 continue
             value = merged(value.copy()) if isinstance(value, np.ndarray) else value
             if isinstance(value, Parameter) and value.law:
-                params[key] = value.law.table()
+                params[key] = value.law.file_value()
             elif isinstance(value, np.ndarray) or key in STATE or value != self.model.rules.carried[key]:
                 params[key] = value
         if not self.ports:

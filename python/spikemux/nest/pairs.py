@@ -1,4 +1,4 @@
-"""Draws the connections of a rule with NumPy, where a model file cannot say the rule."""
+"""Draws the connections of a rule with NumPy, where they are few or a model file cannot say the rule."""
 
 from typing import Any
 
@@ -8,6 +8,9 @@ from numpy.typing import NDArray
 from ..model import Table
 from .errors import NESTError
 from .nodes import Ids
+from .parameters import Parameter
+
+PROBABILITIES_AT_ONCE = 1 << 14
 
 # For each rule, the key that says how many connections it makes.
 RULES = {
@@ -22,7 +25,7 @@ RULES = {
 
 
 def pairing_of(rule: Table) -> str:
-    if rule["rule"] == "pairwise_bernoulli" and rule["p"] == 1:
+    if rule["rule"] == "pairwise_bernoulli" and isinstance(rule["p"], float) and rule["p"] == 1:
         return "all_to_all"
     return "random" if RULES[rule["rule"]] else str(rule["rule"])
 
@@ -41,9 +44,25 @@ def shape_of(rule: Table, sources: int, targets: int) -> tuple[int, ...] | None:
 def expected_count(rule: Table, sources: int, targets: int) -> float:
     """With any autapses that all_to_all, one_to_one and the pairwise rules leave out."""
     shape = shape_of(rule, sources, targets)
-    if shape is None:
-        return float(sources * targets * rule[str(RULES[rule["rule"]])])
-    return float(np.prod(shape, dtype=float))
+    if shape is not None:
+        return float(np.prod(shape, dtype=float))
+    per_pair = rule[str(RULES[rule["rule"]])]
+    if isinstance(per_pair, Parameter):
+        sample = per_pair.draw(np.random.default_rng(0), PROBABILITIES_AT_ONCE)
+        per_pair = max(np.fmin(sample, 1).clip(0).sum(), 1) / len(sample)
+    return float(sources * targets * per_pair)
+
+
+def as_total_number(rule: Table, sources: Ids, targets: Ids, rng: np.random.Generator) -> Table:
+    """For pairwise_poisson. Once their sum is drawn, its connections fall on the pairs independently."""
+    banned = 0 if rule["allow_autapses"] else len(np.intersect1d(sources, targets))
+    count = int(rng.poisson((len(sources) * len(targets) - banned) * rule["pairwise_avg_num_conns"]))
+    return {
+        "rule": "fixed_total_number",
+        "N": count,
+        "allow_autapses": rule["allow_autapses"],
+        "allow_multapses": True,
+    }
 
 
 def draw_pairs(rule: Table, sources: Ids, targets: Ids, rng: np.random.Generator) -> tuple[Ids, Ids]:
@@ -64,17 +83,24 @@ def draw_pairs(rule: Table, sources: Ids, targets: Ids, rng: np.random.Generator
             rule, rule["outdegree"], sources, targets, rng
         )
 
+    if name == "pairwise_poisson":
+        rule = as_total_number(rule, sources, targets, rng)
     pairs = len(sources) * len(targets)
     _, in_sources, in_targets = np.intersect1d(sources, targets, return_indices=True)
     banned = (in_targets * len(sources) + in_sources)[: 0 if rule["allow_autapses"] else None]
     if name == "pairwise_bernoulli":
-        count, repeats = rng.binomial(pairs - len(banned), rule["p"]), False
-    elif name == "pairwise_poisson":
-        count, repeats = rng.poisson((pairs - len(banned)) * rule["pairwise_avg_num_conns"]), True
+        count, repeats = _successes(pairs - len(banned), rule["p"], rng), False
     else:
         count, repeats = rule["N"], rule["allow_multapses"]
     in_targets, in_sources = np.divmod(_sample(pairs, banned, count, repeats, rng), len(sources))
     return sources[in_sources], targets[in_targets]
+
+
+def _successes(trials: int, probability: float | Parameter, rng: np.random.Generator) -> int:
+    if not isinstance(probability, Parameter):
+        return rng.binomial(trials, probability)
+    sizes = np.diff([*range(0, trials, PROBABILITIES_AT_ONCE), trials])
+    return trials - sum(int((rng.random(size) >= probability.draw(rng, size)).sum()) for size in sizes)
 
 
 def _partners(rule: Table, count: int, nodes: Ids, pool: Ids, rng: np.random.Generator) -> Ids:

@@ -17,44 +17,72 @@ from .seeding import Draws
 
 Draw = Callable[[np.random.Generator, int], NDArray[Any]]
 
+OPERATORS: dict[str, Callable[[Any, Any], Any]] = {
+    "+": np.add,
+    "*": np.multiply,
+    "/": np.divide,
+    "**": np.power,
+    "<": np.less,
+    "<=": np.less_equal,
+    ">": np.greater,
+    ">=": np.greater_equal,
+    "==": np.equal,
+    "!=": np.not_equal,
+}
+
 
 @entries
 class Parameter:
-    """The program draws one that has a `law`, at any size. NumPy draws any other, into a list.
+    """The program draws it by its `law`, or else by its `text`. NumPy draws a few values faster, into a list.
 
     One that has only one value is not drawn at all, but taken as that number, with all its digits.
     """
 
     __array_ufunc__ = None  # A NumPy number on the left leaves the operator to this class.
 
-    def __init__(self, draw: Draw, law: Law | None = None, varies: bool = True) -> None:
+    def __init__(self, draw: Draw, text: str, law: Law | None = None, varies: bool = True) -> None:
         self.draw = draw
+        self._text = text
         self.varies = varies and not (law and law.is_one_value())
         self.law = law if self.varies else None
+
+    @property
+    def text(self) -> str:
+        """As an expression of a model file, which can stand as an operand."""
+        if self.varies:
+            return self._text
+        number = repr(self.only_value())
+        return f"({number})" if number.startswith("-") else number
 
     def only_value(self) -> float:
         """Of one that does not vary."""
         return float(self.draw(np.random.default_rng(0), 1)[0])
 
-    def mapped(self, function: Callable[[NDArray[Any]], Any], law: Law | None = None) -> Parameter:
-        return Parameter(lambda rng, size: function(self.draw(rng, size)), law, self.varies)
+    def mapped(self, function: Callable[[NDArray[Any]], Any], form: str, law: Law | None = None) -> Parameter:
+        """`form` is the text of the result, with {} for this one's."""
+        return Parameter(
+            lambda rng, size: function(self.draw(rng, size)), form.format(self.text), law, self.varies
+        )
+
+    def with_law(self, law: Law | None) -> Parameter:
+        return Parameter(self.draw, self._text, law)
 
     def with_draws(self, draws: Draws) -> Parameter:
         """For one that has a law. Its values are then settled, though the program has yet to draw them."""
         assert self.law is not None
-        return Parameter(self.draw, replace(self.law, draws=draws))
+        return self.with_law(replace(self.law, draws=draws))
 
     def __getattr__(self, name: str) -> Any:
         raise missing_name(f"Parameter.{name}", is_in_nest=name in ("apply", "_datum"))
 
-    def _combined(self, function: Callable[[Any, Any], Any], other: Any, law: Law | None = None) -> Parameter:
+    def _combined(self, sign: str, other: Any, law: Law | None = None) -> Parameter:
         """Both sides are drawn on their own, as in NEST, even if they are the same object."""
-        second = as_parameter(other)
+        function, second = OPERATORS[sign], as_parameter(other)
 
         def draw(rng: np.random.Generator, size: int) -> NDArray[Any]:
             return np.asarray(function(self.draw(rng, size), second.draw(rng, size)), float)
 
-        return Parameter(draw, law, self.varies or second.varies)
+        return Parameter(draw, f"({self.text} {sign} {second.text})", law, self.varies or second.varies)
 
     def _law_with(self, other: Any, combine: Callable[[Law, float], Law | None]) -> Law | None:
         """For an operation whose sides may be swapped, if one has a law and the other one value."""
@@ -62,10 +90,10 @@ class Parameter:
         return combine(first.law, second.only_value()) if first.law and not second.varies else None
 
     def __add__(self, other: Any) -> Parameter:
-        return self._combined(np.add, other, self._law_with(other, Law.plus))
+        return self._combined("+", other, self._law_with(other, Law.plus))
 
     def __mul__(self, other: Any) -> Parameter:
-        return self._combined(np.multiply, other, self._law_with(other, Law.times))
+        return self._combined("*", other, self._law_with(other, Law.times))
 
     __radd__ = __add__
     __rmul__ = __mul__
@@ -86,31 +114,31 @@ class Parameter:
         divisor = as_parameter(other)
         number = 0.0 if divisor.varies else divisor.only_value()
         law = self.law.times(1 / number) if self.law and number else None
-        return self._combined(np.divide, other, law)
+        return self._combined("/", other, law)
 
     def __rtruediv__(self, other: Any) -> Parameter:
         return as_parameter(other) / self
 
     def __pow__(self, exponent: float) -> Parameter:
-        return self._combined(np.power, float(exponent))
+        return self._combined("**", float(exponent))
 
     def __lt__(self, other: Any) -> Parameter:
-        return self._combined(np.less, other)
+        return self._combined("<", other)
 
     def __le__(self, other: Any) -> Parameter:
-        return self._combined(np.less_equal, other)
+        return self._combined("<=", other)
 
     def __gt__(self, other: Any) -> Parameter:
-        return self._combined(np.greater, other)
+        return self._combined(">", other)
 
     def __ge__(self, other: Any) -> Parameter:
-        return self._combined(np.greater_equal, other)
+        return self._combined(">=", other)
 
     def __eq__(self, other: Any) -> Parameter:  # type: ignore[override]
-        return self._combined(np.equal, other)
+        return self._combined("==", other)
 
     def __ne__(self, other: Any) -> Parameter:  # type: ignore[override]
-        return self._combined(np.not_equal, other)
+        return self._combined("!=", other)
 
     def is_spatial(self) -> bool:
         return False
@@ -126,7 +154,7 @@ def as_parameter(value: Any) -> Parameter:
         return value
     if not isinstance(value, Real):
         raise unsupported(f"arithmetic of a Parameter with {type(value).__name__}")
-    return Parameter(lambda _, size: np.full(size, float(value)), varies=False)
+    return Parameter(lambda _, size: np.full(size, float(value)), "", varies=False)
 
 
 def require_parameter(value: Any) -> Parameter:

@@ -1,5 +1,7 @@
 """Gives a written model NEST's ids, which also count devices. The models that a script runs skip no ids."""
 
+from typing import Any
+
 import numpy as np
 
 from ..model import EdgeArrays, Table
@@ -9,12 +11,15 @@ from .nodes import Nodes
 def with_nest_ids(document: Table, nodes: Nodes) -> Table:
     """But for its edges, which take too much memory to be kept twice."""
 
+    def members(given: Any) -> Any:
+        if isinstance(given, list):
+            return list(map(members, given))
+        if isinstance(given, dict):
+            return given | {end: members(given[end]) for end in ("first", "last")}
+        return given if isinstance(given, str) else int(nodes.nest_ids(np.array(given)))
+
     def projection(keys: Table) -> Table:
-        spans = {key: keys[key] for key in ("source", "target") if isinstance(keys.get(key), dict)}
-        return keys | {
-            key: {end: int(nodes.nest_ids(np.array(neuron))) for end, neuron in span.items()}
-            for key, span in spans.items()
-        }
+        return keys | {key: members(keys[key]) for key in ("source", "target") if key in keys}
 
     def device(keys: Table) -> Table:
         is_listed = np.ndim(keys.get("neurons", 0)) > 0
