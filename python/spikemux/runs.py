@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, fields
 from pathlib import Path
@@ -17,7 +17,10 @@ from .interrupts import temporary_folder
 from .model import Model
 from .program import PathLike, as_options, attempt, call, pass_on_notes, stream, supervise
 from .spikes import Spikes, read_spikes
+from .stats_table import read_statistics
 from .toml_text import format_value
+
+Ids = Iterable[int] | str
 
 
 @dataclass(frozen=True)
@@ -81,10 +84,15 @@ class Run:
         return report
 
     def spikes(
-        self, population: str | None = None, from_ms: float | None = None, to_ms: float | None = None
+        self,
+        population: str | None = None,
+        from_ms: float | None = None,
+        to_ms: float | None = None,
+        *,
+        neurons: Ids | None = None,
     ) -> Spikes:
         """The saved spikes. Both ends of the time window are included."""
-        [spikes] = self._read_spikes(_filter(population, from_ms, to_ms), None)
+        [spikes] = self._read_spikes(_filter(population, from_ms, to_ms, neurons), None)
         return spikes
 
     def iter_spikes(
@@ -93,11 +101,13 @@ class Run:
         from_ms: float | None = None,
         to_ms: float | None = None,
         batch_size: int = 1 << 22,
+        *,
+        neurons: Ids | None = None,
     ) -> Iterator[Spikes]:
         """The same in batches, for a record that does not fit in memory."""
         if batch_size < 1:
             raise InputError(f"batch_size must be at least 1, not {batch_size}")
-        return self._read_spikes(_filter(population, from_ms, to_ms), batch_size)
+        return self._read_spikes(_filter(population, from_ms, to_ms, neurons), batch_size)
 
     def export(
         self,
@@ -106,9 +116,26 @@ class Run:
         population: str | None = None,
         from_ms: float | None = None,
         to_ms: float | None = None,
+        *,
+        neurons: Ids | None = None,
     ) -> None:
         """`format` is text, nest, gdf or sonata."""
-        self._export("spikes", "--format", format, "--output", file, *_filter(population, from_ms, to_ms))
+        filter = _filter(population, from_ms, to_ms, neurons)
+        self._export("spikes", "--format", format, "--output", file, *filter)
+
+    def stats(
+        self,
+        population: str | None = None,
+        from_ms: float | None = None,
+        to_ms: float | None = None,
+        *,
+        window_ms: float | None = None,
+        bin_ms: float | None = None,
+    ) -> NDArray[np.void]:
+        """A structured array of rates, CV and correlations, with a row for each window and population."""
+        options = as_options({"window": window_ms, "bin": bin_ms})
+        with stream("stats", self, *options, *_filter(population, from_ms, to_ms)) as export:
+            return read_statistics(export)
 
     def plot(
         self,
@@ -252,8 +279,11 @@ def _verdict(*arguments: PathLike) -> Comparison:
     return Comparison(result.returncode == 0, result.stdout.strip())
 
 
-def _filter(population: str | None, from_ms: float | None, to_ms: float | None) -> list[str]:
-    return as_options({"population": population, "from": from_ms, "to": to_ms})
+def _filter(
+    population: str | None, from_ms: float | None, to_ms: float | None, neurons: Ids | None = None
+) -> list[str]:
+    ids = neurons if neurons is None or isinstance(neurons, str) else list(neurons)
+    return as_options({"population": population, "from": from_ms, "to": to_ms, "neurons": ids})
 
 
 def _forecast(

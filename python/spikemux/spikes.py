@@ -35,6 +35,7 @@ class Spikes:
     # Where a branch's origins recorded fewer neurons: up to which step, and how many of each population.
     recorded_earlier: tuple[tuple[int, tuple[int, ...]], ...] = ()
     recorded_unknown_until: int = 0  # In an earlier release's branch: no file tells who was recorded.
+    neurons: frozenset[int] | None = None  # The ids that were asked for, if not all.
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -64,6 +65,8 @@ class Spikes:
             neurons = range(population.first_id, population.first_id + population.recorded)
             bounds = np.searchsorted(ids, [*neurons, neurons.stop])
             for neuron, first, end in zip(neurons, bounds[:-1], bounds[1:], strict=True):
+                if self.neurons is not None and neuron not in self.neurons:
+                    continue
                 start_ms = self._last_step_before(place, neuron - neurons.start) * self.step_us / 1000
                 train = neo.SpikeTrain(times_ms[first:end], units="ms", t_start=start_ms, t_stop=stop_ms)
                 train.annotate(id=neuron, population=population.name)
@@ -88,9 +91,12 @@ def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
         (each["last_step"], tuple(each["recorded"])) for each in header.get("recorded_earlier", ())
     )
     first_step, unknown = header["first_step"], header.get("recorded_unknown_until", 0)
+    neurons = frozenset(header["neurons"]) if "neurons" in header else None
     for ids, steps, until in _read_batches(export, batch_size or math.inf):
         last_step = header["last_step"] if until is None else until
-        yield Spikes(ids, steps, header["step_us"], first_step, last_step, populations, earlier, unknown)
+        yield Spikes(
+            ids, steps, header["step_us"], first_step, last_step, populations, earlier, unknown, neurons
+        )
         first_step = last_step + 1
 
 

@@ -13,6 +13,7 @@ struct Arguments {
   Path output;
   sim::SpikeFormat format = sim::SpikeFormat::text;
   sim::SpikeFilter filter;
+  sim::Windows windows;
   std::string synapse_type;
   std::string recorder;
   std::string expression;
@@ -32,6 +33,7 @@ using Command = int (*)(const Arguments&);
 int compare(const Arguments& arguments);
 int verify(const Arguments& arguments);
 int spikes(const Arguments& arguments);
+int stats(const Arguments& arguments);
 int traces(const Arguments& arguments);
 int weights(const Arguments& arguments);
 int plot(const Arguments& arguments);

@@ -66,6 +66,7 @@ class CommandLine {
     app_.footer("Exit status: 0 finished, 2 bad input, 3 stopped and resumable, 1 anything else.");
     add_simulating_commands();
     add_reading_commands();
+    add_stats();
     add_verify();
     add_plan();
     add_rehearse();
@@ -177,6 +178,8 @@ class CommandLine {
                "The default, text, is one line of ID STEP for each spike");
     add_path(exporting, "--output", "FILE", arguments_.output, "Default: standard output");
     add_filter(exporting);
+    add_text(exporting, "--neurons", "IDS", "Only these, such as 1-100,205",
+             [this](const std::string& text) { arguments_.filter.neurons = text; });
 
     CLI::App& tracing = add_command("traces", "Print or export a recorder's samples", traces);
     add_folder(tracing);
@@ -207,6 +210,23 @@ class CommandLine {
     CLI::App& watching = add_command("status", "Show a run's state, without disturbing it", status);
     add_folder(watching);
     watching.add_flag("--json", arguments_.json, "For programs");
+  }
+
+  void add_stats() {
+    CLI::App& measuring =
+        add_command("stats", "Give each population's rate, CV and correlation, as CSV", stats);
+    add_folder(measuring);
+    add_filter(measuring);
+    measuring.get_option("--from")->description("Where the first window begins");
+    measuring
+        .add_option("--window", arguments_.windows.window_ms,
+                    "A row for each span of this length (default: one for all)")
+        ->type_name("MS");
+    measuring
+        .add_option("--bin", arguments_.windows.bin_ms,
+                    "Correlate the numbers of spikes in bins of this length (default: 2)")
+        ->type_name("MS");
+    add_path(measuring, "--output", "FILE", arguments_.output, "Default: standard output");
   }
 
   void add_verify() {

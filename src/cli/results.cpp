@@ -68,6 +68,13 @@ int spikes(const Arguments& arguments) {
   return launch::exit_finished;
 }
 
+int stats(const Arguments& arguments) {
+  const Recorded run(folder_to_export(arguments));
+  run.note_if_unfinished(
+      sim::export_statistics(run.folder(), arguments.filter, arguments.windows, arguments.output));
+  return launch::exit_finished;
+}
+
 int traces(const Arguments& arguments) {
   const Recorded run(folder_to_export(arguments));
   run.note_if_unfinished(sim::export_traces(run.folder(), arguments.recorder, arguments.trace_format,

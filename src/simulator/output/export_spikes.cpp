@@ -71,6 +71,9 @@ nlohmann::json describe(const Selection& selection) {
   if (!earlier.empty()) description["recorded_earlier"] = earlier;
   if (const Step unknown = selection.unknown_until(); unknown > 0)
     description["recorded_unknown_until"] = unknown;
+  for (SourceId neuron = 0; neuron < selection.listed().size(); ++neuron) {
+    if (selection.listed()[neuron]) description["neurons"].push_back(id_of(selection.model(), neuron));
+  }
   return description;
 }
 

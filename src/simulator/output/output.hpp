@@ -53,11 +53,22 @@ struct SpikeFilter {
   std::optional<std::string> population = {};
   std::optional<double> from_ms = {};
   std::optional<double> to_ms = {};
+  std::optional<std::string> neurons = {};  ///< Ids such as 1-100,205. Only for export_spikes().
 };
 
 /// Returns the last step that the folder's record holds.
 Step export_spikes(const RunFolder& run, SpikeFormat format, const SpikeFilter& filter,
                    const std::filesystem::path& output);
+
+struct Windows {
+  std::optional<double> window_ms;  ///< By default, all the time.
+  std::optional<double> bin_ms;     ///< For correlations.
+};
+
+/// Rates, CV and correlations by window and population, as CSV. Returns the last step that the folder's
+/// record holds.
+Step export_statistics(const RunFolder& run, const SpikeFilter& filter, const Windows& windows,
+                       const std::filesystem::path& output);
 
 enum class TraceFormat {
   csv,

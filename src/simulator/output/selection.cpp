@@ -9,6 +9,7 @@
 #include "simulator/model/model_file.hpp"
 #include "simulator/model/names.hpp"
 #include "simulator/model/time_grid.hpp"
+#include "simulator/output/id_ranges.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -57,6 +58,7 @@ Selection::Selection(const RunFolder& run, const SpikeFilter& filter)
       opened_folder_(::open(run.path.c_str(), O_PATH | O_CLOEXEC)),
       model_(model_of_run(run.path)),
       populations_(choose(model_, filter.population)),
+      listed_(filter.neurons ? listed_neurons(model_, populations_, *filter.neurons) : std::vector<bool>()),
       disk_(make_system_disk()),
       reader_(new_reader()),
       last_step_(reader_->last_step()),
@@ -136,11 +138,13 @@ std::span<const Spike> Selection::next() {
     ended_ = batch.empty() || batch.back().step > steps_.last;
     std::span<const Spike> spikes(std::ranges::lower_bound(batch, steps_.first, {}, &Spike::step),
                                   std::ranges::upper_bound(batch, steps_.last, {}, &Spike::step));
-    if (populations_.size() < model_.populations.size()) {
+    if (populations_.size() < model_.populations.size() || !listed_.empty()) {
       const NeuronRange wanted = populations_.front().neurons;
       kept_.clear();
-      std::ranges::copy_if(spikes, std::back_inserter(kept_),
-                           [&](Spike spike) { return wanted.contains(spike.source); });
+      std::ranges::copy_if(spikes, std::back_inserter(kept_), [&](Spike spike) {
+        return listed_.empty() ? wanted.contains(spike.source)
+                               : spike.source < listed_.size() && listed_[spike.source];
+      });
       spikes = std::span(kept_);
     }
     if (!spikes.empty()) return spikes;

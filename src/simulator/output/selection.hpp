@@ -30,6 +30,8 @@ class Selection {
   TimeScale time() const { return TimeScale(model_.step_ms); }
   /// The populations that pass the filter, in the order of their neurons.
   std::span<const Population> populations() const { return populations_; }
+  /// For each neuron, whether the filter lists it. Empty if that has no list.
+  const std::vector<bool>& listed() const { return listed_; }
   /// The filter's steps that the record holds. There are none if last < first.
   Interval steps() const { return steps_; }
   /// The record's, when the selection was made.
@@ -78,6 +80,7 @@ class Selection {
   Model model_;
   mutable std::vector<Recording> recordings_;  ///< Empty until asked for.
   std::span<const Population> populations_;
+  std::vector<bool> listed_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<RecordReader> reader_;
   Step last_step_ = 0;
