@@ -39,3 +39,5 @@ makes equal to one that was paused. That is more than an old disk.
 **Test.** `tests/cli/test_old_disks.py`; `a_folder_from_before_an_eviction_makes_no_majority` in `test_majorities.py`;
 `Agreement.AMachineThatHasMissedAnEpochMakesNoBareMajority`; `HistoryFile.*`. `generation_simulation` now draws reboots and old disks, and catches the planted
 `old-disk-votes-in-full`.
+
+**Mended.** A resume needs every machine, and prints the shorter list; see [votes in memory](votes-in-memory.md).

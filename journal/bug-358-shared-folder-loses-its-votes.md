@@ -11,3 +11,5 @@ list differently, or the third had not yet stored its history of the last epoch.
 So spellings and epochs no longer matter, and rebooted machines that share a folder always wait for a missing one. Nothing is lost, and a shorter list goes on.
 
 **Tests.** The expected failure in `tests/cli/test_reboots.py`, and `a_shorter_list_goes_on_after_a_reboot` in `test_shared_votes.py`.
+
+**Mended.** A resume needs every machine, and prints the shorter list; see [votes in memory](votes-in-memory.md).

@@ -1,4 +1,4 @@
-# Bug 423: after an eviction, most of the remaining hosts cannot rejoin at once (open)
+# Bug 423: after an eviction, most of the remaining hosts cannot rejoin at once
 
 **Found by.** A model that tested the fix of bug 396, whose cost it is.
 
@@ -16,3 +16,5 @@ A snapshot and a reboot in place of the lost disk give the same pair of historie
 **What was done.** A host that waits in vain without a vote now says so, and advises the shorter list.
 
 **Test.** The second of `tests/cli/test_rejoining.py`, which is expected to fail.
+
+**Mended.** A resume needs every machine, and prints the shorter list; see [votes in memory](votes-in-memory.md).

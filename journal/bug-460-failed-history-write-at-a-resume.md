@@ -1,4 +1,4 @@
-# Bug 460: a history that cannot be stored at a start stops only its machine (open)
+# Bug 460: a history that cannot be stored at a start stops only its machine
 
 **Found by.** A model that tested the fix of bug 405. Release 0.5.0 has it too.
 
@@ -11,3 +11,5 @@ Of five, the others evict it too and go on. Nothing saved is lost.
 `AgreementProcess::stop_all()`, and that must be tested against the rules of a start.
 
 **Test.** `a_history_that_cannot_be_stored_at_a_resume_stops_all` in `tests/cli/test_failing_machines.py`, which is expected to fail.
+
+**Mended.** No history is stored any more; see [votes in memory](votes-in-memory.md).

@@ -1,4 +1,4 @@
-# Bug 466: a resumed host answers nobody while a write of its start is slow (open)
+# Bug 466: a resumed host answers nobody while a write of its start is slow
 
 **Found by.** A model that tested the last fixes of 0.5.1. It is a remainder of bug 461. Release 0.5.0 has it too.
 
@@ -10,3 +10,5 @@ Nothing saved is lost.
 **Why it is open.** No fix was tried.
 
 **Test.** `a_machine_that_is_slow_to_write_the_fetched_model_is_waited_for` in `tests/cli/test_slow_disks.py`, which is expected to fail.
+
+**Mended.** A resume evicts nobody, and other threads make those writes; see [votes in memory](votes-in-memory.md).

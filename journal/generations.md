@@ -1,5 +1,7 @@
 # Going on without a machine
 
+The votes have since [left the disks](votes-in-memory.md), and a resume no longer evicts.
+
 ## The problem
 
 A machine that was lost for good ended the run, although its neighbour held its checkpoint. Going on without it means

@@ -83,6 +83,8 @@ struct CommunicatorOptions {
   Launchers launchers = {};                           ///< As this process's launcher knows them.
   Trace* trace = nullptr;                             ///< Optional: records the exchanges. See trace.hpp.
   StandIns* stand_ins = nullptr;  ///< Only if they play all other processes. See stand_ins.hpp.
+  /// If false, no wait ends with PeerTimeout at these limits: whoever watches liveness() decides instead.
+  bool gives_up = true;
 };
 
 /// Spike frames only, with headers and relaying.

@@ -28,6 +28,7 @@ int status(const Arguments& arguments) {
                                    {"last_saved_step", run.last_saved_step},
                                    {"waiting_for", run.waiting_for},
                                    {"pids", run.pids}};
+    if (!run.evicted.empty()) json["evicted"] = run.evicted;
     if (!doubt.empty()) json["earlier_results"] = doubt;
     fmt::print("{}\n", json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
     return launch::exit_finished;
@@ -35,6 +36,7 @@ int status(const Arguments& arguments) {
   fmt::print("state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),
              run.done_step, run.last_saved_step);
   if (!run.waiting_for.empty()) fmt::print("waiting for      {}\n", launch::name_ranks(run.waiting_for));
+  if (!run.evicted.empty()) fmt::print("evicted          --host-index {}\n", fmt::join(run.evicted, ", "));
   if (!run.pids.empty()) fmt::print("pids             {}\n", fmt::join(run.pids, " "));
   return launch::exit_finished;
 }

@@ -16,7 +16,7 @@
 namespace spikemux {
 
 /// Raise it with any change to the handshake, the framing or the rings.
-inline constexpr std::uint32_t transport_version = 5;
+inline constexpr std::uint32_t transport_version = 6;
 
 /// The size, `magic` and `version` stay in all versions, so that a mismatch can be named.
 struct LinkHello {

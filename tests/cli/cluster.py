@@ -1,11 +1,15 @@
 """Several "machines" on loopback, each with its own ports and, unless told otherwise, its own folder."""
 
 import contextlib
+import copy
 import functools
+import re
+import shlex
+import signal
 import socket
 import threading
 
-from lab import ENDLESS, MODEL, send, until
+from lab import ENDLESS, MODEL, is_gone, send, until
 from ports import reserve_ports
 
 PORTS_PER_MACHINE = 8
@@ -13,6 +17,22 @@ PORTS_PER_MACHINE = 8
 
 def signal_all(run, number):
     send([run.pid, *run.children()], number)
+
+
+def kill_all(runs):
+    pids = [pid for run in runs for pid in run.children()]
+    for run in runs:
+        signal_all(run, signal.SIGKILL)
+    until(lambda: all(map(is_gone, pids)), "all to die")
+
+
+def with_shorter_list(run, *options):
+    """Gives the command that `run` has printed for leaving machines out."""
+    assert run.end() == 3
+    _, *words = shlex.split(re.search("to leave out .* there: (.*)", run.log)[1], comments=True)
+    for name in {*options[::2]} & {*words}:
+        del words[words.index(name) : words.index(name) + 2]
+    return run.lab.start(*words, *options, folder=run.folder)
 
 
 def is_listening(port):
@@ -29,6 +49,15 @@ class Cluster:
         self.folders = ["run" if shared_folder or machine == 0 else f"disk{machine}" for machine in self.all]
         (lab.path / "secret").touch(0o600)
         (lab.path / "secret").write_text("the secret of this test\n")
+
+    def only(self, machines):
+        """The same machines and folders, with a shorter list."""
+        part = copy.copy(self)
+        part.all = range(len(machines))
+        part.folders = [self.folders[each] for each in machines]
+        part.ports = [self.ports[each] for each in machines]
+        part.ports_seen_by = dict.fromkeys(part.all, part.ports)
+        return part
 
     def new_ports(self):
         return reserve_ports(PORTS_PER_MACHINE, self.lab)
@@ -53,6 +82,15 @@ class Cluster:
     def resume(self, machine, *options):
         folder = self.folders[machine]
         return self.lab.start("resume", folder, *self.host_options(machine), *options, folder=folder)
+
+    def run_until(self, duration):
+        runs = [self.run(each, "--duration", duration) for each in self.all]
+        assert [run.end() for run in runs] == [0] * len(runs)
+        return self
+
+    def resume_until(self, duration):
+        runs = [self.resume(each, "--duration", duration) for each in self.all]
+        assert [run.end() for run in runs] == [0] * len(runs)
 
     def start_endless(self, processes, *options):
         layout = ("--processes", processes, "--threads", 2, "--workers", 1, "--checkpoint-every", 30)

@@ -7,11 +7,10 @@ import signal
 import time
 
 import pytest
-from cluster import Cluster, signal_all
+from cluster import Cluster, kill_all, signal_all
 from gates import Gates, needs_gates
 from lab import until
-from test_old_disks import put_back, reboot, take_snapshot
-from test_shared_votes import kill_all
+from test_old_disks import notes_of, put_back, reboot, take_snapshot
 
 NOTICED_PAUSE = 0.4
 LONG_PAUSE = 5.1
@@ -65,7 +64,7 @@ def save_with_successors(lab, cluster):
         ("abc", "paused", "lost"),
         ("ab", "paused in its start", "lost"),
         ("ab", "paused in its start", "backup"),
-        ("ab", "paused in its start without a history", "lost"),
+        ("ab", "paused in its start after a reboot", "lost"),
         ("abb", "paused in its start", "snapshot"),
         ("abc", "paused in its start", "lost"),
     ],
@@ -76,8 +75,7 @@ def test_a_replaced_machine_takes_no_saved_step_back(lab, disks, away, fate):
     replaced = [runs[machine] for machine in others]
     if "start" in away:
         cluster.stop(runs)
-        if "history" in away:
-            (lab.path / "b/generation-1.json").unlink()
+        reboot(lab, cluster, others * ("reboot" in away))
         replaced = [waiting_resume(cluster, machine) for machine in others]
     for run in replaced * (away != "cut off"):
         signal_all(run, signal.SIGSTOP)
@@ -199,3 +197,23 @@ def test_the_machines_of_one_disk_do_not_evict_the_only_other_disk_unasked(lab):
     assert "going on" not in replaced[0].log
     assert [run.end() for run in replaced] == [3, 3] and "to go on: " in replaced[0].log
     elsewhere.finish("--timeout", 300, at_least=saved)
+
+
+@pytest.mark.parametrize("limit", ["its resume waits", "two are replaced", "put back with its memory"])
+def test_the_limits_of_the_promises_cost_saved_steps_but_no_spike(lab, limit):
+    """To all that are up, each of these looks exactly like a history in which they must go on."""
+    cluster, runs = begin(lab, "abc" if "two" in limit else "ab")
+    if "resume" in limit:
+        cluster.stop(runs)
+        runs[1] = waiting_resume(cluster, 1)
+    kill_all(runs[:1])
+    take_snapshot(lab, "run")
+    memory = {note: note.read_bytes() for note in notes_of(lab, cluster, 0)}
+    _, saved = save_with_successors(lab, cluster)
+    put_back(lab, "run") if "memory" in limit else shutil.rmtree(lab.path / "run")
+    for note, content in memory.items():
+        note.write_bytes(content) if "memory" in limit else note.unlink()
+    runs[0] = cluster.resume(0)
+    assert 0 < first_step_of(runs[0]) < saved
+    cluster.stop(runs)
+    cluster.finish()

@@ -12,7 +12,7 @@ from lab import MODEL, is_gone, until
 from seeds import seeds
 from test_identity import ends
 
-STORED = "@(run.json|model|machine-|generation-|checkpoints|record|report.json|trace.json)"
+STORED = "@(run.json|model|machine-|checkpoints|record|report.json|trace.json)"
 
 
 class Job:

@@ -24,7 +24,7 @@ STARTING = [
 SAVING = [("sync", "checkpoints/step*/part"), ("sync", "checkpoints/step*/copy"), ("sync", "record/steps")]
 BOOKKEEPING = [
     ("sync", "run.json"),
-    ("sync", "generation-"),
+    ("write", "status/launcher"),
     ("sync", "record/saved"),
     ("sync", "report.json"),
 ]

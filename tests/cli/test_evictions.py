@@ -22,10 +22,8 @@ def go_on(runs: list[Command], times: int = 1) -> None:
 
 
 def finish(lab: Lab, cluster: Cluster, machines: list[int]) -> None:
-    duration = lab.soon(cluster.folders[machines[0]])
-    assert [run.end() for run in [cluster.resume(each, *duration) for each in machines]] == [0] * len(
-        machines
-    )
+    _, duration = lab.soon(cluster.folders[machines[0]])
+    cluster.only(machines).resume_until(duration)
     assert lab.report(cluster.folders[machines[0]])["layout"]["hosts"] == len(machines)
     for false_alarm in ("is lost", "is damaged", "another run"):
         assert not any(false_alarm in command.log for command in lab.commands)

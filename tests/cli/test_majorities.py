@@ -1,11 +1,9 @@
 """Who is evicted, and who goes on: a majority does, and leaves out nobody that it can reach."""
 
 import contextlib
-import json
 import os
 import pty
 import select
-import shutil
 import signal
 import time
 
@@ -17,46 +15,11 @@ from lab import ENDLESS, MODEL, send, until
 EVICT = ("--evict-after", 2)
 
 
-def all_end_well(runs):
-    assert [run.end() for run in runs] == [0] * len(runs)
-
-
-def test_evict_after_outlives_the_first_folder(lab):
-    cluster = Cluster(lab, 5)
-    all_end_well([cluster.run(machine, *EVICT) for machine in cluster.all])
-    shutil.rmtree(lab.path / "run")
-    all_end_well([cluster.resume(machine, "--duration", 300, "--timeout", 20) for machine in (0, 1, 3, 4)])
-    lab.check()
-
-
-def test_evict_after_on_the_first_machine_lengthens_the_timeout_of_all(lab):
-    cluster = Cluster(lab, 3)
-    all_end_well([cluster.run(machine) for machine in cluster.all])
-    first = cluster.resume(0, "--duration", 300, "--evict-after", 5)
-    first.when_logged("waiting for")
-    all_end_well([cluster.resume(1, "--timeout", 3), first])
-    lab.check()
-
-
-def test_the_vote_is_on_disk_before_the_first_save(lab):
-    cluster = Cluster(lab, 3)
-    runs = [cluster.run(machine, *ENDLESS, *EVICT, "--checkpoint-every", 0.3) for machine in cluster.all]
-    while not any((lab.path / "run/checkpoints").glob("*/part*.state")):
-        assert runs[0].process.poll() is None
-    for machine, folder in enumerate(cluster.folders):
-        assert json.loads((lab.path / folder / f"generation-{machine}.json").read_text())["votes"]
-
-
-@needs_gates
-def test_half_of_the_machines_never_say_that_they_go_on(lab, monkeypatch):
-    cluster = Cluster(lab, 4)
-    gates = Gates(lab, monkeypatch)
-    runs = cluster.start_endless(4, *EVICT, "--timeout", 1)
-    time.sleep(0.5)
-    with gates.closed("sync", "run/generation-0") as reached:
-        runs[3].crash()
-        reached()
-        signal_all(runs[1], signal.SIGSTOP)
+def test_half_of_the_machines_never_say_that_they_go_on(lab):
+    runs = Cluster(lab, 4).start_endless(4, *EVICT, "--timeout", 1)
+    send([runs[1].pid], signal.SIGSTOP)  # it enters the next generation, and starts no ranks for it
+    runs[3].crash()
+    runs[0].when_logged("trying to go on without")
     assert [runs[0].end(), runs[2].end()] == [3, 3]
     assert not any("going on without" in run.log for run in runs)
 
@@ -86,32 +49,6 @@ def test_an_evicted_machine_that_reaches_nobody_does_not_show_in_a_shared_folder
     cluster.ports_seen_by[2][:2] = cluster.new_ports(), cluster.new_ports()
     cluster.resume(2).when_logged("waiting for")
     runs[0].when(lambda status: status["state"] == "running" and not status["waiting_for"], "the truth")
-
-
-@pytest.mark.parametrize("copy", [shutil.copy2, os.link])
-def test_a_folder_from_before_an_eviction_makes_no_majority(lab, copy):
-    cluster = Cluster(lab, 3)
-    cluster.stop(cluster.start_endless(3, *EVICT))
-    shutil.copytree(lab.path / "disk1", lab.path / "backup", copy_function=copy)
-    runs = [cluster.resume(machine) for machine in (0, 1)]
-    runs[1].when_saved_again()
-    cluster.stop(runs)
-    for entry in (lab.path / "disk1").iterdir():
-        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
-    shutil.copytree(lab.path / "backup", lab.path / "disk1", copy_function=copy, dirs_exist_ok=True)
-    runs = [cluster.resume(machine, "--timeout", 1) for machine in (1, 2)]
-    until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
-    assert runs[0].process.poll() == 3
-    assert runs[1].end() == 3
-    cluster.finish("--timeout", 300)
-
-
-def test_a_backup_by_hard_links_costs_no_vote(lab):
-    cluster = Cluster(lab, 3)
-    all_end_well([cluster.run(machine, *EVICT) for machine in cluster.all])
-    shutil.copytree(lab.path / "disk1", lab.path / "backup", copy_function=os.link)
-    all_end_well([cluster.resume(machine, "--duration", 300) for machine in (0, 1)])
-    lab.check()
 
 
 def start_with_a_terminal(lab, cluster, at, *options):

@@ -224,7 +224,7 @@ def test_options_that_never_ran_give_way_to_later_ones(lab, monkeypatch):
         until(lambda: stored_duration(lab, "run") == "400", "the first machine to take the options")
         for run in runs:
             run.crash()
-    assert [run.end() for run in [cluster.resume(machine, "--duration", 300) for machine in (1, 2)]] == [0, 0]
+    cluster.only([1, 2]).resume_until(300)
     assert [run.end() for run in [cluster.resume(machine) for machine in cluster.all]] == [0, 0, 0]
     assert lab.report()["last_step"] == 3000
     lab.check()

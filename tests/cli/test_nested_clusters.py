@@ -2,8 +2,6 @@
 
 from cluster import Cluster
 from test_identity import ends
-from test_old_disks import EVICT
-from test_shared_votes import begin
 
 
 def test_a_run_stops_in_order_beside_a_later_one_in_a_subfolder(lab):
@@ -16,19 +14,8 @@ def test_a_run_stops_in_order_beside_a_later_one_in_a_subfolder(lab):
     assert lab.status()["state"] == "stopped", runs[0].log
 
 
-def test_a_later_run_in_a_subfolder_costs_no_vote(lab):
-    cluster = begin(lab, "run", "disk1", "disk2")
-    other = Cluster(lab, 2)
-    other.folders = ["run/other"] * 2
-    assert ends([other.run(each, "--duration", 10, "--seed", 5) for each in other.all]) == [0, 0]
-    (lab.path / "run/machine-0.json").unlink()
-    runs = [cluster.resume(each, "--duration", 100, *EVICT, "--timeout", 30) for each in (0, 1)]
-    assert ends(runs) == [0, 0]
-    lab.check()
-
-
 def test_gathered_folders_go_on_alone_beside_a_later_run_in_a_subfolder(lab):
-    begin(lab, "run", "disk1")
+    Cluster(lab, 2).run_until(50)
     other = Cluster(lab, 2)
     other.folders = ["run/other"] * 2
     assert ends([other.run(each, "--duration", 10, "--seed", 5) for each in other.all]) == [0, 0]

@@ -7,7 +7,6 @@ import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
 from lab import ENDLESS, MODEL, until
-from test_changed_lists import assert_no_majority
 from test_identity import ends
 
 
@@ -37,5 +36,4 @@ def test_they_do_not_evict_the_only_one_that_has_it(lab, monkeypatch, prepare):
         holder.crash()
     until(lambda: others[0].process.poll() or "without" in others[0].log, "an outcome")
     assert others[0].process.poll() == 3 and others[1].end() == 3
-    assert_no_majority(cluster, [1, 2])
     cluster.finish("--evict-after", "never", "--timeout", 300, at_least=1000)

@@ -11,21 +11,6 @@ from lab import ENDLESS, MODEL, send
 
 
 @needs_gates
-def test_a_slow_sync_of_the_history_evicts_nobody(lab, monkeypatch):
-    gates = Gates(lab, monkeypatch)
-    runs = Cluster(lab, 3).start_endless(3, "--evict-after", 4)
-    with gates.closed("sync", "disk2/generation-") as reached:
-        send(runs[0].status()["pids"], signal.SIGKILL)
-        reached()
-        wider = gates.folder / "wider"  # so that the saves wait too, and the others call
-        wider.symlink_to("/disk2/")
-        wider.replace(gates.folder / "sync")
-        time.sleep(9)
-    runs[0].when_saved_again()
-    assert "without" not in runs[0].log
-
-
-@needs_gates
 def test_a_slow_look_at_the_last_save_holds_up_no_sign_of_life(lab, monkeypatch):
     """A folder with two marks is synced before one of them is believed."""
     gates = Gates(lab, monkeypatch)
@@ -49,87 +34,45 @@ def test_a_hung_disk_is_evicted_though_the_progress_timeout_is_shorter(lab, monk
 
 
 @needs_gates
-@pytest.mark.parametrize("slow", [0, 3])
-def test_a_slow_sync_in_an_eviction_evicts_no_second_machine(lab, monkeypatch, slow):
-    gates = Gates(lab, monkeypatch)
-    cluster = Cluster(lab, 5)
-    runs = cluster.start_endless(5, "--evict-after", 3)
-    with gates.closed("sync", f"/{cluster.folders[slow]}/generation-") as reached:
-        runs.pop().crash()
-        reached()
-        time.sleep(120 if slow == 3 else 10)
-    runs[slow].when_saved_again()
-    assert runs[1].log.count("trying to go on without") == 1
-
-
-@needs_gates
-def test_a_slow_sync_at_a_start_evicts_no_machine_that_lacks_the_last_save(lab, monkeypatch):
-    gates = Gates(lab, monkeypatch)
-    cluster = Cluster(lab, 3)
-    cluster.stop(cluster.start_endless(3))
-    shutil.rmtree(lab.path / "disk1/record")
-    with gates.closed("sync", "/disk1/generation-") as reached:
-        runs = [cluster.resume(1, "--evict-after", 5)]
-        runs[0].when_logged("waiting for")
-        runs += [cluster.resume(each, "--evict-after", 5) for each in (0, 2)]
-        reached()
-        time.sleep(17)
-    runs[1].when_saved_again()
-    assert not any("without" in run.log for run in runs)
-
-
-@needs_gates
 def test_a_disk_that_hangs_in_an_eviction_is_evicted_too(lab, monkeypatch):
     gates = Gates(lab, monkeypatch)
-    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3, "--timeout", 20)
-    with gates.closed("sync", "/disk2/generation-"):
+    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3, "--progress-timeout", 20)
+    with gates.closed("sync", "/disk2/"):
         runs[4].crash()
         runs[0].when_logged("spikemux: going on without")
         runs[0].when_saved_again()
 
 
 @needs_gates
-def test_a_stop_in_an_eviction_reaches_a_machine_that_is_still_storing_it(lab, monkeypatch):
+@pytest.mark.parametrize("slow", [0, 3])
+def test_a_slow_sync_in_an_eviction_evicts_no_second_machine(lab, monkeypatch, slow):
     gates = Gates(lab, monkeypatch)
-    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3, "--timeout", 3000)
-    with gates.closed("sync", "/disk3/generation-") as reached:
+    cluster = Cluster(lab, 5)
+    runs = cluster.start_endless(5, "--evict-after", 3)
+    with gates.closed("sync", f"/{cluster.folders[slow]}/"):
         runs.pop().crash()
-        reached()
-        for run in runs[:3]:
-            run.when_logged("trying to go on without")
-        runs[0].when(lambda status: 3 in status["waiting_for"], "a wait for the slow machine")
-        runs[0].stop(signal.SIGTERM)
-        assert [run.end() for run in runs[:3]] == [3] * 3
-    assert runs[3].end() == 3
+        runs[1].when_logged("trying to go on without")
+        time.sleep(10)
+    runs[slow].when_saved_again()
+    assert runs[1].log.count("trying to go on without") == 1
 
 
 @needs_gates
-def test_a_machine_that_is_slow_to_read_its_epoch_at_a_resume_is_waited_for(lab, monkeypatch):
-    gates = Gates(lab, monkeypatch)
+@pytest.mark.parametrize(
+    ("call", "part", "passes"),
+    [("sync", "checkpoints", 0), ("write", "model.2.tmp", 0), ("write", "status/launcher", 1)],
+)
+def test_a_machine_that_rejoins_with_a_slow_disk_is_waited_for(lab, monkeypatch, call, part, passes):
     cluster = Cluster(lab, 3)
-    cluster.stop(cluster.start_endless(3))
-    with gates.closed("sync", "/disk2/checkpoints") as reached:
-        runs = [cluster.resume(2, "--evict-after", 5)]
-        reached()
-        runs += [cluster.resume(each, "--evict-after", 5) for each in (0, 1)]
-        cluster.when_listening([0, 1])
-        time.sleep(15)
-    runs[1].when_saved_again()
-    assert not any("without" in run.log for run in runs)
-
-
-@needs_gates
-@pytest.mark.xfail(reason="bug 466: the thread that answers the others also writes")
-def test_a_machine_that_is_slow_to_write_the_fetched_model_is_waited_for(lab, monkeypatch):
-    gates = Gates(lab, monkeypatch)
-    cluster = Cluster(lab, 3)
-    cluster.stop(cluster.start_endless(3))
-    shutil.rmtree(lab.path / "disk2")
-    with gates.closed("write", "/disk2/model.2.tmp") as reached:
-        runs = [cluster.resume(each, "--evict-after", 5) for each in cluster.all]
+    runs = cluster.start_endless(3, "--evict-after", 5)
+    runs[2].crash()
+    if call == "write":
+        shutil.rmtree(lab.path / "disk2")
+    with Gates(lab, monkeypatch).closed(call, f"/disk2/{part}", passes) as reached:
+        runs[2] = cluster.resume(2)
         reached()
         time.sleep(15)
-    runs[1].when_saved_again()
+    runs[2].when_saved_again()
     assert not any("without" in run.log for run in runs)
 
 

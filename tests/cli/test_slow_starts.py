@@ -185,24 +185,6 @@ def test_a_replacement_with_a_slow_clock_and_a_slow_start_rejoins(lab, monkeypat
 
 
 @needs_gates
-@pytest.mark.parametrize("slow", [0, 1])
-def test_a_slow_reader_that_makes_the_majority_is_waited_for_beside_a_dead_machine(lab, monkeypatch, slow):
-    cluster = Cluster(lab, 3)
-    assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0, 0, 0]
-    options = ("--resume", "--duration", 300, "--evict-after", 2, "--timeout", 1)
-    with Gates(lab, monkeypatch).closed("read", "cli/plastic_edges") as reached:
-        runs = [cluster.run(slow, *options)]
-        reached()
-        monkeypatch.delenv("LD_PRELOAD")
-        runs.append(cluster.run(1 - slow, *options))
-        cluster.when_listening([1 - slow])
-        time.sleep(8.5)
-        assert runs[1].process.poll() is None
-    assert [run.end() for run in runs] == [0, 0]
-    lab.check()
-
-
-@needs_gates
 @pytest.mark.parametrize("late, hangs_in", [(2, "cli/plastic_edges"), (2, "model/edges"), (0, "model/edges")])
 def test_a_machine_that_comes_back_late_and_hangs_is_evicted_in_time(lab, monkeypatch, late, hangs_in):
     """It hangs before it has met the others, or while it loads the model afterwards."""

@@ -27,10 +27,7 @@ def test_a_refusal_leaves_a_shared_folder_as_it_was(lab):
     cluster = Cluster(lab, 3, shared_folder=True)
     before = files_of(stored(lab, "0.5.1/edges"))
     assert ends([cluster.resume(each, "--duration", 1) for each in cluster.all]) == [2, 2, 2]
-    after = files_of(lab.path / "run")
-    assert {
-        name: after[name] for name in after if not name.startswith("generation-")
-    } == before  # but for votes
+    assert files_of(lab.path / "run") == before
 
 
 @pytest.mark.parametrize("kept", [0, 1])

@@ -22,7 +22,7 @@ class Surroundings final : Transport, Scheduler {
 
   /// Returns how many machines the launcher has called by then.
   std::size_t called_after(Duration time) {
-    for (const TimePoint end = now_ + time; now_ < end; now_ += Agreement::tick) agreement_.turn();
+    for (const TimePoint end = now_ + time; now_ < end; now_ += tick) agreement_.turn();
     return called_.size();
   }
 
@@ -34,8 +34,7 @@ class Surroundings final : Transport, Scheduler {
   void send(Rank to, std::span<const ByteView> /*parts*/) override { called_.insert(to); }
   std::size_t backlog(Rank /*to*/) const override { return 0; }
   void poll(Receiver& receiver) override {
-    for (const Machine from : heard_)
-      receiver.on_message(from, newcomer().encode(machine_count, now_, false));
+    for (const Machine from : heard_) receiver.on_message(from, newcomer().encode(now_, false));
   }
   void wait(Duration /*limit*/, bool /*spin*/) override {}
   void wake() override {}

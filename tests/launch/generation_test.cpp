@@ -14,7 +14,8 @@ History proposing(const History& base, Generation next) {
 TEST(Generation, LeavingOutTakesMoreThanHalf) {
   History history = voter_of(4);
   EXPECT_FALSE(history.follow(proposing(history, {1, {0, 1}, {0, 1}}), 0));
-  EXPECT_FALSE(history.follow(proposing(history, {1, {0, 1, 2}, {0, 1}}), 0)) << "an empty disk has no vote";
+  EXPECT_FALSE(history.follow(proposing(history, {1, {0, 1, 2}, {0, 1}}), 0))
+      << "a restarted launcher has no vote";
   EXPECT_TRUE(history.follow(proposing(history, {1, {0, 1, 2}, {0, 1, 2}}), 0));
   EXPECT_EQ(history.latest().number, 1);
 }
@@ -26,22 +27,26 @@ TEST(Generation, OneThatMayHaveRunMustBeOutvotedToo) {
   EXPECT_TRUE(history.follow(proposing(history, {2, {0, 1, 2}, {}}), 1)) << "all can always come together";
 }
 
-TEST(Generation, AVoterInDoubtTakesTwoMachinesInCommonWithAnyRival) {
-  const auto follows = [](Machine machines, const MachineSet& voters) {
-    History history = voter_of(machines);
-    return history.follow(proposing(history, {1, voters, voters, {1}}), 0);
-  };
-  EXPECT_FALSE(follows(3, {0, 1}));
-  EXPECT_TRUE(follows(4, {0, 1, 2}));
-  EXPECT_FALSE(follows(5, {0, 1, 2}));
-  EXPECT_TRUE(follows(5, {0, 1, 2, 3}));
+TEST(Generation, AVoteDoesNotOutliveItsLauncher) {
+  History restarted = History::blank(3);
+  const Generation next{1, {1, 2}, {1, 2}};
+  EXPECT_FALSE(restarted.follow(proposing(restarted, next), 1));
+  EXPECT_TRUE(restarted.follow({.ran = next}, 1)) << "it may rejoin one that runs";
 }
 
-TEST(Generation, AVoteDoesNotOutliveItsDisk) {
-  History emptied = History::blank(3);
-  const Generation next{1, {1, 2}, {1, 2}};
-  EXPECT_FALSE(emptied.follow(proposing(emptied, next), 1));
-  EXPECT_TRUE(emptied.follow({.ran = next}, 1)) << "it may rejoin one that runs";
+TEST(Generation, ASetOfMachinesTakesAFewBytesForEachStretch) {
+  for (const MachineSet& machines :
+       {MachineSet(), MachineSet{0, 2, 999}, without(all_machines(1000), {0, 500})}) {
+    Bytes bytes;
+    ByteWriter writer(bytes);
+    put_machines(writer, machines);
+    EXPECT_LE(bytes.size(), 8);
+    ByteReader reader(bytes);
+    EXPECT_EQ(get_machines(reader, 1000), machines);
+    if (machines.empty()) continue;
+    ByteReader with_shorter_list(bytes);
+    EXPECT_THROW(get_machines(with_shorter_list, 999), FormatError);
+  }
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ PARTS += (waking_cases, evicting_cases, link_cases, hub_cases, replay_cases, til
 PARTS += (balancing_cases, starting_cases)
 CASES = {case.__name__: case for part in PARTS for case in part.CASES}
 SHORT = [*(case.__name__ for case in resuming_cases.CASES), "entries", "exports", "branch_across_machines"]
-SHORT += ["replays_on_other_layouts", "evicting_after_a_short_run", "binary_exports"]
+SHORT += ["replays_on_other_layouts", "binary_exports"]
 
 
 def passes(case: Callable[[Client], Claims], program: Path, earlier: Path | None) -> bool:

@@ -80,6 +80,13 @@ class Command:
     def words_so_far(self) -> str:
         return (self._logs / "words").read_text(errors="replace")
 
+    def with_shorter_list(self) -> str:
+        """The command that it has printed for leaving machines out, without the program."""
+        return (
+            "resume "
+            + self.finish().words.partition(" there: ")[2].partition(" resume ")[2].partition("#")[0]
+        )
+
     @property
     def status(self) -> int:
         return self.process.wait(PATIENCE_S)

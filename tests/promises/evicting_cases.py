@@ -127,7 +127,7 @@ def rival_majorities(client: Client) -> Claims:
     yield from _finish_together(client, 5)
 
 
-def evicting_at_a_resume(client: Client) -> Claims:
+def missing_at_a_resume(client: Client) -> Claims:
     """The first machine does not come back, and the run finishes without it."""
     commands = _begin(client, 4)
     commands[0].process.terminate()
@@ -135,28 +135,19 @@ def evicting_at_a_resume(client: Client) -> Claims:
     saved = client.saved_step("run0")
     resume = f"resume run{{}} --duration {saved // 10 + 50}"
     commands = [client.start(f"{resume.format(m)} {client.host_options(m, 4)}") for m in (1, 2, 3)]
-    yield Claim("the others finish", statuses(commands), [0, 0, 0])
+    yield Claim("the others give up", statuses(commands), [3, 3, 3])
+    commands = [client.start(command.with_shorter_list()) for command in commands]
+    yield Claim("and finish with the list that they print", statuses(commands), [0, 0, 0])
     yield Claim("from the last save", client.report("run1")["first_step"], saved)
     yield from client.is_right("run1", saved // 10 + 50)
     yield Claim("the first machine does not claim the end", client.status("run0")["state"], "stopped")
     yield from _finish_together(client, 4)
 
 
-def evicting_after_a_short_run(client: Client) -> Claims:
-    """However short the run was, all three machines have taken part in it."""
-    client.do_everywhere("run model.toml --out run{} --audit --threads 1 --duration 3", 3)
-    resume = "resume run{} --duration 50 --evict-after 1 --timeout 60"
-    commands = [client.start(f"{resume.format(m)} {client.host_options(m, 3)}") for m in (0, 1)]
-    yield Claim("two of them go on", [c.finish().words for c in commands if c.status], [])
-    if statuses(commands) == [0, 0]:
-        yield from client.is_right("run0", 50)
-
-
 CASES = (
-    evicting_after_a_short_run,
     evicting_across_a_cut,
     evicting_without_room,
     too_few_to_evict,
     rival_majorities,
-    evicting_at_a_resume,
+    missing_at_a_resume,
 )

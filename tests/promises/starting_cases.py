@@ -32,7 +32,9 @@ def missing_leaders(client: Client) -> Claims:
     client.reserve_machines(MACHINES)
     commands = client.do_everywhere("run model.toml --out run --threads 1 --audit --duration 30", MACHINES)
     yield Claim("all finish", statuses(commands), [0] * MACHINES)
-    commands = _start(client, "resume run --duration 60 --evict-after 10", range(UNHEARD, MACHINES))
+    commands = _start(client, "resume run --duration 60 --timeout 10", range(UNHEARD, MACHINES))
+    yield Claim("without the first ones, all give up", statuses(commands), [3] * len(commands))
+    commands = [client.start(command.with_shorter_list()) for command in commands]
     yield Claim("the majority finds itself", statuses(commands), [0] * len(commands))
     yield Claim("whole", client.report("run")["layout"]["hosts"], len(commands))
     yield Claim("and goes on from the last save", client.report("run")["first_step"], 300)

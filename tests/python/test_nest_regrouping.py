@@ -1,6 +1,5 @@
 """The scripts' meeting after a run that could not start, here without any run."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -52,17 +51,16 @@ def test_a_dead_first_host_is_evicted_beside_a_short_timeout(host):
     assert [each.members for each in group] == [[1, 2]] * 2
 
 
-@pytest.mark.parametrize(("left", "evicted"), [([0, 1, 2], [3, 4]), ([2, 3, 4], [0, 1])])
-def test_hosts_that_a_run_evicted_in_turn_form_no_second_majority(left, evicted, host, tmp_path, monkeypatch):
+@pytest.mark.parametrize("evicted", [[3, 4], [0, 1]])
+def test_hosts_that_a_run_evicted_in_turn_form_no_second_majority(evicted, host, tmp_path, monkeypatch):
     """Host 2 took part in evicting two. The other two of the three may since have gone on without it."""
     monkeypatch.setattr(hosts, "START_PHASES", 1)
     monkeypatch.setattr(hosts, "RELINK_S", 0.1)
-    history = {"ran": {"hosts": [0, 1, 2, 3, 4]}, "entered": [{"hosts": left}]}
-    (tmp_path / "generation-2.json").write_text(json.dumps(history))
+    monkeypatch.setattr(hosts, "_evicted_in", lambda folder: evicted if folder == tmp_path / "0" else [])
 
     def outcome(each):
         try:
-            return each.regroup(tmp_path, lambda: False)
+            return each.regroup(tmp_path / str(group.index(each)), lambda: False)
         except RunStopped:
             each.leave(has_failed=True)
             return False

@@ -118,23 +118,12 @@ class Hosts:
         """It may have evicted some."""
         self._voters = 0
         if len(self._members) > 1:
-            self._keep_only(self._hosts_of(self._history_in(run.folder)["ran"]))
-
-    def _history_in(self, folder: Path) -> Table:
-        position = self.members.index(self._index)
-        return dict(json.loads((folder / f"generation-{position}.json").read_bytes()))
-
-    def _hosts_of(self, generation: Table) -> list[int]:
-        indices = self.members
-        return [indices[at] for at in generation["hosts"]]
+            self._keep_only(self._not_evicted_in(run.folder))
 
     def _not_evicted_in(self, folder: Path) -> list[int]:
         """By a run that has stopped, as far as this host has heard."""
-        try:
-            history = self._history_in(folder)
-        except FileNotFoundError:
-            return self.members
-        return self._hosts_of([history["ran"], *history["entered"]][-1])
+        evicted = _evicted_in(folder)
+        return [index for at, index in enumerate(self.members) if at not in evicted]
 
     def start(self) -> None:
         """Opens a round, in which this host's script shows that it lives."""
@@ -189,7 +178,7 @@ class Hosts:
         if isinstance(error, RunStopped) or not self.are_several:
             return isinstance(error, RunStopped)
         if self._terms["taken_folder"] in str(error):  # One may have set it up, and died before any agreed.
-            return not any(folder.glob("generation-*.json"))
+            return not any(folder.glob("record/*"))
         return self._terms["lost_origin"] in str(error)
 
     def regroup(self, folder: Path, is_final: Callable[[], bool]) -> bool:
@@ -351,6 +340,13 @@ class Hosts:
         if len(indices) < len(self._members):  # The answers may have gone with them.
             self._provided.clear()
         self._members = {index: self._members[index] for index in indices}
+
+
+def _evicted_in(folder: Path) -> list[int]:
+    try:
+        return list(json.loads(call("status", folder, "--json")).get("evicted", []))
+    except InputError:  # It holds no run.
+        return []
 
 
 def _agreed(occasion: Message, requests: dict[int, Message]) -> Message | None:

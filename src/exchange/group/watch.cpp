@@ -45,8 +45,8 @@ Watch::Watch(Roster& roster, Scheduler& scheduler, const Machines& machines,
     : roster_(roster),
       scheduler_(scheduler),
       machines_(machines),
-      timeout_(options.timeout),
-      progress_timeout_(options.progress_timeout),
+      timeout_(options.gives_up ? options.timeout : Duration::max()),
+      progress_timeout_(options.gives_up ? options.progress_timeout : Duration::max()),
       signs_(machines.processes(), scheduler.now()) {}
 
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& tasks,

@@ -1,16 +1,10 @@
 #include "launch/agreement/agreement.hpp"
 
 #include <algorithm>
-#include <future>
-#include <tuple>
 #include <utility>
-
-#include "launch/agreement/stand_in.hpp"
 
 namespace spikemux::launch {
 namespace {
-
-using namespace std::chrono_literals;
 
 /// For so many ticks after its last message, a machine counts as present.
 constexpr std::uint32_t ticks_present = 4;
@@ -20,50 +14,17 @@ constexpr std::uint32_t ticks_answering = 2;
 constexpr std::size_t most_backlog_bytes = 64 << 10;
 /// Beyond so many machines, a search that has had no answer at all widens slowly.
 constexpr Machine quick_search_width = 32;
-/// After an outage, links come back within this long of each other, unless --evict-after is shorter.
-constexpr Duration links_return_within = std::chrono::seconds(10);
 
 void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
 
 /// Whether `state` shows that the run has gone on without `machine`. A generation that has not yet run may
-/// still fail and need the machine, unless its ranks hang. A machine that is just starting is taken back if
-/// the others are too.
+/// still fail and need the machine, unless its ranks hang.
 bool evicts(const MemberState& state, Machine machine, const MemberState& its_state) {
-  const Generation& theirs = its_state.has_working_ranks ? state.history.ran : state.history.latest();
-  if (contains(theirs.machines, machine) || theirs.number < its_state.history.latest().number) return false;
-  if (its_state.run != 0 && its_state.run != state.run) return false;
-  return its_state.terms || (state.terms && state.history.entered.empty());
-}
-
-/// A history of another run counts for nothing.
-History history_in(std::uint64_t run, const MemberState& state, Machine machine_count) {
-  return state.run == run ? state.history : History::blank(machine_count);
-}
-
-/// Of the newest generation that any of them knows to have run. Until one is `settled`, any folder names the
-/// run.
-bool is_majority(const std::map<Machine, const MemberState*>& present, const MemberState* settled) {
-  std::uint64_t run = 0;
-  for (const auto& [machine, state] : present) run = std::max(run, state->run);
-  if (settled != nullptr) run = settled->run;
-  const Generation* newest = nullptr;
-  for (const auto& [machine, state] : present) {
-    const Generation& ran = state->history.ran;
-    if (state->run == run && (newest == nullptr || ran.number > newest->number)) newest = &ran;
-  }
-  return newest == nullptr || 2 * present.size() > newest->machines.size();
-}
-
-/// Of `ran`, and of each generation that one of them has entered since, which may have run without its
-/// knowing.
-bool is_past_remembered(const Generation& next, const Generation& ran,
-                        const std::map<Machine, const MemberState*>& present, std::uint64_t run) {
-  for (const auto& [machine, state] : present) {
-    for (const Generation& entered : state->history.entered) {
-      if (state->run == run && entered.number > ran.number && !is_remembered(next, entered)) return false;
-    }
-  }
-  return is_remembered(next, ran);
+  const bool hangs = !its_state.has_working_ranks || its_state.has_held_up > Duration();
+  const Generation& theirs = hangs ? state.history.latest() : state.history.ran;
+  if (contains(theirs.machines, machine)) return false;
+  if (its_state.terms) return its_state.has_command_of(state);
+  return its_state.run == 0 || its_state.run == state.run;
 }
 
 }  // namespace
@@ -76,9 +37,9 @@ const char* describe(Dismissal dismissal) {
       return "this machine was evicted, and the run has gone on without it; it can take part again when the "
              "run is next resumed on all machines";
     case Dismissal::outdated:
-      return "the other machines have gone on to a later command, which has taken over from this one; give "
-             "it "
-             "again if it is still meant";
+      return "the other machines have gone on without this one, or to a later command. If this machine was "
+             "replaced, resume its successor instead. If it was not, give its command again if that is still "
+             "meant";
     case Dismissal::displaced:
       return "another machine has taken over this one's place in the list of hosts, or --host-index is wrong";
     case Dismissal::only_witness:
@@ -86,92 +47,64 @@ const char* describe(Dismissal dismissal) {
              "after a reboot or this machine's pause. So this machine cannot tell whether it was replaced "
              "while it waited. If it was, resume its successor instead, which may have saved later steps. If "
              "it was not, resume it";
+    case Dismissal::no_answer:
+      return "no answer";
+    case Dismissal::no_progress:
+      return "no progress";
   }
   return "";
 }
 
-Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own, Callbacks callbacks)
+Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own, Callbacks callbacks,
+                     const Limits& limits)
     : transport_(transport),
       scheduler_(scheduler),
       self_(transport.rank()),
       machine_count_(transport.machines().processes()),
       own_(std::move(own)),
       callbacks_(std::move(callbacks)),
+      limits_(limits),
       vouching_(self_, own_, states_, callbacks_.shares_disk),
       silences_(machine_count_),
       next_tick_(scheduler.now()) {
-  own_.timeout = shortest_timeout_ = callbacks_.timeout;
+  own_.progress_timeout = limits.progress_timeout;
   own_.question = scheduler.now().time_since_epoch().count() + 1;
 }
 
-void Agreement::wait(Duration limit) {
-  transport_.wait(std::clamp(next_tick_ - scheduler_.now(), Duration(), limit), false);
+void Agreement::wait() {
+  transport_.wait(std::clamp(next_tick_ - scheduler_.now(), Duration(), tick), false);
 }
 
 void Agreement::turn() {
   const Duration age = callbacks_.age ? callbacks_.age() : Duration();
-  for (const auto& [from, message] : std::exchange(held_back_, {})) on_message(from, message);
   transport_.poll(*this);
+  // Only now, since a message may tell of an epoch that the ranks have only just joined.
+  if (callbacks_.look_at_ranks) look_at_ranks();
   if (callbacks_.time_slept) vouching_.note_sleep(callbacks_.time_slept());
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
-  // A majority allows for one forgetful voter, and an old disk that is shared would make several.
-  if (own_.history.is_in_doubt && !own_.terms && callbacks_.shares_folder && callbacks_.shares_folder())
-    own_.history.votes = false;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
   age_at_last_turn_ = age;
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
-  if (is_tick) own_.shortest_progress_timeout = shortest(&MemberState::progress_timeout);
   if (is_tick) make_calls();
   if (is_tick || !senders.empty()) seek_voucher(is_tick);
   if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
-  const std::optional<Machine> led_by = leader();
-  if (led_by == self_ && is_active() && (is_tick || !own_.terms)) lead();
-  if (led_by && led_by != self_) {
-    own_.missing = states_.at(*led_by).missing;
-    own_.missing_are_reading = states_.at(*led_by).missing_are_reading;
-  }
+  if (is_tick || !senders.empty()) lead_or_follow(is_tick);
+  if (is_tick && limits_.evict_after) give_up_in_time();
   for (const Machine from : senders) {
-    if (std::exchange(states_.at(from).wants_answer, false)) tell(from);
+    if (states_.at(from).wants_answer) tell(from);
   }
 }
 
-void Agreement::stand_in_during(const std::function<void()>& work) {
-  std::future<void> done = std::async(std::launch::async, work);
-  StandIn stand_in(transport_, {.history = History::blank(machine_count_), .phase = Phase::reading});
-  for (Duration pause = tick; done.wait_for(pause) == std::future_status::timeout; pause = tick / 10)
-    stand_in.turn();
-  for (auto& [from, message] : stand_in.take_messages()) held_back_[from] = std::move(message);
-  done.get();
-}
-
-void Agreement::heed_held_back_stops() {
-  for (const auto& [from, message] : held_back_) {
-    const std::optional<MemberState> state = MemberState::decode(message, machine_count_, scheduler_.now());
-    if (state && state->objection.empty() && heeds_stop_of(from, *state))
-      own_.stop = std::max(own_.stop, state->stop);
-  }
-}
-
-void Agreement::report(const RankHealth& ranks) {
-  is_held_up_ = ranks.are_held_up || !ranks.are_working || ranks.are_starved;
-  is_starved_ = ranks.are_starved;
-  own_.has_working_ranks = ranks.are_working || !own_.evict_after;
-  had_other_disks_ = ranks.had_other_disks;
-  joined_epoch_ = ranks.joined_epoch;
-  vouching_.note_intervals(ranks.intervals);
-  if (std::optional<History> history = history_after(ranks)) {
-    own_.history = *std::move(history);
-    callbacks_.store(own_);
-  }
-}
-
-std::optional<History> Agreement::history_after(const RankHealth& ranks) const {
-  History history = own_.history;
-  const bool have_caught_up = std::max(ranks.epoch, ranks.joined_epoch) >= missed_epoch_;
-  if (!ranks.have_joined || !have_caught_up || !history.note_joining(ranks.epoch, own_.is_behind)) return {};
-  return history;
+void Agreement::look_at_ranks() {
+  const RankHealth before = std::exchange(ranks_, callbacks_.look_at_ranks());
+  if (!ranks_.are_stuck() || ranks_.intervals != before.intervals) waited_for_slow_ = waited_for_silent_ = {};
+  own_.learn_from(ranks_, Generation(own_.history.latest()));
+  own_.has_working_ranks = ranks_.are_working || !limits_.evict_after;
+  own_.has_held_up = ranks_.has_held_up;
+  own_.unreachable = ranks_.unreachable;
+  vouching_.note_intervals(ranks_.intervals);
 }
 
 void Agreement::set_folder_state(Bytes folder_state) {
@@ -181,6 +114,8 @@ void Agreement::set_folder_state(Bytes folder_state) {
 
 void Agreement::set_phase(Phase phase) {
   own_.phase = phase;
+  // Even if its folder is an old one, it then knows of every epoch that the others do.
+  own_.has_current_disk |= phase == Phase::running;
   const Machine first = own_.history.latest().machines.front();
   if (phase == Phase::ready && first != self_) tell(first);
   if (phase != Phase::running || first != self_) return;
@@ -202,32 +137,10 @@ MachineSet Agreement::starved() const {
   const auto says = [&](Machine speaker, Machine machine) {
     return is_heard(speaker) && contains(states_.at(speaker).starved, machine);
   };
-  MachineSet machines;
-  for (Machine machine = 0; machine < machine_count_; ++machine) {
-    if (machine == self_ ? is_starved_ : says(machine, machine) || (led_by < self_ && says(led_by, machine)))
-      machines.push_back(machine);
-  }
-  return machines;
-}
-
-Duration Agreement::shortest_progress_timeout() const {
-  return shortest(&MemberState::shortest_progress_timeout);
-}
-
-/// Of this member's own, and what the machines of its generation have just said.
-Duration Agreement::shortest(Duration MemberState::*progress_timeout) const {
-  Duration limit = own_.progress_timeout;
-  for (const auto& [machine, state] : states_) {
-    if (is_heard(machine) && contains(own_.history.latest().machines, machine))
-      limit = std::min(limit, state.*progress_timeout);
-  }
-  return limit;
-}
-
-Duration Agreement::longest_evict_after() const {
-  const Machine led_by = leader().value_or(self_);
-  return std::max(own_.evict_after, (led_by == self_ ? own_ : states_.at(led_by)).evict_after)
-      .value_or(Duration());
+  return those_of(own_.history.latest().machines, [&](Machine machine) {
+    if (machine == self_) return ranks_.are_starved;
+    return says(machine, machine) || (led_by < self_ && says(led_by, machine));
+  });
 }
 
 MachineSet Agreement::silent_at_start() const {
@@ -274,74 +187,63 @@ void Agreement::call(Machine machine) { tell(machine, true); }
 void Agreement::on_message(Rank from, ByteView message) {
   std::optional<MemberState> state = MemberState::decode(message, machine_count_, scheduler_.now());
   if (!state) return callbacks_.on_other_message ? callbacks_.on_other_message(from, message) : void();
-  if (state->phase == Phase::reading) return note_reader(from, state->stop);
+  Silence& silence = silences_[from];
+  silence.unanswered_calls = 0;
+  if (state->phase == Phase::reading) {
+    silence.since_reading = 0;
+    return own_.terms ? void() : request_stop(state->stop);
+  }
   MemberState& known = states_[from];
   if (!state->objection.empty() && state->objection != known.objection && callbacks_.on_objection) {
     callbacks_.on_objection(from, state->objection);
   }
-  Silence& silence = silences_[from];
   if (state->wants_answer) silence.since_call = 0;
-  silence.since_message = silence.ticks_reading = 0;
+  silence.since_message = 0;
   // A newcomer's state is answered even if it is itself an answer, since the newcomer needs the terms.
   state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
   // The terms may have been meant for an earlier launcher of this machine, whose disk was another.
   if (state->terms && state->answer != own_.question) state->terms->body.clear();
   known = std::move(*state);
   vouching_.note_state(from);
-  if (own_.phase < Phase::running || (known.phase >= Phase::running && known.has_working_ranks))
-    silence.calls_without_ranks = 0;
-  if (is_present(from)) silence.unanswered_calls = silence.since_leader_missed = 0;
-  if (own_.terms && is_fellow(known) && is_present(from) && known.history.latest() == own_.history.latest()) {
-    for (const Machine machine : known.long_missed) silences_[machine].since_long_missed = 0;
-  }
   unread_.push_back(from);
-}
-
-void Agreement::note_reader(Machine from, Stop stop) {
-  if (own_.terms && !contains(own_.history.latest().machines, from)) return;  // evicted: nobody waits for it
-  Silence& silence = silences_[from];
-  silence.since_reading = 0;
-  // Its reading may hang, as on a dead mount, and must then cost no more than its death.
-  const Duration patience = (callbacks_.timeout - own_.evict_after.value_or(Duration())) / 2;
-  if (silence.ticks_reading * tick < patience) silence.unanswered_calls = 0;
-  if (!own_.terms) request_stop(stop);
 }
 
 void Agreement::on_link(Rank peer) {
   if (is_active() || !own_.objection.empty()) tell(peer, own_.objection.empty());
 }
 
+// An evicted machine may have gone on by itself, with another list, which is nothing to this run.
 Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   if (evicts(state, self_, own_)) return Dismissal::evicted;
-  if (own_.run != 0 && is_overtaken_by(state)) return Dismissal::outdated;
   if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
-  return state.outdates(own_) ? Dismissal::outdated : Dismissal::none;
+  return state.outdates(own_) || (own_.run != 0 && is_overtaken_by(state)) ? Dismissal::outdated
+                                                                           : Dismissal::none;
 }
 
 /// Whether the run has simulated without this member since its command began, and others are now starting
 /// anew. A message may have lain here since the last turn.
 bool Agreement::is_overtaken_by(const MemberState& state) const {
   if (own_.terms || state.terms || (own_.run != 0 && own_.run != state.run)) return false;
-  return state.history.epoch > own_.history.epoch && state.epoch_began &&
-         scheduler_.now() - *state.epoch_began < age_at_last_turn_;
+  return state.begun > own_.begun && state.begun_at && scheduler_.now() - *state.begun_at < age_at_last_turn_;
 }
 
 /// A member that stops before it has started its ranks just leaves. Ranks that run need all others to save.
 bool Agreement::heeds_stop_of(Machine from, const MemberState& state) const {
   if (!own_.terms) return !state.terms;
   if (!is_fellow(state) || !contains(own_.history.latest().machines, from)) return false;
-  return own_.phase < Phase::running ? state.phase < Phase::running : is_held_up_;
+  return own_.phase < Phase::running ? state.phase < Phase::running : ranks_.are_stuck();
 }
 
 /// The machine that gave this one its terms may be out of `later`'s sight, and would give them to the next.
 void Agreement::pass_on_outdating(const MemberState& later) {
   MemberState last_word = own_;
   last_word.terms.reset();
+  last_word.history = History::blank(machine_count_);
   last_word.revision = later.terms ? later.terms->revision : later.revision;
-  last_word.history.commands_ended = later.history.commands_ended;
+  last_word.begun = later.begun;
   last_word.has_working_ranks = last_word.wants_answer = false;
   last_word.stop = Stop::none;
-  const Bytes message = last_word.encode(machine_count_, scheduler_.now(), false);
+  const Bytes message = last_word.encode(scheduler_.now(), false);
   const ByteView part = message;
   for (const auto& [machine, state] : states_) {
     if (is_heard(machine) && last_word.outdates(state)) transport_.send(machine, {&part, 1});
@@ -352,54 +254,23 @@ void Agreement::consider(Machine from, const MemberState& state) {
   // One that refuses the terms still passes them on, or a slow reader would wait where all others refuse.
   if ((!state.objection.empty() && (own_.terms || !state.terms)) || !own_.objection.empty()) return;
   if (dismissal_ != Dismissal::none) return;
-  // A successor on another machine may have had this one's place, and voted there. An evicted machine's
-  // epoch may be of another list.
-  const bool has_taken_part =
-      contains(own_.history.ran.machines, from) || state.history.ran.number > own_.history.ran.number;
-  if (state.run == own_.run && has_taken_part &&
-      state.history.epoch > std::max(own_.history.epoch, joined_epoch_)) {
-    own_.history.is_in_doubt = true;
-    missed_epoch_ = std::max(missed_epoch_, state.history.epoch);
-  }
-  if (state.objection.empty() && is_overtaken_by(state)) is_overtaken_ = true;
   if (state.objection.empty()) dismissal_ = judge(from, state);
   if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
   if (heeds_stop_of(from, state)) request_stop(state.stop);
+  if (state.gives_up && is_present(from) && waits_in_vain()) return give_up();
   if (!state.terms || !contains(state.history.latest().machines, self_)) return;
-  if (own_.terms ? own_.terms->digest != state.terms->digest : state.terms->body.empty()) return;
-  History history = history_in(state.run, own_, machine_count_);
-  if (!history.follow(state.history, self_)) return;
-  if (!own_.terms && !history.votes && !is_proposed_to_it(history, *state.terms) &&
-      !finds_remembered(history.latest(), state.run))
-    return;
-  if (!vouching_.admits(self_)) return;
-  if (!own_.terms && callbacks_.check) callbacks_.check(*state.terms);
-  if (!own_.terms) own_.evict_after = state.evict_after;
-  enter(history, own_.terms ? *own_.terms : *state.terms);
-}
-
-/// Whether the latest generation is too young to have run with a predecessor of this member.
-bool Agreement::is_proposed_to_it(const History& history, const Terms& terms) const {
-  return !history.entered.empty() &&
-         (!callbacks_.are_drafted_with || callbacks_.are_drafted_with(terms, own_));
-}
-
-/// One that offers a generation may have slept through a later one, whose majority was on this member's lost
-/// disk. So this member asks the other machines itself.
-bool Agreement::finds_remembered(const Generation& ran, std::uint64_t run) {
-  if (ran.machines.size() == machine_count_) return true;
-  Generation heard;
-  for (const auto& [machine, state] : states_) {
-    if (is_heard(machine) && state.run == run && (state.history.votes || state.gave_up_vote))
-      heard.voters.push_back(machine);
+  if (own_.terms ? !own_.has_command_of(state) : state.terms->body.empty()) return;
+  History history = own_.history;
+  if (!history.follow(state.history, self_) || !vouching_.admits(self_)) return;
+  if (!own_.terms) {
+    if (callbacks_.check) callbacks_.check(*state.terms);
+    own_.terms = state.terms;
+    own_.begun = std::max(own_.run == state.run ? own_.begun : 0, state.begun);
+    own_.run = state.run;
+    own_.attended = state.attended;
   }
-  if (is_remembered(heard, ran)) return true;
-  if (std::exchange(has_asked_in_tick_, true)) return false;
-  for (const Machine machine : ran.machines) {
-    if (machine != self_) call(machine);
-  }
-  return false;
+  enter(history);
 }
 
 void Agreement::seek_voucher(bool is_tick) {
@@ -415,107 +286,93 @@ void Agreement::seek_voucher(bool is_tick) {
   for (const Machine machine : vouching_.next_to_ask(vouchers_asked_)) call(machine);
 }
 
-void Agreement::lead() {
-  std::map<Machine, const MemberState*> present;
-  const MemberState* settled = nullptr;  // in the highest generation
-  own_.missing.clear();
-  for (Machine machine = 0; machine < machine_count_; ++machine) {
-    if (!is_present(machine)) {
-      own_.missing.push_back(machine);
-      continue;
-    }
-    const MemberState* state = present[machine] = machine == self_ ? &own_ : &states_.at(machine);
-    shortest_timeout_ = std::min(shortest_timeout_, state->timeout);
-    if (state->terms && (settled == nullptr || state->history.latest() > settled->history.latest()))
-      settled = state;
+void Agreement::lead_or_follow(bool is_tick) {
+  const std::optional<Machine> led_by = leader();
+  const bool leads = led_by == self_ && is_active();
+  if (!leads || search_width_ < machine_count_) eviction_.reset();
+  if (leads && (is_tick || !own_.terms)) {
+    const Eviction::Roll roll = call_roll();
+    if (!own_.terms) draft_terms(roll.present);
+    if (limits_.evict_after && search_width_ == machine_count_) evict(roll);
   }
-  take_newest_evict_after(present);
-  // Where machines can be left out, one that reads may yet make the majority.
-  const std::size_t readers =
-      std::ranges::count_if(own_.missing, [&](Machine machine) { return is_reading(machine); });
-  own_.missing_are_reading = readers > 0 && (own_.evict_after || readers == own_.missing.size());
-  if (!is_majority(present, settled)) ticks_in_majority_ = 0;
-  if (settled != nullptr && can_run(*settled, present)) return;
-  if (!is_time_to_evict()) return;
-  // A machine that fell silent just after the missing ones still counts as present, and must not make a
-  // majority.
-  const auto answers = [&](const auto& entry) {
-    return entry.first == self_ || silences_[entry.first].since_message <= ticks_answering;
-  };
-  if (!own_.missing.empty() && !std::ranges::all_of(present, answers)) return;
+  own_.evicting_leader = eviction_ && eviction_->is_expected() ? led_by : std::nullopt;
+  if (!led_by || led_by == self_) return;
+  const MemberState& leaders = states_.at(*led_by);
+  own_.missing = leaders.missing;
+  own_.missing_are_reading = leaders.missing_are_reading;
+  own_.evicting_leader = leaders.evicting_leader;
+}
 
-  // One without a run may be a new machine that has waited. Its options count only if it drafts the terms.
-  if (settled == nullptr && is_overtaken_ &&
-      !(callbacks_.changes_nothing && callbacks_.changes_nothing(present))) {
+Eviction::Roll Agreement::call_roll() {
+  Eviction::Roll roll;
+  MachineSet silent;
+  for (const Machine machine : own_.history.ran.machines) {
+    if (is_present(machine)) {
+      roll.present.emplace_hint(roll.present.end(), machine, machine == self_ ? &own_ : &states_.at(machine));
+      if (machine != self_ && silences_[machine].since_message > ticks_answering)
+        roll.late.push_back(machine);
+    } else if (contains(own_.history.latest().machines, machine)) {
+      (is_reading(machine) ? roll.reading : silent).push_back(machine);
+    }
+  }
+  own_.missing_are_reading = silent.empty() && !roll.reading.empty();
+  own_.missing = own_.missing_are_reading ? roll.reading : silent;
+  return roll;
+}
+
+void Agreement::draft_terms(const States& present) {
+  const auto is_settled = [](const auto& entry) { return entry.second->terms.has_value(); };
+  if (!own_.missing.empty() || std::ranges::any_of(present, is_settled) || !vouching_.admits(self_)) return;
+  // One without a run may be a new machine that has waited, but its options must not replace later ones.
+  const auto overtakes = [&](const auto& entry) { return is_overtaken_by(*entry.second); };
+  if (std::ranges::any_of(present, overtakes) && !callbacks_.changes_nothing(present)) {
     dismissal_ = Dismissal::outdated;
     return;
   }
-  if (!vouching_.admits(self_)) return;
-  Terms terms = own_.terms ? *own_.terms : settled != nullptr ? *settled->terms : callbacks_.draft(present);
-  if (settled == nullptr) {
-    terms.drafted = scheduler_.now();
-    for (const auto& [machine, state] : present) {
-      if (state->run == terms.run)
-        terms.commands_ended = std::max(terms.commands_ended, state->history.commands_ended);
-    }
-  }
-  if (terms.body.empty()) return;  // the body comes with the next message
-  History proposal = History::blank(machine_count_);
-  Generation next;
+  Terms terms = callbacks_.draft(present);
+  terms.drafted = scheduler_.now();
+  terms.command = scheduler_.random();
   for (const auto& [machine, state] : present) {
-    const History history = history_in(terms.run, *state, machine_count_);
-    proposal.learn_that_it_ran(history.ran);
-    next.number = std::max(next.number, history.latest().number + 1);
-    next.machines.push_back(machine);
-    if (history.votes) next.voters.push_back(machine);
-    if (history.votes && history.is_in_doubt) next.doubted.push_back(machine);
+    if (state->run == terms.run) own_.attended = std::max(own_.attended, state->begun);
   }
-  for (const Machine machine : (settled != nullptr ? settled->history.latest() : proposal.ran).machines) {
-    if (!present.contains(machine) && !is_silent(machine)) next.machines.push_back(machine);
-  }
-  std::ranges::sort(next.machines);
-  if (next.machines.size() < machine_count_ && !is_past_remembered(next, proposal.ran, present, terms.run))
-    return;
-  // All machines of one disk may have been replaced together, and only those that are left out would know.
-  if (had_other_disks_ && vouching_.are_on_own_disk(next.machines)) return;
-  // One of all machines needs no votes, so no later doubt may keep a machine out of it.
-  if (next.machines.size() == machine_count_) next.voters = next.doubted = {};
-  const bool is_unchanged = next.machines == proposal.ran.machines && next.number == proposal.ran.number + 1;
-  if (!is_unchanged) proposal.entered.push_back(next);
-
-  const auto may_follow = [&](const auto& entry) {
-    return history_in(terms.run, *entry.second, machine_count_).follow(proposal, entry.first);
-  };
-  if (!std::ranges::all_of(present, may_follow)) return;
-  if (settled != nullptr && !own_.terms && callbacks_.check) callbacks_.check(terms);
-  History history = history_in(terms.run, own_, machine_count_);
-  history.follow(proposal, self_);
-  enter(history, terms);
+  own_.begun = own_.attended;
+  own_.run = terms.run;
+  own_.terms = std::move(terms);
   tell_all_present();
 }
 
-/// This member's folder may be old or empty.
-void Agreement::take_newest_evict_after(const std::map<Machine, const MemberState*>& present) {
-  if (own_.terms || own_.names_evict_after) return;
-  const auto age = [](const MemberState* state) {
-    return std::tuple(state->terms.has_value(), state->run != 0,
-                      state->terms ? state->terms->revision : state->revision);
+void Agreement::evict(const Eviction::Roll& roll) {
+  // The two ends of a cut link may both lead, and would split the votes.
+  const auto follows_lower = [&](const auto& entry) {
+    return entry.second->evicting_leader.value_or(self_) < self_;
   };
-  const MemberState* newest = &own_;
-  for (const auto& [machine, state] : present) {
-    if (age(state) > age(newest)) newest = state;
-  }
-  own_.evict_after = newest->evict_after;
+  if (std::ranges::any_of(roll.present, follows_lower)) return eviction_.reset();
+  if (!eviction_) eviction_.emplace(own_, limits_, std::bind_front(&Vouching::are_on_own_disk, &vouching_));
+  const std::optional<History> proposal = eviction_->on_tick(roll);
+  History history = own_.history;
+  if (!proposal || !history.follow(*proposal, self_)) return;
+  enter(history);
+  tell_all_present();
+  if (!contains(history.latest().machines, self_)) dismissal_ = Dismissal::evicted;
 }
 
-/// Whether the generation that `settled` works in may yet run.
-bool Agreement::can_run(const MemberState& settled,
-                        const std::map<Machine, const MemberState*>& present) const {
-  return std::ranges::all_of(settled.history.latest().machines, [&](Machine machine) {
-    const auto state = present.find(machine);
-    if (state == present.end()) return !is_silent(machine);
-    return history_in(settled.run, *state->second, machine_count_).follow(settled.history, machine);
-  });
+bool Agreement::waits_in_vain() const {
+  return ranks_.are_stuck() && !own_.evicting_leader && dismissal_ == Dismissal::none;
+}
+
+void Agreement::give_up_in_time() {
+  if (!waits_in_vain()) return;
+  (ranks_.miss_others || !ranks_.are_working ? waited_for_silent_ : waited_for_slow_) += tick;
+  if (waited_for_silent_ >= limits_.timeout ||
+      std::min(waited_for_slow_, ranks_.waited) >= limits_.progress_timeout)
+    give_up();
+}
+
+// The others would otherwise take this member for the one that is in the way.
+void Agreement::give_up() {
+  own_.gives_up = true;
+  tell_all_present();
+  dismissal_ = waited_for_silent_ >= waited_for_slow_ ? Dismissal::no_answer : Dismissal::no_progress;
 }
 
 void Agreement::make_calls() {
@@ -524,31 +381,18 @@ void Agreement::make_calls() {
   const std::optional<Machine> led_by = leader();
   const bool is_active = this->is_active();
   const bool searches = is_active && led_by.value_or(self_) == self_;
-  searches ? count_up(ticks_in_majority_) : void(ticks_in_majority_ = 0);
-  has_asked_in_tick_ = false;
-  own_.long_missed.clear();
-  for (Machine machine = 0; machine < machine_count_ && own_.phase >= Phase::running; ++machine) {
-    if (is_last_moment(silences_[machine].since_leader_missed)) own_.long_missed.push_back(machine);
-  }
   search_width_ = searches ? std::min(next_search_width(), machine_count_) : 0;
   for (Machine machine = 0; machine < machine_count_; ++machine) {
     Silence& silence = silences_[machine];
     if (machine != self_ && (machine < search_width_ || (is_active && machine == led_by))) {
       if (machine == led_by || silence.since_call > 1) call(machine);
       count_up(silence.unanswered_calls);
-      count_up(silence.calls_without_ranks);
-    } else {
-      silence.calls_without_ranks = 0;
-      if (std::exchange(silence.unanswered_calls, 0) > ticks_present) transport_.hang_up(machine);
+    } else if (std::exchange(silence.unanswered_calls, 0) > ticks_present) {
+      transport_.hang_up(machine);
     }
-    const bool is_missed =
-        searches ? silence.since_leader_missed > 0 : is_active && contains(own_.missing, machine);
-    is_missed ? count_up(silence.since_leader_missed) : void(silence.since_leader_missed = 0);
     count_up(silence.since_message);
     count_up(silence.since_call);
     count_up(silence.since_reading);
-    count_up(silence.since_long_missed);
-    if (is_reading(machine)) count_up(silence.ticks_reading);
   }
 }
 
@@ -562,34 +406,22 @@ Machine Agreement::next_search_width() const {
   return holds_back ? search_width_ + search_width_ / 16 : std::max<Machine>(4 * search_width_, 2);
 }
 
-void Agreement::enter(const History& history, const Terms& terms) {
-  if (own_.terms && history == own_.history) return;
+void Agreement::enter(const History& history) {
+  if (history != own_.history && callbacks_.on_entering) callbacks_.on_entering(history);
   own_.history = history;
-  if (!own_.terms) {
-    // A majority must have one that knows the last save, or it would go on from an earlier one.
-    const Step here = own_.saved;
-    for (const auto& [machine, state] : states_) {
-      if (state.run == terms.run || state.run == 0) own_.saved = std::max(own_.saved, state.saved);
-    }
-    own_.is_behind = here < own_.saved;
-    own_.gave_up_vote = own_.is_behind && std::exchange(own_.history.votes, false);
-  }
-  own_.run = terms.run;
-  own_.terms = Terms(terms);
-  callbacks_.store(own_);
 }
 
 void Agreement::tell(Machine machine, bool wants_answer) {
   if (dismissal_ != Dismissal::none || transport_.backlog(machine) > most_backlog_bytes) return;
   const auto known = states_.find(machine);
+  const bool is_known = known != states_.end();
+  if (is_known) known->second.wants_answer = false;
   own_.wants_answer = wants_answer;
-  const bool is_newcomer = known != states_.end() && !known->second.terms;
-  if (is_newcomer && callbacks_.refresh) callbacks_.refresh(own_);
-  own_.answer = known != states_.end() ? known->second.question : 0;
-  own_.shares_disk =
-      known != states_.end() && !known->second.is_operators_word() && callbacks_.shares_disk(machine);
+  own_.answer = is_known ? known->second.question : 0;
+  own_.needs_voucher = !own_.is_operators_word() && !vouching_.newcomers().empty();
+  own_.shares_disk = is_known && known->second.needs_voucher && callbacks_.shares_disk(machine);
   const Bytes message =
-      own_.encode(machine_count_, scheduler_.now(), is_newcomer && vouching_.admits(machine));
+      own_.encode(scheduler_.now(), is_known && !known->second.terms && vouching_.admits(machine));
   const ByteView part = message;
   transport_.send(machine, {&part, 1});
 }
@@ -605,12 +437,12 @@ void Agreement::tell_all_present() {
 bool Agreement::is_active() const {
   if (dismissal_ != Dismissal::none || !own_.objection.empty()) return false;
   if (!own_.terms) return true;
-  if (is_held_up_ && own_.stop != Stop::none) return true;
+  if (ranks_.are_stuck() && own_.stop != Stop::none) return true;
   const auto wakes = [&](const auto& entry) {
     const auto& [machine, state] = entry;
     return silences_[machine].since_call <= ticks_present && (machine > self_ || !state.has_working_ranks);
   };
-  return own_.evict_after && (is_held_up_ || std::ranges::any_of(states_, wakes));
+  return limits_.evict_after && (ranks_.are_stuck() || std::ranges::any_of(states_, wakes));
 }
 
 bool Agreement::is_heard(Machine machine) const { return silences_[machine].since_message <= ticks_present; }
@@ -621,13 +453,14 @@ bool Agreement::is_reading(Machine machine) const {
 
 bool Agreement::is_present(Machine machine) const {
   if (machine == self_) return own_.has_working_ranks;
-  if (!is_heard(machine) || is_overdue(machine)) return false;
+  if (!is_heard(machine)) return false;
   const MemberState& state = states_.at(machine);
+  if (own_.terms && state.terms && !own_.has_command_of(state)) return false;
   return state.has_working_ranks && state.objection.empty() && !evicts(own_, machine, state) &&
          !own_.outdates(state) && !state.outdates(own_);
 }
 
-/// Whether `state` works for the same command as this settled member.
+/// Whether `state` has the same terms as this settled member.
 bool Agreement::is_fellow(const MemberState& state) const {
   return state.terms && state.terms->digest == own_.terms.value().digest && !own_.outdates(state);
 }
@@ -635,45 +468,6 @@ bool Agreement::is_fellow(const MemberState& state) const {
 bool Agreement::is_ready(Machine machine) const {
   const auto state = states_.find(machine);
   return state != states_.end() && state->second.phase >= Phase::ready && is_fellow(state->second);
-}
-
-bool Agreement::is_silent(Machine machine) const {
-  if (is_long_missed(machine)) return true;
-  const std::uint32_t calls = silences_[machine].unanswered_calls;
-  // It may have lived on for a tick after its last answer.
-  const bool has_had_its_time =
-      own_.evict_after && calls > ticks_present && (calls - 2) * tick >= *own_.evict_after;
-  if (!has_had_its_time && !is_overdue(machine)) return false;
-  // What a minority misses says nothing: it may be the one that is cut off.
-  return ticks_in_majority_ * tick >= std::min(*own_.evict_after, links_return_within);
-}
-
-/// Ranks raise a shorter timeout above --evict-after, and it begins before the calls do.
-bool Agreement::is_last_moment(std::uint32_t calls) const {
-  return own_.evict_after &&
-         calls * tick >= std::max(shortest_timeout_ - 4s - shortest_timeout_ / 100, *own_.evict_after + 1s);
-}
-
-/// This member's ranks are about to give up on it, whatever its launcher has said meanwhile.
-bool Agreement::is_overdue(Machine machine) const {
-  return own_.phase >= Phase::running && is_last_moment(silences_[machine].calls_without_ranks);
-}
-
-/// The ranks would give up before this leader's own count is over: it has taken over, or come back, late.
-bool Agreement::is_long_missed(Machine machine) const {
-  const Silence& silence = silences_[machine];
-  const bool is_time = is_last_moment(silence.since_leader_missed) ||
-                       (own_.evict_after && silence.since_long_missed <= ticks_present);
-  return own_.phase >= Phase::running && is_time &&
-         std::min(silence.unanswered_calls, ticks_in_majority_) > ticks_present;
-}
-
-bool Agreement::is_time_to_evict() const {
-  if (std::ranges::all_of(own_.missing, [&](Machine machine) { return is_silent(machine); })) return true;
-  return std::ranges::any_of(own_.missing, [&](Machine machine) {
-    return is_silent(machine) && (is_overdue(machine) || is_long_missed(machine) ||
-                                  is_last_moment(silences_[machine].unanswered_calls));
-  });
 }
 
 std::optional<Machine> Agreement::leader() const {

@@ -6,27 +6,19 @@
 namespace spikemux::launch {
 namespace {
 
-std::size_t count_in(const Generation& generation, const MachineSet& among) {
-  return std::ranges::count_if(generation.machines,
-                               [&](Machine machine) { return contains(among, machine); });
-}
-
 bool may_replace(const Generation& next, const Generation& earlier) {
   if (std::ranges::includes(next.machines, earlier.machines)) return true;
-  const std::size_t margin = count_in(earlier, next.doubted) > 0 ? 1 : 0;
-  return 2 * count_in(earlier, next.voters) > earlier.machines.size() + margin;
+  return 2 * without(earlier.machines, next.voters).size() < earlier.machines.size();
 }
 
-void put_generation(ByteWriter& writer, const Generation& generation, Machine count) {
+void put_generation(ByteWriter& writer, const Generation& generation) {
   writer.varint(generation.number);
-  put_machines(writer, generation.machines, count);
-  put_machines(writer, generation.voters, count);
-  put_machines(writer, generation.doubted, count);
+  put_machines(writer, generation.machines);
+  put_machines(writer, generation.voters);
 }
 
 Generation get_generation(ByteReader& reader, Machine count) {
-  return {reader.varint(), get_machines(reader, count), get_machines(reader, count),
-          get_machines(reader, count)};
+  return {reader.varint(), get_machines(reader, count), get_machines(reader, count)};
 }
 
 }  // namespace
@@ -35,14 +27,16 @@ bool contains(const MachineSet& machines, Machine machine) {
   return std::ranges::binary_search(machines, machine);
 }
 
-bool is_remembered(const Generation& next, const Generation& earlier) {
-  return 2 * count_in(earlier, next.voters) >= earlier.machines.size();
+MachineSet all_machines(Machine count) {
+  MachineSet all(count);
+  std::iota(all.begin(), all.end(), 0);
+  return all;
 }
 
-History History::blank(Machine machine_count) {
-  MachineSet all(machine_count);
-  std::iota(all.begin(), all.end(), 0);
-  return {.ran = {.machines = std::move(all)}};
+MachineSet without(const MachineSet& machines, const MachineSet& left_out) {
+  MachineSet rest;
+  std::ranges::set_difference(machines, left_out, std::back_inserter(rest));
+  return rest;
 }
 
 void History::learn_that_it_ran(const Generation& generation) {
@@ -51,22 +45,12 @@ void History::learn_that_it_ran(const Generation& generation) {
   std::erase_if(entered, [&](const Generation& one) { return one.number <= ran.number; });
 }
 
-bool History::note_joining(Epoch started, bool is_behind) {
-  if (has_joined() && !is_in_doubt && started <= epoch) return false;
-  if (is_behind && !votes && started == 0) return false;
-  *this = {
-      .ran = latest(), .votes = true, .commands_ended = commands_ended, .epoch = std::max(epoch, started)};
-  return true;
-}
-
 bool History::follow(const History& other, Machine machine) {
   const Generation& next = other.latest();
   History changed = *this;
   changed.learn_that_it_ran(other.ran);
   if (changed.latest() != next) {
-    // Its disk may have been lost or put back since it was counted.
-    if (contains(next.voters, machine) && (!votes || (is_in_doubt && !contains(next.doubted, machine))))
-      return false;
+    if (contains(next.voters, machine) && !votes) return false;  // that was its predecessor
     const auto is_replaceable = [&](const Generation& earlier) {
       return next.number > earlier.number && may_replace(next, earlier);
     };
@@ -77,29 +61,33 @@ bool History::follow(const History& other, Machine machine) {
   return true;
 }
 
-void put_machines(ByteWriter& writer, const MachineSet& machines, Machine count) {
-  Bytes bits((count + 7) / 8);
-  for (const Machine machine : machines) bits.at(machine / 8) |= std::byte{1} << machine % 8;
-  writer.raw(bits);
+// Each stretch is its length and its first machine. The length 0 ends the set.
+void put_machines(ByteWriter& writer, const MachineSet& machines) {
+  for (std::size_t first = 0, end = 1; first < machines.size(); first = end++) {
+    while (end < machines.size() && machines[end] == machines[end - 1] + 1) ++end;
+    writer.varint(end - first);
+    writer.varint(machines[first]);
+  }
+  writer.varint(0);
 }
 
 MachineSet get_machines(ByteReader& reader, Machine count) {
-  const ByteView bits = reader.raw((count + 7) / 8);
   MachineSet machines;
-  for (Machine machine = 0; machine < count; ++machine) {
-    if ((bits[machine / 8] >> machine % 8 & std::byte{1}) != std::byte{0}) machines.push_back(machine);
+  while (const std::uint64_t length = reader.varint()) {
+    const std::uint64_t first = reader.varint();
+    if (first >= count || length > count - first || (!machines.empty() && first <= machines.back()))
+      throw FormatError("a set of machines does not fit their list");
+    machines.resize(machines.size() + length);
+    std::iota(machines.end() - static_cast<std::ptrdiff_t>(length), machines.end(), first);
   }
   return machines;
 }
 
-void put_history(ByteWriter& writer, const History& history, Machine count) {
-  put_generation(writer, history.ran, count);
+void put_history(ByteWriter& writer, const History& history) {
+  put_generation(writer, history.ran);
   writer.varint(history.entered.size());
-  for (const Generation& generation : history.entered) put_generation(writer, generation, count);
+  for (const Generation& generation : history.entered) put_generation(writer, generation);
   writer.varint(history.votes ? 1 : 0);
-  writer.varint(history.commands_ended);
-  writer.varint(history.is_in_doubt ? 1 : 0);
-  writer.put(history.epoch);
 }
 
 History get_history(ByteReader& reader, Machine count) {
@@ -107,9 +95,6 @@ History get_history(ByteReader& reader, Machine count) {
   for (std::size_t left = reader.count(); left > 0; --left)
     history.entered.push_back(get_generation(reader, count));
   history.votes = reader.varint() != 0;
-  history.commands_ended = reader.varint();
-  history.is_in_doubt = reader.varint() != 0;
-  history.epoch = reader.get<Epoch>();
   return history;
 }
 

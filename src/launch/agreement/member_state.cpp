@@ -1,80 +1,84 @@
 #include "launch/agreement/member_state.hpp"
 
+#include <algorithm>
+#include <array>
+
 namespace spikemux::launch {
+namespace {
+
+/// Calls `visit` with each field that travels as it is.
+template <class State, class Visit>
+void for_each_number(State& state, Visit visit) {
+  const auto each = [&](auto&... field) { (visit(field), ...); };
+  each(state.run, state.phase, state.stop, state.revision, state.begun, state.attended, state.has_held_up,
+       state.progress_timeout, state.question, state.answer, state.slept);
+}
+
+template <class State>
+auto flags_of(State& state) {
+  return std::array{&state.wants_answer,      &state.begins_run,      &state.missing_are_reading,
+                    &state.has_working_ranks, &state.had_other_disks, &state.gives_up,
+                    &state.has_current_disk,  &state.needs_voucher,   &state.shares_disk};
+}
+
+}  // namespace
 
 bool MemberState::outdates(const MemberState& settled) const {
   if (!settled.terms) return false;
   if (run != settled.run) return settled.phase == Phase::ending && (run != 0 || begins_run);
-  if (history.commands_ended > settled.terms->commands_ended) return true;
-  // Two leaders of one command may draft terms from different folders.
+  if (begun > settled.attended) return true;
   if (terms) return terms->digest != settled.terms->digest && terms->revision > settled.terms->revision;
   return revision > settled.terms->revision;
 }
 
-Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) const {
+void MemberState::learn_from(const RankHealth& ranks, const Generation& generation) {
+  if (ranks.joined != 0) history.learn_that_it_ran(generation);
+  attended = std::max(attended, ranks.joined);
+  if (ranks.started == 0) return;
+  begun = std::max(begun, ranks.started);
+  had_other_disks = ranks.had_other_disks;
+  history.votes = true;
+}
+
+Bytes MemberState::encode(TimePoint now, bool with_body) const {
   Bytes message;
   ByteWriter writer(message);
   writer.varint(0);
-  put_history(writer, history, machine_count);
-  writer.put(run);
+  put_history(writer, history);
+  for_each_number(*this, [&](const auto& field) { writer.put(field); });
+  for (const bool* flag : flags_of(*this)) writer.varint(*flag ? 1 : 0);
+  for (const MachineSet* machines : {&missing, &unready, &starved}) put_machines(writer, *machines);
   writer.array(folder_state);
-  writer.varint(terms ? 1 : 0);
-  if (terms) {
-    writer.put(terms->run);
-    writer.put(terms->digest);
-    writer.array(with_body ? ByteView(terms->body) : ByteView());
-    writer.put(Duration(now - terms->drafted));
-    writer.varint(terms->revision);
-    writer.varint(terms->commands_ended);
-  }
-  put_machines(writer, missing, machine_count);
   writer.array(objection);
-  for (const bool flag : {has_working_ranks, wants_answer, begins_run, names_evict_after, missing_are_reading,
-                          gave_up_vote, shares_disk})
-    writer.varint(flag ? 1 : 0);
-  writer.put(stop);
-  writer.put(phase);
-  put_machines(writer, unready, machine_count);
-  writer.varint(revision);
-  writer.put(evict_after.value_or(Duration()));
-  put_machines(writer, starved, machine_count);
-  put_machines(writer, long_missed, machine_count);
-  for (const Duration limit : {timeout, progress_timeout, shortest_progress_timeout, slept})
-    writer.put(limit);
-  writer.put(epoch_began ? Duration(now - *epoch_began) : Duration());
-  writer.put(saved);
-  for (const std::uint64_t number : {question, answer}) writer.put(number);
+  for (const auto& machine : {unreachable, evicting_leader}) writer.varint(machine ? *machine + 1 : 0);
+  writer.put(begun_at ? Duration(now - *begun_at) : Duration());
+  if (!terms) return message;
+  writer.put(terms->run);
+  writer.put(terms->digest);
+  writer.array(with_body ? ByteView(terms->body) : ByteView());
+  writer.put(Duration(now - terms->drafted));
+  writer.varint(terms->revision);
+  writer.put(terms->command);
   return message;
 }
 
 std::optional<MemberState> MemberState::decode(ByteView message, Machine machine_count, TimePoint now) try {
   ByteReader reader(message);
   if (reader.get<std::uint8_t>() != 0) return {};
-  MemberState state{get_history(reader, machine_count), reader.get<std::uint64_t>(),
-                    reader.array<std::byte>()};
-  if (reader.varint() != 0)
-    state.terms = Terms{reader.get<std::uint64_t>(),  reader.get<Digest>(), reader.array<std::byte>(),
-                        now - reader.get<Duration>(), reader.varint(),      reader.varint()};
-  state.missing = get_machines(reader, machine_count);
+  MemberState state{get_history(reader, machine_count)};
+  for_each_number(state, [&]<class Field>(Field& field) { field = reader.get<Field>(); });
+  for (bool* flag : flags_of(state)) *flag = reader.varint() != 0;
+  for (MachineSet* machines : {&state.missing, &state.unready, &state.starved})
+    *machines = get_machines(reader, machine_count);
+  state.folder_state = reader.array<std::byte>();
   state.objection = reader.text();
-  for (bool* flag :
-       {&state.has_working_ranks, &state.wants_answer, &state.begins_run, &state.names_evict_after,
-        &state.missing_are_reading, &state.gave_up_vote, &state.shares_disk})
-    *flag = reader.varint() != 0;
-  state.stop = reader.get<Stop>();
-  state.phase = reader.get<Phase>();
-  state.unready = get_machines(reader, machine_count);
-  state.revision = reader.varint();
-  if (const auto evict_after = reader.get<Duration>(); evict_after > Duration())
-    state.evict_after = evict_after;
-  state.starved = get_machines(reader, machine_count);
-  state.long_missed = get_machines(reader, machine_count);
-  for (Duration* limit :
-       {&state.timeout, &state.progress_timeout, &state.shortest_progress_timeout, &state.slept})
-    *limit = reader.get<Duration>();
-  if (const auto age = reader.get<Duration>(); age > Duration()) state.epoch_began = now - age;
-  state.saved = reader.get<Step>();
-  for (std::uint64_t* number : {&state.question, &state.answer}) *number = reader.get<std::uint64_t>();
+  for (std::optional<Machine>* machine : {&state.unreachable, &state.evicting_leader}) {
+    if (const std::uint64_t number = reader.varint() - 1; number < machine_count) *machine = number;
+  }
+  if (const auto age = reader.get<Duration>(); age > Duration()) state.begun_at = now - age;
+  if (reader.rest().empty()) return state;
+  state.terms = Terms{reader.get<std::uint64_t>(),  reader.get<Digest>(), reader.array<std::byte>(),
+                      now - reader.get<Duration>(), reader.varint(),      reader.get<std::uint64_t>()};
   return state;
 } catch (const FormatError&) {
   return {};

@@ -5,23 +5,26 @@
 #include <string>
 
 #include "launch/agreement/generation.hpp"
+#include "spikemux/communicator.hpp"
 #include "spikemux/digest.hpp"
 
 namespace spikemux::launch {
 
+/// Members call each other so often. They count waits in ticks, so that their own pauses do not count.
+inline constexpr Duration tick = std::chrono::milliseconds(250);
+
 /// What the members of a command agree on beside the generation. Settled terms never change.
 struct Terms {
   std::uint64_t run = 0;
-  Digest digest = 0;       ///< Members with different digests cannot work together.
-  Bytes body = {};         ///< Sent only to members that have no terms.
-  TimePoint drafted = {};  ///< By this machine's clock. A message has the age.
-  /// With the next, tells which command the terms are of: one that a member has left behind binds nobody.
-  std::uint64_t revision = 0;
-  std::uint64_t commands_ended = 0;  ///< Before this one; see History.
+  Digest digest = 0;           ///< Members with different digests cannot work together.
+  Bytes body = {};             ///< Sent only to members that have no terms.
+  TimePoint drafted = {};      ///< By this machine's clock. A message has the age.
+  std::uint64_t revision = 0;  ///< Of the options. Those that a member has left behind bind nobody.
+  std::uint64_t command = 0;   ///< Drawn at random. Each command has its own generations.
 };
 
 enum class Phase : std::uint8_t {
-  reading,    ///< It checks its command or stores its history. The rest of its state but `stop` says nothing.
+  reading,    ///< It checks its command. The rest of its state but `stop` says nothing.
   preparing,  ///< It has no terms yet, or is getting or loading the model.
   ready,      ///< It waits for the others to be so too.
   running,    ///< It has started its ranks.
@@ -30,43 +33,63 @@ enum class Phase : std::uint8_t {
 
 enum class Stop : std::uint8_t { none, patient, urgent };
 
+/// The condition of the ranks that a member has started.
+struct RankHealth {
+  Epoch joined = 0;              ///< The newest epoch in which they have joined all others.
+  Epoch started = 0;             ///< The newest in which they have loaded their state too.
+  bool had_other_disks = false;  ///< Not all machines shared this one's folder then.
+  std::uint64_t intervals = 0;   ///< It rises while they simulate.
+  bool are_working = true;       ///< None is paused.
+  bool are_starved = false;      ///< One is silent, but only waits for a core.
+  bool are_held_up = false;
+  bool miss_others = false;                 ///< Those that they wait for are silent, and not only slow.
+  Duration waited = {};                     ///< See Liveness.
+  Duration has_held_up = {};                ///< Likewise.
+  std::optional<Machine> unreachable = {};  ///< Likewise.
+
+  bool are_stuck() const { return are_held_up || !are_working || are_starved; }
+};
+
 struct MemberState {
   History history;
-  std::uint64_t run = 0;            ///< The run that `history` is of. 0 for a new run or an empty disk.
+  std::uint64_t run = 0;            ///< 0 for a new run or an empty disk.
   Bytes folder_state = {};          ///< For the leader that drafts the terms.
   std::optional<Terms> terms = {};  ///< With them, the member works in its latest generation.
-  MachineSet missing = {};          ///< The machines that the leader misses.
-  std::string objection = {};       ///< Why the member will not take part.
-  bool has_working_ranks = true;    ///< False if the member answers, but its ranks do not.
-  Stop stop = Stop::none;
-  bool wants_answer = false;
   Phase phase = Phase::preparing;
-  MachineSet unready = {};     ///< The silent machines that the first of the generation awaits at the start.
-  std::uint64_t revision = 0;  ///< Of the options in the member's folder.
+  Stop stop = Stop::none;
+  std::string objection = {};  ///< Why the member will not take part.
+  bool wants_answer = false;
+
+  // Which command it belongs to.
+  std::uint64_t revision = 0;  ///< Of the options in its folder.
   bool begins_run = false;     ///< Its command is to make a new run.
-  std::optional<Duration> evict_after = {};  ///< Without it, the member leaves nobody out.
-  bool names_evict_after = false;            ///< Its own command does, so no folder's value counts.
-  bool missing_are_reading = false;  ///< The wait is for those of `missing` that answer, in that phase.
-  /// The machines that the member knows to have a rank that waits for a core.
-  MachineSet starved = {};
-  /// Those that its leaders have missed for so long that its ranks are about to give up.
-  MachineSet long_missed = {};
-  Duration timeout = Duration::max();  ///< After which its ranks give up a wait.
-  /// Likewise, for ranks that answer. The second is the shortest of the members that it hears.
+  Epoch begun = 0;             ///< The newest epoch that it knows to have begun. An orderly end adds 1.
+  Epoch attended = 0;          ///< The newest that its ranks have joined, or that came before its terms.
+  std::optional<TimePoint> begun_at = {};  ///< By this machine's clock. A message has the age.
+
+  // Whom it waits for.
+  MachineSet missing = {};           ///< The machines that the leader misses.
+  bool missing_are_reading = false;  ///< They all answer, in that phase.
+  MachineSet unready = {};           ///< The silent ones that the generation's first awaits at the start.
+  MachineSet starved = {};           ///< Those that it knows to have a rank that waits for a core.
+
+  // For evictions.
+  bool has_working_ranks = true;
+  Duration has_held_up = {};                ///< See RankHealth.
+  std::optional<Machine> unreachable = {};  ///< Likewise.
+  bool had_other_disks = false;             ///< Likewise.
   Duration progress_timeout = Duration::max();
-  Duration shortest_progress_timeout = Duration::max();
-  /// Of its history at the start, by this machine's clock. A message has the age.
-  std::optional<TimePoint> epoch_began = {};
-  Step saved = 0;  ///< The last step that its folder has saved, and with terms any that it knows of.
-  /// Its folder knew less when it took the terms. It is not sent.
-  bool is_behind = false;
-  /// It had a vote until then, so it remembers its generations.
-  bool gave_up_vote = false;
+  /// Its leader, if a majority can do without the machines that this one waits for.
+  std::optional<Machine> evicting_leader = {};
+  bool gives_up = false;
+
+  // For Vouching.
+  bool has_current_disk = false;  ///< Its machine remembers that the folder is no old one.
   /// Differs between a machine's processes, and rises whenever the member needs fresh answers.
   std::uint64_t question = 0;
   std::uint64_t answer = 0;  ///< The receiver's last question that the member has read.
-  /// With a receiver that needs a voucher. That one could no longer tell once this member has left the
-  /// folder.
+  bool needs_voucher = false;
+  /// With a receiver that needs one. That could no longer tell once this member has left the folder.
   bool shares_disk = false;
   /// For how long it has stood still since its command began, or since its ranks last simulated with all.
   Duration slept = {};
@@ -74,12 +97,16 @@ struct MemberState {
   bool has_slept() const { return slept > Duration(); }
   /// Its command has just been given, so the operator does not take it for replaced.
   bool is_operators_word() const { return phase < Phase::running && !has_slept(); }
+  bool has_command_of(const MemberState& other) const {
+    return terms && other.terms && terms->command == other.terms->command;
+  }
 
-  /// Whether this member has gone on to a later command than the one that `settled` works for.
+  /// Whether this member knows that the run has gone on without `settled`, or to a later command.
   bool outdates(const MemberState& settled) const;
+  /// `ranks` work in `generation`.
+  void learn_from(const RankHealth& ranks, const Generation& generation);
 
-  /// `machine_count` is the length of --hosts.
-  Bytes encode(Machine machine_count, TimePoint now, bool with_body) const;
+  Bytes encode(TimePoint now, bool with_body) const;
   /// Empty if `message` is not a MemberState. Any other message must begin with a byte other than 0.
   static std::optional<MemberState> decode(ByteView message, Machine machine_count, TimePoint now);
 };

@@ -80,7 +80,7 @@ bool Vouching::begins_run_with(const MemberState& state) const {
 /// A restarted machine may have been put back whole, with the memory that makes its disk look current. So
 /// after a long sleep there must be another machine to know better.
 bool Vouching::vouches(const MemberState& state) const {
-  if (state.shares_disk || !remembers(state)) return false;
+  if (state.shares_disk || !state.has_current_disk || is_stranger(state)) return false;
   if (!has_slept_long(own_) || state.phase >= Phase::running) return true;
   return std::ranges::count_if(own_.history.latest().machines,
                                [&](Machine machine) { return !is_on_own_disk(machine); }) > 1;
@@ -89,7 +89,7 @@ bool Vouching::vouches(const MemberState& state) const {
 bool Vouching::has_failed(Machine newcomer) const {
   const MachineSet& machines = own_.history.latest().machines;
   const auto has_no_more_to_say = [&](Machine machine) {
-    return state_since(newcomer, machine) != nullptr || is_on_own_disk(machine);
+    return answer_to(arrivals_.at(newcomer).own_question, machine) != nullptr || is_on_own_disk(machine);
   };
   return contains(machines, newcomer) && std::ranges::all_of(machines, has_no_more_to_say) &&
          !admits(newcomer);
@@ -115,15 +115,6 @@ bool Vouching::are_on_own_disk(const MachineSet& machines) const {
 /// Two that have slept long may both have been replaced, and know nothing of what a third disk has lost.
 bool Vouching::vouches_for_others(const MemberState& state) const {
   return vouches(state) && !(has_slept_long(own_) && has_slept_long(state));
-}
-
-/// A disk has no vote after a crash in a start, or a change of the list. It has then forgotten nothing if it
-/// knows this member's last epoch, as a disk that was emptied since does not. Before the terms, this member
-/// may know no epoch either, and the other may just have learned the run's name from it.
-bool Vouching::remembers(const MemberState& state) const {
-  const Epoch last_epoch = std::max<Epoch>(own_.history.epoch, own_.terms ? 0 : 1);
-  return state.run != 0 && !is_stranger(state) && !state.history.is_in_doubt &&
-         (state.history.votes || state.history.epoch >= last_epoch);
 }
 
 /// Null unless `machine` has answered that question or a later one. A wrong command says nothing of the disk

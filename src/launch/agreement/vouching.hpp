@@ -3,8 +3,8 @@
 // A waiting machine may have been replaced while it was paused or cut off, and cannot know that by itself.
 // Its successor has left a trace on every other disk of the run. But one disk may be lost or old, with all
 // the machines that share it. So a newcomer gets the terms only once a second disk *vouches*: it is not the
-// waiting machine's, and is neither empty, nor a copy, nor in doubt. If that disk knows of a successor, the
-// ranks find it, and the waiting machine's give way.
+// waiting machine's, and its own machine remembers that it is current. If that disk knows of a successor, it
+// has an epoch that the waiting machine has missed, which dismisses that.
 //
 // A command that has not started its ranks needs no voucher, since it is the operator's word. That ends when
 // it stands still, and it then needs one even to take the terms. A cut ends it after the timeout.
@@ -59,7 +59,6 @@ class Vouching {
   bool begins_run_with(const MemberState& state) const;
   bool vouches(const MemberState& state) const;
   bool vouches_for_others(const MemberState& state) const;
-  bool remembers(const MemberState& state) const;
   const MemberState* answer_to(std::uint64_t question, Machine machine) const;
   const MemberState* state_since(Machine newcomer, Machine machine) const;
 

@@ -182,10 +182,6 @@ void FolderLock::with_change_lock(const std::function<void()>& change) {
 
 bool FolderLock::alone() const { return !locked_by_another(file_, {first_member, 0}); }
 
-bool FolderLock::is_shared() const {
-  return locked_by_another(file_, {first_member, first_command - first_member});
-}
-
 void FolderLock::leave() { unlock(file_, {first_member, 0}); }
 
 // Both are kept open, so that no new file or folder can get their numbers.

@@ -39,8 +39,6 @@ class FolderLock {
   void exclusively(const std::function<void()>& change);
   /// Meaningful inside exclusively().
   bool alone() const;
-  /// Whether another member is in the folder now. Any thread may ask at any time.
-  bool is_shared() const;
   /// Inside exclusively(): no longer counts as a member, so that the last to leave finds itself alone.
   void leave();
 

@@ -8,6 +8,7 @@
 #include <charconv>
 #include <cmath>
 #include <sstream>
+#include "launch/system/files.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -151,12 +152,23 @@ Settings settings_from(const Options& options) {
   settings.progress_timeout = value("progress-timeout").seconds();
   if (!value("evict-after").is("never")) {
     settings.evict_after = value("evict-after").seconds();
-    settings.timeout = std::max(settings.timeout, time_to_evict(*settings.evict_after));
-    constexpr Duration to_see_a_hang = std::chrono::seconds(2);
-    settings.progress_timeout =
-        std::max(settings.progress_timeout, time_to_evict(*settings.evict_after) + to_see_a_hang);
+    // The clock that gives up runs until a leader is found, and a minority must outwait the others' eviction.
+    const Duration least = *settings.evict_after + std::chrono::seconds(5);
+    settings.timeout = std::max(settings.timeout, least);
+    settings.progress_timeout = std::max(settings.progress_timeout, least);
   }
   return settings;
+}
+
+std::string words_for(const Options& options) {
+  std::string words;
+  for (const OptionSpec& spec : specs) {
+    const auto given = options.find(spec.name);
+    if (given == options.end()) continue;
+    words += fmt::format(" --{}", spec.name);
+    if (spec.value_name != nullptr) words += fmt::format(" {}", shell_word(given->second));
+  }
+  return words;
 }
 
 Options normalised(Options options) {

@@ -22,11 +22,8 @@ struct OptionSpec {
 };
 
 std::span<const OptionSpec> option_specs();
-
-/// With time for noticing the silence and agreeing. No shorter timeout may forestall that.
-inline Duration time_to_evict(Duration evict_after) {
-  return evict_after + std::max<Duration>(std::chrono::seconds(5), evict_after / 50);
-}
+/// For a command line. Each option has a space before it.
+std::string words_for(const Options& options);
 
 struct Settings {
   Rank processes = 1;

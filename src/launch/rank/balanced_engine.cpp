@@ -54,6 +54,7 @@ BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, Worke
       options_(job.settings.engine) {}
 
 Digest BalancedEngine::connect() {
+  monitor_.on_join();
   // Only now, when all ranks are there to hear of it.
   if (!job_.misfit.empty()) throw Fault("without the evicted machines, " + job_.misfit);
   const TimePoint began = Clock::now();

@@ -16,13 +16,16 @@ struct Job {
   sim::Model model;
   double largest_share = 1;  ///< That --shares auto may give a rank here, as a multiple of an equal one.
   Launchers launchers = {};
-  bool lacks_machines = false;            ///< Some of the list of hosts are evicted.
+  bool can_evict = false;       ///< The launcher then decides when to give up, and the ranks never do.
+  bool lacks_machines = false;  ///< Some of the list of hosts are evicted.
   std::vector<Machine> before_gaps = {};  ///< The others after which those are missing.
   std::string misfit = {};                ///< Why the ranks do not fit into this machine without those.
   /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.
   std::function<void()> check_folder = [] {};
-  /// One rank of the machine calls it before it simulates in an epoch.
-  std::function<void(Epoch)> note_start = [](Epoch) {};
+  /// See MachineNote::write. One rank of the machine calls it before it simulates in an epoch.
+  std::function<void(Epoch begun, Epoch in_folder)> note_epochs = [](Epoch, Epoch) {};
+  /// That rank calls it when it has first joined all others.
+  std::function<void()> on_first_join = [] {};
   std::shared_ptr<SaveWitness> witness = {};
   /// Whether others that share the folder have begun a later epoch there, as when this machine has slept.
   std::function<bool(Epoch)> has_gone_on_since = [](Epoch) { return false; };

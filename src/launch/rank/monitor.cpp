@@ -13,8 +13,6 @@ constexpr Duration refresh_period = 100ms;
 constexpr Duration patience_while_building = 2s;
 /// A rank is named about a second after its last sign. One that is named only for a moment costs no save.
 constexpr Duration missing_for_good = patience_with_missing_ranks - 2s;
-/// The launcher needs a moment, unless its agreement process has failed.
-constexpr Duration patience_with_launcher = 2s;
 
 /// A folder that cannot be read is for the run to report.
 Step saved_step_in(const Path& folder) {
@@ -54,14 +52,16 @@ void Monitor::finish(const Outcome& outcome) {
   outbox_.flush();
 }
 
+void Monitor::on_join() {
+  const bool is_first = notes_.joined.exchange(communicator_.liveness().epoch) == 0;
+  if (is_first && speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+    job_.on_first_join();
+}
+
 void Monitor::on_start(Step step) {
-  // A crash must not cost the machine its vote once it has simulated.
-  const Epoch epoch = communicator_.liveness().epoch;
-  notes_.joined = notes_.started = epoch;
-  for (const auto end = Clock::now() + patience_with_launcher; notes_.noted < epoch && Clock::now() < end;)
-    std::this_thread::sleep_for(1ms);
+  const Epoch epoch = notes_.started = notes_.joined.load();
   const bool speaks = speaks_for_machine(communicator_.rank(), communicator_.machines(), {});
-  if (speaks) job_.note_start(epoch);
+  if (speaks) job_.note_epochs(epoch, epoch);
   // Only ranks that have joined all others know that theirs is the newest generation, unless they have slept
   // since.
   if (!started_ && speaks && saved_step_in(job_.folder) <= step && !job_.has_gone_on_since(epoch)) {
@@ -118,13 +118,14 @@ Liveness Monitor::refresh_status() {
   const bool is_recovering =
       liveness.epoch != simulates_in_ || (liveness.done_step == 0 && advanced_in_ == liveness.epoch);
   if (started_ && is_recovering) status.state = State::waiting;
-  status_.publish();
+  status_.refresh();
   notes_.last_sign = Clock::now();
   notes_.done_step = status.done_step;
   if (status.last_saved_step > 0) notes_.saved_step = status.last_saved_step;  // or a predecessor knew more
   notes_.has_held_up = liveness.has_held_up;
-  notes_.is_held_up = !status.waiting_for.empty();
-  if (status.epoch != 0) notes_.joined = status.epoch;
+  notes_.waited = liveness.waiting_for.empty() ? Duration() : liveness.waited;
+  notes_.misses_others = !liveness.waiting_for.empty() && !liveness.are_only_slow;
+  notes_.unreachable = liveness.unreachable ? communicator_.machines().of(*liveness.unreachable) + 1 : 0;
   return liveness;
 }
 

@@ -49,6 +49,8 @@ class Monitor final : public RunObserver {
   /// The last call.
   void finish(const Outcome& outcome);
 
+  /// Call it before an epoch's first collective, so that the launcher knows of it before any disk does.
+  void on_join();
   void on_start(Step step) override;
   void on_interval(Interval interval) override;
   void on_saved(Step step) override;

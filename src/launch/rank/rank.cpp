@@ -41,7 +41,7 @@ class RankRun {
         communicator_(context.transport, *scheduler_,
                       {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
                        job.settings.progress_timeout, job.launchers,
-                       job.settings.traced_intervals > 0 ? &trace_ : nullptr}),
+                       job.settings.traced_intervals > 0 ? &trace_ : nullptr, nullptr, !job.can_evict}),
         monitor_(communicator_, job, context.status, context.notes, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
                  context.end_now, context.is_starved) {}

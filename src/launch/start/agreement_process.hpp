@@ -5,41 +5,33 @@
 #include <sys/types.h>
 
 #include "launch/agreement/agreement.hpp"
-#include "launch/folder/host_options.hpp"
+#include "launch/agreement/rank_watch.hpp"
 #include "launch/rank/job.hpp"
-#include "launch/rank/rank_notes.hpp"
-#include "spikemux/transport.hpp"
+#include "launch/start/launcher_memory.hpp"
+#include "launch/status/outcome.hpp"
 
 namespace spikemux::launch {
 
 struct AgreementProcess {
   const Job& job;
-  const HostOptions& host_options;
-  MemberState state;                              ///< With terms, and in the ranks' generation.
+  MemberState state;  ///< With terms, and in the ranks' generation.
+  LauncherMemory& memory;
   std::span<RankNotes> notes;                     ///< Of the launcher's ranks.
   std::span<std::atomic<bool>> starved_machines;  ///< For those, by position in the generation.
   pid_t launcher_pid = 0;
   std::function<bool()> is_displaced;
-  Vouching::SharesDisk shares_disk;  ///< True of this machine too.
-  /// Called when it has been noted that the ranks have joined all others.
-  std::function<void()> on_joining;
+  Vouching::SharesDisk shares_disk;
 
-  /// Returns why this machine must leave, or no reason once the folder's history is in another generation.
-  /// If that cannot be stored, it asks all machines to stop, until the launcher ends it.
-  Dismissal serve(Transport& transport) const;
-  /// For the launcher, once the process has ended. Notes a joining that it has missed, and whether the
-  /// command has ended `in_order`, on all machines.
-  void close(bool in_order) const;
-
-  /// Gives `own` the ranks' last save, and their epoch, which is above the numbers of all that have joined.
-  void refresh(MemberState& own) const;
-
-  History stored_history() const;
-  void store(const History& history) const;
+  /// Returns why this machine must leave, or nothing once `memory` is in another generation.
+  std::optional<Outcome> serve(Transport& transport) const;
+  /// With all that the ranks and any earlier agreement process have learned since `state`.
+  MemberState present_state() const;
 
  private:
-  Dismissal take_part(Transport& transport) const;
-  [[noreturn]] void stop_all(Transport& transport) const;
+  RankWatch watch_ranks() const;
+  RankHealth look(RankWatch& watch) const;
+  void pass_on(const MemberState& own) const;
+  std::string explain(const Agreement& agreement, const Machines& machines) const;
 };
 
 }  // namespace spikemux::launch

@@ -62,8 +62,8 @@ void Doorman::tell_of_stop() {
 
 void Doorman::tell(Machine machine) {
   const Machine count = transport_->machines().processes();
-  const MemberState own{.history = History::blank(count), .stop = stop_, .phase = Phase::reading};
-  const Bytes message = own.encode(count, Clock::now(), false);
+  const MemberState own{.history = History::blank(count), .phase = Phase::reading, .stop = stop_};
+  const Bytes message = own.encode(Clock::now(), false);
   const ByteView part = message;
   transport_->send(machine, {&part, 1});
 }

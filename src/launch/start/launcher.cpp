@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "launch/folder/history_file.hpp"
 #include "launch/start/agreement_process.hpp"
 #include "launch/start/doorman.hpp"
 #include "launch/start/fit.hpp"
@@ -42,13 +41,17 @@ HostOptions checked_host_options(const Request& request) {
   return host_options;
 }
 
-std::string resume_command(const Request& request) {
-  std::string command = resume_words(request);
+std::string resume_command(const Request& request, const Options& options = {}) {
+  std::string command = resume_words(request) + words_for(options);
   const HostOptions& host_options = request.host_options;
   if (host_options.hosts.empty()) return command;
   return fmt::format("{} --hosts {} --host-index {} --secret-file {}  # and likewise on the other machines",
                      command, shell_word(host_options.hosts), *host_options.index,
                      shell_word(host_options.secret_file));
+}
+
+Machine position_in(const MachineSet& machines, Machine machine) {
+  return static_cast<Machine>(std::ranges::find(machines, machine) - machines.begin());
 }
 
 Group group_of(const MachineList& list, Machine machine) {
@@ -79,12 +82,11 @@ class Launcher {
  public:
   Launcher(const Request& request, bool may_rejoin)
       : may_rejoin_(may_rejoin),
-        host_options_(request.host_options),
-        list_(host_options_.hosts),
-        machine_(host_options_.index.value_or(0)),
-        secret_(alone() ? random_secret() : read_secret(host_options_.secret_file)),
-        folder_(request.folder),
-        doorman_([this] { return connect_launchers(CallsBack::other_lists); }),
+        request_(request),
+        list_(request.host_options.hosts),
+        machine_(request.host_options.index.value_or(0)),
+        secret_(alone() ? random_secret() : read_secret(request.host_options.secret_file)),
+        doorman_([this] { return connect_at_start(); }),
         session_(request, group(request)) {}
 
   int run() {
@@ -93,7 +95,7 @@ class Launcher {
     try {
       const std::optional<Ending> ending = session_.agree([this] {
         doorman_.leave();
-        return connect_launchers(CallsBack::other_lists);
+        return connect_at_start();
       });
       sleep_watch_.reset();
       outcome = ending ? outcome_of(*ending) : run_generations();
@@ -108,11 +110,29 @@ class Launcher {
   int end_with(const Outcome& outcome) {
     publish(outcome, session_.status());
     session_.take_back_if_refused(outcome);
-    session_.tell(outcome);
+    session_.tell(outcome, advice_without(outcome.missing.empty() ? evicted() : outcome.missing));
     return outcome.exit_status;
   }
 
   bool alone() const { return list_.count() == 1; }
+  MachineSet& evicted() { return session_.status().status().evicted; }
+  std::string name(std::span<const Machine> machines) const {
+    return name_machines(machines, list_.machines(list_.count()));
+  }
+
+  /// Each machine keeps its number of ranks. The request's options may not be stored yet.
+  std::string advice_without(const MachineSet& lost) const {
+    if (lost.empty() || contains(lost, machine_)) return {};
+    const MachineSet rest = without(all_machines(list_.count()), lost);
+    Request shorter = request_;
+    shorter.host_options.hosts = list_.only(rest).text();
+    shorter.host_options.index = position_in(rest, machine_);
+    shorter.options.erase("shares");
+    if (const std::size_t processes = session_.ranks_of_members()(rest).size())
+      shorter.options["processes"] = std::to_string(processes);
+    return fmt::format("to leave out {}, if the run has not gone further there: {}", name(lost),
+                       resume_command(shorter, shorter.options));
+  }
 
   Group group(const Request& request) {
     Group group = group_of(list_, machine_);
@@ -127,9 +147,13 @@ class Launcher {
     return group;
   }
 
-  std::unique_ptr<Transport> connect_launchers(CallsBack calls_back) {
-    const Manifest manifest = readable_manifest(folder_).value_or(Manifest());
-    const std::optional<History> history = read_history(folder_, host_options_, manifest.run);
+  std::unique_ptr<Transport> connect_at_start() {
+    return connect_launchers(CallsBack::other_lists, readable_manifest(request_.folder).value_or(Manifest()),
+                             {});
+  }
+
+  std::unique_ptr<Transport> connect_launchers(CallsBack calls_back, const Manifest& manifest,
+                                               const MachineSet& outsiders) {
     return make_tcp_transport({.rank = machine_,
                                .machines = list_.machines(list_.count()),
                                .endpoints = list_.launcher_endpoints(),
@@ -142,69 +166,70 @@ class Launcher {
                                .on_displaced = [this] { is_displaced_ = true; },
                                .subject = manifest.model,
                                .instance = manifest.run,
-                               .outsiders = history ? left_out_of(history->latest()) : MachineSet()});
+                               .outsiders = outsiders});
   }
 
   Outcome run_generations() {
     session_.job().check_folder();
-    shares_disk_ = members_in(folder_);
+    shares_disk_ = members_in(request_.folder);
     for (MemberState state = session_.state();;) {
       const std::optional<Outcome> outcome = run_generation(state);
-      session_.job().check_folder();  // or the report and the history may be another run's
-      if (outcome) return *outcome;
-      state.history = read_history(session_.job().folder, host_options_, state.run).value_or(state.history);
+      session_.job().check_folder();  // or the report may be another run's
+      if (!outcome) continue;
+      // A launcher that has missed this end must not give its terms to the next command.
+      if (outcome->in_order) session_.job().note_epochs(state.begun + 1, state.begun);
+      return *outcome;
     }
   }
 
   /// Gives no outcome if the agreement process has entered another generation.
   std::optional<Outcome> run_generation(MemberState& state) {
-    const Generation& generation = state.history.latest();
+    const Generation generation = state.history.latest();
     const MachineList members = list_.only(generation.machines);
-    const auto machine =
-        static_cast<Machine>(std::ranges::find(generation.machines, machine_) - generation.machines.begin());
+    const Machine machine = position_in(generation.machines, machine_);
     Job job = job_in(generation, group_of(members, machine));
-    if (may_rejoin_ && members.count() > 1) rejoin_if_damaged(job.model);
-    const Machines all = list_.machines(session_.job().settings.processes);
+    if (may_rejoin_ && !alone()) rejoin_if_damaged(job.model);
+    if (!alone()) job.witness = memory_;
+    job.can_evict = job.settings.evict_after && !alone();
+    memory_->keep(state.history);
     session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
     session_.status().status().generation = generation.number;
+    evicted() = without(all_machines(list_.count()), generation.machines);
     RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status(),
-                        all.ranks_on(machine_));
-    const bool is_noted = alone() || state.history.has_joined();
-    for (RankNotes& notes : starter.notes()) {
-      notes.stop = stop_;
-      notes.had_other_disks = had_other_disks_;
-      if (!alone()) notes.noted = 0;
-    }
+                        list_.machines(session_.job().settings.processes).ranks_on(machine_));
+    for (RankNotes& notes : starter.notes()) notes.stop = stop_;
     const auto tell = [&](const char* what) {
-      tell_of(what, generation, starter.machines().ranks_on(machine));
+      if (evicted().empty()) return;
+      mention(fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,
+                          name(evicted()), name_ranks(starter.machines().ranks_on(machine)),
+                          name(std::span(generation.machines).first(1))));
     };
     // Until all ranks have joined, a machine of the generation may yet turn out to be lost too.
-    tell(is_noted ? "going on" : "trying to go on");
+    if (!state.history.entered.empty()) tell("trying to go on");
+    job.on_first_join = [&] { tell("going on"); };
 
     Children children{job.folder, starter.machines(), machine, starter.notes(),
                       std::bind_front(&RankStarter::be_rank, &starter)};
     const AgreementProcess agreement_process{job,
-                                             host_options_,
                                              state,
+                                             *memory_,
                                              starter.notes(),
                                              starter.starved_machines(),
                                              getpid(),
                                              [this] { return is_displaced_.load(); },
-                                             shares_disk_,
-                                             [&] { tell("going on"); }};
+                                             shares_disk_};
     if (!alone()) {
       children.agreement_process = [&] {
         session_.status().close();
         // A newcomer displaces the ranks of its place in the list, so it must really be there.
-        return agreement_process.serve(*connect_launchers(CallsBack::all));
+        return agreement_process.serve(*connect_launchers(CallsBack::all, job.manifest, evicted()));
       };
     }
     session_.status().publish(State::running);
     std::optional<Outcome> outcome = supervise(children);
-    stop_ = stop_in(starter.notes());
-    had_other_disks_ = starter.notes().front().had_other_disks;
-    if (!outcome) agreement_process.refresh(state);
-    if (outcome && !alone()) agreement_process.close(outcome->in_order);
+    stop_ = highest_in(starter.notes(), &RankNotes::stop);
+    state = agreement_process.present_state();
+    evicted() = without(all_machines(list_.count()), state.history.latest().machines);
     return outcome;
   }
 
@@ -239,36 +264,18 @@ class Launcher {
     return job;
   }
 
-  MachineSet left_out_of(const Generation& generation) const {
-    MachineSet left_out;
-    for (Machine machine = 0; machine < list_.count(); ++machine) {
-      if (!contains(generation.machines, machine)) left_out.push_back(machine);
-    }
-    return left_out;
-  }
-
-  void tell_of(const char* what, const Generation& generation, std::span<const Rank> ranks) const {
-    const MachineSet left_out = left_out_of(generation);
-    if (left_out.empty()) return;
-    mention(
-        fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,
-                    name_machines(left_out, list_.machines(list_.count())), name_ranks(ranks),
-                    name_machines(std::span(generation.machines).first(1), list_.machines(list_.count()))));
-  }
-
   bool may_rejoin_;
-  HostOptions host_options_;
+  const Request& request_;
   MachineList list_;
   Machine machine_;
   Bytes secret_;
-  Path folder_;
   std::atomic<bool> is_displaced_ = false;
   std::optional<SleepWatch> sleep_watch_{std::in_place};  // its thread must end before a fork
   Doorman doorman_;
   Session session_;
   Vouching::SharesDisk shares_disk_;
-  Stop stop_ = Stop::none;        // outlives the ranks that were asked for it
-  bool had_other_disks_ = false;  // outlives a generation that fails before its ranks begin
+  Stop stop_ = Stop::none;  // outlives the ranks that were asked for it
+  std::shared_ptr<LauncherMemory> memory_ = std::make_shared<LauncherMemory>(list_.count());
 };
 
 }  // namespace

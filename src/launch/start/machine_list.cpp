@@ -50,6 +50,8 @@ MachineList MachineList::only(std::span<const Machine> positions) const {
   return MachineList(fmt::to_string(fmt::join(names, ",")));
 }
 
+std::string MachineList::text() const { return fmt::to_string(fmt::join(names_, ",")); }
+
 Machines MachineList::machines(Rank processes) const {
   if (processes < count()) {
     throw InputError(

@@ -18,6 +18,8 @@ class MachineList {
   /// The machines at these positions.
   MachineList only(std::span<const Machine> positions) const;
 
+  /// As --hosts takes it.
+  std::string text() const;
   Machine count() const { return static_cast<Machine>(names_.size()); }
   const std::vector<Endpoint>& launcher_endpoints() const { return launchers_; }
   Machines machines(Rank processes) const;

@@ -158,7 +158,6 @@ void Session::inspect_folder() {
     stored_ = wanted_;
   }
   saved_here_ = std::max({saved_here_, found_steps_.saved, found_steps_.recorded});
-  marked_here_ = found_steps_.saved;
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
 }
@@ -216,11 +215,12 @@ std::string Session::describe_saved() const try {
   return fmt::format("cannot tell what is saved: {}", error.what());
 }
 
-void Session::tell(const Outcome& outcome) const {
+void Session::tell(const Outcome& outcome, const std::string& further_advice) const {
   say(outcome.message);
   if (outcome.exit_status == exit_finished || outcome.exit_status == exit_bad_input || reference_) return;
   if (!lock_->holds_folder()) return;
   say(describe_saved());
+  if (!further_advice.empty()) say(further_advice);
   say("to go on: " + group_.resume_command);
 }
 

@@ -38,7 +38,8 @@ class Session {
   /// Leaves the folder as it was, if `outcome` is a refusal and the ranks have changed nothing.
   void take_back_if_refused(const Outcome& outcome);
   /// Tells the user of `outcome`, and how to go on from it.
-  void tell(const Outcome& outcome) const;
+  void tell(const Outcome& outcome, const std::string& further_advice = {}) const;
+  Startup::RanksOf ranks_of_members() const;
 
  private:
   void appoint_deputy();
@@ -58,7 +59,6 @@ class Session {
   std::optional<Ending> own_finish() const;
   std::optional<Ending> start_with_others(Transport& transport, MemberState first);
   MemberState first_state() const;
-  void store_history(const MemberState& own) const;
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
   Manifest decide(Manifest newest) const;
@@ -67,7 +67,6 @@ class Session {
   void fetch_model(Startup& startup, const Manifest& agreed);
   bool has_gone_on(const Manifest& agreed) const;
   void adopt(Manifest agreed, Step saved_elsewhere);
-  Startup::RanksOf ranks_of_members() const;
   Settings own_settings() const;
   std::string describe_saved() const;
 
@@ -89,7 +88,6 @@ class Session {
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
   Step saved_here_ = 0;               ///< Likewise.
-  Step marked_here_ = 0;              ///< Without the record, which only some disks hold.
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 
   // What a refusal goes back to.

@@ -4,9 +4,9 @@
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/earlier_results.hpp"
 #include "launch/folder/finish.hpp"
-#include "launch/folder/history_file.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/intake.hpp"
+#include "launch/folder/machine_note.hpp"
 #include "launch/folder/room.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/start/fit.hpp"
@@ -85,14 +85,10 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
     take_terms(startup);
   } catch (const InputError& error) {
     startup.leave(error.what());
-    if (MemberState own = startup.state(); own.gave_up_vote) {
-      own.history.votes = true;  // its ranks never started, so it is as if it had not come
-      store_history(own);
-    }
     throw;
   }
   state_ = startup.state();
-  state_.evict_after = job_.settings.evict_after;
+  job_.note_epochs(state_.begun, found_steps_.epoch);
   status_->publish(State::building);
   return {};
 }
@@ -107,21 +103,16 @@ MemberState Session::first_state() const {
                                  doubt_,
                                  cannot_begin_,
                                  record_identity(job_.folder)};
-  const std::optional<Duration> age = age_of_epoch(job_.folder, request_.host_options, run);
-  return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
-          .run = run,
-          .folder_state = folder_state.encode(),
-          .revision = stored_ ? stored_->revision : 0,
-          .begins_run = wanted_ && found_no_run_,
-          .evict_after = own_settings().evict_after,
-          .names_evict_after = request_.options.contains("evict-after"),
-          .epoch_began = age ? std::optional(std::chrono::steady_clock::now() - *age) : std::nullopt,
-          .saved = marked_here_};
-}
-
-void Session::store_history(const MemberState& own) const {
-  job_.check_folder();
-  if (own.run != 0) write_history(job_.folder, request_.host_options, own.run, own.history);
+  const auto memory = MachineNote(job_.folder, request_.host_options, run).recall(found_steps_.epoch);
+  return {
+      .history = History::blank(group_.members),
+      .run = run,
+      .folder_state = folder_state.encode(),
+      .revision = stored_ ? stored_->revision : 0,
+      .begins_run = wanted_ && found_no_run_,
+      .begun = memory.begun,
+      .begun_at = memory.age ? std::optional(std::chrono::steady_clock::now() - *memory.age) : std::nullopt,
+      .has_current_disk = memory.is_folder_current};
 }
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
@@ -129,7 +120,6 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (terms.manifest) check_agreement(*terms.manifest, machines.name(machines.of(terms.origin)), settled);
   };
   Agreement::Callbacks callbacks;
-  callbacks.store = std::bind_front(&Session::store_history, this);
   callbacks.draft = [this, check](const auto& states) {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
     check(terms, false);
@@ -146,14 +136,9 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     return encoded;
   };
   callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
-  callbacks.shares_folder = [this] { return lock_->is_shared(); };
   callbacks.changes_nothing = [this](const auto& states) {
-    if (stored_ || wanted_) return false;
     const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, true).manifest;
-    return newest ? disagreement(request_.options, newest->options).empty() : request_.options.empty();
-  };
-  callbacks.are_drafted_with = [this](const Terms& terms, const MemberState& own) {
-    return RunTerms::of(terms).launchers.at(group_.member) == FolderState::of(own).launcher;
+    return !newest || disagreement(request_.options, newest->options).empty();
   };
   return callbacks;
 }
@@ -220,11 +205,14 @@ void Session::check_agreement(const Manifest& theirs, const std::string& whose, 
 
 void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   mention(damage_ + "; getting the model and the options from the other machines");
-  job_.check_folder();
-  ModelCopyDraft draft(job_.folder, group_.member);
+  std::optional<ModelCopyDraft> draft;
+  startup.while_busy([&] {
+    job_.check_folder();
+    draft.emplace(job_.folder, group_.member);
+  });
   Manifest manifest = agreed;
   manifest.knows_origins_path = !agreed.origin;
-  manifest.files = startup.fetch_model(agreed.model, draft);
+  manifest.files = startup.fetch_model(agreed.model, *draft);
   const auto install = [&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
     if (shared && !shared->is_earlier() && shared->salt == agreed.salt &&
@@ -235,7 +223,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     }
     conversion::keep_earlier_manifest(job_.folder, earlier_);
     earlier_.keep(manifest_file(job_.folder));
-    draft.install();
+    draft->install();
     write_manifest(job_.folder, manifest);
     // Only now can they be told from other runs.
     if (lock_->alone()) saved_here_ = std::max(saved_here_, take_in_subfolders(job_.folder));
@@ -277,8 +265,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   has_model_ = true;
   if (speaks()) mention_earlier_results(job_.folder, agreed);
   job_.manifest = agreed;
-  job_.note_start = std::bind_front(note_start, job_.folder, request_.host_options, agreed.run);
-  job_.witness = make_save_witness(request_.host_options, agreed.run);
+  job_.note_epochs =
+      std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_);
   const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});

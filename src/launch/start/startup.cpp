@@ -24,16 +24,6 @@ constexpr std::size_t shortest_chunk = 16 << 10;
 /// A short start is seen through, so that the ranks can stop in order.
 constexpr Duration patience_while_loading = 1s;
 
-std::string doubt_about(const MemberState& own) {
-  if (own.terms || own.begins_run || (own.history.votes && !own.history.is_in_doubt)) return "";
-  const bool is_doubted = own.history.is_in_doubt && own.run != 0;
-  return fmt::format(
-      "; this machine's disk {}, so those that are here may make no safe majority. If the missing machines "
-      "are lost for good, resume with a shorter --hosts",
-      is_doubted ? "may be an old one, as after any reboot"
-                 : "does not count until it has joined the others");
-}
-
 }  // namespace
 
 Startup::Startup(Transport& transport, const Group& group, const Path& folder, MemberState own,
@@ -44,20 +34,14 @@ Startup::Startup(Transport& transport, const Group& group, const Path& folder, M
       machines_(transport.machines()),
       member_(transport.rank()),
       model_transfer_(transport, folder, FolderState::of(own).manifest.value_or(Manifest()).files),
-      agreement_(transport, *scheduler_, std::move(own),
-                 completed(std::move(callbacks), folder, settings.timeout)),
+      agreement_(transport, *scheduler_, std::move(own), completed(std::move(callbacks), folder)),
       status_(status),
       timeout_(settings.timeout),
       progress_timeout_(settings.progress_timeout),
       ranks_of_(std::move(ranks_of)) {}
 
-Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, const Path& folder,
-                                        Duration timeout) {
+Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, const Path& folder) {
   callbacks.shares_disk = members_in(folder);
-  callbacks.timeout = timeout;
-  callbacks.store = [this, store = callbacks.store](const MemberState& own) {
-    agreement_.stand_in_during([&] { store(own); });
-  };
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
   callbacks.time_slept = group_.time_slept;
@@ -76,11 +60,8 @@ bool Startup::hears_from_another(Duration limit) {
 
 void Startup::wait_for_terms() {
   while (!state().terms) {
-    if (state().missing_are_reading) {
-      silence_ = {};
-      // It was allowed to start so much later.
-      limit_loading(scheduler_->now() - began_ - timeout_);
-    }
+    // It was allowed to start so much later.
+    if (state().missing_are_reading) limit_loading(scheduler_->now() - began_ - timeout_);
     turn(state().missing);
   }
 }
@@ -103,7 +84,7 @@ Launchers Startup::launchers() const {
   }
   Epoch newest = std::max(terms.newest_epoch, number == wish ? 0 : number);
   for (const auto& [member, theirs] : agreement_.states()) {
-    newest = std::max(newest, FolderState::of(theirs).newest_epoch);
+    newest = std::max({newest, theirs.attended, FolderState::of(theirs).newest_epoch});
   }
   number = std::max(wish, newest + 1);
   return terms.launchers;
@@ -139,19 +120,22 @@ void Startup::look_for_holders() {
   last_asked_ = (last_asked_ + 1) % machines_.processes();
   if (last_asked_ == member_) return;
   agreement_.call(last_asked_);
-  for (const auto end = scheduler_->now() + Agreement::tick; scheduler_->now() < end;) turn({last_asked_});
+  for (const auto end = scheduler_->now() + tick; scheduler_->now() < end;) turn({last_asked_});
 }
 
 /// False if the source stopped answering.
 bool Startup::fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft) {
   const auto disk = make_system_disk();
-  disk->remove(draft.path() / file.name);
-  const auto copy = disk->create(draft.path() / file.name);
+  std::unique_ptr<File> copy;
+  while_busy([&] {
+    disk->remove(draft.path() / file.name);
+    copy = disk->create(draft.path() / file.name);
+  });
   for (std::uint64_t offset = 0; offset < file.size;) {
     const std::optional<Bytes> chunk = fetch_chunk(source, model, file.name, offset);
     if (!chunk) return false;
     if (chunk->empty()) break;  // the source's copy is cut short, which the checksum will show
-    copy->write(offset, *chunk);
+    while_busy([&] { copy->write(offset, *chunk); });
     offset += chunk->size();
   }
   return true;
@@ -169,8 +153,8 @@ std::optional<Bytes> Startup::fetch_chunk(Machine source, Digest model, const st
       turn({source});
       std::optional<Bytes> chunk = model_transfer_.take_chunk();
       if (!chunk) continue;
-      silence_ = {};
-      chunk_bytes_ = scheduler_->now() - asked < Agreement::tick / 2 ? 2 * chunk_bytes_ : chunk_bytes_ / 2;
+      clock_.note_news();
+      chunk_bytes_ = scheduler_->now() - asked < tick / 2 ? 2 * chunk_bytes_ : chunk_bytes_ / 2;
       return chunk;
     }
     if (patience < longest_patience) continue;
@@ -208,7 +192,8 @@ void Startup::start_together() {
   turn_until([&, looked = scheduler_->now()]() mutable {
     if (agreement_.may_start()) return true;
     const TimePoint before = std::exchange(looked, scheduler_->now());
-    if (awaited_.empty()) limit_loading(loading += looked - before);  // a silent machine has the timeout
+    if (clock_.awaited().empty())
+      limit_loading(loading += looked - before);  // a silent machine has the timeout
     return false;
   });
   agreement_.set_phase(Phase::running);
@@ -217,16 +202,12 @@ void Startup::start_together() {
 }
 
 void Startup::turn_until(const std::function<bool()>& is_done) {
-  while (!is_done()) {
-    const MachineSet silent = state().terms ? agreement_.silent_at_start() : state().missing;
-    agreement_.report({.are_held_up = !silent.empty()});
-    turn(silent);
-  }
+  while (!is_done()) turn(agreement_.silent_at_start());
 }
 
 void Startup::leave(const std::string& objection) {
   if (!objection.empty()) agreement_.object(objection);
-  for (const auto end = scheduler_->now() + Agreement::tick; scheduler_->now() < end;) {
+  for (const auto end = scheduler_->now() + tick; scheduler_->now() < end;) {
     agreement_.wait();
     agreement_.turn();
   }
@@ -253,25 +234,26 @@ void Startup::heed_signals() {
 void Startup::show_waiting(const MachineSet& awaited) {
   const TimePoint now = scheduler_->now();
   const bool waits = !state().terms || !awaited.empty();
-  silence_ += std::min<Duration>(now - std::exchange(last_turn_, now), 2 * Agreement::tick);
-  if (awaited.size() < std::exchange(awaited_, awaited).size() || !waits) silence_ = {};
-  status_.status().waiting_for = ranks_of_(awaited_);
-  const Duration evict_after = agreement_.longest_evict_after();
-  if (silence_ > (evict_after > 0s ? std::max(timeout_, time_to_evict(evict_after)) : timeout_)) {
-    throw Fault(fmt::format("no word from {} for {}, before the first interval{}", describe(awaited_),
-                            time_text(silence_), evict_after > 0s ? doubt_about(state()) : ""));
+  clock_.look(state(), awaited, now);
+  if (clock_.silence() > timeout_) {
+    throw MachinesMissing(fmt::format("no word from {} for {}, before the first interval", describe(awaited),
+                                      time_text(clock_.silence())),
+                          clock_.lost());
   }
   if (!waits) next_complaint_.reset();
-  const Duration waited = state().terms ? silence_ : now - began_;
-  if (waits && speaks_for_machine(member_, machines_, awaited_) && next_complaint_.due(waited)) {
-    mention(fmt::format("waiting for {} to start, {} so far", describe(awaited_), time_text(waited)));
+  const Duration waited = state().terms ? clock_.silence() : now - began_;
+  if (waits && speaks_for_machine(member_, machines_, awaited) && next_complaint_.due(waited)) {
+    mention(fmt::format("waiting for {} to start, {} so far", describe(awaited), time_text(waited)));
   }
-  status_.publish(waits && waited > Agreement::tick ? State::waiting : State::building);
+  const bool shows_wait = waits && waited > tick;
+  status_.status().state = shows_wait ? State::waiting : State::building;
+  status_.status().waiting_for = ranks_of_(shows_wait ? awaited : MachineSet());
+  status_.refresh();
 }
 
-std::string Startup::describe(const MachineSet& members) {
+std::string Startup::describe(const MachineSet& members) const {
   if (members.empty()) return "the other machines";
-  const std::vector<Rank>& ranks = status_.status().waiting_for;
+  const std::vector<Rank> ranks = ranks_of_(members);
   const std::string names = name_machines(members, machines_);
   return ranks.empty() ? names : fmt::format("{} on {}", name_ranks(ranks), names);
 }

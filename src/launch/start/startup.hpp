@@ -3,6 +3,7 @@
 #pragma once
 
 #include "launch/agreement/agreement.hpp"
+#include "launch/agreement/start_clock.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/start/group.hpp"
 #include "launch/start/model_transfer.hpp"
@@ -12,13 +13,14 @@
 
 namespace spikemux::launch {
 
-/// Every wait throws Interrupted after a signal to any member, and a Fault after the timeout without news.
+/// Every wait throws Interrupted after a signal to any member, and MachinesMissing after the timeout without
+/// news.
 class Startup {
  public:
   /// Gives the ranks that members stand for, as far as it can tell.
   using RanksOf = std::function<std::vector<Rank>(const MachineSet& members)>;
 
-  /// `callbacks` needs only store, draft and check.
+  /// `callbacks` needs only draft and check.
   Startup(Transport& transport, const Group& group, const Path& folder, MemberState own,
           const Settings& settings, Agreement::Callbacks callbacks, StatusFile& status, RanksOf ranks_of);
 
@@ -43,7 +45,7 @@ class Startup {
   void leave(const std::string& objection = {});
 
  private:
-  Agreement::Callbacks completed(Agreement::Callbacks callbacks, const Path& folder, Duration timeout);
+  Agreement::Callbacks completed(Agreement::Callbacks callbacks, const Path& folder);
   std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
   bool fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft);
   std::optional<Bytes> fetch_chunk(Machine source, Digest model, const std::string& name,
@@ -54,7 +56,7 @@ class Startup {
   void limit_loading(Duration waited) const;
   void heed_signals();
   void show_waiting(const MachineSet& awaited);
-  std::string describe(const MachineSet& members);
+  std::string describe(const MachineSet& members) const;
 
   Transport& transport_;
   const Group& group_;
@@ -68,10 +70,8 @@ class Startup {
   Duration progress_timeout_;
   RanksOf ranks_of_;
   SignalQueue signals_;
-  MachineSet awaited_;
   TimePoint began_ = scheduler_->now();
-  TimePoint last_turn_ = began_;
-  Duration silence_{};  // since the last news, without this member's own pauses
+  StartClock clock_{began_};
   std::optional<std::pair<int, TimePoint>> signal_;
   std::size_t chunk_bytes_ = 0;
   Machine last_asked_ = 0;

@@ -26,15 +26,12 @@ constexpr Duration second_interrupt_after = 100ms;
 
 constexpr Duration look_period = 250ms;
 
-/// The agreement process adds its Dismissal to this exit status, which no error gives.
-constexpr int exit_of_agreement = 10;
-
 class Supervisor {
  public:
   explicit Supervisor(const Children& children)
       : children_(children),
         ranks_(children.machines.ranks_on(children.machine)),
-        outcomes_(ranks_.size()),
+        outcomes_(ranks_.size() + 1),
         crashes_(ranks_.size()) {}
 
   Supervisor(const Supervisor&) = delete;
@@ -48,7 +45,7 @@ class Supervisor {
     if (children_.agreement_process) start_agreement_process();
     for (Rank position = 0; position < ranks_.size(); ++position) start_rank(position);
     while (!positions_.empty() && !generation_is_over_ && Clock::now() < deadline_) {
-      const bool is_urgent = stop_in(children_.notes) == Stop::urgent;
+      const bool is_urgent = highest_in(children_.notes, &RankNotes::stop) == Stop::urgent;
       if (is_urgent) give_up_if_all_are_paused();
       const auto signal =
           signals_.wait(std::min<Duration>(deadline_ - Clock::now(), is_urgent ? look_period : 1h));
@@ -70,7 +67,7 @@ class Supervisor {
   }
 
  private:
-  bool has_reported() const { return any_in(children_.notes, &RankNotes::has_reported); }
+  bool has_reported() const { return highest_in(children_.notes, &RankNotes::has_reported); }
 
   /// Any rank that runs sees to a stop by itself, and knows a slow save from a missing rank.
   void give_up_if_all_are_paused() {
@@ -89,7 +86,7 @@ class Supervisor {
       outcomes_.put(position, outcome);
       _exit(outcome.exit_status);
     };
-    children_.notes[position].ask_to_stop(stop_in(children_.notes));
+    children_.notes[position].ask_to_stop(highest_in(children_.notes, &RankNotes::stop));
     children_.notes[position].done_step = 0;
     const pid_t pid = fork_child([&] {
       try {
@@ -105,10 +102,11 @@ class Supervisor {
   void start_agreement_process() {
     agreement_process_ = fork_child([&] {
       try {
-        _exit(exit_of_agreement + static_cast<int>(children_.agreement_process()));
+        if (const auto outcome = children_.agreement_process()) outcomes_.put(ranks_.size(), *outcome);
       } catch (const std::exception& error) {
-        say(fmt::format("no machine can rejoin through this one: {}", error.what()));
+        outcomes_.put(ranks_.size(), outcome_of(error));
       }
+      _exit(0);
     });
   }
 
@@ -138,8 +136,7 @@ class Supervisor {
     for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
       if (pid == agreement_process_) {
         agreement_process_ = 0;
-        if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) start_agreement_process();
-        if (WIFEXITED(status)) on_agreement_process_exit(WEXITSTATUS(status));
+        on_end_of_agreement_process(status);
       } else if (const auto child = positions_.extract(pid)) {
         WIFEXITED(status) ? on_exit(child.mapped(), WEXITSTATUS(status))
                           : on_death(child.mapped(), WTERMSIG(status));
@@ -147,14 +144,12 @@ class Supervisor {
     }
   }
 
-  void on_agreement_process_exit(int exit_status) {
-    if (exit_status < exit_of_agreement) return;
-    const auto dismissal = static_cast<Dismissal>(exit_status - exit_of_agreement);
-    if (dismissal == Dismissal::none) {
-      generation_is_over_ = true;
-    } else if (dismissal <= Dismissal::only_witness) {
-      end_with(outcome_of(Fault(describe(dismissal))), 0s);
-    }
+  void on_end_of_agreement_process(int status) {
+    if (const auto outcome = outcomes_.take(ranks_.size())) return end_with(*outcome, 0s);
+    if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) return start_agreement_process();
+    generation_is_over_ = status == 0;
+    if (!generation_is_over_)
+      end_with(outcome_of(Fault("the process that answers the other machines has crashed")), 0s);
   }
 
   void on_exit(Rank position, int exit_status) {
@@ -199,7 +194,7 @@ class Supervisor {
   const Children& children_;
   std::span<const Rank> ranks_;
   SignalQueue signals_{SignalQueue::ChildExits::reported};
-  SharedOutcomes outcomes_;
+  SharedOutcomes outcomes_;  // by position, and then the agreement process's
   std::vector<CrashCount> crashes_;
   std::map<pid_t, Rank> positions_;
   pid_t agreement_process_ = 0;

@@ -1,7 +1,6 @@
 // Keeps one machine's ranks alive until the run has an outcome, and lets none outlive it.
 #pragma once
 
-#include "launch/agreement/agreement.hpp"
 #include "launch/rank/monitor.hpp"
 
 namespace spikemux::launch {
@@ -19,7 +18,7 @@ struct Children {
   /// Runs a rank, given its position on the machine.
   std::function<Outcome(Rank position, const Monitor::EndNow& end_now)> rank;
   /// If set, runs beside the ranks, which end when it returns; see AgreementProcess::serve.
-  std::function<Dismissal()> agreement_process = {};
+  std::function<std::optional<Outcome>()> agreement_process = {};
 };
 
 /// Passes SIGINT, SIGTERM and SIGUSR1 on to the ranks. The caller must have no other thread.

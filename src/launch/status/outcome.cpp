@@ -26,8 +26,10 @@ Outcome outcome_of(const std::exception& error) {
   const int exit_status = exit_status_of(error);
   // Of another process's error, only the words arrive.
   const bool on_request = exit_status == exit_resumable && message.find(interrupted) != std::string::npos;
-  return {exit_status, on_request ? State::stopped : State::failed, message,
-          dynamic_cast<const PeerAborted*>(&error) == nullptr};
+  const auto* missing = dynamic_cast<const MachinesMissing*>(&error);
+  return {exit_status, on_request ? State::stopped : State::failed,
+          message,     dynamic_cast<const PeerAborted*>(&error) == nullptr,
+          false,       missing != nullptr ? missing->machines : std::vector<Machine>()};
 }
 
 Outcome outcome_of(const Ending& ending) {

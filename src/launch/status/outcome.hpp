@@ -17,8 +17,9 @@ struct Outcome {
   int exit_status = exit_finished;
   State state = State::finished;
   std::string message;
-  bool first_hand = true;  ///< False if this process only heard of another one's failure.
-  bool in_order = false;   ///< All ranks ended together, with a report.
+  bool first_hand = true;             ///< False if this process only heard of another one's failure.
+  bool in_order = false;              ///< All ranks ended together, with a report.
+  std::vector<Machine> missing = {};  ///< See MachinesMissing.
 };
 
 /// The user asked for a stop, and there was no way to save first.
@@ -30,6 +31,13 @@ struct Interrupted : Fault {
 inline constexpr Duration patience_with_missing_ranks = std::chrono::seconds(10);
 struct GaveUpSaving : Fault {
   explicit GaveUpSaving(const std::string& missing_ranks);
+};
+
+/// Some machines of the list have not come to the start.
+struct MachinesMissing : Fault {
+  MachinesMissing(const std::string& message, std::vector<Machine> missing)
+      : Fault(message), machines(std::move(missing)) {}
+  std::vector<Machine> machines;
 };
 
 /// Shows in `status` how its process has ended.

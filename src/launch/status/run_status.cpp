@@ -101,6 +101,14 @@ Statuses current_of(Statuses statuses) {
   return statuses;
 }
 
+std::vector<Machine> evicted_machines(const Statuses& statuses) {
+  const auto knowledge = [](const ProcessStatus& status) {
+    return std::tuple(status.role == Role::launcher, status.generation, status.evicted.size());
+  };
+  return statuses.empty() ? std::vector<Machine>()
+                          : std::ranges::max_element(statuses, {}, knowledge)->evicted;
+}
+
 bool any_in(const Statuses& statuses, State state) {
   return std::any_of(statuses.begin(), statuses.end(), [&](const auto& one) { return one.state == state; });
 }
@@ -177,6 +185,7 @@ RunStatus read_run_status(const Path& folder) {
   run.last_saved_step = last_saved_step(*make_system_disk(), folder);
   if (ending) run.last_saved_step = std::max(run.last_saved_step, ending->last_saved_step);
   run.done_step = std::max(newest_done_step(all), run.last_saved_step);
+  run.evicted = evicted_machines(all);
 
   if (const Statuses current = current_of(all); !is_over(current, ending.has_value())) {
     describe_live_run(current, run);

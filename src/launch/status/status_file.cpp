@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t format_version = 2;
 constexpr LockRange sign_of_life{0, 1};
+constexpr Duration patience_with_disk = 2s;
 
 Path status_folder(const Path& folder) { return folder / "status"; }
 
@@ -64,6 +65,7 @@ Bytes encode(const ProcessStatus& status) {
   fields.put(status.generation);
   fields.varint(status.was_refused ? 1 : 0);
   fields.put(status.pid_namespace);
+  fields.array(status.evicted);
   Bytes whole;
   ByteWriter(whole).put(checksum(body));
   ByteWriter(whole).array(body);
@@ -86,6 +88,7 @@ std::optional<ProcessStatus> decode(ByteView bytes) try {
   status.generation = fields.get<std::uint64_t>();
   status.was_refused = fields.varint() != 0;
   if (!fields.rest().empty()) status.pid_namespace = fields.get<std::uint64_t>();
+  if (!fields.rest().empty()) status.evicted = fields.array<Machine>();
   return status;
 } catch (const FormatError&) {
   return {};
@@ -127,17 +130,21 @@ StatusFile::StatusFile(const Path& folder, ProcessStatus status, std::optional<R
   status_.folder = Inode(folder).number;
   require_no_link(folder, status_folder(folder));
   make_system_disk()->make_folder(status_folder(folder));
-  file_ = open_own_file(path_);
-  publish();  // before the lock, or the last process's words would pass for this one's
-  try_lock(file_, sign_of_life, LockMode::shared);
+  status_.written = calendar_time();
+  Descriptor file = open_own_file(path_);
+  overwrite(file, encode(status_));  // before the lock, or the last process's words would pass for this one's
+  try_lock(file, sign_of_life, LockMode::shared);
+  writer_.emplace(std::move(file));
+}
+
+void StatusFile::refresh() {
+  status_.written = calendar_time();
+  writer_->post(encode(status_));
 }
 
 void StatusFile::publish() {
-  status_.written = calendar_time();
-  const Bytes bytes = encode(status_);
-  if (pwrite(file_.get(), bytes.data(), bytes.size(), 0) < 0 || status_.written - flushed_ < 1s) return;
-  flushed_ = status_.written;
-  const Descriptor closed_at_once(dup(file_.get()));  // a network file system sends its writes at any close
+  refresh();
+  writer_->wait(patience_with_disk);
 }
 
 void StatusFile::publish(State state) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "launch/status/background_writer.hpp"
 #include "launch/system/open_files.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/digest.hpp"
@@ -28,7 +29,8 @@ struct ProcessStatus {
   Step last_saved_step = 0;  ///< As this process knows it. `status` shows the folder's.
   std::vector<Rank> waiting_for = {};
   std::uint64_t generation = 0;
-  bool was_refused = false;  ///< Its command has ended with bad input, and changed nothing.
+  std::vector<Machine> evicted = {};  ///< Positions in --hosts, as far as a launcher has heard.
+  bool was_refused = false;           ///< Its command has ended with bad input, and changed nothing.
 
   // Filled in by StatusFile.
   std::int32_t pid = 0;
@@ -46,11 +48,14 @@ class StatusFile {
   StatusFile(const Path& folder, ProcessStatus status, std::optional<Rank> first_number = {});
 
   ProcessStatus& status() { return status_; }
+  /// Has another thread write the status, since a slow disk must not hold up whoever gives signs of life.
   /// Never fails: a run must not end because it cannot be watched.
+  void refresh();
+  /// Also waits for that thread to end, unless the disk hangs.
   void publish();
   void publish(State state);
   /// Closes the file in a forked child, which must not keep its parent's file locked.
-  void close() { file_ = {}; }
+  void close() { writer_->close(); }
 
   /// Removes the files of all other processes. No other process may be alive.
   void supersede_others();
@@ -60,9 +65,8 @@ class StatusFile {
  private:
   Path folder_;
   Path path_;
-  Descriptor file_;
+  std::optional<BackgroundWriter> writer_;
   ProcessStatus status_;
-  Duration flushed_{};
 };
 
 std::vector<ProcessStatus> read_process_statuses(const Path& folder);

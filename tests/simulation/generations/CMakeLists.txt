@@ -1,5 +1,6 @@
 file(GLOB agreement CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/launch/agreement/*.cpp)
-add_executable(generation_simulation main.cpp story.cpp fleet.cpp ${agreement})
+add_executable(generation_simulation main.cpp story.cpp safety_stories.cpp timing_stories.cpp fleet.cpp launcher.cpp
+                                     ${agreement})
 spikemux_set_flags(generation_simulation)
 target_link_libraries(generation_simulation PRIVATE simulated_world)
 

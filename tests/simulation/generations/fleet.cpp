@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace spikemux::simulation {
 
@@ -10,42 +11,37 @@ using namespace launch;
 
 namespace {
 
-constexpr std::uint64_t run_id = 7;
 constexpr Duration rank_period = 100ms;
+
+}  // namespace
 
 std::string describe(const Generation& generation) {
   return fmt::format("generation {} of {}", generation.number, fmt::join(generation.machines, ","));
 }
 
-}  // namespace
-
-Fleet::Fleet(Timeline& timeline, Machine count, Duration evict_after)
+Fleet::Fleet(Timeline& timeline, Machine count, const Limits& limits)
     : timeline_(timeline),
       machines_(Machines::in_blocks(std::vector<std::string>(count), count)),
-      evict_after_(evict_after),
       nodes_(count),
       ran_(History::blank(count).ran) {
+  for (Node& node : nodes_) node.limits = limits;
   simulate_ranks();
-}
-
-void Fleet::start(Machine machine) {
-  if (is_alive(machine)) return;
-  Process& process = processes_.emplace_back();
-  process.name = fmt::format("host {}", machine);
-  nodes_[machine].process = &process;
-  timeline_.start(process, [this, machine, &process] { launch(machine, process); });
 }
 
 void Fleet::crash(Machine machine) {
   if (!is_alive(machine)) return;
-  timeline_.trace(Detail::events, "host {} loses power", machine);
+  timeline_.trace(Detail::events, "host {} crashes", machine);
   nodes_[machine].process->is_dead = true;
   network_.detach(*nodes_[machine].process, true);
 }
 
 void Fleet::save_with_successors(const MachineSet& machines) {
+  ++epoch_;
   ++saved_step_;
-  for (const Machine machine : machines) nodes_[machine].saved_step = saved_step_;
+  for (const Machine machine : machines) {
+    begin_epoch(machine, epoch_);
+    nodes_[machine].folder.saved_step = saved_step_;
+  }
 }
 
 bool Fleet::shares_disk(Machine machine, Machine other) const {
@@ -62,103 +58,106 @@ void Fleet::heal(const std::vector<Route>& routes) {
   network_.heal(routes);
 }
 
-// As in the program, each generation gets a new transport and a new Agreement.
-void Fleet::launch(Machine machine, Process& process) {
-  Node& node = nodes_[machine];
-  const auto scheduler = make_scheduler(timeline_, process);
-  const auto store = [&](const MemberState& own) {
-    take_step(machine, process);
-    timeline_.trace(Detail::events, "is in {}", describe(own.history.latest()));
-    node.history = node.snapshots.emplace_back(own.history);
-    take_step(machine, process);
-  };
-  const auto draft = [](const auto& /*states*/) { return Terms{run_id, 1, Bytes(1)}; };
-  MemberState state{node.history.value_or(History::blank(machines_.count())), node.history ? run_id : 0};
-  for (;;) {
-    Transport& transport = network_.attach(process, machine, machines_, machine, [&] {
-      ++node.messages;
-      take_step(machine, process);
-    });
-    state.evict_after = evict_after_;
-    Agreement agreement(transport, *scheduler, state,
-                        {.store = store,
-                         .draft = draft,
-                         .timeout = evict_after_ + 5s,
-                         .shares_disk = std::bind_front(&Fleet::shares_disk, this, machine)});
-    const MemberState& own = agreement.own();
-    const auto is_evicted = [&] { return agreement.dismissal() != Dismissal::none; };
-    while (!is_evicted() && (!own.terms || own.history.latest() == process.works_in)) {
-      agreement.wait();
-      if (own.terms) agreement.report(process.ranks);
-      agreement.turn();
-    }
-    state = {own.history, own.run, {}, own.terms};
-    state.phase = Phase::running;
-    network_.detach(process, false);
-    if (is_evicted()) break;
-    timeline_.sleep(timeline_.chance().spread(1ms, 200ms));  // meanwhile the old ranks live on
-    process.works_in = state.history.latest();
-    process.ranks = {.had_other_disks = process.ranks.had_other_disks};
-    process.ranks_are_paused = false;
-  }
-  timeline_.trace(Detail::events, "is evicted");
-  process.is_dead = true;
-}
-
-void Fleet::take_step(Machine machine, Process& process) {
-  if (--process.steps_to_live == 0) crash(machine);
-  timeline_.obey_faults();
+std::vector<Route> Fleet::cuts_in(const Generation& generation) const {
+  std::vector<Route> cuts;
+  std::ranges::copy_if(cuts_, std::back_inserter(cuts), [&](const Route& route) {
+    return contains(generation.machines, route.first) && contains(generation.machines, route.second);
+  });
+  return cuts;
 }
 
 void Fleet::simulate_ranks() {
-  std::map<Generation, bool> runs;
+  std::map<Generation, MachineSet> awake;
   for (Machine machine = 0; machine < nodes_.size(); ++machine) {
-    if (!is_alive(machine) || !nodes_[machine].process->works_in) continue;
-    Process& process = *nodes_[machine].process;
-    const auto [entry, is_new] = runs.try_emplace(*process.works_in);
-    if (is_new && (entry->second = can_run(entry->first))) run(entry->first);
-    // A machine may fail before it hears that its ranks have joined.
-    process.ranks.have_joined |= entry->second && timeline_.chance().one_in(2);
-    if (entry->second) {
-      process.ranks.had_other_disks =
-          !std::ranges::all_of(entry->first.machines, std::bind_front(&Fleet::shares_disk, this, machine));
-    }
-    process.ranks.are_held_up = !entry->second;
-    process.ranks.are_working = !process.ranks_are_paused;
+    const Process* process = nodes_[machine].process;
+    if (process == nullptr || !process->is_running() || !process->works_in || process->ranks_are_paused)
+      continue;
+    process->notes->last_sign = process->scheduler->now();
+    awake[*process->works_in].push_back(machine);
   }
+  for (const auto& [generation, machines] : awake) simulate(generation, machines);
   timeline_.after(rank_period, [this] { simulate_ranks(); });
 }
 
-bool Fleet::can_run(const Generation& generation) const {
-  const auto works = [&](Machine machine) {
-    const Process* process = nodes_[machine].process;
-    return process != nullptr && process->is_running() && !process->ranks_are_paused &&
-           process->works_in == generation;
+void Fleet::simulate(const Generation& generation, const MachineSet& awake) {
+  const auto any_has = [&](bool Process::*flag) {
+    return std::ranges::any_of(awake, [&](Machine machine) { return nodes_[machine].process->*flag; });
   };
-  const auto splits = [&](const Route& route) {
-    return contains(generation.machines, route.first) && contains(generation.machines, route.second);
-  };
-  return std::ranges::all_of(generation.machines, works) && std::ranges::none_of(cuts_, splits);
+  if (awake != generation.machines || !cuts_in(generation).empty()) return wait_in(generation, awake);
+  if (any_has(&Process::has_new_ranks)) return join(generation);
+  if (any_has(&Process::disk_hangs)) return wait_in(generation, awake);
+  bool have_all_started = true;
+  for (const Machine machine : awake) {
+    RankNotes& notes = *nodes_[machine].process->notes;
+    notes.waited = notes.has_held_up = Duration();
+    notes.misses_others = false;
+    notes.unreachable = 0;
+    // A machine may fail when only some have loaded their state.
+    if (notes.started != notes.joined && (awake.size() > 7 || timeline_.chance().one_in(2)))
+      begin_epoch(machine, notes.joined);
+    have_all_started &= notes.started == notes.joined;
+  }
+  if (have_all_started) save(generation);
 }
 
-void Fleet::run(const Generation& generation) {
-  if (generation != ran_) {
-    timeline_.trace(Detail::events, "{} runs", describe(generation));
-    const std::string change = fmt::format("{} runs after {}", describe(generation), describe(ran_));
-    const std::size_t stayed = std::ranges::count_if(
-        ran_.machines, [&](Machine machine) { return contains(generation.machines, machine); });
-    if (generation.number <= ran_.number) timeline_.fail("order: " + change);
-    if (2 * stayed <= ran_.machines.size()) timeline_.fail("minority: " + change);
-    ran_ = generation;
-    ++generations_run_;
+void Fleet::wait_in(const Generation& generation, const MachineSet& awake) {
+  const MachineSet silent = without(generation.machines, awake);
+  const std::vector<Route> cuts = cuts_in(generation);
+  const auto number_of = [&](Machine machine) {
+    return std::ranges::lower_bound(generation.machines, machine) - generation.machines.begin() + 1;
+  };
+  for (const Machine machine : awake) {
+    const Process& process = *nodes_[machine].process;
+    RankNotes& notes = *process.notes;
+    notes.waited = process.disk_hangs ? Duration() : notes.waited.load() + rank_period;
+    notes.has_held_up = process.disk_hangs ? notes.has_held_up.load() + rank_period : Duration();
+    notes.misses_others = !process.disk_hangs && (!silent.empty() || !cuts.empty());
+    const auto cut = std::ranges::find(cuts, machine, &Route::first);
+    notes.unreachable = cut != cuts.end() ? number_of(cut->second)
+                        : silent.empty()  ? 0
+                                          : number_of(silent[0]);
   }
+}
+
+void Fleet::join(const Generation& generation) {
+  ++epoch_;
+  for (const Machine machine : generation.machines) {
+    Process& process = *nodes_[machine].process;
+    process.has_new_ranks = false;
+    process.notes->joined = epoch_;
+    process.had_other_disks =
+        !std::ranges::all_of(generation.machines, std::bind_front(&Fleet::shares_disk, this, machine));
+  }
+  if (generation == ran_) return;
+  timeline_.trace(Detail::events, "{} runs", describe(generation));
+  const std::string change = fmt::format("{} runs after {}", describe(generation), describe(ran_));
+  const std::size_t left_out = without(ran_.machines, generation.machines).size();
+  if (left_out > 0 && generation.number <= ran_.number) timeline_.fail("order: " + change);
+  if (2 * left_out >= ran_.machines.size()) timeline_.fail("minority: " + change);
+  ran_ = generation;
+  ++generations_run_;
+}
+
+void Fleet::begin_epoch(Machine machine, Epoch epoch) {
+  Node& node = nodes_[machine];
+  node.folder.epoch = epoch;
+  node.snapshots.push_back(node.folder);
+  node.note = {epoch, epoch};
+  if (is_alive(machine)) node.process->notes->started = node.process->notes->joined = epoch;
+}
+
+void Fleet::save(const Generation& generation) {
   std::uint64_t found = 0;
-  for (const Machine machine : generation.machines) found = std::max(found, nodes_[machine].saved_step);
+  for (const Machine machine : generation.machines)
+    found = std::max(found, nodes_[machine].folder.saved_step);
   if (found < saved_step_)
     timeline_.fail(
         fmt::format("saved: {} goes back from step {} to {}", describe(generation), saved_step_, found));
   saved_step_ = found + 1;
-  for (const Machine machine : generation.machines) nodes_[machine].saved_step = saved_step_;
+  for (const Machine machine : generation.machines) {
+    nodes_[machine].folder.saved_step = saved_step_;
+    ++nodes_[machine].process->notes->intervals;
+  }
 }
 
 }  // namespace spikemux::simulation

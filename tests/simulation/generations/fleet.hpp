@@ -1,7 +1,9 @@
-// Launchers that run the production Agreement, with stand-ins for their ranks, and a judge of what then runs.
+// Launchers that run the production Agreement with its clocks, stand-ins for their ranks, and a judge of what
+// then runs.
 #pragma once
 
 #include "launch/agreement/agreement.hpp"
+#include "launch/rank/rank_notes.hpp"
 #include "simulation/network.hpp"
 
 namespace spikemux::simulation {
@@ -11,29 +13,51 @@ class Fleet {
   /// One start of a machine's launcher.
   struct Process : Actor {
     std::optional<launch::Generation> works_in;  ///< That of its ranks.
-    launch::Agreement::RankHealth ranks;
+    std::unique_ptr<Scheduler> scheduler;
+    std::unique_ptr<launch::RankNotes> notes;
+    bool had_other_disks = false;
+    bool has_new_ranks = false;
+
+    // Set by faults.
+    Duration reads_for{};  ///< Before it meets the others.
+    Duration loads_for{};  ///< After it has the terms.
     bool ranks_are_paused = false;
-    std::uint32_t steps_to_live = ~0U;  ///< It loses power at that send, or before or after that write.
+    bool disk_hangs = false;
+    bool agreement_process_dies = false;
+    std::uint32_t steps_to_live = ~0U;  ///< It loses power at that send.
+
+    // How it ended by itself.
+    launch::Dismissal dismissal = launch::Dismissal::none;
+    launch::MachineSet missed_at_start;
+  };
+
+  /// See MachineNote.
+  struct Note {
+    Epoch begun = 0;
+    Epoch in_folder = 0;
+  };
+
+  struct Folder {
+    bool has_run = false;
+    Epoch epoch = 0;
+    std::uint64_t saved_step = 0;
   };
 
   struct Node {
     Process* process = nullptr;  ///< The latest.
-    std::optional<launch::History> history;
-    std::vector<launch::History> snapshots;  ///< All that it has stored.
-    std::uint64_t saved_step = 0;
+    launch::Limits limits;
+    Folder folder;
+    std::vector<Folder> snapshots;  ///< From the start of each epoch.
+    std::optional<Note> note;       ///< A reboot takes it.
+    std::optional<Machine> disk;    ///< Machines with the same one share their folder.
     std::uint64_t messages = 0;
-    std::optional<Machine> disk;  ///< Machines with the same one share their folder.
   };
 
-  Fleet(Timeline& timeline, Machine count, Duration evict_after);
+  Fleet(Timeline& timeline, Machine count, const launch::Limits& limits);
 
   /// Does nothing if the machine has a launcher.
   void start(Machine machine);
   void crash(Machine machine);
-  /// As a reboot does.
-  void put_in_doubt(Machine machine) {
-    if (nodes_[machine].history) nodes_[machine].history->is_in_doubt = true;
-  }
   /// As if `machines` had saved a step with others that the fleet does not have.
   void save_with_successors(const launch::MachineSet& machines);
   void cut(const std::vector<Route>& routes);
@@ -50,23 +74,29 @@ class Fleet {
   unsigned generations_run() const { return generations_run_; }
 
  private:
-  void launch(Machine machine, Process& process);
+  class Launcher;
+
   bool shares_disk(Machine machine, Machine other) const;
-  void take_step(Machine machine, Process& process);
   void simulate_ranks();
-  bool can_run(const launch::Generation& generation) const;
-  void run(const launch::Generation& generation);
+  void simulate(const launch::Generation& generation, const launch::MachineSet& awake);
+  void wait_in(const launch::Generation& generation, const launch::MachineSet& awake);
+  void join(const launch::Generation& generation);
+  void begin_epoch(Machine machine, Epoch epoch);
+  void save(const launch::Generation& generation);
+  std::vector<Route> cuts_in(const launch::Generation& generation) const;
 
   Timeline& timeline_;
   Network network_{timeline_};
   Machines machines_;
-  Duration evict_after_;
   std::deque<Process> processes_;
   std::vector<Node> nodes_;
   std::multiset<Route> cuts_;
   launch::Generation ran_;
+  Epoch epoch_ = 0;
   std::uint64_t saved_step_ = 0;
   unsigned generations_run_ = 0;
 };
+
+std::string describe(const launch::Generation& generation);
 
 }  // namespace spikemux::simulation

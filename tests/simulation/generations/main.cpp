@@ -4,8 +4,29 @@
 
 #include "simulation/generations/story.hpp"
 
+namespace {
+
+using namespace spikemux::simulation;
+
+Verdict tell_stories(std::uint64_t seed, StackPool& stacks, Detail detail) {
+  Verdict all;
+  for (MakeStory* make : {story_of_faults, story_of_replacement, story_of_evictions, story_of_giving_up}) {
+    Timeline timeline(seed, stacks, detail);
+    const Verdict verdict = make(timeline)->tell();
+    all = {verdict.violation, all.generations_run + verdict.generations_run};
+    if (all.violation) break;
+  }
+  return all;
+}
+
+Verdict tell_large_story(spikemux::Machine count, StackPool& stacks) {
+  Timeline timeline(1, stacks, Detail::none);
+  return large_story(timeline, count)->tell();
+}
+
+}  // namespace
+
 int main(int count, char** words) {
-  using namespace spikemux::simulation;
   if (count != 3) {
     fmt::print(stderr, "usage: generation_simulation FIRST_SEED SEEDS | large MACHINES\n");
     return 2;
@@ -17,11 +38,8 @@ int main(int count, char** words) {
   std::uint64_t failures = 0;
   std::uint64_t generations = 0;
   for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
-    const Detail detail = seeds == 1 ? Detail::events : Detail::none;
-    Verdict verdict =
-        is_large ? tell_large_story(std::stoul(words[2]), stacks) : tell_story(seed, stacks, detail);
-    if (!is_large && !verdict.violation)
-      verdict.violation = tell_story_of_replacement(seed, stacks, detail).violation;
+    const Verdict verdict = is_large ? tell_large_story(std::stoul(words[2]), stacks)
+                                     : tell_stories(seed, stacks, seeds == 1 ? Detail::events : Detail::none);
     generations += verdict.generations_run;
     if (!verdict.violation) continue;
     ++failures;

@@ -1,8 +1,7 @@
 // What happens to the launchers, and what must follow.
 #pragma once
 
-#include "simulation/timeline.hpp"
-#include "spikemux/machines.hpp"
+#include "simulation/generations/fleet.hpp"
 
 namespace spikemux::simulation {
 
@@ -11,13 +10,57 @@ struct Verdict {
   unsigned generations_run = 0;
 };
 
-/// A few machines: random faults, then a resume on all, then one machine after the other lost for good.
-Verdict tell_story(std::uint64_t seed, StackPool& stacks, Detail detail);
+/// From a limit running out to the next saved step. The stand-ins for the ranks build nothing.
+inline constexpr Duration longest_eviction = 3s;
 
-/// Machines on two or more disks, of which one disk's come back after they were replaced.
-Verdict tell_story_of_replacement(std::uint64_t seed, StackPool& stacks, Detail detail);
+/// Runs as a task of its own, which plays the user and the world.
+class Story {
+ public:
+  /// The timeouts are the shortest that the options allow.
+  Story(Timeline& timeline, Machine count, Duration evict_after);
+  Story(const Story&) = delete;
+  virtual ~Story() = default;
+
+  Verdict tell();
+
+ protected:
+  virtual void plot() = 0;
+
+  /// Ends what runs, and resumes on all machines.
+  void start_all();
+  /// Returns the time until `has_happened`.
+  Duration expect(Duration limit, const std::string& what, const std::function<bool()>& has_happened);
+  Duration expect_progress(Duration limit, const std::string& after);
+  /// Also that exactly the `lost` machines are left out then.
+  Duration expect_eviction(const launch::MachineSet& lost, Duration limit, const std::string& after);
+  void pause(Machine machine, Duration time);
+  /// Both ways, between `side` and all other machines.
+  std::vector<Route> routes_around(const launch::MachineSet& side) const;
+  Fleet::Process& process(Machine machine) { return *fleet_[machine].process; }
+
+  Timeline& timeline_;
+  Chance& chance_;
+  launch::MachineSet all_;
+  Duration evict_after_;
+  Duration timeout_ = evict_after_ + 5s;
+  Fleet fleet_;
+
+ private:
+  Actor teller_;
+};
+
+using MakeStory = std::unique_ptr<Story>(Timeline& timeline);
+
+/// Random faults on a few machines, which may stop the run but must neither split it nor take steps back.
+MakeStory story_of_faults;
+/// Machines come back after they were replaced.
+MakeStory story_of_replacement;
+/// One machine after the other goes bad in some way, and must be evicted in time, while no other gives up.
+MakeStory story_of_evictions;
+/// Too few machines are left or come, and all give up in time.
+MakeStory story_of_giving_up;
 
 /// Loses the last machine and then the first, and prints what that costs.
-Verdict tell_large_story(Machine count, StackPool& stacks);
+std::unique_ptr<Story> large_story(Timeline& timeline, Machine count);
 
 }  // namespace spikemux::simulation

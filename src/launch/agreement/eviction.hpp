@@ -1,0 +1,66 @@
+// Whom a leader leaves out, and when. It looks once in each tick at the machines that answer, and counts for
+// how long each has been in the way.
+#pragma once
+
+#include <map>
+
+#include "launch/agreement/member_state.hpp"
+
+namespace spikemux::launch {
+
+struct Limits {
+  std::optional<Duration> evict_after = {};
+  Duration timeout = Duration::max();
+  Duration progress_timeout = Duration::max();
+};
+
+using States = std::map<Machine, const MemberState*>;
+
+class Eviction {
+ public:
+  /// What the leader has just heard, itself included.
+  struct Roll {
+    States present;
+    MachineSet reading;  ///< They answer, but have only begun to check their command.
+    MachineSet late;     ///< They count as present, but have missed the last calls.
+  };
+
+  using AreOnOwnDisk = std::function<bool(const MachineSet&)>;
+
+  /// Keeps `own` by reference. `limits` must have an `evict_after`.
+  Eviction(const MemberState& own, const Limits& limits, AreOnOwnDisk are_on_own_disk);
+
+  /// Gives a history with the next generation, once the present one is to be given up.
+  std::optional<History> on_tick(const Roll& roll);
+  /// Whether the last tick found machines in the way that a majority can do without.
+  bool is_expected() const { return is_expected_; }
+
+ private:
+  /// For how long a machine has been so.
+  struct Times {
+    Duration silent{};
+    Duration without_ranks{};
+  };
+
+  /// The machines that are in the way for the gravest reason, and those of them whose time is up.
+  struct Suspects {
+    MachineSet all;
+    MachineSet due;
+  };
+
+  Suspects find_suspects(const Roll& roll);
+  Suspects among_silent(MachineSet silent);
+  std::optional<History> propose_without(const MachineSet& left_out, const States& present) const;
+
+  const MemberState& own_;
+  Duration evict_after_;
+  Duration timeout_;
+  AreOnOwnDisk are_on_own_disk_;
+  std::map<Machine, Times> times_;
+  Duration cut_for_{};
+  Duration divided_for_{};
+  Duration in_majority_for_{};
+  bool is_expected_ = false;
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,64 @@
+#include "launch/status/background_writer.hpp"
+
+#include <unistd.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <utility>
+
+namespace spikemux::launch {
+
+struct BackgroundWriter::Shared {
+  Descriptor file;
+  std::mutex mutex;
+  std::condition_variable on_idle;
+  std::optional<Bytes> next;
+  bool is_writing = false;
+};
+
+void overwrite(const Descriptor& file, ByteView bytes) {
+  if (pwrite(file.get(), bytes.data(), bytes.size(), 0) < 0) return;
+  const Descriptor closed_at_once(dup(file.get()));  // a network file system sends its writes at any close
+}
+
+BackgroundWriter::BackgroundWriter(Descriptor file) : shared_(std::make_shared<Shared>()) {
+  shared_->file = std::move(file);
+}
+
+BackgroundWriter::~BackgroundWriter() {
+  wait({});
+  if (thread_.joinable()) thread_.detach();
+}
+
+void BackgroundWriter::post(Bytes bytes) try {
+  if (!shared_) return;
+  const std::lock_guard lock(shared_->mutex);
+  shared_->next = std::move(bytes);
+  if (shared_->is_writing) return;
+  if (thread_.joinable()) thread_.join();
+  thread_ = std::thread(write_all, shared_);
+  shared_->is_writing = true;
+} catch (const std::system_error&) {  // The next call tries again to get a thread.
+}
+
+void BackgroundWriter::wait(Duration limit) {
+  if (!shared_ || !thread_.joinable()) return;
+  std::unique_lock lock(shared_->mutex);
+  if (shared_->on_idle.wait_for(lock, limit, [&] { return !shared_->is_writing; })) thread_.join();
+}
+
+void BackgroundWriter::close() { shared_.reset(); }
+
+void BackgroundWriter::write_all(const std::shared_ptr<Shared>& shared) {
+  std::unique_lock lock(shared->mutex);
+  while (const std::optional<Bytes> bytes = std::exchange(shared->next, {})) {
+    lock.unlock();
+    overwrite(shared->file, *bytes);
+    lock.lock();
+  }
+  shared->is_writing = false;
+  shared->on_idle.notify_all();
+}
+
+}  // namespace spikemux::launch
