@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include "simulator/engine/knob.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -21,7 +22,7 @@ BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
       early_(network.share().workers()),
       late_(network.share().workers()),
       traces_(network) {
-  const double work_per_piece = limits.piece_deliveries / usual_activity / network.model().interval_steps;
+  const double work_per_piece = (limits.piece_deliveries * PIECE / 4096) / usual_activity / network.model().interval_steps;
   for (std::uint32_t block = 0; block < network.share().blocks(); ++block) {
     const std::vector<Piece> pieces = cut(block, work_per_piece);
     const auto is_bound = [&](const Piece& piece) { return fits_ring(piece.max_delay) || piece.kept_delays; };
@@ -127,7 +128,7 @@ void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSp
     for (const RowSpike& row : rows) deliveries += row.count;
     own.deliveries += deliveries;
     if (!rows.empty() && !(piece.kept_delays && reader.keep_rows(piece.type, *piece.kept_delays, rows)))
-      reader.read_now(piece.type, rows, own.arrivals.data());
+      reader.read_now(piece.type, rows, own.arrivals.data(), piece.max_delay);
     own.arrivals.clear();
   };
   for (const RowIndex& index : piece.indices) {
@@ -135,6 +136,7 @@ void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSp
                                              std::min(piece.sources.end, index.sources().end)});
     while (!rest.empty()) {
       const std::size_t some = std::min<std::size_t>(rest.size(), own.rows.data() + rows_at_once - end);
+      for (std::size_t i = 0; SPK && i < some; i += 8) fetch_line(&rest[i]);
       end = index.look_up(rest.first(some), own.arrivals.size(), end);
       if (is_traced) traces_.append(worker, piece.type, spikes, rest.first(some), own.arrivals);
       rest = rest.subspan(some);

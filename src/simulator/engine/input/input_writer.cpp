@@ -291,6 +291,8 @@ SumBlock* ring_for(const PendingInput& input, Worker worker, const DeliveryBatch
 
 void write_rows(PendingInput& input, Worker worker, SumBlock* ring, const SynapseStore& store,
                 std::span<const RowSpike> rows, std::uint32_t first_target) {
+  static thread_local SumBlock* last; static thread_local Step when;
+  if (PRE2 && ring && (last != ring || when != input.now())) { last = ring; when = input.now(); ring->prefetch({when + 1, when + 45}); }
   if (ShortRows::suit(rows)) {
     if (ring != nullptr) return write_short_rows(Direct(input, *ring), store, rows, first_target);
     return write_short_rows(Queued(input, worker, false), store, rows, first_target);

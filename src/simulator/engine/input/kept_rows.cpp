@@ -1,7 +1,7 @@
 #include "simulator/engine/input/kept_rows.hpp"
 
 #include "simulator/engine/rows/packed_record.hpp"
-#include "spikemux/prefetch.hpp"
+#include "simulator/engine/knob.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/engine/input/kept_rows.cpp"
@@ -27,15 +27,15 @@ class DueFetcher {
  public:
   DueFetcher(const KeptRows& rows, Step last)
       : rows_(rows), next_(rows.rests.data()), end_(next_ + rows.rests.size()), last_(last) {
-    fetch(lead_lines);
+    fetch(DLEAD);
   }
 
   /// Before a rest is read. Where the guesses were too large, the reader would catch up.
   void keep_ahead_of(const Rest& rest) {
-    while (next_ <= &rest) fetch(lead_lines);
+    while (next_ <= &rest) fetch(DLEAD);
   }
   HWY_INLINE void fetch(std::size_t lines) {
-    for (; lines > 0 && (at_ < stop_ || move_on()); --lines, at_ += line_bytes) prefetch(at_);
+    for (; lines > 0 && (at_ < stop_ || move_on()); --lines, at_ += line_bytes) fetch_line(at_);
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cfloat>
 #include <utility>
+#include "simulator/engine/knob.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -163,6 +164,7 @@ void PendingInput::add_ahead(Worker worker) {
 void PendingInput::move_to_ring(Worker worker, std::uint32_t tile, Step step) {
   const std::uint32_t queue = geometry_.queue_of(step, tile);
   SumBlock& ring = *rings_[tile].sums;
+  if (PRE) ring.prefetch(rest_of_window(step));
   add_queued(
       ring, [&](auto use) { queues_.drain(worker, queue, use); },
       ring_geometry_.row_of(step, false) - geometry_.row_of(step, false));
@@ -184,6 +186,7 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
   const bool borrows = !geometry_.cuts_windows() && !ends_window(steps) && !slot_of(queue);
   tiles_[tile].borrows_block = borrows;
   SumBlock& block = block_of(worker, queue);
+  if (PRE && std::exchange(workers_[worker].last_taken, steps.last) != steps.last) block.prefetch(steps);
   add_queued(block, [&](auto use) {
     borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
   });

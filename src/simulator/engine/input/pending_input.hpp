@@ -102,6 +102,7 @@ class PendingInput {
   };
   struct alignas(64) PerWorker {
     std::unique_ptr<SumBlock> spare;  // zero, and in its cache
+    Step last_taken = 0;
   };
 
   std::unique_ptr<SumBlock>& slot_of(std::uint32_t queue) {

@@ -8,7 +8,7 @@
 
 #include "simulator/engine/rows/packed_record.hpp"
 #include "simulator/engine/rows/synapse_store.hpp"
-#include "spikemux/prefetch.hpp"
+#include "simulator/engine/knob.hpp"
 
 namespace spikemux::sim {
 
@@ -59,8 +59,8 @@ class ShortRows {
       const std::byte* first = records + (row->first + done) * bytes;
       const std::uint32_t left = row->count - done, count = std::min(left, 2 * at_once);
       const Step step = row->step;
-      prefetch(first);
-      prefetch(first + count * bytes - 1);
+      fetch_line(first);
+      fetch_line(first + count * bytes - 1);
       for (std::size_t i = 0; i < 2 * at_once; ++i) from_[listed + i] = first + i * bytes;
       for (std::size_t i = 0; i < 2 * at_once; ++i) sent_[listed + i] = step;
       listed += count;
