@@ -33,6 +33,9 @@ struct DeliveryLimits {
   double piece_deliveries = 4096;
   /// A block's static rows are read as they fall due, if an interval takes at least so many synapses of each.
   double shortest_part_due = getenv("DUE") ? atof(getenv("DUE")) : 12;
+
+  /// The rings of a worker's blocks may take so much. Beyond that, rows that are read as they fall due are faster.
+  std::size_t block_ring_bytes() const { return ring_bytes / 3; }
 };
 
 struct EngineOptions {
@@ -45,6 +48,7 @@ struct EngineOptions {
   DeliveryLimits delivery = {};
   std::vector<Machine> hubs = {};
 
+  /// By blocks where that is likely to be faster, unless `sharing` is given.
   Placement placement(const Model& model, Rank processes) const;
 };
 

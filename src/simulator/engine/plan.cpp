@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/engine/block_plan.hpp"
 #include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/input/pending_input.hpp"
 #include "simulator/engine/layout/exchange_options.hpp"
@@ -131,32 +132,43 @@ std::vector<Bundle> placed_bundles(const Model& model, const Placement& placemen
   return bundles;
 }
 
-/// By projection, for the process with the most synapses. Few targets spread unevenly.
-std::vector<double> synapses_on_fullest(const Model& model, const Placement& placement, double parts) {
+/// The process whose synapses take the most memory.
+struct Fullest {
+  Rank rank;
+  std::vector<double> synapses;  ///< By projection.
+};
+
+/// Few targets spread unevenly, and so do blocks.
+Fullest find_fullest(const Model& model, const Placement& placement, double parts) {
   const std::vector<Bundle> bundles = placed_bundles(model, placement);
-  const auto is_small = [&](NeuronRange targets) { return targets.size < 20.0 * placement.processes(); };
+  const auto is_small = [&](NeuronRange targets) { return targets.size < 20.0 * placement.processes() * placement.block_size(); };
+  const auto part_on = [&](Rank rank, SourceId first, std::uint32_t size) {
+    return 1.0 * (placement.count_below(rank, first + size) - placement.count_below(rank, first)) / size;
+  };
   std::map<std::pair<SourceId, std::uint32_t>, double> onto_small;
   double others = 0;
-  for (const Bundle& each : bundles)
-    (is_small(each.targets) ? onto_small[{each.targets.first, each.targets.size}] : others) += each.synapses;
+  for (const Bundle& each : bundles) {
+    const double size = learns(model.synapse_types[model.projections[each.projection].type]) ? 2 : 1;
+    (is_small(each.targets) ? onto_small[{each.targets.first, each.targets.size}] : others) += size * each.synapses;
+  }
   std::vector<double> by_rank(placement.processes());
   const double most_neurons = placement.largest_count();
   for (Rank rank = 0; rank < by_rank.size(); ++rank)
     by_rank[rank] = others / parts * placement.count_on(rank) / most_neurons;
   for (const auto& [targets, synapses] : onto_small) {
-    for (std::uint32_t i = 0; i < targets.second; ++i)
+    const bool has_few = targets.second < by_rank.size();
+    for (std::uint32_t i = 0; has_few && i < targets.second; ++i)
       by_rank[placement.rank_of(targets.first + i)] += synapses / targets.second;
+    for (Rank rank = 0; !has_few && rank < by_rank.size(); ++rank)
+      by_rank[rank] += synapses * part_on(rank, targets.first, targets.second);
   }
   const auto fullest = static_cast<Rank>(std::ranges::max_element(by_rank) - by_rank.begin());
   std::vector<double> synapses(model.projections.size());
   for (const Bundle& each : bundles) {
-    double own = 0;
-    for (std::uint32_t i = 0; is_small(each.targets) && i < each.targets.size; ++i)
-      own += placement.rank_of(each.targets.first + i) == fullest ? 1 : 0;
     synapses[each.projection] +=
-        is_small(each.targets) ? each.synapses * own / each.targets.size : each.synapses / parts;
+        is_small(each.targets) ? each.synapses * part_on(fullest, each.targets.first, each.targets.size) : each.synapses / parts;
   }
-  return synapses;
+  return {fullest, synapses};
 }
 
 /// The most learning synapses that one neuron is expected to have.
@@ -314,17 +326,19 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double firing_share = spikes_per_step * model.interval_steps;
   const RowTypes row_types(model, options, false, processes, workers);
   const InputGrid grid(model);
-  const Census census(model, synapses_on_fullest(model, placement, parts), row_types, grid);
+  const Fullest fullest = find_fullest(model, placement, parts);
+  const Census census(model, fullest.synapses, row_types, grid);
   ExchangeOptions settings = exchange_options(model, placement, workers, row_types, options);
-  const ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
-  const double burst_exchange_bytes =
+  ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
+  double burst_exchange_bytes =
       Exchange::predict(settings, workers, census.fan_outs, std::max(1.0, firing_share)).buffer_bytes;
   settings.sharing = exchange.sharing;
 
   const PortCounts ports(model);
+  const Step near = near_delay(model);
   const auto geometry_for = [&](Step longest_delay) {
-    return InputGeometry({Share::largest(most_neurons, 1, options.threads, workers), workers,
-                          model.interval_steps, longest_delay, ports},
+    return InputGeometry({Share::largest(most_neurons, placement.block_size(), options.threads, workers), workers,
+                          model.interval_steps, longest_delay, ports, placement.block_size(), near},
                          exchange.sharing, grid, options.delivery);
   };
   const InputGeometry geometry = geometry_for(delay_bound(model));
@@ -334,7 +348,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   while (ring_steps < geometry.max_delay && geometry_for(ring_steps + 1).is_direct) ++ring_steps;
   const InputGeometry shorter = geometry_for(ring_steps);
   const std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);
-  const std::vector<TypeSize> sizes = sizes_by_type(census, settings, workers);
+  std::vector<TypeSize> sizes = sizes_by_type(census, settings, workers);
   const auto input_bytes = [&](double queued) {
     double bytes = 0;
     for (const double synapses : census.by_port) {
@@ -347,7 +361,18 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       shorter.is_direct ? ports.most * PendingInput::predict_bytes(shorter, grid, workers, 0, 0) : 0;
   const double pending = census.delay_steps * spikes_per_step;
   // Queues are longest just before an update, by half an interval's deliveries.
-  const double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
+  double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
+  double entries = entries_of_all_sources(model, processes, row_types, options);
+  if (placement.block_size() > 1) {
+    const BlockPlan blocks(model, row_types, geometry, options, placement, fullest.rank);
+    exchange.table_bytes = blocks.index_bytes + blocks.traced_sources * sizeof(SourceTrace);
+    exchange.setup_bytes = workers * blocks.counter_bytes;
+    exchange.buffer_bytes = blocks.buffer_bytes(firing_share);
+    burst_exchange_bytes = blocks.buffer_bytes(std::max(1.0, firing_share));
+    for (TypeSize& size : sizes) size.rows = 0;
+    queued *= blocks.queued_share;
+    entries = blocks.heard_sources * processes;
+  }
   const StoreBytes stores(model, row_types, grid, geometry, bounds, sizes);
   const double traces = SourceTraces::predict_count(model) / parts;
 
@@ -381,7 +406,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
                             traces * SourceTraces::saved_bytes +
                             histories * SpikeHistory::predict_saved_bytes(rate_hz * history_s);
 
-  result.entries = firing_share * entries_of_all_sources(model, processes, row_types, options);
+  result.entries = firing_share * entries;
   result.entry_bytes = result.entries * bytes_per_entry(spikes_per_step, options.compression);
   return result;
 }

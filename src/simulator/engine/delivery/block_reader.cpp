@@ -25,7 +25,7 @@ BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
   const double work_per_piece = (limits.piece_deliveries * PIECE / 4096) / usual_activity / network.model().interval_steps;
   for (std::uint32_t block = 0; block < network.share().blocks(); ++block) {
     const std::vector<Piece> pieces = cut(block, work_per_piece);
-    const auto is_bound = [&](const Piece& piece) { return fits_ring(piece.max_delay) || piece.kept_delays; };
+    const auto is_bound = [&](const Piece& piece) { return network_.geometry().fits_ring(piece.max_delay) || piece.kept_delays; };
     // Those that need the block's own worker count as its first.
     auto earlier = static_cast<double>(std::ranges::count_if(pieces, is_bound));
     for (const Piece& piece : pieces) {
@@ -41,10 +41,6 @@ const BlockReader::Piece* BlockReader::Pieces::claim(Worker worker, bool only_ow
   return claim ? &pieces[claim->owner][claim->piece] : nullptr;
 }
 
-bool BlockReader::fits_ring(Step max_delay) const {
-  return std::min(max_delay, network_.geometry().max_delay) <= network_.geometry().ring_steps;
-}
-
 std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double work_per_piece) const {
   std::vector<Piece> pieces;
   double work_of_last = 0;
@@ -56,7 +52,7 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
                         look_up_work * static_cast<double>(sources);
     const bool is_late = feed.delays.first >= RowTypes::late_delay(network_.model());
     if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late &&
-        fits_ring(pieces.back().max_delay) == fits_ring(feed.max_delay) &&
+        network_.geometry().fits_ring(pieces.back().max_delay) == network_.geometry().fits_ring(feed.max_delay) &&
         pieces.back().kept_delays == kept_delays && work_of_last + work <= work_per_piece) {
       pieces.back().indices = {pieces.back().indices.data(), index + 1};
       pieces.back().sources.end = feed.sources.end;

@@ -54,7 +54,6 @@ class BlockReader {
   };
 
   std::vector<Piece> cut(std::uint32_t block, double work_per_piece) const;
-  bool fits_ring(Step max_delay) const;
   void read_piece(Worker worker, const Piece& piece, const NumberedSpikes& spikes, Deliverer& reader);
 
   Network& network_;

@@ -16,7 +16,7 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
   const double per_step = usual_activity * synapses;
   return {.workers = workers,
           .queues = geometry.is_direct ? 0 : geometry.queues(),
-          .items_per_lane = per_step * geometry.window_steps / geometry.tiles / writers,
+          .items_per_lane = per_step * geometry.window_steps / geometry.used_tiles / writers,
           .items_per_worker = per_step * geometry.min_delay / workers,
           .long_lane_bytes = queue_allowance * geometry.block_cells() * sizeof(double) / writers};
 }
@@ -46,13 +46,14 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const QueueShape shape = shape_for(geometry, workers, synapses);
   const double open_windows =
       std::min<double>(geometry.windows(), 1.0 * geometry.max_delay / geometry.window_steps + 1);
-  const double lanes = geometry.tiles * open_windows * (geometry.shares_rows ? workers : 1);
+  const double lanes = geometry.used_tiles * open_windows * (geometry.shares_rows ? workers : 1);
   const double wanted = queued * QueuedDelivery::bytes / lanes;
   const auto allowed = static_cast<double>(shape.long_lane_bytes);
-  const double blocks = wanted > allowed || grid.has_tiny_planes() ? geometry.queues()
-                        : geometry.cuts_windows()                  ? geometry.tiles
+  const double blocks = wanted > allowed || grid.has_tiny_planes() ? geometry.used_tiles * geometry.windows()
+                        : geometry.cuts_windows() && geometry.ring_steps == 0                ? geometry.used_tiles
                                                                    : workers;
-  return blocks * block + Queues::predict_empty_bytes(shape) +
+  const double rings = 1.0 * geometry.used_tiles * geometry.ring_steps / geometry.window_steps;
+  return (blocks + rings) * block + Queues::predict_empty_bytes(shape) +
          lanes * Queues::predict_lane_bytes(shape, QueuedDelivery::bytes, std::min(wanted, allowed));
 }
 

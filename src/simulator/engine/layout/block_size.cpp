@@ -1,14 +1,119 @@
-#include "simulator/engine/engine.hpp"
+// Chooses between blocks of consecutive neurons and dealing them out one by one.
+//
+// All processes must choose alike, so it goes by the model and the options, and never by the machine. The
+// costs are rough core-ns; journal/blocks.md has the measurements.
+#include <cmath>
+
+#include "simulator/engine/layout/exchange_options.hpp"
+#include "simulator/engine/layout/feeds.hpp"
+#include "simulator/engine/layout/input_geometry.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+/// The sums of a window then fit half of a small second-level cache.
+constexpr std::uint64_t largest_block = 1024;
+/// A smaller one would not repay the fixed costs of its update.
+constexpr std::uint32_t smallest_block = 64;
+/// No other process can help out, so each needs a fair sample of the areas.
+constexpr std::uint64_t fewest_blocks_of_several_processes = 16;
+
+// Of a delivery.
+constexpr double ring_cost = 1.5;
+constexpr double queue_cost = 3.3;
+constexpr double handover_cost = 2.5;
+/// A learning synapse's extra, where its targets' spikes do not stay in the first-level cache.
+constexpr double far_history_cost = 1.5;
+// Of a spike in a table.
+constexpr double look_up_cost = 5;
+constexpr double short_row_cost = 5;
+constexpr double long_row_cost = 25;
+// Of an interval.
+constexpr double feed_cost = 30;
+constexpr double block_cost = 1000;
+constexpr double meeting_cost = 5000;  ///< For each worker. Sharing by target needs none.
+
+std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
+
+/// Each thread gets the same number of whole blocks.
+std::uint32_t block_size_for(std::uint64_t neurons, Rank processes, Thread threads) {
+  const std::uint64_t per_thread = divide_up(neurons, std::uint64_t{processes} * threads);
+  const std::uint64_t fewest = processes > 1 ? divide_up(fewest_blocks_of_several_processes, threads) : 1;
+  return static_cast<std::uint32_t>(divide_up(per_thread, std::max(fewest, divide_up(per_thread, largest_block))));
+}
+
+/// What all processes together spend while each neuron fires once.
+class Costs {
+ public:
+  Costs(const Model& model, Rank processes, const EngineOptions& options)
+      : model_(model), grid_(model), limits_(options.delivery), processes_(processes),
+        threads_(processes_ * options.threads), neurons_(static_cast<double>(model.neurons())),
+        intervals_(1 / (usual_activity * model.interval_steps)) {}
+
+  double one_by_one() const {
+    double synapses = 0, learning = 0;
+    for (const Projection& projection : model_.projections) {
+      const double own = feed_of(model_, projection, projection.targets).synapses;
+      synapses += own;
+      learning += learns(model_.synapse_types[projection.type]) ? own : 0;
+    }
+    const double by_target = of_rows(neurons_ * threads_, synapses) +
+                             synapses * (ring_fits(delay_reached(model_, processes_), limits_.ring_bytes) ? ring_cost : queue_cost) +
+                             (neurons_ / threads_ > 2 * largest_block ? learning * far_history_cost : 0);
+    const double by_source = of_rows(neurons_ * processes_, synapses) + synapses * (queue_cost + handover_cost) +
+                             learning * far_history_cost + threads_ * intervals_ * meeting_cost;
+    return std::min(by_target, by_source);
+  }
+
+  double in_blocks(std::uint32_t size) const {
+    if (grid_.has_doubles()) return infinity;  // Such a weight goes through a queue in three parts.
+    const Step near = near_delay(model_);
+    const bool has_rings = ring_fits(near, limits_.block_ring_bytes());
+    double cost = intervals_ * (threads_ * meeting_cost + neurons_ / size * block_cost);
+    for (const Projection& projection : model_.projections) {
+      const Feed feed = feed_of(model_, projection, {projection.targets.first, size});
+      if (feed.synapses == 0) continue;
+      const double due = feed.mean_part_due(model_.interval_steps);
+      const bool is_kept = !has_rings && !has_trace(model_.synapse_types[projection.type]) && due >= limits_.shortest_part_due;
+      const double each = has_rings && feed.max_delay <= near ? ring_cost : is_kept ? ring_cost + long_row_cost / due : queue_cost;
+      const double blocks = std::max(1.0, 1.0 * projection.targets.size / size);
+      cost += blocks * (of_rows(feed.sources.end - feed.sources.first, feed.synapses) + feed.synapses * each + intervals_ * feed_cost);
+    }
+    return cost;
+  }
+
+ private:
+  static double of_rows(double look_ups, double synapses) {
+    return look_ups * look_up_cost + std::min(look_ups * long_row_cost, synapses * short_row_cost / 2);
+  }
+  bool ring_fits(Step steps, std::size_t bytes) const {
+    return 2.0 * steps * neurons_ / threads_ * static_cast<double>(InputGeometry::cell_bytes(grid_)) <= static_cast<double>(bytes);
+  }
+
+  const Model& model_;
+  InputGrid grid_;
+  DeliveryLimits limits_;
+  double processes_;
+  double threads_;  // of all processes
+  double neurons_;
+  double intervals_;
+};
+
+std::uint32_t choose_block_size(const Model& model, Rank processes, const EngineOptions& options) {
+  if (options.compression == Compression::off) return 1;
+  if (options.delivery.block_neurons > 0) return options.delivery.block_neurons;
+  const std::uint32_t size = block_size_for(model.neurons(), processes, options.threads);
+  if (const char* wanted = std::getenv("SPIKEMUX_BLOCK")) return atoi(wanted) ? atoi(wanted) : size;  // TRIAL
+  if (options.sharing != Sharing::automatic || size < smallest_block) return 1;
+  const Costs costs(model, processes, options);
+  if (getenv("COSTS")) fprintf(stderr, "COSTS %u %.2f\n", size, costs.in_blocks(size) / costs.one_by_one());  // TRIAL
+  return costs.in_blocks(size) < costs.one_by_one() ? size : 1;
+}
+
+}  // namespace
 
 Placement EngineOptions::placement(const Model& model, Rank processes) const {
-  const char* wanted = std::getenv("SPIKEMUX_BLOCK");
-  std::uint32_t size = delivery.block_neurons > 0 ? delivery.block_neurons
-                       : wanted != nullptr        ? std::stoul(wanted)
-                                                  : 1;
-  if (compression == Compression::off) size = 1;
-  if (size > 1) {
+  if (const std::uint32_t size = choose_block_size(model, processes, *this); size > 1) {
     return shares.empty() ? Placement::blocks(model.neurons(), processes, size)
                           : Placement::blocks(model.neurons(), shares, size);
   }

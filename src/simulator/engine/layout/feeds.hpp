@@ -21,7 +21,9 @@ struct Feed {
   }
 };
 
-/// By type and then by source. Projections whose sources overlap make one feed.
+/// One projection's, without its type. It may have no synapses.
+Feed feed_of(const Model& model, const Projection& projection, NeuronRange block);
+/// By type and then by source. Projections whose sources overlap make one feed, and so do small neighbours.
 std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, NeuronRange block);
 
 /// The shortest delay that is a bound for at least half of all synapses.

@@ -101,6 +101,7 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
       tile_bits(is_direct ? index_bits
                           : std::min({index_bits, target_bits, tile_bits_for(window_steps, grid, limits)})),
       tiles(first_tile(process.workers)),
+      used_tiles(process.workers * std::max(1U, divide_up(process.neurons_per_worker, tile_size()))),
       sign_cells(padded_row(std::min(
           process.block_neurons > 1 ? process.block_neurons : process.neurons_per_worker, tile_size()))) {
   if (!fits_address(target_bits, process)) {
@@ -115,7 +116,7 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
   const double bytes = process.ports.most * 2.0 * steps * sign_cells *
                        divide_up(process.neurons_per_worker, tile_size()) *
                        static_cast<double>(cell_bytes(grid) * grid.usual_planes());
-  if (bytes <= static_cast<double>(limits.ring_bytes)) ring_steps = steps;
+  if (bytes <= static_cast<double>(limits.block_ring_bytes())) ring_steps = steps;
   if (getenv("RING")) ring_steps = atoi(getenv("RING"));
 }
 

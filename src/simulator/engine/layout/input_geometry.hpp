@@ -76,6 +76,7 @@ struct InputGeometry {
   unsigned target_bits;  ///< Of a synapse's address: a position, or an index among a worker's or a block's.
   unsigned tile_bits;
   std::uint32_t tiles;       ///< Some may be empty.
+  std::uint32_t used_tiles;  ///< At most.
   std::uint32_t sign_cells;  ///< From a neuron's excitatory cell to its inhibitory one.
 
   /// If not 0, each tile has a ring of sums for so many steps beside its queues. They are whole windows.
@@ -83,6 +84,9 @@ struct InputGeometry {
 
   /// The layout of such a ring, or of that of the direct way.
   InputGeometry of_ring() const;
+  bool fits_ring(Step longest_delay) const { return std::min(longest_delay, max_delay) <= ring_steps; }
+  /// For a placement with blocks: see KeptRows.
+  bool may_keep_rows() const { return ring_steps == 0 && tile_bits == target_bits; }
   std::uint32_t tile_size() const { return 1U << tile_bits; }
   std::uint32_t block_cells() const { return 2 * sign_cells * window_steps; }
   /// Whether whole intervals end inside windows.

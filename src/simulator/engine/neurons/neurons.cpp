@@ -1,6 +1,7 @@
 #include "simulator/engine/neurons/neurons.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace spikemux::sim {
 namespace {
@@ -67,6 +68,13 @@ void Neurons::deal_tiles() {
     cut(share.of_worker(worker), [&](double /*part*/) { return worker; });
 }
 
+// Where a tile takes far longer than the others, it must begin first, and those are left for other workers.
+void Neurons::offer_tiles(Worker worker) {
+  PerWorker& own = workers_[worker];
+  if (own.slowest != 0) std::swap(own.tiles.front(), own.tiles[std::exchange(own.slowest, 0)]);
+  claims_.offer(worker, own.tiles.size());
+}
+
 void Neurons::update(Worker worker, Interval interval, bool are_held) {
   Results& results = results_[worker];
   results.fired.clear();
@@ -75,8 +83,14 @@ void Neurons::update(Worker worker, Interval interval, bool are_held) {
   workers_[worker].drawing_tile = 0;
   input_.begin_taking(worker);
 
-  while (const std::optional<Claims::Claim> claim = claims_.claim(worker))
+  Duration longest{};
+  while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
+    const bool is_timed = geometry_.shares_work && claim->owner == worker && workers_[worker].tiles.size() > 1;
+    const TimePoint start = is_timed ? std::chrono::steady_clock::now() : TimePoint();
     update_tile(worker, workers_[claim->owner].tiles[claim->piece], interval);
+    if (const Duration time = is_timed ? std::chrono::steady_clock::now() - start : Duration(); time > 2 * longest)
+      longest = time, workers_[worker].slowest = claim->piece;
+  }
   if (!are_held) note_sent(worker, results.fired, interval.last);
   if (!history_) return;
   for (const Spike spike : results.fired) {

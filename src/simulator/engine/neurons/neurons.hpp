@@ -25,7 +25,7 @@ class Neurons {
   Neurons(Network& network, Workers& workers, PortInputs& input);
 
   /// Before each update, while no worker is in one.
-  void offer_tiles(Worker worker) { claims_.offer(worker, workers_[worker].tiles.size()); }
+  void offer_tiles(Worker worker);
   /// Called by all workers. Each takes its own tiles, and then, where work is shared, those that are left.
   /// If the spikes `are_held`, note_sent() must follow before they are exchanged.
   void update(Worker worker, Interval interval, bool are_held = false);
@@ -54,6 +54,7 @@ class Neurons {
   struct alignas(64) PerWorker {
     TraceBatch trace_batch;
     std::vector<std::uint32_t> tiles = {};
+    std::uint32_t slowest = 0;  ///< Of those, in the last update.
     Interval next_interval = {};
     std::uint32_t drawing_tile = 0;
     std::vector<InputRows> input = {};  ///< By port, of the tile that is being updated.

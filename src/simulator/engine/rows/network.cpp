@@ -61,7 +61,7 @@ void Network::build_blocks(Workers& workers, const EngineOptions& options) {
   exchange_.subscribe(sources);
   exchange_.assign_slots();
   make_stores(longest_delay, options);
-  if (!options.audit && geometry_->ring_steps == 0 && geometry_->tile_bits == geometry_->target_bits)
+  if (!options.audit && geometry_->may_keep_rows())
     shortest_part_due_ = options.delivery.shortest_part_due;
   std::atomic<Digest> digest = 0;
   std::vector<StretchMeter> stretches(stores_.size());
@@ -287,7 +287,7 @@ void Network::sort_block(std::uint32_t block, const EngineOptions& options,
   const RowIndex* next_index = blocks_->indices(block).data();
   for (const Feed& feed : blocks_->feeds(block)) {
     const RowIndex& index = *next_index++;
-    if (std::min(feed.max_delay, geometry_->max_delay) <= geometry_->ring_steps) continue;
+    if (geometry_->fits_ring(feed.max_delay)) continue;
     const bool keeps = keeps_rows(feed);
     if (!keeps && (!may_have_stretches(feed.type, options) ||
                    feed.mean_part_due(geometry_->window_steps) <= options.delivery.shortest_stretch))
