@@ -34,7 +34,8 @@ BlockPlan::BlockPlan(const Model& model, const RowTypes& row_types, const InputG
   std::map<SynapseType, std::vector<SourceRange>> traced;
   double delay_steps = 0;
   for (std::uint64_t nth = 0; nth < sampled; ++nth) {
-    const SourceId first = placement.source_at(rank, static_cast<std::uint32_t>(nth * blocks / sampled * size));
+    const SourceId first =
+        placement.source_at(rank, static_cast<std::uint32_t>(nth * blocks / sampled * size));
     double counters = 0;
     for (const Feed& feed : feeds_of(model, row_types, {first, size})) {
       const double sources = feed.sources.end - feed.sources.first;
@@ -59,6 +60,8 @@ BlockPlan::BlockPlan(const Model& model, const RowTypes& row_types, const InputG
   for (auto& [type, ranges] : traced) traced_sources += size_of_union(ranges);
 }
 
-double BlockPlan::buffer_bytes(double firing_share) const { return firing_share * heard_sources * pulled_spike_bytes; }
+double BlockPlan::buffer_bytes(double firing_share) const {
+  return firing_share * heard_sources * pulled_spike_bytes;
+}
 
 }  // namespace spikemux::sim

@@ -32,9 +32,10 @@ struct DeliveryLimits {
   /// A block's rows are claimed in pieces that usually bring so many deliveries in an interval.
   double piece_deliveries = 4096;
   /// A block's static rows are read as they fall due, if an interval takes at least so many synapses of each.
-  double shortest_part_due = getenv("DUE") ? atof(getenv("DUE")) : 12;
+  double shortest_part_due = 16;
 
-  /// The rings of a worker's blocks may take so much. Beyond that, rows that are read as they fall due are faster.
+  /// The rings of a worker's blocks may take so much. Beyond that, rows that are read as they fall due are
+  /// faster.
   std::size_t block_ring_bytes() const { return ring_bytes / 3; }
 };
 

@@ -141,7 +141,9 @@ struct Fullest {
 /// Few targets spread unevenly, and so do blocks.
 Fullest find_fullest(const Model& model, const Placement& placement, double parts) {
   const std::vector<Bundle> bundles = placed_bundles(model, placement);
-  const auto is_small = [&](NeuronRange targets) { return targets.size < 20.0 * placement.processes() * placement.block_size(); };
+  const auto is_small = [&](NeuronRange targets) {
+    return targets.size < 20.0 * placement.processes() * placement.block_size();
+  };
   const auto part_on = [&](Rank rank, SourceId first, std::uint32_t size) {
     return 1.0 * (placement.count_below(rank, first + size) - placement.count_below(rank, first)) / size;
   };
@@ -149,7 +151,8 @@ Fullest find_fullest(const Model& model, const Placement& placement, double part
   double others = 0;
   for (const Bundle& each : bundles) {
     const double size = learns(model.synapse_types[model.projections[each.projection].type]) ? 2 : 1;
-    (is_small(each.targets) ? onto_small[{each.targets.first, each.targets.size}] : others) += size * each.synapses;
+    (is_small(each.targets) ? onto_small[{each.targets.first, each.targets.size}] : others) +=
+        size * each.synapses;
   }
   std::vector<double> by_rank(placement.processes());
   const double most_neurons = placement.largest_count();
@@ -165,8 +168,9 @@ Fullest find_fullest(const Model& model, const Placement& placement, double part
   const auto fullest = static_cast<Rank>(std::ranges::max_element(by_rank) - by_rank.begin());
   std::vector<double> synapses(model.projections.size());
   for (const Bundle& each : bundles) {
-    synapses[each.projection] +=
-        is_small(each.targets) ? each.synapses * part_on(fullest, each.targets.first, each.targets.size) : each.synapses / parts;
+    synapses[each.projection] += is_small(each.targets)
+                                     ? each.synapses * part_on(fullest, each.targets.first, each.targets.size)
+                                     : each.synapses / parts;
   }
   return {fullest, synapses};
 }
@@ -337,8 +341,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const PortCounts ports(model);
   const Step near = near_delay(model);
   const auto geometry_for = [&](Step longest_delay) {
-    return InputGeometry({Share::largest(most_neurons, placement.block_size(), options.threads, workers), workers,
-                          model.interval_steps, longest_delay, ports, placement.block_size(), near},
+    return InputGeometry({Share::largest(most_neurons, placement.block_size(), options.threads, workers),
+                          workers, model.interval_steps, longest_delay, ports, placement.block_size(), near},
                          exchange.sharing, grid, options.delivery);
   };
   const InputGeometry geometry = geometry_for(delay_bound(model));

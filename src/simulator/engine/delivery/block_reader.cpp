@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
-#include "simulator/engine/knob.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -12,7 +12,6 @@ namespace {
 constexpr double look_up_work = 2;
 /// The rows of a burst are read so many at a time.
 constexpr std::size_t rows_at_once = 2048;
-const bool nosteal = getenv("NOSTEAL");
 
 }  // namespace
 
@@ -22,10 +21,12 @@ BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
       early_(network.share().workers()),
       late_(network.share().workers()),
       traces_(network) {
-  const double work_per_piece = (limits.piece_deliveries * PIECE / 4096) / usual_activity / network.model().interval_steps;
+  const double work_per_piece = limits.piece_deliveries / usual_activity / network.model().interval_steps;
   for (std::uint32_t block = 0; block < network.share().blocks(); ++block) {
     const std::vector<Piece> pieces = cut(block, work_per_piece);
-    const auto is_bound = [&](const Piece& piece) { return network_.geometry().fits_ring(piece.max_delay) || piece.kept_delays; };
+    const auto is_bound = [&](const Piece& piece) {
+      return network_.geometry().fits_ring(piece.max_delay) || piece.kept_delays;
+    };
     // Those that need the block's own worker count as its first.
     auto earlier = static_cast<double>(std::ranges::count_if(pieces, is_bound));
     for (const Piece& piece : pieces) {
@@ -52,7 +53,8 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
                         look_up_work * static_cast<double>(sources);
     const bool is_late = feed.delays.first >= RowTypes::late_delay(network_.model());
     if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late &&
-        network_.geometry().fits_ring(pieces.back().max_delay) == network_.geometry().fits_ring(feed.max_delay) &&
+        network_.geometry().fits_ring(pieces.back().max_delay) ==
+            network_.geometry().fits_ring(feed.max_delay) &&
         pieces.back().kept_delays == kept_delays && work_of_last + work <= work_per_piece) {
       pieces.back().indices = {pieces.back().indices.data(), index + 1};
       pieces.back().sources.end = feed.sources.end;
@@ -87,7 +89,6 @@ Duration BlockReader::read(Worker worker, Deliverer& reader) {
   const NumberedSpikes latest = {exchange.pull(worker), own.earlier.exchange + 1};
   traces_.pass_own(worker, latest);
   for (const bool only_own : {true, false}) {
-    if (!only_own && nosteal) break;
     // Only a block's own worker adds to its ring, so that one begins with the early pieces and others do not.
     for (Pieces* pieces : {only_own ? &early_ : &late_, only_own ? &late_ : &early_}) {
       while (const Piece* piece = pieces->claim(worker, only_own))
@@ -132,7 +133,8 @@ void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSp
                                              std::min(piece.sources.end, index.sources().end)});
     while (!rest.empty()) {
       const std::size_t some = std::min<std::size_t>(rest.size(), own.rows.data() + rows_at_once - end);
-      for (std::size_t i = 0; SPK && i < some; i += 8) fetch_line(&rest[i]);
+      // Other cores have written them.
+      for (std::size_t i = 0; i < some; i += line_bytes / sizeof(Spike)) prefetch_once(&rest[i]);
       end = index.look_up(rest.first(some), own.arrivals.size(), end);
       if (is_traced) traces_.append(worker, piece.type, spikes, rest.first(some), own.arrivals);
       rest = rest.subspan(some);

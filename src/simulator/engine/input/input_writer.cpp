@@ -273,7 +273,7 @@ void write_batch_through(Way&& way, const DeliveryBatch& batch) {
 }
 
 /// Null unless all deliveries can go to one.
-SumBlock* ring_for(const PendingInput& input, Worker worker, const DeliveryBatch& batch) {
+SumBlock* ring_for(PendingInput& input, Worker worker, const DeliveryBatch& batch) {
   const InputGeometry& geometry = input.geometry();
   if (geometry.is_direct) return input.ring_for(worker, worker, 0);
   if (geometry.ring_steps == 0 || batch.size == 0) return nullptr;
@@ -291,8 +291,6 @@ SumBlock* ring_for(const PendingInput& input, Worker worker, const DeliveryBatch
 
 void write_rows(PendingInput& input, Worker worker, SumBlock* ring, const SynapseStore& store,
                 std::span<const RowSpike> rows, std::uint32_t first_target) {
-  static thread_local SumBlock* last; static thread_local Step when;
-  if (PRE2 && ring && (last != ring || when != input.now())) { last = ring; when = input.now(); ring->prefetch({when + 1, when + 45}); }
   if (ShortRows::suit(rows)) {
     if (ring != nullptr) return write_short_rows(Direct(input, *ring), store, rows, first_target);
     return write_short_rows(Queued(input, worker, false), store, rows, first_target);

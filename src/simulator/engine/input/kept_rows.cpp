@@ -1,7 +1,7 @@
 #include "simulator/engine/input/kept_rows.hpp"
 
 #include "simulator/engine/rows/packed_record.hpp"
-#include "simulator/engine/knob.hpp"
+#include "spikemux/prefetch.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/engine/input/kept_rows.cpp"
@@ -16,49 +16,42 @@ namespace {
 using Rest = KeptRows::Rest;
 
 /// So many deliveries are opened before they are added.
-constexpr std::size_t staged_at_once = 128;
+constexpr std::size_t staged_at_once = 256;
+constexpr std::size_t lead_bytes = 64 * line_bytes;
 
 std::size_t age_of(const KeptRows& rows, const Rest& rest, Step last) {
   return std::min<std::size_t>(last - rest.sent - rows.delays.first, rows.parts_due.size() - 1);
 }
 
-/// Asks for the lines that are likely to be due, a few at a time, so that memory works while the core does.
+/// Asks for the lines that are likely to be due, one rest after the other.
 class DueFetcher {
  public:
   DueFetcher(const KeptRows& rows, Step last)
       : rows_(rows), next_(rows.rests.data()), end_(next_ + rows.rests.size()), last_(last) {
-    fetch(DLEAD);
+    for (std::size_t bytes = 0; bytes < lead_bytes && next_ != end_;) bytes += fetch_next();
   }
 
-  /// Before a rest is read. Where the guesses were too large, the reader would catch up.
-  void keep_ahead_of(const Rest& rest) {
-    while (next_ <= &rest) fetch(DLEAD);
-  }
-  HWY_INLINE void fetch(std::size_t lines) {
-    for (; lines > 0 && (at_ < stop_ || move_on()); --lines, at_ += line_bytes) fetch_line(at_);
-  }
-
- private:
-  static constexpr std::size_t lead_lines = 40;
-
-  HWY_INLINE bool move_on() {
+  HWY_INLINE std::size_t fetch_next() {
     while (next_ != end_ && next_->due > last_) ++next_;
-    if (next_ == end_) return false;
+    if (next_ == end_) return 0;
     const Rest& rest = *next_++;
     const float likely = rows_.parts_due[age_of(rows_, rest, last_)] * static_cast<float>(rest.count);
     const std::size_t records =
-        std::min<std::size_t>(rest.count, static_cast<std::uint32_t>(1.1F * likely) + 2) + hn::Lanes(words);
-    at_ = rest.records - reinterpret_cast<std::uintptr_t>(rest.records) % line_bytes;
-    stop_ = rest.records + records * rows_.store->record_bytes();
-    return true;
+        std::min(rest.count, static_cast<std::uint32_t>(1.1F * likely) + 2) + hn::Lanes(words);
+    const std::size_t bytes = std::min(page_bytes, records * rows_.store->record_bytes());
+    // Four at a time, though some hit the same line: that costs less than a branch that nothing can predict.
+    for (std::size_t at = 0; at < bytes + line_bytes; at += 4 * line_bytes) {
+      for (std::size_t line = 0; line < 4; ++line)
+        prefetch_once(rest.records + std::min(at + line * line_bytes, bytes));
+    }
+    return bytes + line_bytes;
   }
 
+ private:
   const KeptRows& rows_;
   const Rest* next_;
   const Rest* end_;
   Step last_;
-  const std::byte* at_ = nullptr;
-  const std::byte* stop_ = nullptr;
 };
 
 struct Staged {
@@ -88,13 +81,11 @@ void add_due_rows(KeptRows& rows, const InputGeometry& geometry, const InputGrid
     const auto end_row = hn::Set(ints, static_cast<std::int32_t>(steps.last + 1 - window_first));
     const WordVector row_cells = all(2 * geometry.sign_cells);
     DueFetcher fetcher(rows, steps.last);
-    std::size_t unfetched_bytes = 0;
     Rest* kept = rows.rests.data();
     for (const Rest& listed : rows.rests) {
       Rest rest = listed;
       if (rest.due <= steps.last) {
-        fetcher.keep_ahead_of(listed);
-        unfetched_bytes += 3 * line_bytes / 2;
+        fetcher.fetch_next();
         const WordVector to_row = all(rest.sent - window_first);
         for (std::size_t used = hn::Lanes(words); used == hn::Lanes(words);) {
           const Opened synapses = open(rest.records);
@@ -109,9 +100,6 @@ void add_due_rows(KeptRows& rows, const InputGeometry& geometry, const InputGrid
                 std::min<std::size_t>(rest.count, std::countr_one(bits_of(ints, is_due, hn::Lanes(words))));
           rest.records += used * bytes;
           rest.count -= used;
-          unfetched_bytes += hn::Lanes(words) * bytes * 9 / 8;
-          fetcher.fetch(unfetched_bytes / line_bytes);
-          unfetched_bytes %= line_bytes;
           if ((size += used) >= staged_at_once) staged.add_to(sums, std::exchange(size, 0));
         }
         float& part_due = rows.parts_due[age_of(rows, rest, steps.last)];

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cfloat>
 #include <utility>
-#include "simulator/engine/knob.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -50,8 +50,8 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const double wanted = queued * QueuedDelivery::bytes / lanes;
   const auto allowed = static_cast<double>(shape.long_lane_bytes);
   const double blocks = wanted > allowed || grid.has_tiny_planes() ? geometry.used_tiles * geometry.windows()
-                        : geometry.cuts_windows() && geometry.ring_steps == 0                ? geometry.used_tiles
-                                                                   : workers;
+                        : geometry.cuts_windows() && geometry.ring_steps == 0 ? geometry.used_tiles
+                                                                              : workers;
   const double rings = 1.0 * geometry.used_tiles * geometry.ring_steps / geometry.window_steps;
   return (blocks + rings) * block + Queues::predict_empty_bytes(shape) +
          lanes * Queues::predict_lane_bytes(shape, QueuedDelivery::bytes, std::min(wanted, allowed));
@@ -62,6 +62,8 @@ PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid,
     : geometry_(geometry),
       ring_geometry_(geometry.of_ring()),
       grid_(grid),
+      hits_all_lines_(usual_activity * synapses * line_bytes >
+                      2.0 * geometry.used_tiles * geometry.sign_cells * sizeof(double)),
       queues_(shape_for(geometry, workers.size(), synapses)),
       tiles_(geometry.tiles),
       rings_(geometry.tiles),
@@ -83,6 +85,19 @@ void PendingInput::make_ring(Worker worker, std::uint32_t tile) {
   std::vector<std::byte*> memory;
   ring_memory_.take(1, memory);
   rings_[tile] = {std::make_unique<SumBlock>(ring_geometry_, grid_, memory.front()), worker};
+}
+
+SumBlock* PendingInput::ring_for(Worker worker, std::uint32_t tile, std::uint64_t last) {
+  const Ring& ring = rings_[tile];
+  if (!ring.sums || ring.worker != worker || last > std::uint64_t{now_} + ring_geometry_.window_steps)
+    return nullptr;
+  if (!geometry_.is_direct) fetch_once(worker, *ring.sums, {now_ + 1, now_ + geometry_.ring_steps});
+  return ring.sums.get();
+}
+
+void PendingInput::fetch_once(Worker worker, const SumBlock& sums, Interval steps) {
+  const std::pair wanted(&sums, now_);
+  if (hits_all_lines_ && std::exchange(workers_[worker].fetched, wanted) != wanted) sums.prefetch(steps);
 }
 
 void PendingInput::restart_at(Step step) {
@@ -165,7 +180,7 @@ void PendingInput::add_ahead(Worker worker) {
 void PendingInput::move_to_ring(Worker worker, std::uint32_t tile, Step step) {
   const std::uint32_t queue = geometry_.queue_of(step, tile);
   SumBlock& ring = *rings_[tile].sums;
-  if (PRE) ring.prefetch(rest_of_window(step));
+  if (hits_all_lines_) ring.prefetch(rest_of_window(step));
   add_queued(
       ring, [&](auto use) { queues_.drain(worker, queue, use); },
       ring_geometry_.row_of(step, false) - geometry_.row_of(step, false));
@@ -187,7 +202,7 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
   const bool borrows = !geometry_.cuts_windows() && !ends_window(steps) && !slot_of(queue);
   tiles_[tile].borrows_block = borrows;
   SumBlock& block = block_of(worker, queue);
-  if (PRE && std::exchange(workers_[worker].last_taken, steps.last) != steps.last) block.prefetch(steps);
+  fetch_once(worker, block, steps);
   add_queued(block, [&](auto use) {
     borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
   });

@@ -48,12 +48,7 @@ class PendingInput {
   /// Gives the tile a ring, to which this worker alone may add.
   void make_ring(Worker worker, std::uint32_t tile);
   /// Null unless the worker may add to it, up to step `last`.
-  SumBlock* ring_for(Worker worker, std::uint32_t tile, std::uint64_t last) const {
-    const Ring& ring = rings_[tile];
-    return ring.worker == worker && last <= std::uint64_t{now_} + ring_geometry_.window_steps
-               ? ring.sums.get()
-               : nullptr;
-  }
+  SumBlock* ring_for(Worker worker, std::uint32_t tile, std::uint64_t last);
   const InputGeometry& ring_geometry() const { return ring_geometry_; }
   /// Off the direct way. Call bound_queues() after every few hundred deliveries.
   Queues::Writer writer(Worker worker) { return {queues_, worker}; }
@@ -102,7 +97,8 @@ class PendingInput {
   };
   struct alignas(64) PerWorker {
     std::unique_ptr<SumBlock> spare;  // zero, and in its cache
-    Step last_taken = 0;
+    /// The sums that it has asked for last, and when.
+    std::pair<const SumBlock*, Step> fetched;
   };
 
   std::unique_ptr<SumBlock>& slot_of(std::uint32_t queue) {
@@ -116,12 +112,15 @@ class PendingInput {
   Interval rest_of_window(Step step) const {
     return geometry_.part_of_window(step, max_step + geometry_.max_delay);
   }
+  /// The synapses of one interval push the sums out of the cache.
+  void fetch_once(Worker worker, const SumBlock& sums, Interval steps);
   void move_to_ring(Worker worker, std::uint32_t tile, Step step);
   void add_full_chunks(Worker worker, std::uint32_t queue);
 
   const InputGeometry& geometry_;
   InputGeometry ring_geometry_;
   const InputGrid& grid_;
+  bool hits_all_lines_;  // of the sums, usually
   Queues queues_;
   std::vector<Tile> tiles_;
   std::vector<Ring> rings_;  // by tile

@@ -69,7 +69,8 @@ void SumBlock::deal_out(Cell cell, double weight) {
 void SumBlock::prefetch(Interval steps) const {
   for (Step step = steps.first; step <= steps.last; ++step) {
     const Cell first = geometry_.row_of(step, false), cells = 2 * geometry_.sign_cells;
-    const auto row = counts_.empty() ? std::as_bytes(doubles_.subspan(first, cells)) : std::as_bytes(counts_.subspan(first, cells));
+    const auto row = counts_.empty() ? std::as_bytes(doubles_.subspan(first, cells))
+                                     : std::as_bytes(counts_.subspan(first, cells));
     for (std::size_t at = 0; at < row.size(); at += line_bytes) prefetch_to_write(&row[at]);
   }
 }

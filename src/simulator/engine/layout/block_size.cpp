@@ -28,6 +28,7 @@ constexpr double far_history_cost = 1.5;
 constexpr double look_up_cost = 5;
 constexpr double short_row_cost = 5;
 constexpr double long_row_cost = 25;
+constexpr double due_part_cost = 40;
 // Of an interval.
 constexpr double feed_cost = 30;
 constexpr double block_cost = 1000;
@@ -39,15 +40,20 @@ std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) /
 std::uint32_t block_size_for(std::uint64_t neurons, Rank processes, Thread threads) {
   const std::uint64_t per_thread = divide_up(neurons, std::uint64_t{processes} * threads);
   const std::uint64_t fewest = processes > 1 ? divide_up(fewest_blocks_of_several_processes, threads) : 1;
-  return static_cast<std::uint32_t>(divide_up(per_thread, std::max(fewest, divide_up(per_thread, largest_block))));
+  return static_cast<std::uint32_t>(
+      divide_up(per_thread, std::max(fewest, divide_up(per_thread, largest_block))));
 }
 
 /// What all processes together spend while each neuron fires once.
 class Costs {
  public:
   Costs(const Model& model, Rank processes, const EngineOptions& options)
-      : model_(model), grid_(model), limits_(options.delivery), processes_(processes),
-        threads_(processes_ * options.threads), neurons_(static_cast<double>(model.neurons())),
+      : model_(model),
+        grid_(model),
+        limits_(options.delivery),
+        processes_(processes),
+        threads_(processes_ * options.threads),
+        neurons_(static_cast<double>(model.neurons())),
         intervals_(1 / (usual_activity * model.interval_steps)) {}
 
   double one_by_one() const {
@@ -57,11 +63,14 @@ class Costs {
       synapses += own;
       learning += learns(model_.synapse_types[projection.type]) ? own : 0;
     }
-    const double by_target = of_rows(neurons_ * threads_, synapses) +
-                             synapses * (ring_fits(delay_reached(model_, processes_), limits_.ring_bytes) ? ring_cost : queue_cost) +
-                             (neurons_ / threads_ > 2 * largest_block ? learning * far_history_cost : 0);
-    const double by_source = of_rows(neurons_ * processes_, synapses) + synapses * (queue_cost + handover_cost) +
-                             learning * far_history_cost + threads_ * intervals_ * meeting_cost;
+    const double by_target =
+        of_rows(neurons_ * threads_, synapses) +
+        synapses *
+            (ring_fits(delay_reached(model_, processes_), limits_.ring_bytes) ? ring_cost : queue_cost) +
+        (neurons_ / threads_ > 2 * largest_block ? learning * far_history_cost : 0);
+    const double by_source = of_rows(neurons_ * processes_, synapses) +
+                             synapses * (queue_cost + handover_cost) + learning * far_history_cost +
+                             threads_ * intervals_ * meeting_cost;
     return std::min(by_target, by_source);
   }
 
@@ -74,10 +83,14 @@ class Costs {
       const Feed feed = feed_of(model_, projection, {projection.targets.first, size});
       if (feed.synapses == 0) continue;
       const double due = feed.mean_part_due(model_.interval_steps);
-      const bool is_kept = !has_rings && !has_trace(model_.synapse_types[projection.type]) && due >= limits_.shortest_part_due;
-      const double each = has_rings && feed.max_delay <= near ? ring_cost : is_kept ? ring_cost + long_row_cost / due : queue_cost;
+      const bool is_kept =
+          !has_rings && !has_trace(model_.synapse_types[projection.type]) && due >= limits_.shortest_part_due;
+      const double each = has_rings && feed.max_delay <= near ? ring_cost
+                          : is_kept                           ? ring_cost + due_part_cost / due
+                                                              : queue_cost;
       const double blocks = std::max(1.0, 1.0 * projection.targets.size / size);
-      cost += blocks * (of_rows(feed.sources.end - feed.sources.first, feed.synapses) + feed.synapses * each + intervals_ * feed_cost);
+      cost += blocks * (of_rows(feed.sources.end - feed.sources.first, feed.synapses) + feed.synapses * each +
+                        intervals_ * feed_cost);
     }
     return cost;
   }
@@ -87,7 +100,8 @@ class Costs {
     return look_ups * look_up_cost + std::min(look_ups * long_row_cost, synapses * short_row_cost / 2);
   }
   bool ring_fits(Step steps, std::size_t bytes) const {
-    return 2.0 * steps * neurons_ / threads_ * static_cast<double>(InputGeometry::cell_bytes(grid_)) <= static_cast<double>(bytes);
+    return 2.0 * steps * neurons_ / threads_ * static_cast<double>(InputGeometry::cell_bytes(grid_)) <=
+           static_cast<double>(bytes);
   }
 
   const Model& model_;
@@ -106,8 +120,8 @@ std::uint32_t choose_block_size(const Model& model, Rank processes, const Engine
   if (const char* wanted = std::getenv("SPIKEMUX_BLOCK")) return atoi(wanted) ? atoi(wanted) : size;  // TRIAL
   if (options.sharing != Sharing::automatic || size < smallest_block) return 1;
   const Costs costs(model, processes, options);
-  if (getenv("COSTS")) fprintf(stderr, "COSTS %u %.2f\n", size, costs.in_blocks(size) / costs.one_by_one());  // TRIAL
-  return costs.in_blocks(size) < costs.one_by_one() ? size : 1;
+  constexpr double margin = 0.9;
+  return costs.in_blocks(size) < margin * costs.one_by_one() ? size : 1;
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ std::vector<Feed> joined(std::span<const Feed> all, Belongs belongs) {
     }
     Feed& last = feeds.back();
     last.sources.end = std::max(last.sources.end, next.sources.end);
-    last.delays = {std::min(last.delays.first, next.delays.first), std::max(last.delays.last, next.delays.last)};
+    last.delays = {std::min(last.delays.first, next.delays.first),
+                   std::max(last.delays.last, next.delays.last)};
     last.max_delay = std::max(last.max_delay, next.max_delay);
     last.synapses += next.synapses;
   }
@@ -39,10 +40,12 @@ Feed feed_of(const Model& model, const Projection& projection, NeuronRange block
   if (first >= end) return {};
   const ProjectionBounds bounds = bounds_of(model, projection);
   if (bounds.expected_connections == 0) return {};
-  const auto long_delay = static_cast<Step>(std::lround(2 * mean_delay_steps(model, projection))) - bounds.min_delay;
+  const auto long_delay =
+      static_cast<Step>(std::lround(2 * mean_delay_steps(model, projection))) - bounds.min_delay;
   const bool is_shift = projection.rule == Rule::one_to_one && !projection.gaps;
   const SourceId shift = sources.first - targets.first;
-  return {.sources = is_shift ? SourceRange{first + shift, end + shift} : SourceRange{sources.first, sources.first + sources.size},
+  return {.sources = is_shift ? SourceRange{first + shift, end + shift}
+                              : SourceRange{sources.first, sources.first + sources.size},
           .delays = {bounds.min_delay, std::min(bounds.max_delay, long_delay)},
           .max_delay = bounds.max_delay,
           .synapses = bounds.expected_connections * (end - first) / targets.size};
@@ -54,11 +57,13 @@ std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, Neuron
     if (const Feed feed = feed_of(model, projection, block); feed.synapses > 0)
       all.emplace_back(feed).type = row_types.of(projection);
   }
-  std::ranges::stable_sort(all, {}, [](const Feed& feed) { return std::pair(feed.type, feed.sources.first); });
+  std::ranges::stable_sort(all, {},
+                           [](const Feed& feed) { return std::pair(feed.type, feed.sources.first); });
   all = joined(all, [](const Feed& a, const Feed& b) { return b.sources.first < a.sources.end; });
   return joined(all, [late = RowTypes::late_delay(model)](const Feed& a, const Feed& b) {
     const bool are_alike = a.delays == b.delays || std::min(a.delays.first, b.delays.first) >= late;
-    return are_alike && b.sources.end - a.sources.end < std::min(few_sources, 2 * (b.sources.end - b.sources.first));
+    return are_alike &&
+           b.sources.end - a.sources.end < std::min(few_sources, 2 * (b.sources.end - b.sources.first));
   });
 }
 

@@ -117,7 +117,6 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
                        divide_up(process.neurons_per_worker, tile_size()) *
                        static_cast<double>(cell_bytes(grid) * grid.usual_planes());
   if (bytes <= static_cast<double>(limits.block_ring_bytes())) ring_steps = steps;
-  if (getenv("RING")) ring_steps = atoi(getenv("RING"));
 }
 
 InputGeometry InputGeometry::of_ring() const {

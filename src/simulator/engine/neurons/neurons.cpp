@@ -85,10 +85,12 @@ void Neurons::update(Worker worker, Interval interval, bool are_held) {
 
   Duration longest{};
   while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
-    const bool is_timed = geometry_.shares_work && claim->owner == worker && workers_[worker].tiles.size() > 1;
+    const bool is_timed =
+        geometry_.shares_work && claim->owner == worker && workers_[worker].tiles.size() > 1;
     const TimePoint start = is_timed ? std::chrono::steady_clock::now() : TimePoint();
     update_tile(worker, workers_[claim->owner].tiles[claim->piece], interval);
-    if (const Duration time = is_timed ? std::chrono::steady_clock::now() - start : Duration(); time > 2 * longest)
+    if (const Duration time = is_timed ? std::chrono::steady_clock::now() - start : Duration();
+        time > 2 * longest)
       longest = time, workers_[worker].slowest = claim->piece;
   }
   if (!are_held) note_sent(worker, results.fired, interval.last);

@@ -61,8 +61,7 @@ void Network::build_blocks(Workers& workers, const EngineOptions& options) {
   exchange_.subscribe(sources);
   exchange_.assign_slots();
   make_stores(longest_delay, options);
-  if (!options.audit && geometry_->may_keep_rows())
-    shortest_part_due_ = options.delivery.shortest_part_due;
+  if (!options.audit && geometry_->may_keep_rows()) shortest_part_due_ = options.delivery.shortest_part_due;
   std::atomic<Digest> digest = 0;
   std::vector<StretchMeter> stretches(stores_.size());
   workers.run([&](Worker worker) {

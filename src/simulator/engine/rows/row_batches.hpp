@@ -5,7 +5,7 @@
 #include <span>
 
 #include "simulator/engine/rows/synapse_store.hpp"
-#include "simulator/engine/knob.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
@@ -27,7 +27,7 @@ class RowBatches {
     const RowSpike* first = read_;
     std::ptrdiff_t taken = 0;
     while (read_ != end_ && taken < synapses) taken += read_++->count;
-    for (ahead_ -= taken; ahead_ < LEAD && fetched_ != end_; ++fetched_) {
+    for (ahead_ -= taken; ahead_ < lead_synapses && fetched_ != end_; ++fetched_) {
       if (paged_ - fetched_ < rows_of_pages / 2) find_pages();
       fetch(*fetched_);
     }
@@ -35,7 +35,7 @@ class RowBatches {
   }
 
  private:
-  static constexpr std::ptrdiff_t lead_synapses = 256;
+  static constexpr std::ptrdiff_t lead_synapses = 640;
   /// Each row lies on pages of its own. The processor looks up several at once only if the prefetches come
   /// back to back.
   static constexpr std::ptrdiff_t rows_of_pages = 16;
@@ -50,8 +50,8 @@ class RowBatches {
   void find_pages() {
     for (const RowSpike* last = paged_ + std::min(end_ - paged_, rows_of_pages); paged_ != last; ++paged_) {
       const std::byte* first = records_ + paged_->first * record_bytes_;
-      fetch_line(first);
-      fetch_line(first + bytes_read(*paged_) - 1);
+      prefetch_once(first);
+      prefetch_once(first + bytes_read(*paged_) - 1);
     }
   }
 
@@ -61,7 +61,7 @@ class RowBatches {
     const std::byte* last = at + bytes_read(row) - 1;
     // Four at a time, though some hit the same line: that costs less than a branch that nothing can predict.
     do {
-      for (std::size_t line = 1; line <= 4; ++line) fetch_line(std::min(at + 64 * line, last));
+      for (std::size_t line = 1; line <= 4; ++line) prefetch_once(std::min(at + 64 * line, last));
       at += 256;
     } while (at + 64 < last);
   }

@@ -1,14 +1,14 @@
 // Copies the records of rows with few synapses side by side, so that they fill vectors.
 //
-// It touches no line that holds none of them, and has no branch that depends on a usual row's length.
+// It reads hardly past a row's end, and has no branch that depends on a usual row's length.
 #pragma once
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
-#include "simulator/engine/rows/packed_record.hpp"
 #include "simulator/engine/rows/synapse_store.hpp"
-#include "simulator/engine/knob.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
@@ -23,20 +23,40 @@ class ShortRows {
   }
 
   ShortRows(const SynapseStore& store, std::span<const RowSpike> rows)
-      : store_(store), row_(rows.data()), end_(rows.data() + rows.size()) {}
+      : store_(store), row_(rows.data()), end_(rows.data() + rows.size()) {
+    for (const RowSpike& row : rows.first(std::min<std::size_t>(lead, rows.size())))
+      fetch(store.record(0), store.record_bytes(), row);
+  }
 
   /// Copies some more, and returns their number: 0 after the last.
   [[gnu::always_inline]] std::uint32_t next() {
-    listed_ -= copied_;
-    std::copy_n(&from_[copied_], listed_, from_.begin());
-    std::copy_n(&sent_[copied_], listed_, sent_.begin());
-    list();
-    copied_ = row_ == end_ && listed_ <= batch + lead ? listed_ : listed_ - lead;
-    with_record_of(store_.record_bytes(), [&]<class Record>(Record) {
-      for (std::size_t i = 0, size = copied_; i < size; ++i)
-        std::memcpy(&records_[i * Record::bytes], from_[i], Record::bytes);
-    });
-    return copied_;
+    const std::byte* records = store_.record(0);  // copies that the stores below cannot alias
+    const std::size_t bytes = store_.record_bytes();
+    const RowSpike* row = row_;
+    std::size_t size = 0;
+    for (const RowSpike* end = end_; row != end && size < batch; ++row) {
+      if (end - row > lead) fetch(records, bytes, row[lead]);
+      const RowSpike own = *row;
+      const std::byte* from = records + own.first * bytes;
+      std::byte* to = &records_[size * bytes];
+      if (own.count > longest) [[unlikely]] {
+        const std::size_t count = std::min(own.count - done_, batch);
+        for (std::size_t at = 0; at < count * bytes; at += chunk)
+          std::memcpy(to + at, from + done_ * bytes + at, chunk);
+        for (std::size_t at = 0; at < count; at += steps_at_once)
+          std::fill_n(&sent_[size + at], steps_at_once, own.step);
+        size += count;
+        if ((done_ += count) < own.count) break;
+        done_ = 0;
+        continue;
+      }
+      const std::size_t last = std::max(own.count * bytes, chunk) - chunk;
+      for (const std::size_t at : {std::size_t{0}, last / 2, last}) std::memcpy(to + at, from + at, chunk);
+      std::fill_n(&sent_[size], steps_at_once, own.step);
+      size += own.count;
+    }
+    row_ = row;
+    return size;
   }
   const std::byte* records() const { return records_.data(); }
   /// The step of each one's spike.
@@ -44,43 +64,23 @@ class ShortRows {
 
  private:
   static constexpr std::uint32_t batch = 96;
-  /// So many records have been asked for beyond those that are copied.
-  static constexpr std::uint32_t lead = 96;
-  static constexpr std::uint32_t at_once = 4;
-  static constexpr std::uint32_t room = batch + lead + 32;
+  /// Rows are asked for so many ahead.
+  static constexpr std::ptrdiff_t lead = 96;
+  /// Three chunks, which may overlap, cover a row of so many synapses.
+  static constexpr std::size_t chunk = 16;
+  static constexpr std::size_t longest = 3 * chunk / sizeof(std::uint64_t);
+  static constexpr std::size_t steps_at_once = 8;
+  static constexpr std::size_t room = 2 * batch + 64;
 
-  [[gnu::always_inline]] void list() {
-    const std::byte* records = store_.record(0);
-    const std::size_t bytes = store_.record_bytes();
-    const RowSpike* row = row_;
-    std::size_t listed = listed_;
-    std::uint32_t done = done_;
-    for (const RowSpike* end = end_; row != end && listed < batch + lead;) {
-      const std::byte* first = records + (row->first + done) * bytes;
-      const std::uint32_t left = row->count - done, count = std::min(left, 2 * at_once);
-      const Step step = row->step;
-      fetch_line(first);
-      fetch_line(first + count * bytes - 1);
-      for (std::size_t i = 0; i < 2 * at_once; ++i) from_[listed + i] = first + i * bytes;
-      for (std::size_t i = 0; i < 2 * at_once; ++i) sent_[listed + i] = step;
-      listed += count;
-      if (count < left) [[unlikely]] {
-        done += count;
-        continue;
-      }
-      done = 0;
-      ++row;
-    }
-    row_ = row, listed_ = listed, done_ = done;
+  static void fetch(const std::byte* records, std::size_t bytes, const Row& row) {
+    prefetch_once(records + row.first * bytes);
+    prefetch_once(records + row.first * bytes + std::max(row.count * bytes, chunk) - 1);
   }
 
   const SynapseStore& store_;
   const RowSpike* row_;
   const RowSpike* end_;
   std::uint32_t done_ = 0;  // of that row
-  std::uint32_t listed_ = 0;
-  std::uint32_t copied_ = 0;
-  std::array<const std::byte*, room> from_;
   std::array<Step, room> sent_;
   alignas(64) std::array<std::byte, room * sizeof(std::uint64_t)> records_;
 };
