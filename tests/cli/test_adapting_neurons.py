@@ -91,3 +91,16 @@ def test_an_equation_beyond_the_solver_stops_the_run(lab, neuron, params):
     for command in "run", "reference":
         error = lab.call(command, model, "--out", command, expect=2).stderr
         assert "(step 1), neuron 1 of population 'a' cannot be simulated further" in error
+
+
+def test_a_branch_keeps_the_state_of_a_tsodyks_synapse(lab):
+    model = write_model(lab, "iaf_cond_alpha", "", "g_in")
+    text = model.read_text().replace("stdp_pl_synapse_hom", "tsodyks_synapse")
+    model.write_text(text.replace("lambda = 0.0001", "x = 0.5"))
+    lab.call("run", model, "--out", "run", "--duration", 20)
+    for key in "uxy":
+        change = f"--set=synapse_type.learning.params.{key}=0.2"
+        assert (
+            "origin's u, x and y"
+            in lab.call("branch", "run", "--out", key, "--duration", 30, change, expect=2).stderr
+        )

@@ -61,6 +61,10 @@ class Generator {
       name = "twin"
       copy_of = "depressing"
       [[synapse_type]]
+      name = "tiring"
+      model = "tsodyks_synapse"
+      params = { x = 0.8, y = 0.1, tau_rec = 30.0, tau_fac = 9.0 }
+      [[synapse_type]]
       name = "learning"
       model = "stdp_pl_synapse_hom"
       params = { lambda = 0.05, alpha = 0.3 }
@@ -84,15 +88,20 @@ class Generator {
     bool parrot() const { return model == "parrot_neuron"; }
     /// A weight that moves the potential noticeably.
     double unit() const {
-      return model == "iaf_psc_delta" || model == "izhikevich" ? 1.0 : model == "iaf_cond_exp" ? 10.0 : 80.0;
+      return model == "iaf_psc_delta" || model == "izhikevich" ? 1.0
+             : model.find("_cond_") != std::string::npos       ? 10.0
+                                                               : 80.0;
     }
   };
 
   std::string population() {
-    Group group{one_of({1, 2, 17, 17, 64, 130}),
-                one_of({"iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "iaf_cond_exp", "parrot_neuron",
-                        "iaf_psc_exp_multisynapse", "iaf_psc_alpha_multisynapse", "izhikevich"})};
-    if (group.model.ends_with("multisynapse")) group.ports = one_of({1, 2, 3, 11});
+    Group group{
+        one_of({1, 2, 17, 17, 64, 130}),
+        one_of({"iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "iaf_cond_exp", "parrot_neuron",
+                "iaf_psc_exp_multisynapse", "iaf_psc_alpha_multisynapse", "izhikevich", "iaf_cond_alpha",
+                "iaf_cond_exp_sfa_rr", "aeif_cond_exp", "aeif_cond_alpha", "glif_psc"})};
+    if (group.model.ends_with("multisynapse") || group.model == "glif_psc")
+      group.ports = one_of({1, 2, 3, 11});
     const std::size_t name = groups_.size();
     groups_.push_back(group);
     std::string text =
@@ -156,6 +165,22 @@ class Generator {
     std::string taus;
     for (int port = 0; port < group.ports; ++port)
       taus += one_of({"0.5, ", "10, ", "{ distribution = 'uniform', min = 1, max = 4 }, "});
+    if (group.model == "glif_psc") {
+      return fmt::format("E_L = -50, t_ref = 1.05, tau_syn = [{}], {}{}", taus,
+                         one_of({"", "after_spike_currents = true, ",
+                                 "spike_dependent_threshold = true, voltage_reset_add = -9, "
+                                 "after_spike_currents = true, adapting_threshold = true, "}),
+                         one_of({"",
+                                 "asc_amps = [{ distribution = 'normal', mean = -9, std = 5 }], asc_decay = "
+                                 "[0.2], asc_r = [0.5], "}));
+    }
+    if (group.model.starts_with("aeif") || group.model.ends_with("sfa_rr")) {
+      // The strongest currents fire an adaptive neuron several times in a step.
+      const std::string own =
+          one_of({"", "t_ref = 1, ", "Delta_T = { distribution = 'uniform', min = 0, max = 3 }, "});
+      return fmt::format("I_e = {{ distribution = 'lognormal', mean = 6.7, std = {}, max = 2e5 }}, {}",
+                         one_of({0.3, 0.3, 2.5}), group.model.starts_with("aeif") ? own : "");
+    }
     return "I_e = { distribution = 'normal', mean = 330, std = 60 }, " +
            (taus.empty() ? "" : "tau_syn = [" + taus + "], ");
   }
@@ -171,8 +196,9 @@ class Generator {
     if (to.parrot() && groups_[source].parrot() && target <= source)
       return "";  // a loop would never stop growing
     const std::string type =
-        only_static_ ? one_of({"static_synapse", "copy"})
-                     : one_of({"static_synapse", "copy", "depressing", "twin", "learning", "primed"});
+        only_static_
+            ? one_of({"static_synapse", "copy"})
+            : one_of({"static_synapse", "copy", "depressing", "twin", "tiring", "learning", "primed"});
     const bool may_inhibit = type != "learning" && type != "primed";
     const double odd_factor = has_alike_weights_ ? one_of({0.3, -0.7}) : one_of({1e-6, 1e-6, 0.0, -1e-30});
     const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, odd_factor}) : 1.0);
@@ -193,9 +219,10 @@ class Generator {
     }
     const bool has_currents = group.model == "iaf_psc_exp" || group.model == "iaf_psc_alpha";
     return common + fmt::format("model = 'multimeter'\nrecord_from = [{}'V_m']\ninterval = {}\n",
-                                has_currents      ? "'I_syn_in', "
-                                : group.ports > 0 ? "'I_syn', 'I_syn_1', "
-                                                  : "",
+                                has_currents                ? "'I_syn_in', "
+                                : group.model == "glif_psc" ? "'I', 'threshold', 'I_syn', "
+                                : group.ports > 0           ? "'I_syn', 'I_syn_1', "
+                                                            : "",
                                 one_of({0.1, 1.0, 6.4}));
   }
 

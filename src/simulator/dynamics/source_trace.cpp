@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -28,7 +29,7 @@ SourceTrace initial_trace(const SynapseTypeSpec& type) {
 
 void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out) {
   out.varint(type);
-  out.varint(trace.last_step);
+  out.varint(std::uint64_t{std::bit_cast<std::uint32_t>(trace.third)} << 32 | trace.last_step);
   out.put(trace.first);
   out.put(trace.second);
 }
@@ -36,7 +37,9 @@ void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out) {
 SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace) {
   const std::uint64_t type = in.varint();
   if (type >= model.synapse_types.size()) throw FormatError("a stored trace has an unknown synapse type");
-  trace.last_step = static_cast<Step>(in.varint());
+  const std::uint64_t third_and_step = in.varint();
+  trace.last_step = static_cast<Step>(third_and_step);
+  trace.third = std::bit_cast<float>(static_cast<std::uint32_t>(third_and_step >> 32));
   trace.first = in.get<double>();
   trace.second = in.get<double>();
   return static_cast<SynapseType>(type);

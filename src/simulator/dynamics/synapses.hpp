@@ -80,7 +80,7 @@ class TraceBatch {
   std::vector<Passage> spikes_;
   std::size_t size_ = 0;
   std::vector<Run> runs_;
-  std::vector<double> decays_;  // up to two for each spike
+  std::vector<double> decays_;  // up to most_trace_decays for each spike
   std::vector<Arrival> arrivals_;
 };
 

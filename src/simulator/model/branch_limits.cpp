@@ -98,6 +98,9 @@ class BranchLimits {
     }
     if (change.key == "params.Kplus")
       return {"that initial value would pair with spikes that the origin may have forgotten"};
+    if (std::holds_alternative<TsodyksSynapse>(branch_.synapse_types[*change.now].model) &&
+        (change.key == "params.u" || change.key == "params.x" || change.key == "params.y"))
+      return {"a tsodyks_synapse goes on with the origin's u, x and y"};
     if (change.key != "params.tau_plus") return {};
     const auto horizon_in = [&](const Model& model) {
       return kept_horizon(model, std::get<StdpSynapse>(model.synapse_types[*change.now].model));

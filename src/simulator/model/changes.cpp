@@ -112,7 +112,7 @@ void add_synapse_types(const Model& origin, const Model& branch, const Documents
   for (std::size_t type = 1; type < branch.synapse_types.size(); ++type) {
     const SynapseTypeSpec& now = branch.synapse_types[type];
     for_each_parameter(now.model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
-      const bool is_initial = name == "u" || name == "x" || name == "Kplus";
+      const bool is_initial = name == "u" || name == "x" || name == "y" || name == "Kplus";
       const Parameter parameter = {"synapse_type", type, type - 1, now.name, name, is_initial};
       const double before = synapse_parameter(origin.synapse_types[type].model, name).value();
       if (before != value || parameter.is_asked_for(documents))

@@ -42,6 +42,9 @@ void read_parameters(const Table& params, SynapseModel& model) {
   for_each_parameter(model, [&](std::string_view name, double& value, SynapseCondition condition) {
     if (const auto field = params.find(name)) value = read_parameter(*field, condition);
   });
+  if (const auto* synapse = std::get_if<TsodyksSynapse>(&model);
+      synapse != nullptr && synapse->x + synapse->y > 1)
+    params.refuse(fmt::format("x ({}) and y ({}) must add up to at most 1", synapse->x, synapse->y));
 }
 
 SynapseModel starting_point(const Table& table, const ModelDraft& draft) {

@@ -18,11 +18,12 @@
 #include "simulator/synapses/static_synapse.hpp"
 #include "simulator/synapses/stdp_pl_synapse_hom.hpp"
 #include "simulator/synapses/tsodyks2_synapse.hpp"
+#include "simulator/synapses/tsodyks_synapse.hpp"
 
 namespace spikemux::sim {
 
 /// Digests hold a model's position, so a new one goes to the end.
-using SynapseModel = std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse>;
+using SynapseModel = std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse, TsodyksSynapse>;
 
 /// A model with its parameters' values, under the user's name.
 struct SynapseTypeSpec {

@@ -20,12 +20,13 @@ struct SourceTrace {
   double first = 0;
   double second = 0;
   Step last_step = 0;  ///< 0 before the first spike.
+  float third = 0;     ///< As precise as a weight. A double would make every model's trace a third larger.
 };
 
 inline double release(const SourceTrace& trace) { return trace.second * trace.first; }
 
 /// The most decays that a model's TraceRule may list for one spike.
-inline constexpr std::size_t most_trace_decays = 2;
+inline constexpr std::size_t most_trace_decays = 3;
 
 /// A time constant may be infinite.
 enum class SynapseCondition { none, fraction, time_constant, time_constant_or_zero };
