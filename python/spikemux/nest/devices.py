@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from ..model import Table
 from ..nest_rules.names import RECORDING_BACKENDS
 from ..nest_rules.nodes import UNLIMITED, neuron_recordables
-from ..nest_rules.sections import require_on_grid, stimulus_keys
+from ..nest_rules.sections import stimulus_keys
 from .catalog import NestModel
 from .conversion import is_sequence
 from .errors import NESTError, script_line, unsupported
@@ -65,8 +65,18 @@ class Devices:
             self.table_of[offsets[tables == table]] = len(self.tables) - 1
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
-        values = (self.tables[table][key] for table in self.table_of[offsets])
+        tables = (self.tables[table] for table in self.table_of[offsets])
+        values = (precise_times(each) if key == "spike_times" else each[key] for each in tables)
         return [value.copy() if is_sequence(value) else value for value in values]
+
+
+def precise_times(values: Table) -> Any:
+    """A spike_generator's times as NEST reports them. It drops an offset that is within a few roundings."""
+    times = values["spike_times"]
+    if not values["precise_times"] or len(times) == 0:
+        return times
+    given = values["given_times"]
+    return np.where(times - given > 4 * np.spacing(given), given, times)
 
 
 def changed(model: NestModel, before: Table, changes: Table, settings: Settings) -> Table:
@@ -90,6 +100,7 @@ def changed(model: NestModel, before: Table, changes: Table, settings: Settings)
         raise NESTError("spike_weights must be as many as spike_times, or none")
     _check_options(before, changes)
     if "spike_times" in changes:
+        values["given_times"] = values["spike_times"]
         values["spike_times"] = _spike_times(values, settings)
     for times, levels in SCHEDULES.items():
         if times in changes or levels in changes:
@@ -126,6 +137,11 @@ def recordables(model: NestModel) -> list[str]:
 def _steps(times_ms: NDArray[Any], key: str, values: Table, settings: Settings) -> NDArray[np.int64]:
     if not (np.isfinite(times_ms) & (np.abs(times_ms) < 1e15)).all():
         raise NESTError(f"{key} must be finite")
+    if values.get("precise_times"):  # A neuron on the grid gets the spike at the end of its step.
+        before = (times_ms * 1000).astype(np.int64) // settings.step_us
+        # In NEST's order of operations, whose last bit decides for a time on the grid.
+        start_ms = before * settings.step_us * (1 / settings.step_us) * (settings.step_us / 1000)
+        return np.asarray(before + (start_ms < times_ms))
     steps, rest = np.divmod(in_tics(times_ms).astype(np.int64), settings.step_us)
     if rest.any() and not values["allow_offgrid_times"]:
         raise NESTError(f"{key} has {times_ms[rest != 0][0]}, which is no multiple of the resolution")
@@ -133,8 +149,6 @@ def _steps(times_ms: NDArray[Any], key: str, values: Table, settings: Settings) 
 
 
 def _spike_times(values: Table, settings: Settings) -> NDArray[Any]:
-    if values["precise_times"]:
-        require_on_grid(values["spike_times"], settings.file_ms(1))
     steps = _steps(values["spike_times"], "spike_times", values, settings)
     if values["shift_now_spikes"] and math.isfinite(values["origin"]):
         steps[steps + settings.steps_in(values["origin"], "origin") == settings.step] += 1

@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from .devices import stimulus_of
+from .devices import precise_times, stimulus_of
+from .errors import unsupported
 from .generators import equal_generators, sending_steps
 from .links import Link
 from .model_files import content
@@ -43,6 +44,8 @@ def taps_of(links: list[Link], role: str, nodes: Nodes, settings: Settings) -> I
             keys, train = stimulus_of(generators.model, values), None
             if role == "spike_recorder" and keys["model"] != "spike_generator":
                 train = settings.train(link)
+            if "spike_times" in values and not np.array_equal(precise_times(values), values["spike_times"]):
+                raise unsupported("recording a spike_generator whose precise_times lie between two steps")
             yield Tap(position, rows, ids[rows], recorders[rows], keys, train)
 
 

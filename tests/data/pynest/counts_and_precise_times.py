@@ -1,4 +1,4 @@
-"""local_spike_counter, also of unrecorded neurons, and precise_times for times on the grid."""
+"""local_spike_counter, also of unrecorded neurons, and precise_times."""
 
 import nest
 
@@ -30,3 +30,14 @@ nest.Create("iaf_psc_exp", 3, {"I_e": 900.0})
 for _ in range(6):  # By now a run has gone ahead of the script.
     nest.Simulate(19)
 print(nest.local_spike_counter)
+
+for resolution in (0.1, 0.003, 0.7):
+    nest.ResetKernel()
+    nest.resolution = resolution
+    times = [0.0004, 0.009, 0.1 * 3, 0.7, 1.0001, 1.05, 2.1, 4.2, 5.9999]
+    generator = nest.Create("spike_generator", {"precise_times": True, "spike_times": times})
+    parrot, recorder = nest.Create("parrot_neuron"), nest.Create("spike_recorder")
+    nest.Connect(generator, parrot, syn_spec={"delay": 2.1})
+    nest.Connect(parrot, recorder, syn_spec={"delay": 2.1})
+    nest.Simulate(21)
+    print(generator.spike_times.round(6).tolist(), recorder.events["times"].round(3).tolist())
