@@ -156,7 +156,11 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ),
         ("g = nest.Create('glif_psc'); nest.Simulate(1); g.ASCurrents = [0, 0]", "ASCurrents after"),
         ("g = nest.Create('glif_psc'); nest.Simulate(1); g.get('ASCurrents')", "reading ASCurrents"),
-        ("g = nest.Create('spike_generator', {'precise_times': True, 'spike_times': [1.0001]}); " "nest.Connect(g, nest.Create('spike_recorder')); nest.Simulate(3)", "precise_times"),
+        (
+            "g = nest.Create('spike_generator', {'precise_times': True, 'spike_times': [1.0001]}); "
+            "nest.Connect(g, nest.Create('spike_recorder')); nest.Simulate(3)",
+            "precise_times",
+        ),
         ("nest.Create('voltmeter', {'offset': 1})", "offset of voltmeter"),
         ("nest.Create('spike_recorder', {'record_to': 'sionlib'})", "sionlib"),
         ("nest.Create('iaf_psc_exp', positions=[])", "positions"),

@@ -17,7 +17,8 @@ from .ratio import Ratio, ratio_between
 
 Rows = NDArray[Any] | None  # Positions in the link's list. None stands for all, and may spare the listing.
 
-SYNAPSE_STATE = ("u", "x", "Kplus")  # A Simulate changes these, and only a checkpoint holds them.
+# A Simulate changes these, and only a checkpoint holds them.
+SYNAPSE_STATE = ("u", "x", "y", "Kplus")
 
 
 def keys_of(kernel: Kernel, link: Link) -> set[str]:
