@@ -40,10 +40,10 @@ def build(neuron: str, size: int) -> None:
     nest.Connect(cells, nest.Create("spike_recorder"))
 
 
-def measure(neuron: str, size: int) -> None:
+def measure(neuron: str, size: int, repeats: int) -> None:
     build(neuron, size)
     model = spikemux.from_nest(duration_ms=DURATION_MS)
-    for _ in range(3):
+    for _ in range(repeats):
         with tempfile.TemporaryDirectory() as folder:
             report = spikemux.run(model, Path(folder) / "run", threads=1, progress=False).report()
         build(neuron, size)
@@ -61,12 +61,13 @@ def measure(neuron: str, size: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sizes", type=int, nargs="*", default=[1000, 20000])
+    parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     nest.verbosity = nest.VerbosityLevel.ERROR
     print("model,neurons,nest_s,spikemux_s,nest_spikes,spikemux_spikes")
     for size in arguments.sizes:
         for neuron in NETWORKS:
-            measure(neuron, size)
+            measure(neuron, size, arguments.repeats)
 
 
 if __name__ == "__main__":

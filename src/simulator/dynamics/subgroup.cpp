@@ -162,12 +162,12 @@ class Events {
  public:
   explicit Events(const SubgroupOutput& output) : output_(output) {}
 
-  /// Those beyond each neuron's first in a step.
-  HWY_NOINLINE void add_repeats(std::size_t first, double step, V spikes, std::size_t used) const {
+  /// For a model that may fire several times in a step. A step's spikes must stay in the neurons' order.
+  HWY_NOINLINE void add_counted(std::size_t first, double step, V spikes, std::size_t used) const {
     HWY_ALIGN double counts[lanes];
     hn::Store(spikes, d, counts);
     for (std::size_t lane = 0; lane < used; ++lane) {
-      for (auto left = static_cast<int>(counts[lane]); left > 1; --left)
+      for (auto left = static_cast<int>(counts[lane]); left > 0; --left)
         output_.fired.push_back({static_cast<Step>(step), output_.neurons[first + lane]});
     }
   }
@@ -283,11 +283,11 @@ HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup,
         Model::reset(c, x[vector], fires, step);
         hn::Store(x[vector][variable::refractory_until], d, state_of(vector, variable::refractory_until));
         const Mask exact = are_exact(network_excitatory, network_inhibitory, limit);
-        events.add(first, row, bits_of(d, fires, used),
+        events.add(first, row, may_fire_again<Model> ? 0 : bits_of(d, fires, used),
                    (may_overflow ? bits_of(d, hn::Not(exact), used) : 0) |
                        (may_fail<Model> ? bits_of(d, failed, used) : 0));
         if constexpr (may_fire_again<Model>)
-          events.add_repeats(first, input.rows[row].step, x[vector][Model::spikes], used);
+          events.add_counted(first, input.rows[row].step, x[vector][Model::spikes], used);
       }
     }
   } while (++row < input.rows.size());
