@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-foreach(name bare_exchange bursts overlap)
+foreach(name bare_exchange bursts overlap pull)
   add_executable(bench_${name} ${name}.cpp processes.cpp)
   spikemux_set_flags(bench_${name})
   target_include_directories(bench_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
