@@ -23,7 +23,7 @@ struct Arguments {
   sim::WeightFormat weight_format = sim::WeightFormat::csv;
   std::optional<double> rate_hz;
   Path rates_from;
-  Rank rank = 0;
+  std::optional<Rank> rank;
   std::optional<Machine> machines;
   bool json = false;
 };

@@ -266,7 +266,7 @@ class CommandLine {
     rehearsing.get_option("--threads")->description("Thread partitions in each of them")->required();
     rehearsing.get_option("--duration")->description("Model time to play (default: the model's, up to 1000)");
     add_machines(rehearsing);
-    add_text(rehearsing, "--rank", "R", "The one to play (default: 0)",
+    add_text(rehearsing, "--rank", "R", "The one to play (default: the one with most work)",
              [this](const std::string& text) { arguments_.rank = whole_number<Rank>("--rank", text); });
     CLI::Option* rate =
         add_rate(rehearsing, "The others' mean firing rate (default: that of the rank's own neurons)");

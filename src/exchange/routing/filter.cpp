@@ -62,8 +62,8 @@ std::vector<SourceSet> Wish::by_origin(group::Arc origins, const Placement& plac
   return sets;
 }
 
-Filter::Filter(std::vector<SourceSet> sets) : passes_all_(std::ranges::all_of(sets, &SourceSet::is_all)) {
-  for (std::uint32_t i = 0; i < sets.size() && !passes_all_; ++i) {
+Filter::Filter(std::vector<SourceSet> sets) : passes_all_(false) {
+  for (std::uint32_t i = 0; i < sets.size(); ++i) {
     if (!sets[i].is_none()) passed_.push_back({i, std::move(sets[i])});
   }
   passed_.shrink_to_fit();

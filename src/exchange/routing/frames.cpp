@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "base/bit_instructions.hpp"
+#include "spikemux/prefetch.hpp"
+
 namespace spikemux::routing {
 namespace {
 
@@ -141,6 +144,8 @@ void Frames::begin(Interval interval, std::span<const Spike> fired) {
   if (layout_.size() > 1) write_block(own_keys_, limit_at(own_), own_block_);
   group::shrink_after_burst(own_keys_);
   group::shrink_after_burst(own_block_);
+  for (const group::Position origin : with_blocks_) blocks_[origin] = {};
+  with_blocks_.clear();
   blocks_[own_] = own_block_;
   arrived_.assign(1, {own_, 1});
   packed_.clear();
@@ -182,11 +187,12 @@ std::uint32_t Frames::read(const group::Transfer& transfer, ByteView frame, Fram
       const std::uint64_t tag = reader.varint();
       if (tag % 2 != 0) {
         if (tag / 2 >= arc.count - i) throw FormatError("a frame skips more origins than it has");
-        for (const std::uint64_t last = i + tag / 2; i <= last; ++i) blocks_[layout_.at(arc, i)] = {};
+        i += tag / 2 + 1;
         continue;
       }
       const group::Position origin = layout_.at(arc, i++);
       const ByteView block = blocks_[origin] = reader.raw(tag / 2);
+      with_blocks_.push_back(origin);
       if (!block.empty() && !wanted_[origin].is_none())
         packed_.push_back({origin, BlockReader::count_of(block)});
     }
@@ -215,16 +221,27 @@ void Frames::append(group::Position origin, std::size_t count, ForEachKey for_ea
   });
 }
 
-// Flattened, so that the loop's values stay in registers.
-[[gnu::flatten]] void Frames::unpack_block(std::size_t block, std::vector<Spike>& spikes) const {
+void Frames::unpack_block(std::size_t block, std::vector<Spike>& spikes) const {
   const group::Position origin = packed_[block].origin;
   if (origin == own_) {
     const auto for_each_key = [&](auto visit) { std::for_each(own_keys_.begin(), own_keys_.end(), visit); };
     return append(origin, own_keys_.size(), for_each_key, spikes);
   }
-  const BlockReader reader(blocks_[origin], limit_at(origin));
-  append(
-      origin, reader.count(), [&](auto visit) { reader.for_each(visit); }, spikes);
+  with_bit_instructions([&] {
+    const BlockReader reader(blocks_[origin], limit_at(origin));
+    append(
+        origin, reader.count(), [&](auto visit) { reader.for_each(visit); }, spikes);
+  });
+}
+
+void Frames::prefetch_blocks(std::size_t first, std::size_t end) const {
+  constexpr std::size_t most_bytes = 512;  // The processor sees the rest coming.
+  for (std::size_t block = first; block < end; ++block) {
+    const group::Position origin = packed_[block].origin;
+    prefetch(&wanted_[origin]);
+    for (std::size_t at = 0; at < std::min(blocks_[origin].size(), most_bytes); at += 64)
+      prefetch(&blocks_[origin][at]);
+  }
 }
 
 std::size_t Frames::table_bytes() const {

@@ -81,6 +81,7 @@ class Frames {
   /// unpack blocks that it has counted.
   std::size_t packed_blocks() const { return packed_.size(); }
   std::size_t packed_count(std::size_t block) const { return packed_[block].count; }
+  void prefetch_blocks(std::size_t first, std::size_t end) const;
   void unpack_block(std::size_t block, std::vector<Spike>& spikes) const;
 
   const Placement& placement() const { return placement_; }
@@ -106,8 +107,9 @@ class Frames {
   KeyCoder coder_{{1, 1}};
   std::vector<Key> own_keys_;
   Bytes own_block_;
-  std::vector<ByteView> blocks_;  // by position
-  std::vector<Packed> packed_;    // as they came; never reallocated
+  std::vector<ByteView> blocks_;              // by position
+  std::vector<Packed> packed_;                // as they came; never reallocated
+  std::vector<group::Position> with_blocks_;  // also those that are only passed on
   std::vector<group::Arc> arrived_;
   std::vector<Key> scratch_keys_;
   BlockFilter block_filter_;

@@ -300,7 +300,7 @@ Ballot SpikeRouter::exchange(Interval interval, std::span<const Spike> fired, Ba
   complete();
   group::shrink_after_burst(received);
   received.clear();
-  for (std::size_t block = 0; block < packed_blocks(); ++block) unpack(block, received);
+  unpack(0, packed_blocks(), received);
   return tally();
 }
 
@@ -308,6 +308,11 @@ std::size_t SpikeRouter::packed_blocks() const { return impl_->frames().packed_b
 std::size_t SpikeRouter::packed_count(std::size_t block) const { return impl_->frames().packed_count(block); }
 void SpikeRouter::unpack(std::size_t block, std::vector<Spike>& spikes) const {
   impl_->frames().unpack_block(block, spikes);
+}
+
+void SpikeRouter::unpack(std::size_t first, std::size_t end, std::vector<Spike>& spikes) const {
+  impl_->frames().prefetch_blocks(first, end);  // They are in the cache of the worker that relayed.
+  for (std::size_t block = first; block < end; ++block) unpack(block, spikes);
 }
 
 Ballot SpikeRouter::exchange_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,

@@ -62,6 +62,8 @@ class SpikeRouter {
   std::size_t packed_count(std::size_t block) const;
   /// Appends the block's wanted spikes, by source and then step.
   void unpack(std::size_t block, std::vector<Spike>& spikes) const;
+  /// The same for the blocks from `first` up to `end`.
+  void unpack(std::size_t first, std::size_t end, std::vector<Spike>& spikes) const;
 
   /// A whole exchange. `received` is replaced by the wanted spikes of all blocks.
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,

@@ -109,13 +109,17 @@ bool Needs::is_nearly(const SourceSet& offered, const SourceSet& wish, group::Po
 
 Filter Needs::filter_for(group::Arc origins, std::vector<SourceSet> wishes, bool has_whole_blocks) const {
   const SourceSet all = SourceSet::all();
+  bool passes_all = true;
   for (std::uint32_t i = 0; i < origins.count; ++i) {
     const group::Position position = layout_.at(origins, i);
+    const bool is_relayed = !has_whole_blocks && position != own_;
     // Neighbours mostly want the same runs, so whoever leaves out the rest first does so for all.
-    const bool comes_cut = !has_whole_blocks && position != own_ && wishes[i].is_runs();
+    const bool comes_cut = is_relayed && wishes[i].is_runs();
     if (is_nearly(comes_cut ? sets_[position] : all, wishes[i], position)) wishes[i] = all;
+    const bool never_comes = is_relayed && sets_[position].is_none();
+    passes_all = passes_all && (never_comes || wishes[i].is_all());
   }
-  return Filter(std::move(wishes));
+  return passes_all ? Filter() : Filter(std::move(wishes));
 }
 
 Filter Needs::filter_of_sender(group::Arc origins) const { return filter_for(origins, of(origins), true); }

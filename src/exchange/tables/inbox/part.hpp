@@ -17,7 +17,7 @@ struct alignas(page_bytes) InboxReader {
   /// Replaces `spikes` by those of the router's blocks from `first` up to `end`.
   void unpack(const SpikeRouter& router, std::size_t first, std::size_t end, std::vector<Spike>& spikes) {
     spikes.clear();
-    for (std::size_t block = first; block < end; ++block) router.unpack(block, spikes);
+    router.unpack(first, end, spikes);
     entries += spikes.size();
     group::shrink_after_burst(spikes);
   }

@@ -6,13 +6,14 @@
 #include <bit>
 #include <numeric>
 
+#include "base/bit_instructions.hpp"
 #include "base/spin.hpp"
 #include "exchange/routing/source_ranges.hpp"
 
 namespace spikemux {
 
 const Spike* PulledSpikes::Index::first_from(SourceId source) const {
-  const std::size_t* const bucket = &starts[keys(source) >> bucket_bits];
+  const std::size_t* const bucket = &starts[keys.of_any(source) >> bucket_bits];
   return std::partition_point(spikes.data() + bucket[0], spikes.data() + bucket[1],
                               [source](Spike spike) { return spike.source < source; });
 }
@@ -36,7 +37,10 @@ namespace {
 
 constexpr std::size_t most_chunks = 1024;
 /// Unpacking fewer takes no longer than handing the job to another worker.
-constexpr std::size_t fewest_spikes_per_list = 512;
+constexpr std::size_t fewest_spikes_per_list = 128;
+constexpr std::size_t bands_per_list = 2;
+constexpr std::size_t spikes_per_bucket = 2;
+constexpr std::size_t most_prefetched_spikes = 2048;
 constexpr std::size_t claims_per_worker = 8;
 
 /// The fewest low bits to drop from the numbers up to `last`, so that at most `count` different ones remain.
@@ -54,10 +58,17 @@ T* room_for(std::size_t count, std::vector<T>& buffer) {
 template <class BucketOf>
 void sort_into_buckets(std::span<const Spike> spikes, BucketOf bucket_of, std::span<std::size_t> ends,
                        Spike* sorted) {
+  // Other workers have read those lines. Asking for them now lets the waits overlap with the counting.
+  for (std::size_t i = 0; i < std::min(spikes.size(), most_prefetched_spikes); i += 64 / sizeof(Spike))
+    prefetch_to_write(sorted + i);
   std::ranges::fill(ends, 0);
-  for (const Spike spike : spikes) ++ends[bucket_of(spike)];
-  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), std::size_t{0});
-  for (const Spike spike : spikes) sorted[ends[bucket_of(spike)]++] = spike;
+  with_bit_instructions([&] {
+    const auto [own_bucket_of, counts, into] =
+        std::tuple(bucket_of, ends, sorted);  // which no store can change
+    for (const Spike spike : spikes) ++counts[own_bucket_of(spike)];
+    std::exclusive_scan(counts.begin(), counts.end(), counts.begin(), std::size_t{0});
+    for (const Spike& spike : spikes) into[counts[own_bucket_of(spike)]++] = spike;
+  });
 }
 
 /// Stable.
@@ -92,7 +103,7 @@ void PulledPart::divide(const Blocks& blocks, InboxReader& admitter) {
   blocks_ = blocks;
   const std::uint64_t last_key = chunk_starts_.back();
   index_ = &indices_[index_ == indices_.data() ? 1 : 0];
-  index_->bucket_bits = bits_to_drop(last_key, blocks.spikes + 1);
+  index_->bucket_bits = bits_to_drop(last_key, blocks.spikes / spikes_per_bucket + 1);
   const std::size_t buckets = index_->buckets = (last_key >> index_->bucket_bits) + 1;
   room_for(blocks.spikes, index_->spikes);
   room_for(buckets + 1, index_->starts);
@@ -101,7 +112,7 @@ void PulledPart::divide(const Blocks& blocks, InboxReader& admitter) {
   const std::size_t lists =
       std::min({blocks.spikes / fewest_spikes_per_list, std::size_t{tables_.workers}, blocks.counts.size()});
   is_made_.store(lists <= 1, std::memory_order_relaxed);
-  band_bits_ = bits_to_drop(buckets - 1, lists <= 1 ? 1 : 2 * lists);
+  band_bits_ = bits_to_drop(buckets - 1, lists <= 1 ? 1 : bands_per_list * lists);
   if (lists <= 1) {
     admitter.unpack(router_, blocks.first, blocks.first + blocks.counts.size(), admitter.scratch);
     return fill(0, admitter.scratch, 0, admitter);
@@ -141,7 +152,7 @@ void PulledPart::make_list(std::size_t index, InboxReader& reader) {
   List& list = lists_[index];
   list.starts.resize(bands_ + 1);
   const auto band_of = [keys = index_->keys, bits = index_->bucket_bits + band_bits_](Spike spike) {
-    return std::uint64_t{keys(spike.source)} >> bits;
+    return std::uint64_t{keys.of_heard(spike.source)} >> bits;
   };
   sort_into_buckets(reader.scratch, band_of, std::span(list.starts).subspan(1),
                     room_for(reader.scratch.size(), list.spikes));
@@ -167,7 +178,7 @@ void PulledPart::fill(std::size_t band, std::span<const Spike> spikes, std::size
                       InboxReader& reader) const {
   const std::size_t first = band << band_bits_;
   const auto bucket_of = [keys = index_->keys, bits = index_->bucket_bits, first](Spike spike) {
-    return (keys(spike.source) >> bits) - first;
+    return (keys.of_heard(spike.source) >> bits) - first;
   };
   std::vector<std::size_t>& ends = reader.bucket_ends;
   ends.resize(std::min(std::size_t{1} << band_bits_, index_->buckets - first));
