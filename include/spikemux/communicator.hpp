@@ -85,6 +85,8 @@ struct CommunicatorOptions {
   StandIns* stand_ins = nullptr;  ///< Only if they play all other processes. See stand_ins.hpp.
   /// If false, no wait ends with PeerTimeout at these limits: whoever watches liveness() decides instead.
   bool gives_up = true;
+  /// Optional: run() calls it, from any thread, before an error of this process ends the run on the others.
+  std::function<void(const std::exception&)> on_failure = {};
 };
 
 /// Spike frames only, with headers and relaying.

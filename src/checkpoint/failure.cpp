@@ -1,6 +1,7 @@
 #include "checkpoint/failure.hpp"
 
 #include "checkpoint/sealed_file.hpp"
+#include "exchange/group/member.hpp"
 
 namespace spikemux {
 namespace {
@@ -51,6 +52,7 @@ void checkpoint::spread_failure(Communicator& communicator, const std::exception
   } catch (const Damage&) {
     communicator.end_epoch();
   } catch (const std::exception& cause) {
+    if (const auto& on_failure = communicator.impl().member.options().on_failure) on_failure(cause);
     communicator.abort(exit_status_of(cause), cause.what());
   } catch (...) {
     communicator.abort(1, "an exception of unknown type");

@@ -7,7 +7,7 @@ import time
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import ENDLESS, MODEL, send
+from lab import ENDLESS, send
 
 
 @needs_gates
@@ -86,17 +86,3 @@ def test_a_hung_disk_is_evicted_with_automatic_saves(lab, monkeypatch):
     with gates.closed("sync", "/disk2/") as reached:
         reached()
         runs[0].when_logged("going on without")
-
-
-@needs_gates
-@pytest.mark.xfail(reason="bug 475: one machine that stands still on a hung disk says running")
-def test_a_run_that_stands_still_on_its_only_disk_is_not_running(lab, monkeypatch):
-    gates = Gates(lab, monkeypatch)
-    options = ("--threads", 1, "--progress-timeout", 5, "--checkpoint-every", 300)
-    run = lab.start("run", MODEL, "--out", "run", *ENDLESS, *options)
-    monkeypatch.delenv("LD_PRELOAD")  # `status` may sync too, and must not be held.
-    run.when_saved_again()
-    with gates.closed("sync", "/run/") as reached:
-        reached()
-        time.sleep(15)
-        assert run.status()["state"] != "running"

@@ -269,6 +269,7 @@ void Agreement::consider(Machine from, const MemberState& state) {
     own_.begun = std::max(own_.run == state.run ? own_.begun : 0, state.begun);
     own_.run = state.run;
     own_.attended = state.attended;
+    own_.had_other_disks = state.had_other_disks;
   }
   enter(history);
 }

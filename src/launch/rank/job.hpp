@@ -16,8 +16,10 @@ struct Job {
   sim::Model model;
   double largest_share = 1;  ///< That --shares auto may give a rank here, as a multiple of an equal one.
   Launchers launchers = {};
-  bool can_evict = false;       ///< The launcher then decides when to give up, and the ranks never do.
-  bool lacks_machines = false;  ///< Some of the list of hosts are evicted.
+  bool can_evict = false;  ///< The launcher then decides when to give up, and the ranks never do.
+  /// Whether the others may be able to evict this machine, and to do without its disk.
+  std::function<bool()> is_disk_dispensable = [] { return false; };
+  bool lacks_machines = false;            ///< Some of the list of hosts are evicted.
   std::vector<Machine> before_gaps = {};  ///< The others after which those are missing.
   std::string misfit = {};                ///< Why the ranks do not fit into this machine without those.
   /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.

@@ -1,5 +1,7 @@
 #include "launch/rank/monitor.hpp"
 
+#include <fmt/format.h>
+
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -11,6 +13,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration refresh_period = 100ms;
 /// Nothing is lost by stopping during the build, so only a short one is seen through.
 constexpr Duration patience_while_building = 2s;
+constexpr Duration patience_with_disk = 5s;
 /// A rank is named about a second after its last sign. One that is named only for a moment costs no save.
 constexpr Duration missing_for_good = patience_with_missing_ranks - 2s;
 
@@ -43,10 +46,14 @@ Monitor::Monitor(Communicator& communicator, const Job& job, StatusFile& status,
 
 Monitor::~Monitor() { signals_.wake(); }
 
-void Monitor::finish(const Outcome& outcome) {
+void Monitor::stop_watching() {
   thread_.request_stop();
   signals_.wake();
   thread_.join();
+}
+
+void Monitor::finish(const Outcome& outcome) {
+  stop_watching();
   refresh_status();
   publish(outcome, status_);
   outbox_.flush();
@@ -84,7 +91,46 @@ void Monitor::on_saved(Step step) { saved_step_ = step; }
 
 void Monitor::on_notice(const std::string& text) { outbox_.post(text); }
 
+void Monitor::on_failure(const std::exception& error) {
+  if (dynamic_cast<const DiskError*>(&error) == nullptr || !job_.is_disk_dispensable()) return;
+  const std::lock_guard lock(leaving_);
+  stop_watching();
+  leave_for(error);
+}
+
+void Monitor::leave_for(const std::exception& error) {
+  end_with(outcome_of(
+      Fault(fmt::format("{}; this machine leaves, so that the others can evict it", error.what()))));
+}
+
+// A slow disk is nothing to tell of while the simulation goes on beside it.
+void Monitor::look_at_disk() {
+  const TimePoint now = Clock::now();
+  if (const std::uint64_t seen = notes_.intervals; seen != std::exchange(intervals_seen_, seen))
+    advanced_at_ = now;
+  const DiskWatch::Wait wait = disk_watch_.longest_wait();
+  const Duration awake = std::min<Duration>(now - std::exchange(looked_at_disk_, now), 1s);
+  waited_for_disk_ = std::min(wait.lasted, waited_for_disk_ + awake);
+  stands_for_disk_ = std::min(waited_for_disk_, now - advanced_at_) > patience_with_disk;
+  if (!stands_for_disk_) {
+    if (next_word_of_disk_.reset()) mention("the disk has answered");
+    return;
+  }
+  const std::string waited = time_text(waited_for_disk_);
+  const bool gives_up = waited_for_disk_ > job_.settings.progress_timeout;
+  // A process cannot end while the kernel holds one of its threads, so this may be the last word for long.
+  if (gives_up || next_word_of_disk_.due(waited_for_disk_))
+    mention(fmt::format("waiting for the disk to {}, {} so far{}", wait.what, waited,
+                        gives_up ? "; giving up" : ""));
+  if (!gives_up) return;
+  const DiskError error(fmt::format("the disk hangs: it could not {} in {}", wait.what, waited));
+  if (job_.is_disk_dispensable()) leave_for(error);
+  communicator_.abort(exit_resumable, error.what());
+  end_with(outcome_of(error));
+}
+
 void Monitor::watch() {
+  look_at_disk();
   const Liveness liveness = refresh_status();
   outbox_.try_again();
   progress_.update(status_.status(), liveness.waited, Clock::now());
@@ -117,7 +163,8 @@ Liveness Monitor::refresh_status() {
   if (liveness.done_step > 0) advanced_in_ = liveness.epoch;
   const bool is_recovering =
       liveness.epoch != simulates_in_ || (liveness.done_step == 0 && advanced_in_ == liveness.epoch);
-  if (started_ && is_recovering) status.state = State::waiting;
+  if (stands_for_disk_ && status.waiting_for.empty()) status.waiting_for = {communicator_.rank()};
+  if (stands_for_disk_ || (started_ && is_recovering)) status.state = State::waiting;
   status_.refresh();
   notes_.last_sign = Clock::now();
   notes_.done_step = status.done_step;
@@ -162,13 +209,13 @@ void Monitor::give_up_if_stuck(const Liveness& liveness) {
   end_with(outcome);
 }
 
-/// A build makes no call that would tell it that the run is over.
+/// Neither a build nor a wait for the disk makes a call that would tell it that the run is over.
 void Monitor::give_up_if_failed(const Liveness& liveness) {
-  if (!liveness.failed || !building_) return;
+  if (!liveness.failed || !(building_ || stands_for_disk_)) return;
   try {
     communicator_.join();
   } catch (const std::exception& why) {
-    if (building_) end_with(outcome_of(why));
+    if (building_ || stands_for_disk_) end_with(outcome_of(why));
   }
 }
 

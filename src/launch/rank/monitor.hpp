@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "launch/folder/disk_watch.hpp"
 #include "launch/rank/histogram.hpp"
 #include "launch/rank/job.hpp"
 #include "launch/rank/missing_ranks.hpp"
@@ -46,6 +47,9 @@ class Monitor final : public RunObserver {
   bool user_wants_stop() const { return notes_.stop.load(std::memory_order_relaxed) != Stop::none; }
   /// After a stop: the rank that was asked for it may yet be replaced by one that was not.
   void keep_stopping() { notes_.ask_to_stop(Stop::patient); }
+  /// Ends the process without a word to the others, if they can do without its failing disk. Safe from any
+  /// thread.
+  void on_failure(const std::exception& error);
   /// The last call.
   void finish(const Outcome& outcome);
 
@@ -57,10 +61,14 @@ class Monitor final : public RunObserver {
   void on_notice(const std::string& text) override;
   bool stop_requested() override { return moving_ || user_wants_stop(); }
 
+  DiskWatch& disk_watch() { return disk_watch_; }
   const Histogram& interval_times() const { return interval_times_; }
 
  private:
   void watch();
+  void stop_watching();
+  void look_at_disk();
+  void leave_for(const std::exception& error);
   void take_signal(Duration limit);
   Liveness refresh_status();
   Step step_while_held_up(const Liveness& liveness);
@@ -81,6 +89,13 @@ class Monitor final : public RunObserver {
   MissingRanks missing_ranks_;
   std::future<Step> folders_step_;
   Epoch advanced_in_ = 0;
+  DiskWatch disk_watch_;
+  std::uint64_t intervals_seen_ = 0;
+  TimePoint advanced_at_;
+  TimePoint looked_at_disk_;
+  Duration waited_for_disk_{};  // without this process's own pauses
+  bool stands_for_disk_ = false;
+  Reminder next_word_of_disk_{Duration()};
   bool has_told_of_datagrams_ = false;
 
   Histogram interval_times_;
@@ -91,6 +106,7 @@ class Monitor final : public RunObserver {
   std::atomic<bool> started_{false};
   std::atomic<Epoch> simulates_in_{0};
   std::atomic<Step> saved_step_{0};
+  std::mutex leaving_;
   std::jthread thread_;
 };
 

@@ -41,7 +41,8 @@ class RankRun {
         communicator_(context.transport, *scheduler_,
                       {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
                        job.settings.progress_timeout, job.launchers,
-                       job.settings.traced_intervals > 0 ? &trace_ : nullptr, nullptr, !job.can_evict}),
+                       job.settings.traced_intervals > 0 ? &trace_ : nullptr, nullptr, !job.can_evict,
+                       [this](const std::exception& error) { monitor_.on_failure(error); }}),
         monitor_(communicator_, job, context.status, context.notes, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
                  context.end_now, context.is_starved) {}
@@ -97,8 +98,10 @@ class RankRun {
     if (job_.settings.traced_intervals > 0) write_trace();
     job_.check_folder();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
-      write_report(job_.folder, report,
-                   std::bind_front(job_.has_gone_on_since, communicator_.liveness().epoch));
+      monitor_.disk_watch().during("write", report_file(job_.folder), [&] {
+        write_report(job_.folder, report,
+                     std::bind_front(job_.has_gone_on_since, communicator_.liveness().epoch));
+      });
     context_.notes.has_reported = true;
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere
     ending_ = ending_of(report);
@@ -123,6 +126,7 @@ class RankRun {
   }
 
   Outcome fail(const std::exception& error) {
+    monitor_.on_failure(error);
     Outcome outcome = outcome_of(error);
     if (outcome.first_hand) communicator_.abort(outcome.exit_status, outcome.message);
     if (const auto* timeout = dynamic_cast<const PeerTimeout*>(&error)) {  // every rank gets this one
@@ -134,11 +138,12 @@ class RankRun {
   const Job& job_;
   const RankContext& context_;
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
-  std::unique_ptr<Disk> disk_ = make_guarded_disk(job_.folder, job_.check_folder);
   Trace trace_{*scheduler_, job_.settings.traced_intervals};
   Communicator communicator_;  // before the build, so that it answers peers meanwhile
   Binding binding_{context_.cores.of(context_.core_share)};
   Monitor monitor_;
+  std::unique_ptr<Disk> disk_ =
+      monitor_.disk_watch().watch(make_guarded_disk(job_.folder, job_.check_folder));
   std::unique_ptr<Workers> workers_;
   std::optional<BalancedEngine> engine_;
   std::optional<RunResult> result_;

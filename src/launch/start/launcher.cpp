@@ -191,6 +191,10 @@ class Launcher {
     if (may_rejoin_ && !alone()) rejoin_if_damaged(job.model);
     if (!alone()) job.witness = memory_;
     job.can_evict = job.settings.evict_after && !alone();
+    job.is_disk_dispensable = [&] {
+      return job.can_evict && members.count() > 2 &&
+             (state.had_other_disks || memory_->last_noted().epoch != 0);
+    };
     memory_->keep(state.history);
     session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
     session_.status().status().generation = generation.number;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/intake.hpp"
@@ -207,7 +209,15 @@ Settings Session::own_settings() const {
 }
 
 std::string Session::describe_saved() const try {
-  const Step saved = read_run_status(job_.folder).last_saved_step;
+  // The run may have ended because the disk hangs, and then so may this look.
+  std::packaged_task look([folder = job_.folder] { return saved_step_shown_by(folder); });
+  std::future<Step> found = look.get_future();
+  std::jthread thread(std::move(look));
+  if (found.wait_for(std::chrono::seconds(10)) != std::future_status::ready) {
+    thread.detach();
+    throw DiskError("the disk does not answer");
+  }
+  const Step saved = found.get();
   if (saved == 0) return "nothing is saved yet";
   if (!has_model_) return fmt::format("the last saved step is {}", saved);
   return "the last saved is " + name_interval(job_.model, saved);

@@ -174,7 +174,13 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
   run.state = waiting ? State::waiting : started ? State::running : State::building;
 }
 
+Step saved_step(const Path& folder, const std::optional<Ending>& ending) {
+  return std::max(last_saved_step(*make_system_disk(), folder), ending ? ending->last_saved_step : 0);
+}
+
 }  // namespace
+
+Step saved_step_shown_by(const Path& folder) { return saved_step(folder, read_ending(folder)); }
 
 RunStatus read_run_status(const Path& folder) {
   const Statuses all = observe_processes(folder);
@@ -182,8 +188,7 @@ RunStatus read_run_status(const Path& folder) {
   const std::optional<Ending> ending = read_ending(folder);
 
   RunStatus run;
-  run.last_saved_step = last_saved_step(*make_system_disk(), folder);
-  if (ending) run.last_saved_step = std::max(run.last_saved_step, ending->last_saved_step);
+  run.last_saved_step = saved_step(folder, ending);
   run.done_step = std::max(newest_done_step(all), run.last_saved_step);
   run.evicted = evicted_machines(all);
 

@@ -18,6 +18,9 @@ struct RunStatus {
 /// Throws InputError if the folder holds no run.
 RunStatus read_run_status(const Path& folder);
 
+/// RunStatus::last_saved_step, without reading the status of every process.
+Step saved_step_shown_by(const Path& folder);
+
 /// For a reader of the last saved state. Throws InputError if the run reached `last_step` without saving it.
 void require_saved_end(const Path& folder, const Manifest& manifest, Step last_step);
 
