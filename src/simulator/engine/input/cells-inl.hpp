@@ -6,6 +6,7 @@
 #define SPIKEMUX_CELLS_INL
 #endif
 
+#include "simulator/engine/input/sum_block.hpp"
 #include "simulator/engine/rows/records-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -37,6 +38,26 @@ HWY_INLINE WordVector amounts_of(hn::Vec<Floats> weight, float per_unit) {
 
 inline float per_unit_of(const InputGrid& grid) {
   return grid.unit() > 0 ? static_cast<float>(1 / grid.unit()) : 0;
+}
+
+/// See SumBlock::add_all. Checked in vectors, it costs a tenth of a check beside each addition.
+template <class Item>
+HWY_INLINE bool are_coarse(const InputGrid& grid, const Item* items, std::size_t size) {
+  if (grid.planes() == 1) return true;
+  // An item begins with its amount. Doubling drops the sign, and taking 1 away puts 0 last.
+  constexpr std::size_t stride = sizeof(Item) / sizeof(std::uint32_t);
+  const auto* first = reinterpret_cast<const Amount*>(items);
+  const WordVector others = hn::Zero(words) - hn::And(hn::Iota(words, 0), all(stride - 1));
+  const auto ranks = [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+    return hn::ShiftLeft<1>(hn::LoadU(words, first + at)) - all(1);
+  };
+  WordVector least = all(~0U);
+  std::size_t at = 0;
+  for (; at + hn::Lanes(words) <= size * stride; at += std::max(stride, hn::Lanes(words)))
+    least = hn::Min(least, ranks(at));
+  least = hn::IfThenElse(hn::FirstN(words, size * stride - at), hn::Min(least, ranks(at)), least);
+  const Amount bound = 2 * std::max(1U, std::bit_cast<Amount>(SumBlock::smallest_coarse(grid))) - 1;
+  return hn::AllFalse(words, hn::Lt(hn::Or(least, others), all(bound)));
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE

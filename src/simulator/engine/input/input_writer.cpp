@@ -29,8 +29,10 @@ constexpr std::size_t cell_lead = 32;
 /// `at` in the first-level cache, and flush() takes them from there one by one.
 class Direct {
  public:
-  /// For static rows, which gain from prefetches even if the ring is small.
-  Direct(PendingInput& input, SumBlock& ring) : input_(input), ring_(ring) {}
+  /// For static rows, which gain from prefetches even if the ring is small, unless all of it has been
+  /// fetched.
+  Direct(PendingInput& input, SumBlock& ring)
+      : input_(input), ring_(ring), prefetches_(!input.fetches_rings()) {}
   /// Learning has prefetches of its own under way, and loses by those for a cached ring.
   Direct(PendingInput& input, SumBlock& ring, DeliveryBatch& batch)
       : input_(input),
@@ -55,7 +57,7 @@ class Direct {
   HWY_NOINLINE void flush(std::size_t size) {
     if (doubles_ != nullptr)
       return ring_.add_doubles({std::exchange(doubles_, doubles_ + size), size}, cells_.data());
-    ring_.add_all([&](const auto* sums, auto add) {
+    ring_.add_all(are_coarse(input_.grid(), amounts_.data(), size), [&](const auto* sums, auto add) {
       std::size_t i = 0;
       if (prefetches_) {
         for (const Cell cell : std::span(cells_).first(std::min(size, cell_lead)))
@@ -153,6 +155,7 @@ class Queued {
   }
 
   HWY_NOINLINE void flush(std::size_t size) {
+    if (!are_coarse(input_.grid(), items_.data(), size)) input_.expect_fine_weights();
     in_stretches_ ? append_stretches(size) : append_each(0, size);
     input_.bound_queues(worker_);
   }

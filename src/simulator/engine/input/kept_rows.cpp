@@ -55,8 +55,8 @@ class DueFetcher {
 };
 
 struct Staged {
-  HWY_NOINLINE void add_to(SumBlock& sums, std::size_t size) const {
-    sums.add_all([&](const auto* /*sums*/, auto add) {
+  HWY_NOINLINE void add_to(SumBlock& sums, const InputGrid& grid, std::size_t size) const {
+    sums.add_all(are_coarse(grid, amounts.data(), size), [&](const auto* /*sums*/, auto add) {
 #pragma GCC unroll 8
       for (std::size_t i = 0; i < size; ++i) add(cells[i], amounts[i]);
     });
@@ -100,7 +100,7 @@ void add_due_rows(KeptRows& rows, const InputGeometry& geometry, const InputGrid
                 std::min<std::size_t>(rest.count, std::countr_one(bits_of(ints, is_due, hn::Lanes(words))));
           rest.records += used * bytes;
           rest.count -= used;
-          if ((size += used) >= staged_at_once) staged.add_to(sums, std::exchange(size, 0));
+          if ((size += used) >= staged_at_once) staged.add_to(sums, grid, std::exchange(size, 0));
         }
         float& part_due = rows.parts_due[age_of(rows, rest, steps.last)];
         part_due +=
@@ -112,7 +112,7 @@ void add_due_rows(KeptRows& rows, const InputGeometry& geometry, const InputGrid
     }
     rows.rests.resize(kept - rows.rests.data());
   });
-  staged.add_to(sums, size);
+  staged.add_to(sums, grid, size);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE

@@ -21,10 +21,11 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
           .long_lane_bytes = queue_allowance * geometry.block_cells() * sizeof(double) / writers};
 }
 
-/// `read(use)` is to call use(item) for queued deliveries, whose window begins at cell `first`.
+}  // namespace
+
 template <class Read>
-void add_queued(SumBlock& block, Read read, Cell first = 0) {
-  block.add_all([&]<class Sum>(const Sum*, auto add) {
+void PendingInput::add_queued(SumBlock& block, Read read, Cell first) const {
+  block.add_all(now_ >= fine_until_.load(std::memory_order_relaxed), [&]<class Sum>(const Sum*, auto add) {
     constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
     read([add, first](const std::byte* item) {
       std::uint32_t front = 0;
@@ -36,8 +37,6 @@ void add_queued(SumBlock& block, Read read, Cell first = 0) {
     });
   });
 }
-
-}  // namespace
 
 double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
                                    double synapses, double queued) {
@@ -91,7 +90,7 @@ SumBlock* PendingInput::ring_for(Worker worker, std::uint32_t tile, std::uint64_
   const Ring& ring = rings_[tile];
   if (!ring.sums || ring.worker != worker || last > std::uint64_t{now_} + ring_geometry_.window_steps)
     return nullptr;
-  if (!geometry_.is_direct) fetch_once(worker, *ring.sums, {now_ + 1, now_ + geometry_.ring_steps});
+  if (fetches_rings()) fetch_once(worker, *ring.sums, {now_ + 1, now_ + geometry_.ring_steps});
   return ring.sums.get();
 }
 
@@ -102,6 +101,7 @@ void PendingInput::fetch_once(Worker worker, const SumBlock& sums, Interval step
 
 void PendingInput::restart_at(Step step) {
   now_ = step;
+  fine_until_ = 0;
   queues_.clear();
   for (const Ring& ring : rings_) {
     if (ring.sums) ring.sums->clear();
@@ -248,6 +248,7 @@ void PendingInput::add_sum(Worker worker, std::uint32_t position, Step arrival, 
   if (units > 0 && units < 0x1p31 && units == std::trunc(units))
     return writer(worker).append(queue, QueuedDelivery{in_cell | static_cast<Amount>(units)});
   while (grid_.unit() == 0 && std::abs(sum) >= FLT_MIN && std::isnormal(leading_part(sum))) {
+    expect_fine_weights();
     writer(worker).append(queue, QueuedDelivery{in_cell | std::bit_cast<Amount>(leading_part(sum))});
     sum -= leading_part(sum);
   }

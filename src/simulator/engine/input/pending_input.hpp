@@ -5,6 +5,7 @@
 // burst, or to fill a wait. On the direct way there are no queues.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -49,9 +50,17 @@ class PendingInput {
   void make_ring(Worker worker, std::uint32_t tile);
   /// Null unless the worker may add to it, up to step `last`.
   SumBlock* ring_for(Worker worker, std::uint32_t tile, std::uint64_t last);
+  /// Whether ring_for() has the whole ring fetched.
+  bool fetches_rings() const { return hits_all_lines_ && !geometry_.is_direct; }
   const InputGeometry& ring_geometry() const { return ring_geometry_; }
   /// Off the direct way. Call bound_queues() after every few hundred deliveries.
   Queues::Writer writer(Worker worker) { return {queues_, worker}; }
+  /// Before a weight is queued that is not coarse: see SumBlock::add_all.
+  void expect_fine_weights() {
+    const Step until = now_ + geometry_.max_delay + geometry_.window_steps;
+    if (fine_until_.load(std::memory_order_relaxed) != until)
+      fine_until_.store(until, std::memory_order_relaxed);
+  }
   void bound_queues(Worker worker) {
     for (const std::uint32_t queue : queues_.take_long_queues(worker)) add_full_chunks(worker, queue);
   }
@@ -114,6 +123,9 @@ class PendingInput {
   }
   /// The synapses of one interval push the sums out of the cache.
   void fetch_once(Worker worker, const SumBlock& sums, Interval steps);
+  /// `read(use)` is to call use(item) for queued deliveries, whose window begins at cell `first`.
+  template <class Read>
+  void add_queued(SumBlock& block, Read read, Cell first = 0) const;
   void move_to_ring(Worker worker, std::uint32_t tile, Step step);
   void add_full_chunks(Worker worker, std::uint32_t queue);
 
@@ -126,6 +138,7 @@ class PendingInput {
   std::vector<Ring> rings_;  // by tile
   std::vector<PerWorker> workers_;
   alignas(64) Step now_ = 0;
+  alignas(64) std::atomic<Step> fine_until_ = 0;
 
   alignas(64) std::mutex spare_mutex_;
   std::vector<std::unique_ptr<SumBlock>> spare_blocks_;

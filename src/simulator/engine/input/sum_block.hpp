@@ -26,13 +26,18 @@ class SumBlock {
     return grid.planes() * geometry.block_cells() * InputGeometry::cell_bytes(grid);
   }
 
+  /// A float32 of this size has all its digits in the first plane.
+  static float smallest_coarse(const InputGrid& grid) {
+    return static_cast<float>(grid.quanta().front() * 0x1p23);
+  }
+
   /// `memory` has that many bytes.
   SumBlock(const InputGeometry& geometry, const InputGrid& grid, std::byte* memory);
 
   /// Calls `for_each(sums, add)`, which is to call add(cell, amount). `sums` is for prefetching, and its
-  /// type tells counts from doubles.
+  /// type tells counts from doubles. `are_coarse` promises that no weight but 0 is below smallest_coarse().
   template <class ForEach>
-  void add_all(ForEach for_each) {
+  void add_all(bool are_coarse, ForEach for_each) {
     if (std::uint32_t* counts = counts_.data()) {
       return for_each(counts, [this, counts](std::size_t cell, Amount amount) {
         if (__builtin_add_overflow(counts[cell], amount, &counts[cell])) [[unlikely]]
@@ -40,7 +45,7 @@ class SumBlock {
       });
     }
     double* sums = doubles_.data();
-    if (grid_.planes() == 1)
+    if (grid_.planes() == 1 || (are_coarse && usual_planes_ == 1 && !has_wide_weights_))
       return for_each(sums, [sums](Cell cell, Amount amount) { sums[cell] += std::bit_cast<float>(amount); });
     if (usual_planes_ == 2) {
       return for_each(sums, [this, sums, fine = sums + plane_cells_, first = grid_.sums().plane(0),
@@ -54,9 +59,7 @@ class SumBlock {
       });
     }
     if (!has_wide_weights_) {
-      // A float32 of this size has all its digits in the first plane, which is cheaper to check.
-      const auto coarse = static_cast<float>(grid_.quanta().front() * 0x1p23);
-      return for_each(sums, [this, sums, coarse](Cell cell, Amount amount) {
+      return for_each(sums, [this, sums, coarse = smallest_coarse(grid_)](Cell cell, Amount amount) {
         const auto weight = std::bit_cast<float>(amount);
         if (std::abs(weight) < coarse && weight != 0) [[unlikely]]
           return deal_out(cell, weight);

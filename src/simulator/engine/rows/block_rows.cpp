@@ -42,6 +42,8 @@ std::size_t SourceCounters::feed_of(SynapseType type, SourceId source) const {
 
 void BlockRows::add(std::uint32_t block, std::span<const Feed> feeds, SourceCounters& lengths) {
   Block& own = blocks_[block];
+  std::vector<std::span<const std::uint32_t>> all_used;
+  std::size_t words = 0;
   for (std::size_t nth = 0; nth < feeds.size(); ++nth) {
     std::span<const std::uint32_t> used = lengths.of(nth);
     SourceId first = feeds[nth].sources.first;
@@ -50,9 +52,12 @@ void BlockRows::add(std::uint32_t block, std::span<const Feed> feeds, SourceCoun
     while (used.back() == 0) used = used.first(used.size() - 1);
     const RowIndex& index = own.indices.emplace_back(first, used);
     own.feeds.emplace_back(feeds[nth]).sources = index.sources();
-    own.words.resize(own.words.size() + index.words());
-    index.fill(used, &own.words[own.words.size() - index.words()]);
+    all_used.push_back(used);
+    words += index.words();
   }
+  own.words = LargeArray<std::uint64_t>(words, RaggedEnd::thrifty);
+  for (std::size_t nth = 0, at = 0; nth < all_used.size(); at += own.indices[nth++].words())
+    own.indices[nth].fill(all_used[nth], own.words.data() + at);
 }
 
 void BlockRows::assign_slots(Workers& workers) {

@@ -69,7 +69,7 @@ class BlockRows {
   struct Block {
     std::vector<Feed> feeds;
     std::vector<RowIndex> indices;
-    std::vector<std::uint64_t> words;  // until assign_slots()
+    LargeArray<std::uint64_t> words;  // until assign_slots()
   };
   struct Start {
     Slot slot;
