@@ -28,7 +28,7 @@ Checkpoints list learned weights in the rows' order, so by type, port and source
 A model has `advance()`, `fires()` and `reset()`, and lists the parameters that must be below others. `IntegrateAndFire` is a base with the usual three. The sizes of a neuron are no longer constants.
 
 A nested `EachPort` declares one port, and its parameters are lists. A kernel for each number of ports would keep them in registers, but 255 counts at five vector widths cannot be compiled.
-So one kernel loops over the ports, whose variables stay in the first-level cache. Lists of another length, such as the after-spike currents of `glif_psc`, need a second such struct or a fixed length.
+So one kernel loops over the ports, whose variables stay in the first-level cache. Lists of another length, such as the after-spike currents of `glif_psc`, [have a fixed room](membrane-series.md#the-lists-of-glif_psc).
 
 **Izhikevich needs NEST's order of operations.** A relative change of 1e-7 in the weights changes NEST's own record of 20 neurons within a second. NEST adds the stimuli's current and then `I_e`, where the
 shared bias adds those two first, so the equations get the current by itself too. With that, both integrations give NEST 3.11's 853 and 594 spikes, at 0.1 and 1 ms.
