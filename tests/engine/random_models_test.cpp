@@ -136,7 +136,8 @@ class Generator {
         fmt::format("[[stimulus]]\ntarget = 'p{}'\nstart = {}\n", target, one_of({0.0, 0.0, 7.3}));
     text += one_of({"", "stop = 27.9\n"});
     text += one_of({"", "draws = { stream = 9, start = 11.1 }\n"});
-    text += one_of({"", "delay = 2.1\n", "delay = { distribution = 'uniform', min = 0.1, max = 5 }\n"});
+    text += one_of({"", "delay = 2.1\n", "delay = '0.1 + exponential()'\n",
+                    "delay = { distribution = 'uniform', min = 0.1, max = 5 }\n"});
     text += fmt::format("weight = {{ distribution = 'uniform', min = {}, max = 1, scale = {} }}\n",
                         one_of({-1.0, 0.5}), unit);
     if (kind < 2) text += receptor(to);
@@ -164,7 +165,8 @@ class Generator {
     }
     std::string taus;
     for (int port = 0; port < group.ports; ++port)
-      taus += one_of({"0.5, ", "10, ", "{ distribution = 'uniform', min = 1, max = 4 }, "});
+      taus += one_of(
+          {"0.5, ", "10, ", "'1 + exponential()', ", "{ distribution = 'uniform', min = 1, max = 4 }, "});
     if (group.model == "glif_psc") {
       return fmt::format("E_L = -50, t_ref = 1.05, tau_syn = [{}], {}{}", taus,
                          one_of({"", "after_spike_currents = true, ",
@@ -202,9 +204,26 @@ class Generator {
     const bool may_inhibit = type != "learning" && type != "primed";
     const double odd_factor = has_alike_weights_ ? one_of({0.3, -0.7}) : one_of({1e-6, 1e-6, 0.0, -1e-30});
     const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, odd_factor}) : 1.0);
-    return fmt::format(
-        "[[projection]]\nsource = \"p{}\"\ntarget = \"p{}\"\nsynapse_type = \"{}\"\n{}\n{}\n{}\n{}", source,
-        target, type, rule(groups_[source], to), weight(unit, may_inhibit), delay(), receptor(to));
+    const std::string keys = rule(groups_[source], to);
+    const bool has_gaps = !to.parrot() && keys.find("one_to_one") == std::string::npos && between(0, 2) == 0;
+    return fmt::format("[[projection]]\nsource = {}\ntarget = {}\nsynapse_type = \"{}\"\n{}\n{}\n{}\n{}",
+                       members(source, has_gaps), members(target, has_gaps), type, keys,
+                       weight(unit, may_inhibit), delay(), receptor(to));
+  }
+
+  /// A population, or with gaps some neurons of each that takes the same receptor_type, whatever its model.
+  std::string members(int population, bool has_gaps) {
+    if (!has_gaps) return fmt::format("'p{}'", population);
+    std::string text = "[";
+    int last = 0;
+    for (const Group& group : groups_) {
+      last += group.size;
+      if (group.ports != groups_[population].ports || group.parrot() != groups_[population].parrot())
+        continue;
+      const int first = last - between(group.size / 2, group.size - 1);
+      text += fmt::format("{{ first = {}, last = {}, step = {} }}, ", first, last, between(1, 3));
+    }
+    return text + "]";
   }
 
   std::string recorder(int name) {
@@ -227,7 +246,7 @@ class Generator {
   }
 
   std::string rule(const Group& from, const Group& to) {
-    switch (to.parrot() ? between(0, 1) : between(0, 4)) {
+    switch (to.parrot() ? between(0, 1) : between(0, 6)) {
       case 0:
         return from.size == to.size ? "rule = \"one_to_one\"" : "rule = \"fixed_indegree\"\nindegree = 1";
       case 1:
@@ -237,6 +256,15 @@ class Generator {
       case 3:
         return fmt::format("rule = \"pairwise_bernoulli\"\np = {}\nallow_autapses = false",
                            one_of({0.02, 0.3}));
+      case 4: {
+        const int outdegree = between(0, 30);
+        const bool is_roomy = outdegree < to.size / 8;
+        return fmt::format("rule = 'fixed_outdegree'\noutdegree = {}\n{}", outdegree,
+                           is_roomy ? one_of({"allow_autapses = false", "allow_multapses = false"}) : "");
+      }
+      case 5:
+        return fmt::format("rule = 'pairwise_bernoulli'\np = '{}'",
+                           one_of({"uniform(0, 0.4)", "exp(-abs(source_index - target_index) / 4)"}));
       default:
         return "rule = \"all_to_all\"";
     }
@@ -244,7 +272,7 @@ class Generator {
 
   std::string weight(double unit, bool may_change_sign) {
     if (unit == 0) return "weight = 0";
-    switch (between(0, has_alike_weights_ ? 2 : 4)) {
+    switch (between(0, has_alike_weights_ ? 2 : 6)) {
       case 0:
         return fmt::format("weight = {:e}", unit);
       case 1:
@@ -256,6 +284,13 @@ class Generator {
       case 3:
         return fmt::format(
             "weight = {{ distribution = \"lognormal\", mean = -0.5, std = 0.8, scale = {:e} }}", unit);
+      case 4:
+      case 5:
+        return fmt::format(
+            "weight = '{:e} * {}'", unit,
+            one_of({"exponential(0.7)", "0.3 * uniform_int(5)", "min(lognormal(), 1.1)",
+                    "redraw(sin(normal(source_index)), min = 0)",
+                    may_change_sign ? "conditional(uniform() < 0.7, 0.9, -1.3)" : "uniform() ** 2"}));
       default:
         return fmt::format("weight = {{ distribution = \"normal\", mean = 0.5, std = 1.0, {} scale = {:e} }}",
                            may_change_sign ? "" : "min = 0.0,", unit);
@@ -263,12 +298,15 @@ class Generator {
   }
 
   std::string delay() {
-    switch (between(0, 2)) {
+    switch (between(0, 3)) {
       case 0:
         return fmt::format("delay = {}", shortest_ms_);
       case 1:
         return fmt::format("delay = {{ distribution = \"uniform\", min = {}, max = {} }}", shortest_ms_,
                            shortest_ms_ + one_of({0.3, 3.0, 90.0}));
+      case 2:
+        return fmt::format("delay = '{} + {}'", shortest_ms_,
+                           one_of({"exponential(2)", "lognormal()", "uniform_int(4) + target_index / 9"}));
       default:
         return fmt::format("delay = {{ distribution = \"normal\", mean = {0}, std = 5.0, min = {0} }}",
                            shortest_ms_);
