@@ -4,6 +4,7 @@
 #include <set>
 
 #include "numerics/statistics.hpp"
+#include "simulator/wiring/outdegree.hpp"
 #include "spikemux/errors.hpp"
 #include "wiring/drawing.hpp"
 
@@ -194,6 +195,22 @@ TEST(FixedOutdegree, IsExactWithBinomialIndegrees) {
       const double trials = (autapses ? 3001 : 3000) * (multapses ? 40 : 1);
       expect_binomial_indegrees(incoming, trials, 40 / trials);
     }
+  }
+}
+
+TEST(FixedOutdegree, KeepsOfASparseProjectionWhatItsTargetsWouldFind) {
+  Projection projection = projection_of(Rule::fixed_outdegree, {0, 3000}, {500, 2000}, 3);
+  projection.allow_autapses = projection.allow_multapses = false;
+  const Model model = model_of(3000, {projection});
+  const Incoming incoming = draw_all(model, Detail::sources, 3);
+  EXPECT_THAT(outdegrees(incoming, projection.sources), testing::Each(3));
+  OutdegreeTable table(model, projection, [](SourceId) { return true; });
+  ASSERT_EQ(table.kept.size(), 9000);
+  table.first_kept.clear();
+  OutdegreeSources asking(model, projection, table);
+  for (SourceId target = 500; target < 2500; ++target) {
+    const std::span<const SourceId> found = asking.of(target);
+    ASSERT_EQ(sources_of(incoming[target]), std::vector(found.begin(), found.end()));
   }
 }
 

@@ -25,8 +25,8 @@ HWY_INLINE std::uint32_t round_bits(std::uint32_t part, std::uint32_t key, std::
   return scrambled((part ^ key) * static_cast<std::uint32_t>(philox_key_steps[0]) ^ member);
 }
 
-void pass_through(const Permutations::Network& shared, std::size_t size, const Column<std::uint32_t>& members,
-                  std::uint64_t* numbers) {
+void pass_through(const Permutations::Network& shared, bool is_inverse, std::size_t size,
+                  const Column<std::uint32_t>& members, std::uint64_t* numbers) {
   const Permutations::Network network = shared;  // A copy cannot alias the stores.
   const std::uint32_t low_mask = ~0U >> (32 - network.low_bits);
   Column<std::uint32_t> high, low;
@@ -34,14 +34,19 @@ void pass_through(const Permutations::Network& shared, std::size_t size, const C
     high[i] = static_cast<std::uint32_t>(numbers[i] >> network.low_bits);
     low[i] = static_cast<std::uint32_t>(numbers[i]) & low_mask;
   }
-  for (std::size_t round = 0; round < Permutations::rounds; round += 2) {
+  for (std::size_t nth = 0; nth < Permutations::rounds; ++nth) {
+    const std::size_t round = is_inverse ? Permutations::rounds - 1 - nth : nth;
+    const std::uint32_t key = network.keys[round];
+    if (round % 2 == 1) {
+      for (std::size_t i = 0; i < size; ++i)
+        low[i] ^= round_bits(high[i], key, members[i]) >> (32 - network.low_bits);
+      continue;
+    }
     for (std::size_t i = 0; i < size; ++i) {
-      const std::uint32_t bits = round_bits(low[i], network.keys[round], members[i]);
-      const std::uint32_t sum = high[i] + ((bits >> 16) * network.high_values >> 16);
+      const std::uint32_t shift = (round_bits(low[i], key, members[i]) >> 16) * network.high_values >> 16;
+      const std::uint32_t sum = high[i] + (is_inverse ? network.high_values - shift : shift);
       high[i] = std::min(sum, sum - network.high_values);
     }
-    for (std::size_t i = 0; i < size; ++i)
-      low[i] ^= round_bits(high[i], network.keys[round + 1], members[i]) >> (32 - network.low_bits);
   }
   for (std::size_t i = 0; i < size; ++i) numbers[i] = std::uint64_t{high[i]} << network.low_bits | low[i];
 }
@@ -55,7 +60,7 @@ void place_all(const Permutations::Network& network, std::uint64_t limit, Permut
     members[i] = scrambled(task.first_member + i * task.member_step);
     places[i] = task.first_number + std::uint64_t{i} * task.number_step;
   }
-  pass_through(network, size, members, places.data());
+  pass_through(network, task.is_inverse, size, members, places.data());
 
   Column<std::uint64_t> again;
   std::size_t count = 0;
@@ -66,7 +71,7 @@ void place_all(const Permutations::Network& network, std::uint64_t limit, Permut
     again[count++] = places[i];
   }
   while (count > 0) {
-    pass_through(network, count, members, again.data());
+    pass_through(network, task.is_inverse, count, members, again.data());
     std::size_t left = 0;
     for (std::size_t i = 0; i < count; ++i) {
       places[positions[i]] = again[left] = again[i];

@@ -31,12 +31,18 @@ class Permutations {
     place({number, 0, first, 1}, places);
   }
 
+  /// The inverse of that: which number each of them puts at one place.
+  void find_in_each(std::uint64_t at, std::uint32_t first, std::span<std::uint64_t> numbers) const {
+    place({at, 0, first, 1, true}, numbers);
+  }
+
   /// The numbers to place, and the permutation for each.
   struct Task {
-    std::uint64_t first_number;
-    std::uint32_t number_step;
-    std::uint32_t first_member;
-    std::uint32_t member_step;
+    std::uint64_t first_number = 0;
+    std::uint32_t number_step = 0;
+    std::uint32_t first_member = 0;
+    std::uint32_t member_step = 0;
+    bool is_inverse = false;
   };
 
  private:

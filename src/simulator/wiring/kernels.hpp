@@ -18,6 +18,10 @@ struct TargetRun {
   std::uint32_t base;  ///< A connection's rank, or the limit of its rank, is base + slope * counter.
 };
 
+inline RandomKey wiring_key(const Model& model, const Projection& projection, Purpose purpose) {
+  return RandomKey{model.seed, purpose, projection.stream}.with_draws(projection.draws);
+}
+
 using Words = std::array<Column<std::uint32_t>, 4>;
 
 /// One element of each output for each connection of the runs.

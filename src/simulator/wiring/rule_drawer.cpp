@@ -8,7 +8,6 @@
 #include "simulator/model/pair_inputs.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/math.hpp"
-#include "simulator/wiring/outdegree.hpp"
 #include "simulator/wiring/pools.hpp"
 #include "simulator/wiring/total_number.hpp"
 #include "spikemux/errors.hpp"
@@ -28,7 +27,7 @@ std::uint32_t gaps_to_draw(std::uint32_t sources, double probability) {
 
 }  // namespace
 
-void RuleDrawer::draw(std::uint32_t projection_index, const ProjectionEnds* ends, const TargetSlice& slice) {
+void RuleDrawer::draw(std::uint32_t projection_index, const OutdegreeTable* table, const TargetSlice& slice) {
   projection_ = &model_.projections[projection_index];
   choose_targets(slice);
   const Rule rule = projection_->rule;
@@ -37,7 +36,7 @@ void RuleDrawer::draw(std::uint32_t projection_index, const ProjectionEnds* ends
   } else if (rule == Rule::fixed_indegree || rule == Rule::fixed_total_number) {
     draw_sampled();
   } else if (rule == Rule::fixed_outdegree) {
-    draw_outdegree(*ends);
+    draw_outdegree(*table);
   } else if (rule == Rule::all_to_all || projection_->probability >= 1) {
     draw_all_to_all();
   } else if (projection_->probability > 0) {
@@ -74,10 +73,9 @@ void RuleDrawer::draw_all_to_all() {
     add({position_of(i), targets_[i], 0, pool_size(*projection_, targets_[i]), 0});
 }
 
-void RuleDrawer::draw_outdegree(const ProjectionEnds& ends) {
+void RuleDrawer::draw_outdegree(const OutdegreeTable& table) {
   ranks_from_ = Ranks::found;
-  OutdegreeSources finder(*projection_, ends, key(Purpose::connection_count),
-                          key(Purpose::connection_source));
+  OutdegreeSources finder(model_, *projection_, table);
   for (std::uint32_t i = 0; i < targets_.size(); ++i) {
     const std::span<const SourceId> sources = finder.of(targets_[i]);
     for (std::size_t done = 0; done < sources.size();) {

@@ -9,6 +9,7 @@
 
 #include "simulator/wiring/batch_writer.hpp"
 #include "simulator/wiring/kernels.hpp"
+#include "simulator/wiring/outdegree.hpp"
 #include "simulator/wiring/rank_set.hpp"
 
 namespace spikemux::sim {
@@ -18,8 +19,8 @@ class RuleDrawer {
  public:
   RuleDrawer(const Model& model, BatchWriter& out) : model_(model), out_(out) {}
 
-  /// Only fixed_outdegree needs the `ends`.
-  void draw(std::uint32_t projection_index, const ProjectionEnds* ends, const TargetSlice& slice);
+  /// Only fixed_outdegree needs a `table`.
+  void draw(std::uint32_t projection_index, const OutdegreeTable* table, const TargetSlice& slice);
 
  private:
   /// Where the connections' ranks come from. `found` ones are the sources themselves.
@@ -35,7 +36,7 @@ class RuleDrawer {
   void draw_all_to_all();
   void draw_sampled();
   void draw_bernoulli();
-  void draw_outdegree(const ProjectionEnds& ends);
+  void draw_outdegree(const OutdegreeTable& table);
 
   /// Queues a target's connections, and writes the queue whenever it is full.
   void add(const TargetRun& run);
@@ -53,9 +54,7 @@ class RuleDrawer {
                    const SourceId* sources);
   const Words& words();
 
-  RandomKey key(Purpose purpose) const {
-    return RandomKey{model_.seed, purpose, projection_->stream}.with_draws(projection_->draws);
-  }
+  RandomKey key(Purpose purpose) const { return wiring_key(model_, *projection_, purpose); }
   std::span<TargetRun> queue() { return {queue_.data(), queued_runs_}; }
 
   Sites sites_;

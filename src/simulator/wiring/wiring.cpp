@@ -1,6 +1,5 @@
 #include "simulator/wiring/wiring.hpp"
 
-#include "simulator/model/members.hpp"
 #include "simulator/wiring/kept_edges.hpp"
 #include "simulator/wiring/rule_drawer.hpp"
 
@@ -28,7 +27,9 @@ class Wiring::Impl {
       const bool from_file = projection.rule == Rule::from_file;
       entries_.push_back({projection.targets,
                           from_file ? std::make_unique<KeptEdges>(model, projection, wanted) : nullptr,
-                          projection.rule == Rule::fixed_outdegree ? ends_of(projection) : nullptr});
+                          projection.rule == Rule::fixed_outdegree
+                              ? std::make_unique<OutdegreeTable>(model, projection, wanted)
+                              : nullptr});
     }
   }
 
@@ -43,7 +44,7 @@ class Wiring::Impl {
       if (entry.edges) {
         entry.edges->write(slice, out);
       } else {
-        drawer.draw(index, entry.ends.get(), slice);
+        drawer.draw(index, entry.outdegree.get(), slice);
       }
     }
   }
@@ -53,7 +54,7 @@ class Wiring::Impl {
   struct Entry {
     NeuronRange targets;
     std::unique_ptr<const KeptEdges> edges;
-    std::shared_ptr<const ProjectionEnds> ends;
+    std::unique_ptr<const OutdegreeTable> outdegree;
   };
 
   const Model& model_;

@@ -52,8 +52,8 @@ ProjectionBounds bounds_of(const Model& model, const Projection& projection);
 
 class Wiring {
  public:
-  /// Keeps `model` by reference, and of its edge files only the rows whose target is `wanted`. Given
-  /// `has_type`, it leaves out the projections of other types.
+  /// Keeps `model` by reference, and of the connections that it must list only those whose target is
+  /// `wanted`. Given `has_type`, it leaves out the projections of other types.
   Wiring(const Model& model, const std::function<bool(SourceId)>& wanted,
          const std::function<bool(SynapseType)>& has_type = {});
   ~Wiring();
