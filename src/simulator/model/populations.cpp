@@ -28,7 +28,7 @@ double read_number(const Field& field, const NeuronParameter& parameter, double 
 }
 
 Distribution read_drawn(const Field& field, Form form, std::uint32_t neurons) {
-  const Distribution distribution = read_distribution(field);
+  Distribution distribution = read_distribution(field);
   if (form == Form::any) return distribution;
   const double share = share_below(distribution, 0);
   if (share * neurons >= std::min<double>(hopeless_draws, neurons)) {

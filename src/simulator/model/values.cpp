@@ -147,7 +147,7 @@ Distribution read_distribution(const Field& field, Inputs inputs) {
   if (field.node().is_string()) return read_formula(field, inputs);
   if (!field.node().is_table()) field.must_be("a number, a distribution or an expression");
   if (field.table().find("expression")) return read_formula(field, inputs);
-  const Distribution d = read_distribution_table(field.table());
+  Distribution d = read_distribution_table(field.table());
   const ValueRange range = range_of(d);
   if (!std::isfinite(range.low) || !std::isfinite(range.high)) {
     field.refuse(fmt::format("the distribution of {} reaches infinite values", field.key()));
@@ -162,7 +162,7 @@ Distribution read_distribution(const Field& field, Inputs inputs) {
 }
 
 Distribution read_weight(const Field& field, Inputs inputs) {
-  const Distribution d = read_distribution(field, inputs);
+  Distribution d = read_distribution(field, inputs);
   const ValueRange range = range_of(d);
   const double largest =
       std::max(range.low, range.high, [](double a, double b) { return std::abs(a) < std::abs(b); });
@@ -172,7 +172,7 @@ Distribution read_weight(const Field& field, Inputs inputs) {
 }
 
 Distribution read_delay(const Field& field, double step_ms, Inputs inputs) {
-  const Distribution d = read_distribution(field, inputs);
+  Distribution d = read_distribution(field, inputs);
   const auto require_valid = [&](double delay_ms, std::string_view advice) {
     if (is_valid_delay(delay_in_steps(delay_ms, step_ms))) return;
     field.refuse(describe_bad_delay(delay_ms, step_ms).append(advice));
