@@ -103,7 +103,9 @@ class Model:
     def add_population(self, name: str, size: int, model: str, **keys: Any) -> Table:
         return self._add("population", {"name": name, "size": size, "model": model, **keys})
 
-    def add_projection(self, source: str, target: str, rule: str, **keys: Any) -> Table:
+    def add_projection(
+        self, source: str | Table | list[Any], target: str | Table | list[Any], rule: str, **keys: Any
+    ) -> Table:
         return self._add("projection", {"source": source, "target": target, "rule": rule, **keys})
 
     def add_edge_file(self, file: PathLike, **keys: Any) -> Table:
