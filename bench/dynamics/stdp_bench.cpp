@@ -17,7 +17,8 @@ namespace {
 
 constexpr Step now = 30000;
 constexpr Step interval_steps = 15;
-constexpr int intervals = 2000;
+constexpr int timed_intervals = 3000;
+constexpr std::size_t intervals_per_spike = 110;
 constexpr std::size_t synapses_per_interval = 20000;
 
 struct Shape {
@@ -28,7 +29,7 @@ struct Shape {
   double source_hz = 6;
 };
 
-Step draw_gap(double hz, std::mt19937& random) {
+Step draw_gap(double hz, std::minstd_rand& random) {
   return 20 + std::geometric_distribution<Step>(hz * 1e-4)(random);
 }
 
@@ -38,19 +39,25 @@ struct Traffic {
     const auto target_bits = static_cast<unsigned>(std::bit_width(shape.targets - 1));
     synapses = {&type,       nullptr,          std::max(2U, (target_bits + shape.delay_bits + 7) / 8),
                 target_bits, shape.delay_bits, interval_steps};
-    std::mt19937 random(2);
-    std::poisson_distribution<std::uint32_t> row_size(shape.row_size);
+    std::minstd_rand random(2);
+    std::vector<std::uint32_t> row_sizes(1 << 16);
+    std::ranges::generate(row_sizes,
+                          [&] { return std::poisson_distribution<std::uint32_t>(shape.row_size)(random); });
     Slot slots = 0;
-    for (std::vector<RowSpike>& some : rows) {
-      for (std::size_t left = synapses_per_interval; left > 0;) {
-        const auto count = std::min<std::uint32_t>(left, row_size(random));
+    for (std::size_t first = 0; first < intervals; first += intervals_per_spike) {
+      const std::span block =
+          std::span(rows).subspan(first, std::min(intervals_per_spike, intervals - first));
+      std::vector<std::size_t> left(block.size(), synapses_per_interval);
+      for (const Slot end = slots + block.size() * synapses_per_interval; slots < end;) {
+        const std::size_t nth = random() % block.size();
+        const auto count = std::min<std::uint32_t>(left[nth], row_sizes[random() % row_sizes.size()]);
         if (count == 0) continue;
-        const Step step = now - random() % interval_steps;
-        some.push_back({{slots, count, static_cast<std::uint32_t>(some.size())}, step});
-        if (some.size() > arrivals.size())
+        const auto id = static_cast<std::uint32_t>(block[nth].size());
+        if (const Step step = now - random() % interval_steps; id == arrivals.size())
           arrivals.push_back({0.011, step - std::min(draw_gap(shape.source_hz, random), step), step});
-        slots += count + (intervals == 1 ? 0 : random() % 64);
-        left -= count;
+        block[nth].push_back({{slots, count, id}, arrivals[id].step});
+        slots += count;
+        left[nth] -= count;
       }
     }
     records = LargeArray<std::byte>(slots * synapses.record_bytes());
@@ -77,28 +84,21 @@ void learn(benchmark::State& state, const Shape& shape) {
   std::vector<SourceId> neurons(shape.targets);
   std::iota(neurons.begin(), neurons.end(), 0);
   SpikeHistory history(model, neurons);
-  for (std::mt19937 random(1); const SourceId neuron : neurons) {
+  for (std::minstd_rand random(1); const SourceId neuron : neurons) {
     for (Step step = draw_gap(shape.target_hz, random); step <= now;
          step += draw_gap(shape.target_hz, random))
       history.add(neuron, step);
   }
   const Traffic traffic(model.synapse_types.back(), shape, state.range(0));
 
-  StdpKernel kernel(model.step_ms, history);
-  std::vector<StdpBatch> batches(2);
-  StdpBatch *batch = batches.data(), *next = batch + 1;
   alignas(line_bytes) StdpBatch::Array<std::uint32_t> targets, delays, sent;
   alignas(line_bytes) StdpBatch::Array<float> weights;
-  WaitingRows waiting;
+  StdpKernel kernel(model.step_ms, history, {targets.data(), delays.data(), sent.data(), weights.data()},
+                    [](const StdpBatch&) {});
   std::chrono::duration<double> best(infinity);
   for (std::size_t interval = 0; [[maybe_unused]] auto iteration : state) {
     const auto start = std::chrono::steady_clock::now();
-    waiting.start(traffic.synapses, traffic.rows[interval++ % traffic.rows.size()], traffic.arrivals.data());
-    for (; !waiting.empty(); std::swap(batch, next)) {
-      next->fill(waiting);
-      if (batch->size > 0)
-        kernel.learn(*batch, *next, {targets.data(), delays.data(), sent.data(), weights.data()});
-    }
+    kernel.add(traffic.synapses, traffic.rows[interval++ % traffic.rows.size()], traffic.arrivals.data());
     best = std::min<decltype(best)>(best, std::chrono::steady_clock::now() - start);
   }
   state.counters["each"] = {synapses_per_interval,
@@ -106,21 +106,25 @@ void learn(benchmark::State& state, const Shape& shape) {
   state.counters["best"] = best.count() / synapses_per_interval;
 }
 
-BENCHMARK_CAPTURE(learn, local, {})->Iterations(intervals)->Arg(1)->Arg(300);
+BENCHMARK_CAPTURE(learn, local, {})->Iterations(timed_intervals)->Arg(1)->Arg(1100);
 BENCHMARK_CAPTURE(learn, distant, {.row_size = 1.3, .delay_bits = 7})
-    ->Iterations(intervals)
+    ->Iterations(timed_intervals)
     ->Arg(1)
-    ->Arg(100);
+    ->Arg(1100);
 BENCHMARK_CAPTURE(learn, long_rows, {.row_size = 275, .targets = 1563})
-    ->Iterations(intervals)
+    ->Iterations(timed_intervals)
     ->Arg(1)
-    ->Arg(500);
+    ->Arg(1100);
 BENCHMARK_CAPTURE(learn, many_targets, {.row_size = 35, .delay_bits = 0, .targets = 12500})
-    ->Iterations(intervals)
+    ->Iterations(timed_intervals)
     ->Arg(1)
-    ->Arg(300);
-BENCHMARK_CAPTURE(learn, high_rates, {.target_hz = 150, .source_hz = 150})->Iterations(intervals)->Arg(1);
-BENCHMARK_CAPTURE(learn, silent_sources, {.target_hz = 20, .source_hz = 1})->Iterations(intervals)->Arg(1);
+    ->Arg(1100);
+BENCHMARK_CAPTURE(learn, high_rates, {.target_hz = 150, .source_hz = 150})
+    ->Iterations(timed_intervals)
+    ->Arg(1);
+BENCHMARK_CAPTURE(learn, silent_sources, {.target_hz = 20, .source_hz = 1})
+    ->Iterations(timed_intervals)
+    ->Arg(1);
 
 }  // namespace
 }  // namespace spikemux::sim

@@ -47,11 +47,13 @@ struct Source {
 class Kernel {
  public:
   Kernel(const Model& model, const SpikeHistory& history)
-      : traces_(model.step_ms), kernel_(model.step_ms, history) {}
+      : traces_(model.step_ms),
+        kernel_(model.step_ms, history, {targets_.data(), delays_.data(), sent_.data(), weights_.data()},
+                std::ref(take_)) {}
 
   /// Passes a spike of each source. One that fires several times is there as often, side by side.
   void transmit(const SynapseTypeSpec& type, Step step, const std::vector<Source*>& sources) {
-    LearningSynapses synapses{&type, nullptr, 2 + step % 3, 6, 7, 1, first_target};
+    LearningSynapses synapses{&type, nullptr, 2 + step % 3, 6, 7, 1, first_target, 0, true};
     Bytes records;
     std::vector<RowSpike> rows;
     for (std::uint32_t id = 0; id < sources.size(); ++id) {
@@ -67,12 +69,8 @@ class Kernel {
       if (count > 0) rows.push_back({{records.size() / synapses.record_bytes() - count, count, id}, step});
     }
     synapses.records = records.data();
-    WaitingRows waiting;
-    for (waiting.start(synapses, rows, traces_.advance_all().data()); !waiting.empty();) {
-      batches_[0].fill(waiting);
-      kernel_.learn(batches_[0], batches_[1],
-                    {targets_.data(), delays_.data(), sent_.data(), weights_.data()});
-      for (std::size_t at = 0; const RowSpike& part : batches_[0].taken_rows()) {
+    take_ = [&](const StdpBatch& batch) {
+      for (std::size_t at = 0; const RowSpike& part : batch.taken_rows()) {
         Source& source = *sources[part.id];
         const Slot first = std::ranges::find(rows, part.id, &RowSpike::id)->first;
         for (Slot slot = part.first; slot < part.first + part.count; ++slot, ++at) {
@@ -84,15 +82,17 @@ class Kernel {
                       (!(weight < 1e38) || weights_[at] == static_cast<float>(weight)));
         }
       }
-    }
+    };
+    kernel_.add(synapses, rows, traces_.advance_all().data());
+    kernel_.finish();
   }
 
  private:
   TraceBatch traces_;
-  StdpKernel kernel_;
-  std::vector<StdpBatch> batches_{2};
   StdpBatch::Array<std::uint32_t> targets_{}, delays_{}, sent_{};
   StdpBatch::Array<float> weights_{};
+  StdpKernel::Take take_;
+  StdpKernel kernel_;
 };
 
 std::vector<Source> make_sources(const SynapseTypeSpec& type, Step shared_delay) {

@@ -98,7 +98,8 @@ HWY_INLINE hn::Vec<D> load_scattered(D d, Address address, std::size_t first = 0
 template <class D, class Address>
 HWY_INLINE hn::Vec<D> load_every_other(D d, Address address, std::size_t first) {
   if constexpr (hn::MaxLanes(D()) == 2) {
-    return hn::LoadU(d, address(first));
+    return hn::BitCast(d, hn::LoadU(hn::Repartition<std::uint8_t, D>(),
+                                    reinterpret_cast<const std::uint8_t*>(address(first))));
   } else {
     const hn::Half<D> half;
     return hn::Combine(d, load_every_other(half, address, first + hn::Lanes(half)),
@@ -107,12 +108,14 @@ HWY_INLINE hn::Vec<D> load_every_other(D d, Address address, std::size_t first) 
 }
 #endif
 
-/// Lane i of the results has the two doubles at address(i).
+/// Lane i of the results has the two doubles at address(i), which need no alignment.
 template <class D, class Address>
 HWY_INLINE void load_scattered_pairs(D d, Address address, hn::Vec<D>& firsts, hn::Vec<D>& seconds) {
 #if HWY_TARGET == HWY_SCALAR
-  firsts = hn::LoadU(d, address(0));
-  seconds = hn::LoadU(d, address(0) + 1);
+  std::array<double, 2> pair;
+  std::memcpy(pair.data(), address(0), sizeof pair);
+  firsts = hn::Set(d, pair[0]);
+  seconds = hn::Set(d, pair[1]);
 #else
   const hn::Vec<D> even = load_every_other(d, address, 0);
   const hn::Vec<D> odd = load_every_other(d, address, 1);

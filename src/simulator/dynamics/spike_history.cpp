@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -45,6 +46,15 @@ std::optional<double> common_exponent(const Model& model, std::span<const Source
     common = exponents[i];
   }
   return common;
+}
+
+LargeArray<double> decays_by_age(double exponent) {
+  constexpr double most = 1 << 18;
+  const double oldest = std::ceil(HWY_NAMESPACE::vanishing_exponent / exponent) + 1;
+  if (!(oldest > 0 && oldest < most)) return {};
+  LargeArray<double> decays(static_cast<std::size_t>(oldest) + 1, RaggedEnd::small_pages);
+  for (double age = 0; double& decay : decays) decay = HWY_NAMESPACE::decayed(1, age++ * exponent);
+  return decays;
 }
 
 double read_past_trace(ByteReader& in) {
@@ -99,6 +109,7 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
     impl_->adding_exponents = trace_exponents(model, neurons, TraceUse::adding);
   impl_->exponents = trace_exponents(model, neurons);
   impl_->common_exponent = common_exponent(model, neurons, impl_->exponents);
+  if (impl_->common_exponent) impl_->decays = decays_by_age(*impl_->common_exponent);
   impl_->earlier = LargeArray<EarlierSpikes>(neurons.size());
   impl_->newest = LargeArray<NewestSpikes>(neurons.size());
   for (std::uint32_t index = 0; index < neurons.size(); ++index) impl_->copy_newest(index);

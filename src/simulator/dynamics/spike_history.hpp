@@ -61,6 +61,8 @@ class SpikeHistory::Impl {
   std::vector<PastSpikes> past;
   std::vector<double> exponents;          ///< The trace_exponent() by which a synapse reads each trace.
   std::optional<double> common_exponent;  ///< If all targets of learning synapses have the same.
+  /// By age: the decay with that exponent, up to the first that is 0. Empty if that would be too many.
+  LargeArray<double> decays;
   bool is_branch = false;
   std::vector<double> origin_exponents;  ///< In a branch: each adding_exponent() before it began.
   std::vector<double> adding_exponents;  ///< Empty if they are `exponents`.

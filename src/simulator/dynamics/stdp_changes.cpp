@@ -34,7 +34,9 @@ HWY_INLINE void fill_vectors(double* out, std::size_t size, Value value, Done do
     for (std::size_t i = 0; i < side_by_side; ++i) values[i] = value(at + i * lanes);
 #pragma GCC unroll 8
     for (std::size_t i = 0; i < side_by_side; ++i) hn::Store(values[i], d, out + at + i * lanes);
-    for (; finished < at; finished += lanes) done(finished);
+    if (at == 0) continue;
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < side_by_side; ++i, finished += lanes) done(finished);
   }
   for (; at < size; at += lanes) hn::Store(value(at), d, out + at);
   for (; finished < size; finished += lanes) done(finished);
@@ -48,7 +50,7 @@ HWY_NOINLINE void potentiate(StdpWork& work, const StdpSynapse& rule, Round& rou
   hn::StoreU(hn::Set(ints, StdpBatch::capacity), ints, &round.keys[round.size]);
   work.weights[StdpBatch::capacity] = 1;
   const double* gains = work.batch->gains.data();
-  StrideOfDoubles weights, log_powers, own_gains;
+  StrideOfDoubles weights, log_powers;
   for (std::size_t first = 0; first < round.size; first += StdpWork::stride) {
     const std::size_t size = std::min(StdpWork::stride, round.size - first);
     const SynapseKey* keys = &round.keys[first];
@@ -62,17 +64,15 @@ HWY_NOINLINE void potentiate(StdpWork& work, const StdpSynapse& rule, Round& rou
           hn::Store(weight, d, &weights[at]);
           return log_power(d, weight, mu);
         },
-        [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-#pragma GCC unroll 8
-          for (std::size_t lane = 0; lane < lanes; ++lane)
-            copy_singly<std::uint64_t>(gains + row_of(keys[at + lane]), &own_gains[at + lane]);
-        });
+        [](std::size_t) {});
     work.fetch_some();
     fill_vectors(
         weights.data(), size,
         [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-          return potentiated(d, hn::Load(d, &weights[at]), hn::Load(d, &own_gains[at]),
-                             hn::Load(d, &log_powers[at]), load_as_doubles(ages + at) * source_exponent);
+          return potentiated(
+              d, hn::Load(d, &weights[at]),
+              load_scattered(d, [&](std::size_t lane) { return gains + row_of(keys[at + lane]); }),
+              hn::Load(d, &log_powers[at]), load_as_doubles(ages + at) * source_exponent);
         },
         [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
 #pragma GCC unroll 8
@@ -101,9 +101,9 @@ HWY_NOINLINE void potentiate_chains(StdpWork& work, const StdpSynapse& rule) {
   work.chains.clear();
 }
 
-/// exponent(i) gives the trace_exponent() of the targets from the i-th synapse on.
-template <class Exponent>
-HWY_NOINLINE void depress(StdpWork& work, const StdpSynapse& rule, Exponent exponent) {
+/// decay(i) gives the factor by which the traces have fallen, from the i-th synapse on.
+template <class Decay>
+HWY_NOINLINE void depress(StdpWork& work, const StdpSynapse& rule, Decay decay) {
   const hn::Rebind<float, Doubles> floats;
   const V rate = hn::Set(d, rule.lambda * rule.alpha);
   std::byte* stored = work.batch->base + work.batch->synapses.address_bytes;
@@ -116,8 +116,7 @@ HWY_NOINLINE void depress(StdpWork& work, const StdpSynapse& rule, Exponent expo
     fill_vectors(
         weights, size,
         [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-          const V trace = decayed(d, hn::Load(d, &work.traces[first + at]),
-                                  load_as_doubles(&work.trace_ages[first + at]) * exponent(first + at));
+          const V trace = hn::Load(d, &work.traces[first + at]) * decay(first + at);
           return depressed(d, hn::Load(d, weights + at), rate, trace);
         },
         [&, copies = work.deliveries.weights + first](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
@@ -138,13 +137,24 @@ void change_batch(StdpWork& work) {
   for (auto round = work.rounds.rbegin(); round != work.rounds.rend(); ++round) {
     if (round->size > 0) potentiate(work, rule, *round);
   }
-  if (const std::optional<double> common = work.history.common_exponent)
-    return depress(work, rule,
-                   [exponent = *common](std::size_t) SPIKEMUX_INLINE_LAMBDA { return hn::Set(d, exponent); });
+  std::int32_t* ages = work.trace_ages.data();
+  if (const std::span<const double> decays = work.history.decays; !decays.empty()) {
+    // The age of no spike may be any number.
+    const hn::RebindToUnsigned<Ints> words;
+    const auto oldest = hn::Set(words, decays.size() - 1);
+    for (std::size_t i = 0, size = work.batch->size; i < size; i += int_lanes)
+      hn::Store(hn::BitCast(ints, hn::Min(hn::BitCast(words, hn::Load(ints, ages + i)), oldest)), ints,
+                ages + i);
+    return depress(work, rule, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+      return load_scattered(d, [&](std::size_t lane) { return &decays[ages[i + lane]]; });
+    });
+  }
   depress(work, rule,
-          [exponents = work.history.exponents.data(), targets = work.deliveries.targets](std::size_t i)
+          [ages, exponents = work.history.exponents.data(), targets = work.deliveries.targets](std::size_t i)
               SPIKEMUX_INLINE_LAMBDA {
-                return load_scattered(d, [&](std::size_t lane) { return exponents + targets[i + lane]; });
+                const V exponent =
+                    load_scattered(d, [&](std::size_t lane) { return exponents + targets[i + lane]; });
+                return short_exp2(d, load_as_doubles(ages + i) * exponent);
               });
 }
 

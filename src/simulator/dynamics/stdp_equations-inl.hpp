@@ -14,6 +14,8 @@ namespace spikemux::sim::HWY_NAMESPACE {
 // STDP spends most of its time on powers, but only for a weight's small changes. So they are taken to base 2
 // and within 3e-12, in half the operations of exp and log. The polynomials interpolate at Chebyshev nodes.
 
+inline constexpr double vanishing_exponent = -500;
+
 /// 2^x, with 2^0 = 1 exactly. It is 0 from 2^-500 down, which keeps clear of denormal numbers, and ends at
 /// 2^1023.
 template <class D, class V = hn::Vec<D>>
@@ -33,7 +35,7 @@ HWY_INLINE V short_exp2(D d, V x) {
   const V whole = capped + rounder;
   const V fraction = polynomial(d, capped - (whole - rounder), series);
   const V power = hn::BitCast(d, hn::BitCast(du, fraction) + hn::ShiftLeft<52>(hn::BitCast(du, whole)));
-  return hn::IfThenElseZero(hn::Gt(x, hn::Set(d, -500)), power);
+  return hn::IfThenElseZero(hn::Gt(x, hn::Set(d, vanishing_exponent)), power);
 }
 
 /// For a positive, normal x; some finite number for any other.

@@ -2,6 +2,7 @@
 // measurements.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "simulator/dynamics/stdp_batch.hpp"
@@ -18,19 +19,33 @@ struct StdpDeliveries {
 
 struct StdpWork;
 
-/// One for each worker: it has scratch space.
+/// One for each worker. It holds its last batches back until it knows the next, whose records then come from
+/// memory while it computes.
 class StdpKernel {
  public:
-  StdpKernel(double step_ms, const SpikeHistory& history);
+  /// Is called for each batch, once its weights have changed and its deliveries are written.
+  using Take = std::function<void(const StdpBatch&)>;
+
+  StdpKernel(double step_ms, const SpikeHistory& history, const StdpDeliveries& deliveries, Take take);
   ~StdpKernel();
 
-  /// Changes the batch's weights, and meanwhile asks memory for those of `next`, which may be empty. The
-  /// history holds all spikes before step - delay + 1, and may hold later ones up to two intervals after the
-  /// step.
-  void learn(StdpBatch& batch, StdpBatch& next, const StdpDeliveries& deliveries);
+  /// For rows as in WaitingRows. Until they have passed, the history holds all spikes before
+  /// step - delay + 1, and may hold later ones up to two intervals after the step.
+  void add(const LearningSynapses& synapses, std::span<const RowSpike> rows, const Arrival* arrivals);
+  /// Passes what was held back.
+  void finish();
+  /// Forgets that.
+  void clear() { held_ = 0; }
 
  private:
+  void pass_oldest();
+
   std::unique_ptr<StdpWork> work_;
+  Take take_;
+  WaitingRows waiting_;
+  std::array<std::unique_ptr<StdpBatch>, 4> batches_;  // the held ones first, from the oldest
+  std::size_t held_ = 0;
+  double pairings_per_synapse_ = 1;  // in the last batch that was not small
 };
 
 }  // namespace spikemux::sim

@@ -26,66 +26,155 @@ struct alignas(line_bytes) Stride {
 
 HWY_INLINE std::int32_t* as_ints(std::uint32_t* values) { return reinterpret_cast<std::int32_t*>(values); }
 
-/// Gives each synapse the numbers of its row. A vector has no more rows than lanes.
-HWY_INLINE void spread_rows(StdpWork& work, Stride& stride) {
-  const StdpBatch& batch = *work.batch;
-  const std::uint8_t* marks = &batch.row_marks[stride.first];
-  std::int32_t* offsets = &work.offsets[stride.first];
-  std::int32_t* sent = as_ints(work.deliveries.sent + stride.first);
-  const Numbers record_bytes = hn::Set(ints, batch.synapses.record_bytes());
-  Numbers synapse = hn::Iota(ints, 0) + hn::Set(ints, stride.first);
-  std::size_t row = stride.row;
-  for (std::size_t i = 0, size = stride.size; i < size; i += int_lanes) {
-    row += static_cast<std::uint8_t>(marks[i] - row);
-    const Numbers first_row = hn::Set(ints, row);
-    const Numbers mark = hn::PromoteTo(ints, hn::LoadU(hn::Rebind<std::uint8_t, Ints>(), marks + i));
-    const Numbers further = hn::And(mark - first_row, hn::Set(ints, int_lanes - 1));
-    const auto of_row = [&](const StdpBatch::Array<std::int32_t>& values) SPIKEMUX_INLINE_LAMBDA {
-      return hn::TableLookupLanes(hn::LoadU(ints, &values[row]), hn::IndicesFromVec(ints, further));
-    };
-    hn::Store(of_row(batch.offsets) + synapse * record_bytes, ints, offsets + i);
-    hn::StoreU(of_row(batch.steps), ints, sent + i);
-    hn::Store(of_row(batch.previous_steps), ints, &stride.previous_steps[i]);
-    hn::Store(hn::ShiftLeft<16>(first_row + further) + synapse, ints, &stride.keys[i]);
-    synapse = synapse + hn::Set(ints, int_lanes);
-  }
-  stride.row = row;
-  for (std::size_t i = stride.size; i % int_lanes != 0; ++i) offsets[i] = offsets[stride.size - 1];
-}
+/// Copies the records of a stride into columns, a vector at a time. It holds copies that no store can alias.
+class RecordReader {
+ public:
+  HWY_INLINE RecordReader(StdpWork& work, Stride& stride)
+      : batch_(*work.batch),
+        stride_(stride),
+        synapses_(batch_.synapses),
+        base_(batch_.base),
+        first_(stride.first),
+        size_(stride.size),
+        row_(stride.row),
+        marks_(&batch_.row_marks[first_]),
+        offsets_(&work.offsets[first_]),
+        weights_(&work.weights[first_]),
+        sent_(as_ints(work.deliveries.sent + first_)),
+        targets_(as_ints(work.deliveries.targets + first_)),
+        delays_(as_ints(work.deliveries.delays + first_)) {}
 
-HWY_INLINE void copy_records(StdpWork& work, Stride& stride) {
-  const std::byte* addresses = work.batch->base;
-  const std::byte* weights = addresses + work.batch->synapses.address_bytes;
-  asm("" : "+r"(weights));  // or the compiler adds the two for each synapse
-  const std::int32_t* offsets = &work.offsets[stride.first];
-  double* copies = &work.weights[stride.first];
-  for (std::size_t first = 0, size = stride.size; first < size; first += int_lanes) {
+  /// Takes no branch that depends on the rows.
+  HWY_INLINE void read_any_rows() {
+    for (std::size_t i = 0; i < size_; i += int_lanes) store(i, of_rows(i));
+    fill_last_vector();
+    for (std::size_t i = 0; i < size_; i += int_lanes) copy_records(i);
+    for (std::size_t i = 0; i < size_; i += int_lanes)
+      open_addresses(i, hn::Load(ints, &stride_.addresses[i]));
+    stride_.row = row_;
+  }
+
+  /// Most vectors go on with the row of the synapse before them, and then need no offsets to read it.
+  template <std::size_t address_bytes>
+  HWY_INLINE void read_long_rows() {
+    constexpr std::size_t record_bytes = address_bytes + sizeof(double);
+    const auto goes_on = [&](std::size_t i) {
+      return i + int_lanes <= size_ && *(marks_ + i - 1) == marks_[i + int_lanes - 1];
+    };
+    for (std::size_t i = 0; i < size_;) {
+      OfRows rows = of_rows(i);
+      if (first_ + i == 0 || !goes_on(i)) {
+        store(i, rows);
+        if (i + int_lanes > size_) fill_last_vector();
+        copy_records(i);
+        open_addresses(i, hn::Load(ints, &stride_.addresses[i]));
+        i += int_lanes;
+        continue;
+      }
+      // The 16 bytes that end with a record.
+      const std::byte* pairs = base_ + hn::GetLane(rows.offset) + record_bytes - 2 * sizeof(double);
+      do {
+        store(i, rows);
+        const auto load_part = [&](std::size_t part) SPIKEMUX_INLINE_LAMBDA {
+          V address, weight;
+          load_scattered_pairs(
+              d, [&](std::size_t lane) { return pairs + (part + lane) * record_bytes; }, address, weight);
+          hn::Store(weight, d, weights_ + i + part);
+          return address;
+        };
+        Numbers unused, address;
+        const V front = load_part(0);
+        split_halves(ints, front, int_lanes > lanes ? load_part(lanes) : front, unused, address);
+        open_addresses(i, shifted_down(address, 32 - 8 * address_bytes));
+        rows.offset = rows.offset + hn::Set(ints, int_lanes * record_bytes);
+        rows.key = rows.key + hn::Set(ints, int_lanes);
+        pairs += int_lanes * record_bytes;
+      } while (goes_on(i += int_lanes));
+    }
+    stride_.row = row_;
+  }
+
+ private:
+  struct OfRows {
+    Numbers offset, step, previous, key;
+  };
+
+  static HWY_INLINE Numbers shifted_down(Numbers bits, unsigned count) {
+    return hn::BitCast(ints, hn::ShiftRightSame(hn::BitCast(hn::RebindToUnsigned<Ints>(), bits), count));
+  }
+
+  /// A vector has no more rows than lanes.
+  HWY_INLINE OfRows of_rows(std::size_t i) {
+    row_ += static_cast<std::uint8_t>(marks_[i] - row_);
+    const Numbers first_row = hn::Set(ints, row_);
+    const Numbers mark = hn::PromoteTo(ints, hn::LoadU(hn::Rebind<std::uint8_t, Ints>(), marks_ + i));
+    const Numbers further = hn::And(mark - first_row, hn::Set(ints, int_lanes - 1));
+    const auto of_row = [&](Numbers values) SPIKEMUX_INLINE_LAMBDA {
+      return hn::TableLookupLanes(values, hn::IndicesFromVec(ints, further));
+    };
+    Numbers previous, step;
+    split_halves(ints, hn::LoadU(d, &batch_.two_steps[row_]), hn::LoadU(d, &batch_.two_steps[row_ + lanes]),
+                 previous, step);
+    const Numbers synapse = hn::Iota(ints, 0) + hn::Set(ints, first_ + i);
+    const Numbers slot = of_row(hn::LoadU(ints, &batch_.slots[row_])) + synapse;
+    return {slot * hn::Set(ints, synapses_.record_bytes()) +
+                hn::Set(ints, static_cast<std::int32_t>(synapses_.records - base_)),
+            of_row(step), of_row(previous), hn::ShiftLeft<16>(first_row + further) + synapse};
+  }
+
+  HWY_INLINE void store(std::size_t i, const OfRows& rows) {
+    hn::Store(rows.offset, ints, offsets_ + i);
+    hn::StoreU(rows.step, ints, sent_ + i);
+    hn::Store(rows.previous, ints, &stride_.previous_steps[i]);
+    hn::Store(rows.key, ints, &stride_.keys[i]);
+  }
+
+  HWY_INLINE void fill_last_vector() {
+    for (std::size_t i = size_; i % int_lanes != 0; ++i) offsets_[i] = offsets_[size_ - 1];
+  }
+
+  HWY_INLINE void copy_records(std::size_t i) {
+    const std::byte* stored = base_ + synapses_.address_bytes;
+    asm("" : "+r"(stored));  // or the compiler adds the two for each synapse
 #pragma GCC unroll 16
     for (std::size_t lane = 0; lane < int_lanes; ++lane) {
-      const std::ptrdiff_t offset = offsets[first + lane];
-      copy_singly<std::uint32_t>(addresses + offset, &stride.addresses[first + lane]);
-      copy_singly<std::uint64_t>(weights + offset, copies + first + lane);
+      const std::ptrdiff_t offset = offsets_[i + lane];
+      copy_singly<std::uint32_t>(base_ + offset, &stride_.addresses[i + lane]);
+      copy_singly<std::uint64_t>(stored + offset, weights_ + i + lane);
     }
   }
+
+  HWY_INLINE void open_addresses(std::size_t i, Numbers address) {
+    const auto field = [](Numbers bits, unsigned width, std::uint32_t least) SPIKEMUX_INLINE_LAMBDA {
+      return hn::And(bits, hn::Set(ints, (1U << width) - 1)) + hn::Set(ints, least);
+    };
+    const Numbers target = field(address, synapses_.target_bits, synapses_.first_target);
+    hn::StoreU(target, ints, targets_ + i);
+    static_assert(sizeof(NewestSpikes) == 2 * sizeof(double));
+    hn::Store(target + target, ints, &stride_.entries[i]);
+    hn::StoreU(field(shifted_down(address, synapses_.target_bits), synapses_.delay_bits, synapses_.min_delay),
+               ints, delays_ + i);
+  }
+
+  const StdpBatch& batch_;
+  Stride& stride_;
+  LearningSynapses synapses_;
+  const std::byte* base_;
+  std::size_t first_, size_, row_;
+  // From the stride's first synapse on.
+  const std::uint8_t* marks_;
+  std::int32_t* offsets_;
+  double* weights_;
+  std::int32_t *sent_, *targets_, *delays_;
+};
+
+HWY_NOINLINE void read_any_rows(StdpWork& work, Stride& stride) {
+  RecordReader(work, stride).read_any_rows();
 }
 
-HWY_INLINE void open_addresses(StdpWork& work, Stride& stride) {
-  const LearningSynapses synapses = work.batch->synapses;
-  std::int32_t* targets = as_ints(work.deliveries.targets + stride.first);
-  std::int32_t* delays = as_ints(work.deliveries.delays + stride.first);
-  for (std::size_t i = 0, size = stride.size; i < size; i += int_lanes) {
-    const auto address = hn::BitCast(hn::RebindToUnsigned<Ints>(), hn::Load(ints, &stride.addresses[i]));
-    const auto field = [](auto bits, unsigned width, std::uint32_t least) SPIKEMUX_INLINE_LAMBDA {
-      return hn::And(hn::BitCast(ints, bits), hn::Set(ints, (1U << width) - 1)) + hn::Set(ints, least);
-    };
-    const Numbers target = field(address, synapses.target_bits, synapses.first_target);
-    hn::StoreU(target, ints, targets + i);
-    static_assert(sizeof(NewestSpikes) == 2 * sizeof(double));
-    hn::Store(target + target, ints, &stride.entries[i]);
-    hn::StoreU(
-        field(hn::ShiftRightSame(address, synapses.target_bits), synapses.delay_bits, synapses.min_delay),
-        ints, delays + i);
-  }
+template <std::size_t address_bytes>
+HWY_NOINLINE void read_long_rows(StdpWork& work, Stride& stride) {
+  RecordReader(work, stride).read_long_rows<address_bytes>();
 }
 
 /// Appends the synapses that pair with these spikes of their targets. Returns the round's new size.
@@ -159,7 +248,7 @@ HWY_NOINLINE void look_at_earlier(StdpWork& work, std::size_t first) {
   for (std::size_t i = 0; i < size; i += int_lanes) {
     const auto load_part = [&](std::size_t part, V& later_two, V& earlier_two) SPIKEMUX_INLINE_LAMBDA {
       const auto steps_of = [&](std::size_t lane) {
-        return reinterpret_cast<const double*>(&earlier[open.targets[i + part + lane]].steps[first]);
+        return &earlier[open.targets[i + part + lane]].steps[first];
       };
       load_scattered_pairs(d, steps_of, later_two, earlier_two);
     };
@@ -221,12 +310,15 @@ HWY_NOINLINE void make_chains(StdpWork& work) {
 
 void look_up_batch(StdpWork& work) {
   work.overtaken_count = work.open.size = work.rounds[0].size = 0;
+  constexpr std::size_t long_row = 8 * int_lanes;
+  constexpr std::array by_address = {read_long_rows<2>, read_long_rows<3>, read_long_rows<4>};
+  auto read = work.batch->size < long_row * work.batch->row_count
+                  ? read_any_rows
+                  : by_address[work.batch->synapses.address_bytes - 2];
   for (Stride stride; stride.first < work.batch->size; stride.first += StdpWork::stride) {
     stride.size = std::min(StdpWork::stride, work.batch->size - stride.first);
-    spread_rows(work, stride);
-    copy_records(work, stride);
+    read(work, stride);
     work.fetch_some();
-    open_addresses(work, stride);
     look_at_newest(work, stride);
     work.fetch_some();
   }

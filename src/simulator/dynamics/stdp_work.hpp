@@ -56,19 +56,18 @@ struct StdpWork {
 
   /// A core has room for only some dozen requests, and waits when it makes more. So memory and arithmetic
   /// overlap only if the requests are spread over the work.
-  void fetch_some() { fetch(*next, lines_per_fetch); }
-  static void fetch(StdpBatch& from, std::size_t lines) {
-    const std::size_t end = std::min(from.line_count, from.fetched_lines + lines);
-    const std::byte* base = from.base;
-    for (std::size_t i = std::exchange(from.fetched_lines, end); i < end; ++i) prefetch(base + from.lines[i]);
+  void fetch_some() {
+    for (std::size_t lines = lines_per_fetch;
+         !unfetched.empty() && (lines -= unfetched.front()->fetch(lines)) > 0;)
+      unfetched = unfetched.subspan(1);
   }
 
   const SpikeHistory::Impl& history;
   double step_ms = 0;
+  StdpDeliveries deliveries;
   const StdpBatch* batch = nullptr;
-  StdpBatch* next = nullptr;
-  std::size_t lines_per_fetch = 0;
-  StdpDeliveries deliveries = {};
+  std::span<std::unique_ptr<StdpBatch>> unfetched = {};  ///< Batches that follow it.
+  std::size_t lines_per_fetch = 16;
   Step horizon = 0;
 
   // By synapse.

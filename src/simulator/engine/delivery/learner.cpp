@@ -3,24 +3,34 @@
 #include <algorithm>
 
 namespace spikemux::sim {
+namespace {
 
-Learner::Learner(Network& network, Worker worker, const SpikeHistory& history, Take take)
-    : network_(network), worker_(worker), take_(std::move(take)), kernel_(network.model().step_ms, history) {
+StdpDeliveries make_room(DeliveryBatch& batch) {
   static_assert(StdpBatch::slack <= DeliveryBatch::slack);
-  deliveries_.resize(StdpBatch::capacity);
+  batch.resize(StdpBatch::capacity);
+  return {batch.positions.data(), batch.delays.data(), batch.sent.data(), batch.weights.data()};
 }
+
+}  // namespace
+
+Learner::Learner(Network& network, Worker worker, const SpikeHistory& history, bool lists_rows, Take take)
+    : network_(network),
+      worker_(worker),
+      lists_rows_(lists_rows),
+      kernel_(network.model().step_ms, history, make_room(deliveries_),
+              [this, take = std::move(take)](const StdpBatch& batch) {
+                deliveries_.resize(batch.size);
+                network_.grid().round_plastic({deliveries_.weights.data(), batch.size});
+                take(batch.synapses.row_type, batch.taken_rows(), deliveries_);
+              }) {}
 
 void Learner::add(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals) {
   SynapseStore& store = network_.stores()[type];
   const RecordFormat& format = store.format();
-  waiting_.start({&store.type(), store.record(0), format.bytes, format.target_bits, format.delay_bits,
-                  format.min_delay, network_.first_target(worker_, type, rows)},
-                 rows, arrivals);
-  while (!waiting_.empty()) {
-    next_->fill(waiting_);
-    next_->type = type;
-    move_on();
-  }
+  kernel_.add(
+      {&store.type(), store.record(0), format.bytes, format.target_bits, format.delay_bits, format.min_delay,
+       network_.first_target(worker_, type, rows), type, lists_rows_ || !store.doubles().empty()},
+      rows, arrivals);
 }
 
 void Learner::add_unsorted(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals) {
@@ -39,23 +49,6 @@ void Learner::add_unsorted(SynapseType type, std::span<const RowSpike> rows, con
   std::ranges::sort(repeats_, {}, [](const RowSpike& row) { return std::pair(row.first, row.id); });
   add(type, sorted_, arrivals);
   add(type, repeats_, arrivals);
-}
-
-void Learner::finish() {
-  next_->clear();
-  move_on();
-}
-
-void Learner::move_on() {
-  held_.swap(next_);
-  Batch& batch = *next_;
-  if (batch.size == 0) return;
-  deliveries_.resize(batch.size);
-  kernel_.learn(batch, *held_,
-                {deliveries_.positions.data(), deliveries_.delays.data(), deliveries_.sent.data(),
-                 deliveries_.weights.data()});
-  network_.grid().round_plastic({deliveries_.weights.data(), batch.size});
-  take_(batch.type, batch.taken_rows(), deliveries_);
 }
 
 }  // namespace spikemux::sim

@@ -26,7 +26,7 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
       deliver_(std::move(deliver)),
       traces_(network.model().step_ms) {
   if (history != nullptr) {
-    learner_.emplace(network, worker, *history,
+    learner_.emplace(network, worker, *history, audit,
                      [this](SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch) {
                        pass_on(type, rows, {}, batch);
                      });

@@ -39,10 +39,6 @@ class RowIndex {
   RowSpike* look_up(std::span<const Spike> spikes, std::uint32_t first_id, RowSpike* rows) const;
 
  private:
-  template <unsigned bits>
-  struct Form;
-  template <class Use>
-  auto with_form(Use use) const;
   std::size_t length_words() const;
   std::size_t bases() const;
 
