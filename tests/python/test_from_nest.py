@@ -290,7 +290,13 @@ def test_no_copy_of_another_synapse_model_passes_for_a_supported_one():
         except (nest.NESTError, spikemux.UnsupportedError):
             continue
         accepted.add(name.removesuffix("_hpc").removesuffix("_lbl"))
-    assert accepted == {"static_synapse", "static_synapse_hom_w", "tsodyks2_synapse", "stdp_pl_synapse_hom"}
+    assert accepted == {
+        "static_synapse",
+        "static_synapse_hom_w",
+        "tsodyks_synapse",
+        "tsodyks2_synapse",
+        "stdp_pl_synapse_hom",
+    }
 
 
 def test_every_synapse_model_has_the_defaults_of_nest():
