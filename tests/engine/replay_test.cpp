@@ -173,6 +173,18 @@ TEST_F(Replaying, TakesUpEachSliceWhereItWasStoredOnAnyLayout) {
   }
 }
 
+TEST_F(Replaying, TakesThousandsOfSourcesInRunsAndWindows) {
+  std::string text = learning_model("1.3");
+  model = model_from(text.replace(text.find("size = 23"), 9, "size = 9001"), 500);
+  period = 50;
+  slices_at_once = 9;
+  const Layout in_blocks{.threads = 2, .workers = 2, .delivery = {.block_neurons = 300}};
+  run_to(300, in_blocks, 0);
+  run_to(400, {.threads = 2, .workers = 2, .delivery = {.block_neurons = 1}}, 0);
+  run_to(500, in_blocks, 0);
+  EXPECT_EQ(exported_digest(), reference_digest(model, 500));
+}
+
 TEST_F(Replaying, GoesOnFromSlicesToBasesAndBack) {
   slices_at_once = 22;
   for (Step step = 0; const Step base_period : {0, 1000, 0, 1000}) {

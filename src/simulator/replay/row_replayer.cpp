@@ -11,7 +11,7 @@ namespace spikemux::sim {
 namespace {
 
 /// When so many are full, all waiting synapses must go, in vectors that are partly empty.
-constexpr std::size_t usual_source_gaps = 1 << 14;
+constexpr std::size_t usual_source_gaps = 1 << 16;
 /// A target is prefetched so many synapses ahead.
 constexpr std::size_t lead = 24;
 /// So many cache lines of each target's gaps are prefetched. A fixed number takes no branch.
@@ -23,20 +23,11 @@ constexpr std::ptrdiff_t gaps_a_line = 64 / sizeof(Gap);
 void RowReplayer::add(const LearningRow& row) {
   for (const std::uint32_t target : row.targets.first(std::min(lead, row.targets.size())))
     prefetch(&targets_[target]);
-  spikes_.read(row.source, steps_);
-  if (steps_.empty()) return;
-  const std::size_t gaps = steps_.size() + 2;
-  if (row.type != type_ || source_gaps_.size() + gaps > source_gaps_.capacity()) {
-    finish();
-    type_ = row.type;
-    rule_ = &std::get<StdpSynapse>(model_.synapse_types[type_].model);
-    source_gaps_.reserve(std::max(usual_source_gaps, gaps));
-  }
-  const SourceTrace& trace = sources_.trace(row.type, row.source);
-  const Step last_passed = trace.last_step;
-  const Gap* const source_gap = add_source_gaps(trace);
-  const auto source_spikes = static_cast<std::uint32_t>(steps_.size());
-
+  const KnownSource& known = known_[row.source % window];
+  const auto [source, last_passed, source_spikes, first_gap] =
+      known.source == row.source && row.type == type_ ? known : know(row.type, row.source);
+  if (source_spikes == 0) return;
+  const Gap* const source_gap = &source_gaps_[first_gap];
   for (std::size_t i = 0; i < row.targets.size(); ++i) {
     prefetch(&targets_[row.targets[std::min(i + lead, row.targets.size() - 1)]]);
     const ReplayTargets::TargetGaps& target = targets_[row.targets[i]];
@@ -68,7 +59,23 @@ void RowReplayer::add(const LearningRow& row) {
   }
 }
 
-const Gap* RowReplayer::add_source_gaps(SourceTrace trace) {
+RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
+  spikes_.read(source, steps_);
+  const std::size_t gaps = steps_.size() + 2;
+  if (type != type_ || source_gaps_.size() + gaps > source_gaps_.capacity()) {
+    finish();
+    type_ = type;
+    rule_ = &std::get<StdpSynapse>(model_.synapse_types[type_].model);
+    source_gaps_.reserve(std::max(usual_source_gaps, gaps));
+  }
+  const SourceTrace& trace = sources_.trace(type, source);
+  const auto first_gap = static_cast<std::uint32_t>(source_gaps_.size() + 1);
+  if (!steps_.empty()) add_source_gaps(trace);
+  return known_[source % window] = {source, trace.last_step, static_cast<std::uint32_t>(steps_.size()),
+                                    first_gap};
+}
+
+void RowReplayer::add_source_gaps(SourceTrace trace) {
   const StdpSynapse::TraceRule rule(*rule_, model_.step_ms);
   decays_.resize(steps_.size());
   double* exponents = decays_.data();
@@ -77,14 +84,13 @@ const Gap* RowReplayer::add_source_gaps(SourceTrace trace) {
     rule.list_exponents((step - std::exchange(previous, step)) * model_.step_ms, exponents);
   math::exp(decays_);
 
-  const Gap* const first = &source_gaps_.emplace_back(Gap{static_cast<double>(trace.last_step)}) + 1;
+  source_gaps_.push_back({static_cast<double>(trace.last_step)});
   const double* decays = decays_.data();
   for (const Step step : steps_) {
     source_gaps_.push_back({static_cast<double>(step), rule_->lambda * trace.first});
     rule.advance(std::exchange(trace.last_step, step), step, decays, trace);
   }
   source_gaps_.push_back({Gap::source_done, 0});
-  return first;
 }
 
 /// Up to 64 turns, each number has a group. Larger ones share it with those within a 32nd.
@@ -108,6 +114,7 @@ void RowReplayer::finish() {
     run(group);
   }
   source_gaps_.clear();
+  known_.assign(window, {});
 }
 
 void RowReplayer::run(WaitingSynapses& group) const {

@@ -23,6 +23,9 @@ struct LearningRow {
 /// have passed them yet.
 class RowReplayer {
  public:
+  /// Rows of so many consecutive sources may come in any order, and each source is prepared about once.
+  static constexpr SourceId window = 2048;
+
   /// Keeps all four references.
   RowReplayer(const Model& model, const ReplaySources& sources, const ReplayTargets& targets,
               const SpikeTrains& spikes)
@@ -41,8 +44,17 @@ class RowReplayer {
     std::uint32_t turns = 0;
   };
 
-  /// Returns the first gap of the source's spikes in steps_.
-  const Gap* add_source_gaps(SourceTrace trace);
+  /// A source's spikes, as they lie in source_gaps_.
+  struct KnownSource {
+    SourceId source = ~SourceId{0};
+    Step last_passed = 0;
+    std::uint32_t spikes = 0;
+    std::uint32_t first_gap = 0;
+  };
+
+  KnownSource know(SynapseType type, SourceId source);
+  /// Of the spikes in steps_.
+  void add_source_gaps(SourceTrace trace);
   WaitingSynapses& group_for(std::uint32_t turns);
   void run(WaitingSynapses& group) const;
 
@@ -55,6 +67,7 @@ class RowReplayer {
   const StdpSynapse* rule_ = nullptr;
   std::vector<WaitingSynapses> groups_;
   std::vector<Gap> source_gaps_;  // It grows only while no synapse waits.
+  std::vector<KnownSource> known_ = std::vector<KnownSource>(window);
   std::vector<Step> steps_;
   std::vector<double> decays_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulator/engine/state/block_lists.hpp"
 #include "simulator/engine/state/learning_runs.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -192,6 +193,18 @@ class WeightLists {
   std::vector<double*> starts_;  // by worker
 };
 
+/// Calls turn(lists) for one part of the neurons after another, or else `visit` with empty lists.
+template <class Turn>
+void in_turns(Network& network, Workers& workers, Slices slices, const WeightList& visit, const Turn& turn) {
+  if (slices == 0) return skip_learned_weights(network, workers, visit);
+  if (BlockLists::suit(network, slices)) {
+    return workers.run([&](Worker worker) {
+      for (BlockLists lists(network, worker, slices); lists.next();) turn(lists);
+    });
+  }
+  for (WeightLists lists(network, workers, slices); lists.next();) turn(lists);
+}
+
 }  // namespace
 
 double weight_list_bytes(double synapses) {
@@ -205,11 +218,10 @@ void read_weight_list(ByteReader& in, std::span<double> weights) {
 }
 
 void read_learned_weights(Network& network, Workers& workers, const WeightList& take, Slices slices) {
-  if (slices == 0) return skip_learned_weights(network, workers, take);
-  for (WeightLists lists(network, workers, slices); lists.next();) {
+  in_turns(network, workers, slices, take, [&](auto& lists) {
     lists.for_each_weight([](LearnedWeight in_store, double& in_list) { in_list = in_store.value; });
     lists.for_each_list(take);
-  }
+  });
 }
 
 void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit) {
@@ -228,11 +240,10 @@ std::uint64_t learned_weight_bytes(const Network& network) {
 }
 
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill, Slices slices) {
-  if (slices == 0) return skip_learned_weights(network, workers, fill);
-  for (WeightLists lists(network, workers, slices); lists.next();) {
+  in_turns(network, workers, slices, fill, [&](auto& lists) {
     lists.for_each_list(fill);
     lists.for_each_weight([](LearnedWeight& in_store, double in_list) { in_store.value = in_list; });
-  }
+  });
 }
 
 }  // namespace spikemux::sim

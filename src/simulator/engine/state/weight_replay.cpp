@@ -6,34 +6,13 @@
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
+#include "simulator/engine/state/learning_rows.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/lineage.hpp"
-#include "simulator/replay/row_replayer.hpp"
-#include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
 namespace spikemux::sim {
 namespace {
-
-/// All workers together see each learning synapse of `slices` once.
-void for_own_learning_rows(Network& network, Worker worker,
-                           const std::function<void(const LearningRow&)>& visit, Slices slices = all_slices) {
-  DeliveryBatch batch;
-  for (SynapseType type = 0; type < network.stores().size(); ++type) {
-    SynapseStore& store = network.stores()[type];
-    if (!learns(store.type())) continue;
-    network.for_own_rows(worker, type, [&](const Row& row) {
-      if (!is_in(slices, row.source)) return;
-      const RowSpike whole{row};
-      network.unpack(worker, type, {&whole, 1}, batch);
-      visit({network.row_types().model_type(type),
-             row.source,
-             {batch.positions.data(), batch.size},
-             {batch.delays.data(), batch.size},
-             store.learned(row.first)});
-    });
-  }
-}
 
 std::uint32_t position_of(const Network& network, Worker worker, std::uint32_t index) {
   return network.share().first_position(worker) + index;
@@ -97,8 +76,9 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
 
 void draw_first_weights(const Model& model, Network& network, Workers& workers) {
   if (const auto common = common_first_weights(model)) {
+    LearningRows rows(network, all_slices);
     return workers.run([&](Worker worker) {
-      for_own_learning_rows(network, worker, [&](const LearningRow& row) {
+      rows.pass(worker, [&](const LearningRow& row) {
         for (std::size_t i = 0; i < row.targets.size(); ++i) row.weights[i].value = (*common)[row.type];
       });
     });
@@ -128,15 +108,16 @@ void replay_weights(Network& network, Communicator& communicator, Workers& worke
   } else if (!are_first || &model != &network.model()) {
     draw_first_weights(model, network, workers);
   }
+  LearningRows rows(network, past.needed);
   std::vector<Interval> needed;
   while (const SpikeTrains* spikes = past.next_spikes()) {
     workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
     workers.run([&](Worker worker) {
       RowReplayer replayer(model, sources, targets, *spikes);
-      for_own_learning_rows(
-          network, worker, [&](const LearningRow& row) { replayer.add(row); }, past.needed);
+      rows.pass(worker, [&](const LearningRow& row) { replayer.add(row); });
       replayer.finish();
     });
+    rows.rewind();
     if (spikes->steps().last < past.step) needed = sources.pass(*spikes, workers);
   }
 }
@@ -164,10 +145,11 @@ void WithoutWeights::read(SourceId id, Bytes& item) {
 }
 
 Digest digest_of_weights(Network& network, Workers& workers) {
+  LearningRows rows(network, all_slices);
   std::vector<Digest> sums(workers.size());
   workers.run([&, neurons = network.share().neurons()](Worker worker) {
     Digest sum = 0;
-    for_own_learning_rows(network, worker, [&](const LearningRow& row) {
+    rows.pass(worker, [&](const LearningRow& row) {
       for (std::size_t i = 0; i < row.targets.size(); ++i) {
         sum += weight_digest(row.source, neurons[row.targets[i]], row.weights[i].value);
       }

@@ -1,0 +1,86 @@
+#include "simulator/engine/state/learning_rows.hpp"
+
+#include "simulator/replay/slices.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr SourceId window_size = RowReplayer::window;
+constexpr double synapses_a_claim = 64.0 * window_size;
+constexpr std::size_t sources_at_once = 64;
+
+SourceRange within_window(SourceRange sources, SourceId window) {
+  const SourceId first = window * window_size;
+  return {std::max(sources.first, first), first + std::min(sources.end - first, window_size)};
+}
+
+}  // namespace
+
+LearningRows::LearningRows(Network& network, Slices slices) : network_(network), slices_(slices) {
+  for (SynapseType type = 0; type < network.stores().size(); ++type) {
+    if (!learns(network.stores()[type].type())) continue;
+    network.blocks() != nullptr ? add_claims(type) : types_.push_back(type);
+  }
+}
+
+void LearningRows::add_claims(SynapseType type) {
+  std::vector<Claim> open(network_.model().neurons() / window_size + 1);
+  for (Worker worker = 0; worker < network_.share().workers(); ++worker) {
+    network_.blocks()->for_own_indices(worker, type, [&](const RowIndex& index) {
+      const auto [first, end] = index.sources();
+      for (SourceId window = first / window_size; window <= (end - 1) / window_size; ++window) {
+        const SourceRange part = within_window(index.sources(), window);
+        Claim& claim = open[window];
+        claim.type = type;
+        claim.window = window;
+        claim.indices.push_back(&index);
+        claim.synapses += static_cast<double>(index.synapses()) * (part.end - part.first) / (end - first);
+        if (claim.synapses >= synapses_a_claim) claims_.push_back(std::exchange(claim, {}));
+      }
+    });
+  }
+  for (Claim& claim : open) {
+    if (!claim.indices.empty()) claims_.push_back(std::move(claim));
+  }
+}
+
+void LearningRows::pass(Worker worker, const Visit& visit) {
+  DeliveryBatch batch;
+  std::array<Spike, sources_at_once> sources;
+  std::array<RowSpike, sources_at_once> rows;
+  for (const SynapseType type : types_) {
+    network_.for_own_rows(worker, type, [&](const Row& row) {
+      rows[0] = {row};
+      if (is_in(slices_, row.source)) visit_rows(worker, type, {rows.data(), 1}, batch, visit);
+    });
+  }
+  for (std::size_t nth = next_claim_++; nth < claims_.size(); nth = next_claim_++) {
+    const Claim& claim = claims_[nth];
+    for (const RowIndex* index : claim.indices) {
+      for_each_stretch(slices_, within_window(index->sources(), claim.window), [&](SourceRange rest) {
+        while (rest.first < rest.end) {
+          const std::span some(sources.data(), std::min<std::size_t>(sources_at_once, rest.end - rest.first));
+          for (Spike& spike : some) spike.source = rest.first++;
+          visit_rows(worker, claim.type, {rows.data(), index->look_up(some, 0, rows.data())}, batch, visit);
+        }
+      });
+    }
+  }
+}
+
+void LearningRows::visit_rows(Worker worker, SynapseType type, std::span<const RowSpike> rows,
+                              DeliveryBatch& batch, const Visit& visit) {
+  SynapseStore& store = network_.stores()[type];
+  const SynapseType model_type = network_.row_types().model_type(type);
+  network_.unpack(worker, type, rows, batch);
+  for (std::size_t at = 0; const RowSpike& row : rows) {
+    visit({model_type,
+           row.source,
+           {&batch.positions[at], row.count},
+           {&batch.delays[at], row.count},
+           store.learned(row.first)});
+    at += row.count;
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,44 @@
+// Goes through the learning rows of a process, in an order that suits a replay.
+#pragma once
+
+#include <atomic>
+
+#include "simulator/engine/rows/network.hpp"
+#include "simulator/replay/row_replayer.hpp"
+
+namespace spikemux::sim {
+
+/// A block's row may have a single synapse, which does not repay preparing its source. So a worker takes a
+/// window of sources through several blocks.
+class LearningRows {
+ public:
+  using Visit = std::function<void(const LearningRow&)>;
+
+  LearningRows(Network& network, Slices slices);
+
+  /// Before each pass but the first.
+  void rewind() { next_claim_ = 0; }
+  /// All workers together see each learning synapse of the slices once.
+  void pass(Worker worker, const Visit& visit);
+
+ private:
+  /// One window's rows of some blocks.
+  struct Claim {
+    SynapseType type = 0;
+    SourceId window = 0;
+    std::vector<const RowIndex*> indices = {};
+    double synapses = 0;
+  };
+
+  void add_claims(SynapseType type);
+  void visit_rows(Worker worker, SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch,
+                  const Visit& visit);
+
+  Network& network_;
+  Slices slices_;
+  std::vector<SynapseType> types_;  // without blocks
+  std::vector<Claim> claims_;       // with them
+  std::atomic<std::size_t> next_claim_ = 0;
+};
+
+}  // namespace spikemux::sim
