@@ -82,7 +82,7 @@ class CollectingRound {
 
   bool is_keeper(Rank rank) const {
     const Machine site = context_.sites.of(rank);
-    return site < context_.keeper_sites() && context_.leader_of(site) == rank;
+    return context_.is_keeper(site) && context_.leader_of(site) == rank;
   }
 
   /// Returns all processes' blocks of this one's slice, if it has one.
@@ -100,7 +100,7 @@ class CollectingRound {
 
   /// A keeper's slice goes unasked, or the other could not tell it from a request.
   void hand_over(const Bytes& blocks, SegmentWriter* segment) const {
-    for (Machine site = 0; site < context_.keeper_sites(); ++site) {
+    for (const Machine site : context_.keepers) {
       const Rank keeper = context_.leader_of(site);
       if (keeper == context_.rank()) continue;
       if (segment == nullptr) communicator_.receive(record_channel, keeper);

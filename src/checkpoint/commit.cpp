@@ -1,8 +1,9 @@
 #include "checkpoint/commit.hpp"
 
+#include <algorithm>
 #include <deque>
+#include <set>
 
-#include "checkpoint/bridges.hpp"
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/mark.hpp"
 
@@ -22,15 +23,16 @@ Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_sho
 bool publish_with_copies(const Context& context, const CheckpointId& id, NewFile& own,
                          const Copying& copying) {
   std::deque<NewFile> copies;
-  if (const std::optional<Rank> holder = context.copy_holder()) {
+  if (const Machines& sites = context.sites; sites.count() > 1) {
+ const Rank holder = rank_at(sites, context.rank(), distance_of(copying.spacing, sites.count()));
     std::vector<Inflow> inflows;
-    for (const Rank rank : context.copied_ranks()) {
+    for (const Rank rank : copied_to(sites, context.rank(), copying.spacing)) {
       copies.emplace_back(context.disk, context.folder_of(id) / PartName{rank, true}.name());
       inflows.push_back(inflow_to(copies.back().file(), rank));
     }
     const auto writing = context.communicator.scheduler().spawn([&] { own.file().begin_sync(); });
     bool is_cut_short = false;
-    stream(context.communicator, checkpoint_channel, outflow_of(own.file(), *holder, copying, is_cut_short),
+    stream(context.communicator, checkpoint_channel, outflow_of(own.file(), holder, copying, is_cut_short),
            std::move(inflows));
     if (copying.is_obsolete && holds_anywhere(context.communicator, checkpoint_channel, is_cut_short))
       return false;
@@ -102,7 +104,7 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
   return Counts::from_bytes(context.communicator.all_reduce(checkpoint_channel, own.to_bytes(), add));
 }
 
-void declare_saved(const Context& context, Mark mark, SegmentLists lists) {
+void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders) {
   for (SegmentList& list : lists)
     list.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
   if (!context.keeps_record()) mark.held = 0;
@@ -112,9 +114,12 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists) {
   }
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
+    Whereabouts where{.parts = std::move(holders)};
+    for (Machine site = 0; context.sites.count() > 1 && site < context.sites.count(); ++site)
+      where.sites.push_back(context.sites.name(site));
     put_mark(context.disk, context.folder, mark,
              {context.run(), context.label, context.sites.count(),
-              is_alone ? Bytes() : context.communicator.attendance(), bridges_of(context), std::move(lists)});
+              is_alone ? Bytes() : context.communicator.attendance(), std::move(where), std::move(lists)});
   }
   context.communicator.barrier(checkpoint_channel);
 }
@@ -122,8 +127,9 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists) {
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind) {
   const Path folder = context.folder_of(id, kind);
   discard(context.disk, folder / PartName{context.rank()}.name());
-  const std::vector<Rank> copied =
-      context.sites.count() == 1 ? std::vector{context.rank()} : context.copied_ranks();
+  std::set<Rank> copied;  // on one site, its own
+  for (const Spacing spacing : {Spacing::far, Spacing::nearer})
+    std::ranges::copy(copied_to(context.sites, context.rank(), spacing), std::inserter(copied, copied.end()));
   for (const Rank rank : copied) discard(context.disk, folder / PartName{rank, true}.name());
   discard(context.disk, folder);  // the last process to get here succeeds
 }

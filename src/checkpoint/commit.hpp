@@ -23,9 +23,10 @@ struct Copying {
   /// Set on all processes or on none. It is asked before each chunk, and a yes makes all give the checkpoint
   /// up.
   std::function<bool()> is_obsolete = {};
+  Spacing spacing = Spacing::far;
 };
 
-/// Seals the part, and makes it durable here and on the next site. `tail` ends at the checkpoint's step.
+/// Seals the part, and makes it durable here and on another site. `tail` ends at the checkpoint's step.
 /// Returns nothing, and leaves no file, if the checkpoint was given up.
 std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,
                                        StepRange tail_range, ByteView tail, const Counts& counts,
@@ -35,8 +36,8 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
 Counts sum_over_processes(const Context& context, const Counts& own);
 
 /// Only after a collective that every process entered with its part stored. Returns when every site has the
-/// mark. `mark.held` is what the keepers of the record hold.
-void declare_saved(const Context& context, Mark mark, SegmentLists lists);
+/// mark. `mark.held` is what the keepers of the record hold, and `holders` are those of the saved checkpoint.
+void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders);
 
 /// Removes this process's files of a checkpoint of this epoch.
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind = StateKind::checkpoint);

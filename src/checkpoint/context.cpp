@@ -6,6 +6,7 @@
 
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/failure.hpp"
+#include "checkpoint/mark.hpp"
 #include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
@@ -13,7 +14,8 @@ namespace {
 
 struct Sighting {
   Machine by = 0;
-  Machine of = 0;  ///< The first machine whose probe it sees, if that is not its own.
+  Machine of = 0;  ///< The first machine whose probe it sees.
+  Step held = 0;  ///< Of the record, if that is its own.
 };
 
 Machine first_machine_seen(Disk& disk, const Path& folder, const FolderProbe& own) {
@@ -28,7 +30,9 @@ Machine first_machine_seen(Disk& disk, const Path& folder, const FolderProbe& ow
 
 Machines group_by_sightings(const Machines& machines, const std::vector<Sighting>& sightings) {
   std::vector<std::optional<Machine>> joins(machines.count());
-  for (const Sighting& sighting : sightings) joins.at(sighting.by) = sighting.of;
+  for (const Sighting& sighting : sightings) {
+ if (sighting.of != sighting.by) joins.at(sighting.by) = sighting.of;
+}
   std::vector<std::string> names;
   std::vector<Machine> site_of_machine;
   for (Machine machine = 0; machine < machines.count(); ++machine) {
@@ -68,8 +72,16 @@ void require_one_folder_a_machine(const Context& context, bool sees_probe) {
                   machines.ranks_on(machine).front(), apart, machines.name(machine)));
 }
 
-std::size_t position_in(std::span<const Rank> ranks, Rank rank) {
-  return std::lower_bound(ranks.begin(), ranks.end(), rank) - ranks.begin();
+/// A keeper stays one while it is far enough from the first, since a new one must be sent the whole record.
+Machine second_keeper(const Context& context, const std::vector<Sighting>& sightings) {
+  const Machine sites = context.sites.count();
+  const Machine least_distance = std::min(sites / 2, std::max<Machine>(2, sites / 4));
+  std::pair<Step, Machine> best = {0, sites / 2};
+  for (const Sighting& each : sightings) {
+    const Machine site = context.sites.of(context.communicator.machines().ranks_on(each.by).front());
+    if (each.held > 0 && std::min(site, sites - site) >= least_distance) best = std::max(best, {each.held, site});
+  }
+  return best.second;
 }
 
 }  // namespace
@@ -79,12 +91,7 @@ bool is_first_on_machine(const Communicator& communicator) {
   return machines.ranks_on(machines.of(communicator.rank())).front() == communicator.rank();
 }
 
-Rank rank_at(const Machines& sites, Rank rank, Machine distance) {
-  const std::span<const Rank> there = sites.ranks_on((sites.of(rank) + distance) % sites.count());
-  return there[position_in(sites.ranks_on(sites.of(rank)), rank) % there.size()];
-}
-
-Machines find_sites(const Context& context) {
+void find_sites(Context& context) {
   Communicator& communicator = context.communicator;
   Disk& disk = context.disk;
   const Path folder = checkpoints_in(context.folder);
@@ -96,7 +103,7 @@ Machines find_sites(const Context& context) {
     disk.make_folder(folder);
     make_durable_folder(disk, record_in(context.folder));
   }
-  if (communicator.size() == 1) return machines;
+  if (communicator.size() == 1) return;
 
   if (probes) {
     const auto file = disk.create(folder / probe.name());
@@ -107,47 +114,22 @@ Machines find_sites(const Context& context) {
   }
   communicator.barrier(Channel::main);
   require_one_folder_a_machine(context, probes || disk.open(folder / probe.name()));
-  if (machines.count() == 1) return machines;
+  if (machines.count() == 1) return;
 
   const Machine first = probes ? first_machine_seen(disk, folder, probe) : probe.machine;
   std::vector<Sighting> sightings;
-  if (first != probe.machine) sightings.push_back({probe.machine, first});
+  const bool leads = probes && first == probe.machine;
+  const Step held = leads ? newest_mark(disk, context.folder).value_or(Mark()).held : 0;
+  if (first != probe.machine || held > 0) sightings.push_back({probe.machine, first, held});
   sightings = concatenate_all(communicator, sightings);
-  return group_by_sightings(machines, sightings);
+  context.sites = group_by_sightings(machines, sightings);
+  if (context.sites.count() > 1) context.keepers.push_back(second_keeper(context, sightings));
 }
 
 void remove_probe(const Context& context) {
   const FolderProbe probe{context.epoch, context.communicator.machines().of(context.rank())};
   if (is_first_on_machine(context.communicator))
     context.disk.remove(checkpoints_in(context.folder) / probe.name());
-}
-
-Machine Context::next_site(Machine from) const {
-  const Machines& machines = communicator.machines();
-  for (Machine machine = machines.of(leader_of(from));;) {
-    machine = (machine + 1) % machines.count();
-    if (const Machine next = sites.of(machines.ranks_on(machine).front()); next != from) return next;
-  }
-}
-
-std::optional<Rank> Context::copy_holder() const {
-  if (sites.count() == 1) return {};
-  const std::span<const Rank> next = sites.ranks_on(next_site(site()));
-  return next[position_in(sites.ranks_on(site()), rank()) % next.size()];
-}
-
-std::vector<Rank> Context::copied_ranks() const {
-  if (sites.count() == 1) return {};
-  const std::span<const Rank> here = sites.ranks_on(site());
-  std::vector<Rank> ranks;
-  for (Machine other = 0; other < sites.count(); ++other) {
-    if (next_site(other) != site()) continue;
-    const std::span<const Rank> previous = sites.ranks_on(other);
-    for (std::size_t i = position_in(here, rank()); i < previous.size(); i += here.size()) {
-      ranks.push_back(previous[i]);
-    }
-  }
-  return ranks;
 }
 
 }  // namespace spikemux::checkpoint

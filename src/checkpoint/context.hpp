@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "checkpoint/names.hpp"
+#include "checkpoint/whereabouts.hpp"
 #include "spikemux/origin.hpp"
 #include "spikemux/placement.hpp"
 #include "spikemux/run.hpp"
@@ -12,9 +13,6 @@
 namespace spikemux::checkpoint {
 
 bool is_first_on_machine(const Communicator& communicator);
-
-/// The process that stands for `rank` on the site that comes so many later in the list, which wraps around.
-Rank rank_at(const Machines& sites, Rank rank, Machine distance);
 
 struct Context {
   Communicator& communicator;
@@ -26,9 +24,9 @@ struct Context {
   Machines sites;
   std::optional<Origin> origin = {};
   Digest label = 0;
-  std::vector<Machine> before_gaps = {};
   SaveWitness* witness = nullptr;
   std::uint64_t id = 0;
+  std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {id, model, origin}; }
@@ -39,22 +37,12 @@ struct Context {
   /// The leader does what only one process should do in a folder.
   bool leads() const { return leader_of(site()) == rank(); }
 
-  /// The leaders of the first two sites keep the whole record.
-  Machine keeper_sites() const { return std::min<Machine>(sites.count(), 2); }
-  bool keeps_record() const { return leads() && site() < keeper_sites(); }
-
-  /// What each of them keeps. A single one also keeps what the second would.
+  bool is_keeper(Machine site) const { return site == keepers.front() || site == keepers.back(); }
+  bool keeps_record() const { return leads() && is_keeper(site()); }
+  /// What each keeper keeps. A single one also keeps what the second would.
   std::span<const Series> kept_series() const {
     return std::span(both_series).first(sites.count() == 1 ? 2 : 1);
   }
-
-  /// Of several sites, that of a neighbour in the list of machines. So machines that are no neighbours may
-  /// leave.
-  Machine next_site(Machine from) const;
-  /// The process on the next site that stores a copy of this one's part, if there are several sites.
-  std::optional<Rank> copy_holder() const;
-  /// The processes whose copy_holder() this one is.
-  std::vector<Rank> copied_ranks() const;
 
   /// A branch cannot compute the steps up to this one, so it keeps that step's checkpoint for good.
   Step origin_step() const { return origin ? origin->step : 0; }
@@ -66,10 +54,10 @@ struct Context {
   }
 };
 
-/// Collective. A site is a group of machines that share the run's folder. Also makes that folder, and leaves
+/// Collective: sets the sites and the keepers. A site is a group of machines that share the run's folder. Also makes that folder, and leaves
 /// a probe in it. Throws InputError if the processes of a machine do not share it, or if a
 /// part of it is a link or a mount.
-Machines find_sites(const Context& context);
+void find_sites(Context& context);
 
 void remove_probe(const Context& context);
 

@@ -6,7 +6,7 @@ namespace spikemux::checkpoint {
 namespace {
 
 /// A reader refuses an odd tag that it does not know, and skips an even one.
-enum FieldTag : std::uint8_t { run_tag = 1, origin_tag = 3, chain_tag = 5 };
+enum FieldTag : std::uint8_t { run_tag = 1, whereabouts_tag = 2, origin_tag = 3, chain_tag = 5 };
 
 void put_field(ByteWriter& output, FieldTag tag, const auto&... values) {
   output.varint(tag);
@@ -16,7 +16,7 @@ void put_field(ByteWriter& output, FieldTag tag, const auto&... values) {
 
 }  // namespace
 
-Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain) {
+Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain, const Whereabouts& whereabouts) {
   Bytes bytes;
   ByteWriter output(bytes);
   output.array(fixed);
@@ -25,6 +25,10 @@ Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chai
   if (!chain.empty()) {
     output.varint(chain_tag);
     output.array(chain.to_bytes());
+  }
+  if (!whereabouts.sites.empty()) {
+    output.varint(whereabouts_tag);
+    output.array(whereabouts.to_bytes());
   }
   return bytes;
 }
@@ -41,6 +45,8 @@ Description decode_description(ByteView bytes, const Path& file) {
       description.run.origin = Origin{{}, field.get<Step>(), field.get<Digest>(), field.get<Digest>()};
     } else if (tag == chain_tag) {
       description.chain = Chain::from_bytes(field.rest());
+    } else if (tag == whereabouts_tag) {
+      description.whereabouts = Whereabouts::from_bytes(field.rest());
     } else if (tag % 2 == 1) {
       throw InputError(fmt::format("{} has a field with the tag {}, which only a later spikemux reads",
                                    file.string(), tag));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/chain.hpp"
+#include "checkpoint/whereabouts.hpp"
 #include "spikemux/origin.hpp"
 
 namespace spikemux::checkpoint {
@@ -10,9 +11,10 @@ struct Description {
   Bytes fixed;
   StoredRun run = {};  ///< Its digest is in `fixed`, where every version of the format has it.
   Chain chain = {};    ///< Of a part.
+  Whereabouts whereabouts = {};  ///< Of a mark.
 };
 
-Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain = {});
+Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain = {}, const Whereabouts& whereabouts = {});
 /// Throws FormatError, or InputError if `file` has a field that must not be skipped and is not known.
 Description decode_description(ByteView bytes, const Path& file);
 

@@ -53,11 +53,16 @@ std::vector<ItemEntry> read_index_of_version_one(ByteReader& input) {
   return entries;
 }
 
+void read_neighbours(ByteReader& input, Whereabouts& whereabouts) {
+  input.array<Rank>();
+  whereabouts.sites.insert(whereabouts.sites.end(), {input.text(), input.text()});
+}
+
 MarkContent read_mark(const SealedFile& file, ByteReader& input, const Mark& mark,
                       std::span<const SegmentId> segments) {
   MarkContent content{.run = {.is_named = false}, .attendance = input.array<std::byte>()};
   if (!input.empty()) content.label = input.get<Digest>();
-  while (!input.empty()) content.bridges.push_back(Bridge::read(input));
+  while (!input.empty()) read_neighbours(input, content.whereabouts);
   content.disks = content.attendance.empty() ? 1 : 0;  // Only several machines have an attendance.
   content.lists = {list_by_names(mark, segments, read_body_of_mark(file))};
   return content;

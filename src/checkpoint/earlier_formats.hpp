@@ -28,4 +28,7 @@ std::optional<Origin> origin_in_digest(Digest stored, Digest model, Origin origi
 /// Counts had no digest of the samples. On all processes if any lacks it, once the mark lists the record.
 void take_sample_digests_from_record(const Context& context, StartingPoint& start);
 
+/// Up to 0.6.0, a mark named only the pairs of sites that an eviction had made neighbours. This reads one.
+void read_neighbours(ByteReader& input, Whereabouts& whereabouts);
+
 }  // namespace spikemux::checkpoint::earlier

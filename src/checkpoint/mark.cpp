@@ -20,21 +20,18 @@ Bytes describe(const Mark& mark, const MarkContent& content) {
   output.put(content.label);
   output.put(content.disks);
   output.array(content.attendance);
-  output.varint(content.bridges.size());
-  for (const Bridge& bridge : content.bridges) {
-    output.array(bridge.parts);
-    for (const std::string& site : bridge.sites) output.array(site);
-  }
+  output.varint(0);  // pairs of neighbours
   output.varint(content.lists.size());
   for (const SegmentList& list : content.lists) list.write(output);
-  return encode_description(fixed, content.run);
+  return encode_description(fixed, content.run, {}, content.whereabouts);
 }
 
 /// `input` has passed the name.
-MarkContent read_content(ByteReader& input, const Mark& mark, StoredRun run) {
+MarkContent read_content(ByteReader& input, const Mark& mark, const Description& description) {
+  StoredRun run = description.run;
   run.digest = input.get<Digest>();
-  MarkContent content{std::move(run), input.get<Digest>(), input.get<Machine>(), input.array<std::byte>()};
-  for (std::size_t left = input.count(); left > 0; --left) content.bridges.push_back(Bridge::read(input));
+  MarkContent content{std::move(run), input.get<Digest>(), input.get<Machine>(), input.array<std::byte>(), description.whereabouts};
+  for (std::size_t left = input.count(); left > 0; --left) earlier::read_neighbours(input, content.whereabouts);
   for (std::size_t left = input.count(); left > 0; --left)
     content.lists.push_back(SegmentList::read(input, mark.epoch));
   if (content.lists.empty()) content.lists.emplace_back(mark.epoch);
@@ -51,7 +48,7 @@ MarkFile read_mark(Disk& disk, const Path& run_folder, const Mark& named,
     ByteReader input(description.fixed);
     if (const auto mark = Mark::parse(input.text())) {
       return {path, *mark, file.version(),
-              description.run.is_named ? read_content(input, *mark, description.run)
+              description.run.is_named ? read_content(input, *mark, description)
                                        : earlier::read_mark(file, input, *mark, parse_all<SegmentId>(names))};
     }
   } catch (const FormatError&) {
@@ -120,11 +117,6 @@ std::optional<MarkFile> newest_mark_file(Disk& disk, const Path& run_folder,
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
   const std::optional<MarkFile> file = newest_mark_file(disk, run_folder, list_record(disk, run_folder));
   return file ? std::optional(file->mark) : std::nullopt;
-}
-
-std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch) {
-  const std::optional<MarkFile> file = newest_mark_file(disk, run_folder, list_record(disk, run_folder));
-  return file && file->mark.epoch == epoch ? file->content.bridges : std::vector<Bridge>();
 }
 
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {

@@ -10,21 +10,13 @@
 
 namespace spikemux::checkpoint {
 
-/// Two sites that are neighbours only because the machines between them are missing.
-struct Bridge {
-  std::vector<Rank> parts;  ///< That are on these two alone.
-  std::array<std::string, 2> sites;
-
-  static Bridge read(ByteReader& input) { return {input.array<Rank>(), {input.text(), input.text()}}; }
-};
-
 /// What a mark holds beside its name.
 struct MarkContent {
   StoredRun run = {};
   Digest label = 0;
   Machine disks = 1;  ///< Of its epoch. 0 if that is not known.
   Bytes attendance = {};
-  std::vector<Bridge> bridges = {};
+  Whereabouts whereabouts = {};
   SegmentLists lists = {};  ///< As it is read, there is at least that of the original series.
 };
 
@@ -50,9 +42,6 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
 
 /// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});
-
-/// Of the mark that counts, if that is of `epoch`.
-std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch);
 
 /// The attendance in the newest mark or probe that has one, unchecked. Empty if there is none.
 Bytes last_attendance_in(Disk& disk, const Path& run_folder);

@@ -154,6 +154,7 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     survey.at_hand = survey.at_hand && holding.supplier == 0;
     survey.is_safe = survey.is_safe && safe;
     survey.is_doubled = survey.is_doubled && holding.own_files > 1;
+    if (context.sites.count() > 1) survey.holders.push_back({holding.first_site, holding.last_site});
     if (!safe || holding.own_files < 2)
       survey.lone.push_back({part, holding.supplier == 0 ? part : holding.supplier - 1});
   }

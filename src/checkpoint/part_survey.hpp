@@ -32,6 +32,7 @@ struct PartSurvey {
   std::vector<Path> supplied;  ///< Over all processes, one file for each part.
   std::optional<Path> own;     ///< That of them which has just this process's sources, if any has.
   Chain chain;
+  std::vector<Holders> holders;  ///< By part, on several sites.
   std::vector<LonePart> lone;
 };
 

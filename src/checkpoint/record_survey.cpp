@@ -138,9 +138,9 @@ SegmentLists RecordSurvey::restore(Step through, Step proven) const {
     }
   }
   if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
-  const Machine nearest = context_.site() < context_.keeper_sites() ? context_.site() : 0;
+  const Machine nearest = context_.is_keeper(context_.site()) ? context_.site() : 0;
   SegmentLists restored;
-  for (Machine site = 0; site < context_.keeper_sites(); ++site) {
+  for (const Machine site : context_.keepers) {
     const Rank keeper = context_.leader_of(site);
     for (const Series series : context_.kept_series()) {
       const SeriesArchive archive(context_, series);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "checkpoint/anchor_copy.hpp"
-#include "checkpoint/bridges.hpp"
 #include "checkpoint/chain_mending.hpp"
 #include "checkpoint/checkpoint_search.hpp"
 #include "checkpoint/clean_up.hpp"
@@ -14,6 +13,7 @@
 #include "checkpoint/commit.hpp"
 #include "checkpoint/earlier_formats.hpp"
 #include "checkpoint/form_choice.hpp"
+#include "checkpoint/leavers.hpp"
 #include "checkpoint/mark.hpp"
 #include "checkpoint/one_model.hpp"
 #include "checkpoint/record_fit.hpp"
@@ -138,7 +138,9 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
   const bool must_be_whole =
       parts.anchor && (choice.step() == context.origin_step() || !choice.replay.has_safe_anchor);
   SavedCheckpoint& saved = start.checkpoint.emplace(SavedCheckpoint{choice.id.value()});
-  if (must_be_whole || !parts.in_place)
+  const bool is_stored_anew = must_be_whole || !parts.in_place;
+  saved.holders = is_stored_anew ? holders_of(context.sites, Spacing::far) : parts.holders;
+  if (is_stored_anew)
     context.communicator.barrier(Channel::main);  // every folder now has a mark
   if (must_be_whole) {
     return time_replay(context, choice, start, [&] {
@@ -192,7 +194,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
                     saved, choice.loss));
   }
-  if (choice.step() < saved && !summary) refuse_loss_by_bridges(context, choice, mark);
+  if (choice.step() < saved && !summary) refuse_loss_by_leavers(context, choice, mark, options.accepts_lost_steps);
   if (choice.step() < saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }
@@ -270,7 +272,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},
-      start.lists);
+      start.lists, start.checkpoint.value_or(SavedCheckpoint()).holders);
   remove_probe(context);
   if (context.keeps_record()) Archive(context, start.lists).remove_needless(start.held);
   if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);

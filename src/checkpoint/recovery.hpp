@@ -14,6 +14,7 @@ struct RecoveryOptions {
   Step last_step = 0;
   CheckpointPolicy checkpoints;
   bool may_recompute = true;
+  bool accepts_lost_steps = false;
   bool needs_final_state = true;
   std::uint64_t recoveries = 0;  ///< As far as this process knows.
   Mark reported;                 ///< The epoch and step that it last knew to be saved, if any.

@@ -13,6 +13,7 @@ struct SavedCheckpoint {
   std::optional<CheckpointId> anchor = {};  ///< Unless it is whole, builds on step 0, or has a chain.
   std::optional<CheckpointId> base = {};    ///< The newest that all processes have stored.
   Chain chain = {};
+  std::vector<Holders> holders = {};  ///< By part, on several sites.
 };
 
 /// A checkpoint that a recovery has not loaded. The user may yet bring back files that it lacks, so it is not

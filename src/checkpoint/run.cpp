@@ -43,6 +43,7 @@ class Runner {
         call_(communicator, disk, options) {
     recovery_.last_step = options.last_step;
     recovery_.may_recompute = options.may_recompute;
+    recovery_.accepts_lost_steps = options.accepts_lost_steps;
     recovery_.needs_final_state = options.needs_final_state;
     recovery_.checkpoints = options.checkpoints;
     recovery_.reported = mark_of_earlier_call();
@@ -99,7 +100,7 @@ class Runner {
   }
 
   StartingPoint recover_or_refuse(Context& context) try {
-    context.sites = find_sites(context);
+    find_sites(context);
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_other_runs(context, model_);
     remove_unsaved_start(context, model_, origins_step_);
@@ -134,7 +135,6 @@ class Runner {
             communicator_.machines(),
             origin,
             options_.label,
-            options_.before_gaps,
             options_.witness,
             options_.id};
   }

@@ -228,6 +228,7 @@ void Saver::commit(Commit commit) {
   const Chain chain = job.part ? job.part->chain() : Chain();
   std::optional<CheckpointId> anchor;
   std::optional<CheckpointId> stored;
+  std::vector<Holders> holders = retention_.newest().value_or(SavedCheckpoint()).holders;
   if (job.part) {
     Backlog tail;
     const auto has_short_tail = [&] {
@@ -235,6 +236,9 @@ void Saver::commit(Commit commit) {
     };
     if (!await(committer, has_short_tail)) return;
     Copying copying{job.ends_run ? ChunkWindow::full_speed : ChunkWindow::beside_spikes};
+    // All links are needed together, so as few pairs of sites as possible should be able to take one with them.
+    if (chain.own == 0 && holders == holders_of(context_.sites, Spacing::far)) copying.spacing = Spacing::nearer;
+    holders = holders_of(context_.sites, copying.spacing);
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =
         store_part(context_, std::move(job.part), tail.range, joined(tail.blocks()), commit.counts, copying);
@@ -268,12 +272,12 @@ void Saver::commit(Commit commit) {
   const Counts counts = sum_over_processes(context_, commit.counts);
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
-  declare_saved(context_, mark, std::move(lists));
+  declare_saved(context_, mark, std::move(lists), holders);
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;
   });
-  if (stored) retention_.keep({*stored, is_brief, anchor, job.base, chain});
+  if (stored) retention_.keep({*stored, is_brief, anchor, job.base, chain, holders});
   if (job.ends_run) return remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
   settle(job.step);
 }

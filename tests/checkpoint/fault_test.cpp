@@ -307,39 +307,17 @@ TEST_F(Faults, ARecordStaysReadableWhileItsStepsAreSimulatedAgain) {
 
 TEST_F(Faults, WithMoreLostItSaysWhatAndKeepsNewerFilesUntilItIsPastThem) {
   finish(4, 4, 100);
+  std::filesystem::rename(folder(1), scratch.path() / "away1");
   std::filesystem::rename(folder(2), scratch.path() / "away2");
   std::filesystem::rename(folder(3), scratch.path() / "away3");
   wants_stop = [](Rank, Step step) { return step == 40; };
   const Outcome outcome = run_all(4, 4, 100)[0];
-  EXPECT_THAT(outcome.notices, HasSubstr("rank 2 of 4; recomputing from the start"));
+  EXPECT_THAT(outcome.notices, HasSubstr("ranks 1, 3 of 4; recomputing from the start"));
   EXPECT_EQ(last_saved_step(disk, folder()), 45U);
   EXPECT_EQ(read_record(folder()), simulate_plainly(model, 100).record);  // what is intact stays readable
 
-  take_in(disk, folder(3), scratch.path() / "away2");
+  take_in(disk, folder(3), scratch.path() / "away1");
   EXPECT_EQ(finish(4, 4, 120).result.first_step, 100U);
-}
-
-TEST_F(Faults, TwoMachinesThatAnEvictionMadeNeighboursCannotBothLeave) {
-  before_gaps = {2};
-  finish(8, 4, 50);
-  before_gaps = {};
-  expect_refusal(100, "host2 and host3 became neighbours");
-  take_in(disk, folder(1), folder(3));
-  EXPECT_EQ(finish(4, 2, 100).result.first_step, 50U);
-}
-
-TEST_F(Faults, AnyOtherLossAfterAnEvictionIsRecomputed) {
-  before_gaps = {2};
-  finish(4, 4, 50);
-  before_gaps = {};
-  EXPECT_EQ(finish(1, 1, 100).result.first_step, 0U);
-
-  folder_of = [](Machine machine) { return 10 + machine; };
-  before_gaps = {2};
-  finish(4, 4, 50);
-  before_gaps = {};
-  for (const Machine machine : {2, 3}) std::filesystem::remove_all(folder(machine));
-  EXPECT_EQ(finish(4, 4, 100).result.first_step, 0U);
 }
 
 TEST_F(Faults, ALostRecordIsRecomputed) {

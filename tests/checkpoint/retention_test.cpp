@@ -227,12 +227,12 @@ TEST_F(Retention, ABranchRecoversFromALostDiskInTheStatedRoom) {
 
 TEST_F(Retention, ALostCheckpointKeepsItsAnchorWhileItsStepsAreRecomputed) {
   run_on_an_anchor(4, 4, 200);
-  for (const Machine machine : {2, 3}) fs::rename(folder(machine), folder(10 + machine));
+  for (const Machine machine : {1, 2, 3}) fs::rename(folder(machine), folder(10 + machine));
   for (const Step stop : {50, 110}) {
     wants_stop = [=](Rank, Step step) { return step == stop; };
     EXPECT_EQ(run_all(4, 4, 200)[0].result.last_saved_step, stop + 5);
   }
-  for (const Machine machine : {2, 3}) {
+  for (const Machine machine : {1, 2, 3}) {
     fs::remove_all(folder(machine));
     fs::rename(folder(10 + machine), folder(machine));
   }
@@ -241,7 +241,7 @@ TEST_F(Retention, ALostCheckpointKeepsItsAnchorWhileItsStepsAreRecomputed) {
 
 TEST_F(Retention, ALostCheckpointAndItsAnchorGoOnceTheRunHasPassedIt) {
   run_on_an_anchor(4, 4, 100);
-  for (const Machine machine : {2, 3}) fs::remove_all(folder(machine));
+  for (const Machine machine : {1, 2, 3}) fs::remove_all(folder(machine));
   EXPECT_EQ(finish(4, 4, 120).result.first_step, 0U);
   EXPECT_THAT(kept_steps(), ElementsAre(100, 120));
 }
@@ -342,11 +342,12 @@ TEST_F(Retention, AnyBrokenFileOrCheckpointOnOneOfSeveralDisksIsMended) {
   });
 }
 
-TEST_F(Retention, MachinesThatAreNoNeighboursMayLeaveIfOthersShareADisk) {
+TEST_F(Retention, NeighboursMayLeaveIfOthersShareADisk) {
   folder_of = [](Machine machine) { return machine == 2 ? 0 : machine; };
-  finish(8, 4, 40);
+  finish(14, 7, 40);
   for (const Machine machine : {1, 3}) fs::remove_all(folder(machine));
-  EXPECT_EQ(finish(2, 1, 60).result.first_step, 40U);
+  folder_of = [](Machine machine) { return machine == 0 ? 0 : machine + 3; };
+  EXPECT_EQ(finish(4, 4, 60).result.first_step, 40U);
 }
 
 TEST_F(Retention, APartThatIsDamagedBeforeItIsCopiedIsNotSaved) {

@@ -95,7 +95,7 @@ class ToyRun : public testing::Test {
     return Placement::round_robin(model.sources, processes);
   };
   std::function<std::optional<Origin>(Machine)> origin_on = [](Machine) { return std::nullopt; };
-  std::vector<Machine> before_gaps;
+  bool accepts_lost_steps = false;
   std::uint64_t id = 0;
   bool needs_final_state = false;  // as for the program
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
@@ -148,7 +148,7 @@ class ToyRun : public testing::Test {
                              origin_on(communicator.machines().of(rank)),
                              true,
                              model.seed,
-                             before_gaps,
+                             accepts_lost_steps,
                              needs_final_state,
                              nullptr,
                              id};

@@ -96,31 +96,39 @@ def test_no_saved_step_is_given_up_when_both_copies_are_missing(lab: Lab) -> Non
 
 
 def test_fewer_machines_resume_from_the_copies(lab: Lab) -> None:
-    cluster = Cluster(lab, 4)
-    cluster.stop(cluster.start_endless(4))
+    cluster = Cluster(lab, 6)
+    cluster.stop(cluster.start_endless(6))
     saved = lab.report()["last_saved_step"]
-    fewer = Cluster(lab, 2)
-    fewer.folders = ["disk1", "disk3"]
-    finish(lab, fewer, [0, 1])
+    fewer = Cluster(lab, 4)
+    fewer.folders = cluster.folders[1:5]
+    finish(lab, fewer, [0, 1, 2, 3])
     assert lab.report("disk1")["first_step"] == saved
 
 
-def test_machines_that_an_eviction_made_neighbours_cannot_both_leave(lab: Lab) -> None:
+@pytest.mark.parametrize("remedy", ["copy", "accept"])
+def test_a_list_that_loses_the_last_save_is_refused_also_after_an_eviction(lab: Lab, remedy: str) -> None:
     cluster = Cluster(lab, 5)
     runs = cluster.start_endless(5, *EVICT)
     runs.pop(2).crash()
     go_on(runs)
     cluster.stop(runs)
     saved = lab.report()["last_saved_step"]
+    (copy,) = lab.path.glob(f"*/checkpoints/step{saved:010}-*/copy1.state")
+    holder = cluster.folders.index(copy.parents[2].name)
     fewer = Cluster(lab, 3)
-    fewer.folders = cluster.folders[::2]
+    fewer.folders = [folder for each, folder in enumerate(cluster.folders) if each not in (1, holder)]
     for _ in range(2):
         for run in [fewer.resume(each, *lab.soon("run")) for each in fewer.all]:
             assert run.end() == 2
-        assert (
-            f"{cluster.ports[1]} and 127.0.0.1:{cluster.ports[3]} became neighbours" in lab.commands[-3].log
-        )
+        assert f"{cluster.ports[1]} or 127.0.0.1:{cluster.ports[holder]};" in lab.commands[-3].log
         assert lab.status()["last_saved_step"] == saved
-    shutil.copytree(lab.path / cluster.folders[3], lab.path / cluster.folders[4] / "left")
-    finish(lab, fewer, [0, 1, 2])
-    assert lab.report()["first_step"] == saved
+    if remedy == "copy":
+        shutil.copytree(copy.parents[2], lab.path / fewer.folders[2] / "left")
+        finish(lab, fewer, [0, 1, 2])
+        assert lab.report()["first_step"] == saved
+    else:
+        end = lab.soon("run")
+        for run in [fewer.resume(each, *end, "--accept-lost-steps") for each in fewer.all]:
+            assert run.end() == 0
+        assert 0 < lab.report()["first_step"] < saved
+        lab.check()

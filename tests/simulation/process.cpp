@@ -75,6 +75,7 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
   RunOptions options{run_folder, plan_.exchange.placement, around_.model.interval_steps, last_step_,
                      plan_.checkpoints};
   options.needs_final_state = plan_.needs_final_state;
+  options.accepts_lost_steps = true;  // The checker judges where the run goes on.
   options.id = around_.model.seed;
   while (true) {
     try {

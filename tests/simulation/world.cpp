@@ -8,12 +8,13 @@ namespace {
 /// More than all faults and their timeouts take together.
 constexpr Duration time_limit = 600s;
 
-/// In the seeds from this one on, all models learn, and have slices.
+/// In the seeds from this one on, all models learn, and have slices. Every second one loses racks.
 constexpr std::uint64_t first_seed_with_slices = 1'000'000'000;
 
 Model draw_model(std::uint64_t seed, Chance& chance) {
   Model model = Model::draw(chance);
   if (seed >= first_seed_with_slices) model.is_replayable = model.has_slices = true;
+  model.has_racks = model.has_slices && seed % 2 == 0;
   return model;
 }
 

@@ -77,7 +77,7 @@ class RankRun {
                              job_.manifest.origin,
                              !job_.lacks_machines,
                              label_of(job_.manifest),
-                             job_.before_gaps,
+                             false,
                              /*needs_final_state=*/false,
                              job_.witness.get(),
                              job_.manifest.run};

@@ -1,0 +1,91 @@
+// Which machines may be lost together, and what happens if others are.
+#include "checkpoint/toy_run.hpp"
+#include "spikemux/take_in.hpp"
+
+namespace spikemux::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class Copies : public ToyRun {
+ protected:
+  /// From now on the list has only the others of the first `machines`, each with a fresh copy of its folder.
+  Machine leave(Machine machines, const std::function<bool(Machine)>& leaves) {
+    first_folder += 100;
+    folder_of = [this](Machine machine) { return first_folder + machine; };
+    Machine left = 0;
+    for (Machine machine = 0; machine < machines; ++machine) {
+      if (!leaves(machine)) fs::copy(scratch.path() / std::to_string(machine), folder(left++), fs::copy_options::recursive);
+    }
+    return left;
+  }
+
+  unsigned first_folder = 0;
+};
+
+TEST_F(Copies, OutlastAnyThirdOfTheListInOnePiece) {
+  for (const Step step : {40, 60}) {
+    folder_of = std::identity();
+    finish(12, 12, step);
+    for (Machine first = 0; first < 12; ++first) {
+      const Machine left = leave(12, [&](Machine machine) { return (machine + 12 - first) % 12 < 4; });
+      EXPECT_EQ(finish(left, left, step + 5).result.first_step, step) << first;
+    }
+  }
+}
+
+TEST_F(Copies, OfTheTwoCheckpointsNeverGoWithOnePairOfMachines) {
+  finish(7, 7, 20);
+  finish(7, 7, 40);
+  accepts_lost_steps = true;
+  for (Machine one = 1; one < 7; ++one) {
+    for (Machine other = one + 1; other < 7; ++other) {
+      leave(7, [&](Machine machine) { return machine == one || machine == other; });
+      EXPECT_GE(finish(5, 5, 45).result.first_step, 20U) << one << " and " << other;
+    }
+  }
+}
+
+TEST_F(Copies, ThatHaveLeftAreNamedAndNothingIsRecomputedUnasked) {
+  finish(6, 6, 60);
+  leave(6, [](Machine machine) { return machine == 2 || machine == 5; });
+  const std::vector<Path> before = files_in(scratch.path(), ".state");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    for (const Outcome& outcome : run_all(4, 4, 100)) {
+      EXPECT_EQ(outcome.status, 2);
+      EXPECT_THAT(outcome.error, HasSubstr("step 60 needs machines that have left: host2 or host5;"));
+      EXPECT_THAT(outcome.error, HasSubstr("recompute from step 40"));
+    }
+  }
+  EXPECT_EQ(files_in(scratch.path(), ".state"), before);
+  take_in(disk, folder(1), scratch.path() / "5");
+  EXPECT_EQ(finish(4, 4, 100).result.first_step, 60U);
+}
+
+TEST_F(Copies, OnEmptiedDisksOfTheSameListAreRecomputed) {
+  finish(6, 6, 60);
+  for (const Machine machine : {2, 5}) fs::remove_all(folder(machine));
+  EXPECT_EQ(finish(6, 6, 100).result.first_step, 40U);
+}
+
+TEST_F(Copies, OfTheRecordStayWithTheirKeeperWhileThatIsFarEnough) {
+  const auto keepers = [&](Machine machines) {
+    std::vector<Machine> found;
+    for (Machine machine = 0; machine < machines; ++machine) {
+      if (stored_steps(disk, folder(machine)).recorded > 0) found.push_back(machine);
+    }
+    return found;
+  };
+  finish(8, 8, 20);
+  EXPECT_THAT(keepers(8), testing::ElementsAre(0, 4));
+  leave(8, [](Machine machine) { return machine == 7; });
+  finish(7, 7, 40);
+  EXPECT_THAT(keepers(7), testing::ElementsAre(0, 4));
+  leave(8, [](Machine machine) { return machine >= 1 && machine <= 3; });
+  finish(5, 5, 40);
+  EXPECT_THAT(keepers(5), testing::ElementsAre(0, 2));
+}
+
+}  // namespace
+}  // namespace spikemux::test
