@@ -87,7 +87,7 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
   part->seal(header_of(context, tail_range), context.run(), counts, tail);
   if (!publish_with_copies(context, id, part->output(), copying)) {
     part.reset();
-    remove_own_files(context, id);
+    remove_own_files(context, id, StateKind::checkpoint);
     return std::nullopt;
   }
   context.disk.sync_folder(context.folder_of(id));
@@ -124,12 +124,13 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
   context.communicator.barrier(checkpoint_channel);
 }
 
-void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind) {
+void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind, bool may_be_anchor) {
   const Path folder = context.folder_of(id, kind);
   discard(context.disk, folder / PartName{context.rank()}.name());
   std::set<Rank> copied;  // on one site, its own
   for (const Spacing spacing : {Spacing::far, Spacing::nearer})
     std::ranges::copy(copied_to(context.sites, context.rank(), spacing), std::inserter(copied, copied.end()));
+  if (context.sites.count() == 1 && !may_be_anchor) copied.clear();
   for (const Rank rank : copied) discard(context.disk, folder / PartName{rank, true}.name());
   discard(context.disk, folder);  // the last process to get here succeeds
 }

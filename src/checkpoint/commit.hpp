@@ -39,8 +39,8 @@ Counts sum_over_processes(const Context& context, const Counts& own);
 /// mark. `mark.held` is what the keepers of the record hold, and `holders` are those of the saved checkpoint.
 void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders);
 
-/// Removes this process's files of a checkpoint of this epoch.
-void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind = StateKind::checkpoint);
+/// Removes this process's files of a checkpoint of this epoch. On one site, only an anchor has a copy.
+void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind, bool may_be_anchor = false);
 
 /// Removes the checkpoints of earlier epochs for which `outdated` is true.
 void remove_earlier_checkpoints(const Context& context,

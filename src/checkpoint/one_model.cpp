@@ -80,13 +80,7 @@ std::optional<StoredRun> require_one_record(Disk& disk, const Path& run_folder,
 }
 
 std::optional<StoredRun> run_of_checkpoint(Disk& disk, const Path& parts) {
-  for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
-    try {
-      return PartReader(disk, parts / name.name()).run();
-    } catch (const Damage&) {  // another part will do
-    }
-  }
-  return std::nullopt;
+  return from_any_part(disk, parts, [&](const Path& file) { return PartReader(disk, file).run(); });
 }
 
 }  // namespace spikemux::checkpoint

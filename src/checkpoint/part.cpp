@@ -117,6 +117,7 @@ PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKin
     run_.digest = header_.model;
     counts_ = Counts::from_bytes(input.view());
     index_ = read_index(input, file_, header_.sources);
+    read_ahead_ = std::make_unique<ReadAhead>(index_);
     tail_ = input.array<std::byte>();
     if (!input.empty()) anchor_ = input.get<Step>();
     if (anchor_ && *anchor_ >= header_.checkpoint.step) throw FormatError("its log begins too late");
@@ -131,7 +132,8 @@ void PartReader::read(SourceId id, Bytes& item) {
   if (entry == index_.end() || entry->id != id) {
     throw UsageError(fmt::format("rank {} loads source {}, which is not its own", header_.part, id));
   }
-  read_item(file_, *entry, item);
+  read_ahead_->read(file_, *entry, item);
+  check_item(file_, *entry, item);
 }
 
 void PartReader::verify() const {

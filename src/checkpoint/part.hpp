@@ -1,6 +1,7 @@
 // One process's file of a checkpoint: its items, its counts, and its spikes that no segment holds yet.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <functional>
@@ -8,6 +9,7 @@
 #include "checkpoint/counts.hpp"
 #include "checkpoint/item_index.hpp"
 #include "checkpoint/names.hpp"
+#include "checkpoint/read_ahead.hpp"
 #include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
@@ -23,6 +25,22 @@ struct PartHeader {
 
 /// Throws Damage.
 void read_item(const SealedFile& file, const ItemEntry& entry, Bytes& item);
+
+/// What `read` gives for the first file in a checkpoint's folder for which it throws no Damage. Asking for part 0
+/// by name spares a thousand machines on one file system from listing a thousand parts each.
+template <class Read>
+auto from_any_part(Disk& disk, const Path& folder, const Read& read) {
+  std::optional<decltype(read(folder))> result;
+  const auto is_read = [&](const PartName& name) {
+    try {
+      result = read(folder / name.name());
+    } catch (const Damage&) {
+    }
+    return result.has_value();
+  };
+  if (!is_read(PartName())) std::ranges::any_of(parse_all<PartName>(list_unless_broken(disk, folder)), is_read);
+  return result;
+}
 
 /// Items go straight into the file: large ones one by one, small ones in batches.
 class PartWriter final : public ItemWriter {
@@ -103,6 +121,7 @@ class PartReader final : public ItemReader {
   StoredRun run_;
   Counts counts_;
   std::vector<ItemEntry> index_;  // by ascending id
+  std::unique_ptr<ReadAhead> read_ahead_;
   Bytes tail_;
   Chain chain_;
   std::optional<Step> anchor_;

@@ -71,9 +71,10 @@ Retention::Retention(const Context& context, const std::optional<SavedCheckpoint
 void Retention::keep(const SavedCheckpoint& newest) {
   const std::optional<SavedCheckpoint> older = std::exchange(newest_, newest);
   own_.push_back(newest.id);
+  has_anchors_ = has_anchors_ || newest.is_brief;
   std::erase_if(own_, [&](const CheckpointId& id) {
     if (is_needed(context_, id, newest, older, reserve_)) return false;
-    remove_own_files(context_, id);
+    remove_own_files(context_, id, StateKind::checkpoint, has_anchors_);
     return true;
   });
   if (older && older->base && older->base != newest.base && older->base->epoch == context_.epoch) {

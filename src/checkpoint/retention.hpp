@@ -55,6 +55,7 @@ class Retention {
   std::optional<SavedCheckpoint> newest_;
   Reserve reserve_;
   std::vector<CheckpointId> own_;  // of this epoch, and not yet removed
+  bool has_anchors_ = false;
 };
 
 }  // namespace spikemux::checkpoint

@@ -243,8 +243,10 @@ void Saver::commit(Commit commit) {
     stored =
         store_part(context_, std::move(job.part), tail.range, joined(tail.blocks()), commit.counts, copying);
     if (!stored) return settle(job.step);
-    const auto file = context_.disk.open(context_.folder_of(*stored) / PartName{context_.rank()}.name());
-    part_bytes_ = file ? file->size() : 0;
+    if (job.ends_run) {
+      const auto file = context_.disk.open(context_.folder_of(*stored) / PartName{context_.rank()}.name());
+      part_bytes_ = file ? file->size() : 0;
+    }
     // Only now is the checkpoint before this one known to be an anchor.
     if (const std::optional<SavedCheckpoint>& before = retention_.newest(); is_brief && before) {
       if (chain.empty()) anchor = before->is_brief ? before->anchor : before->id;

@@ -1,6 +1,6 @@
 // Which versions of the stored formats a run's files have, and so which releases have simulated its steps.
 #include "checkpoint/mark.hpp"
-#include "checkpoint/sealed_file.hpp"
+#include "checkpoint/part.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -32,21 +32,14 @@ void add_files(Disk& disk, const Path& folder, std::map<Epoch, std::vector<Store
   }
 }
 
-std::optional<std::uint32_t> format_of_file(Disk& disk, const Path& path, FileKind kind) try {
-  return SealedFile(disk, path, kind).version();
+/// Empty if nothing of it can be loaded.
+std::optional<std::uint32_t> format_of(Disk& disk, const Stored& stored) try {
+  const auto version_of = [&](const Path& file) { return SealedFile(disk, file, stored.kind).version(); };
+  return stored.kind == FileKind::part ? from_any_part(disk, stored.path, version_of) : version_of(stored.path);
 } catch (const Damage&) {
   return {};
 } catch (const InputError&) {  // for the recovery to refuse
   return format_version + 1;
-}
-
-/// Empty if nothing of it can be loaded.
-std::optional<std::uint32_t> format_of(Disk& disk, const Stored& stored) {
-  if (stored.kind != FileKind::part) return format_of_file(disk, stored.path, stored.kind);
-  for (const PartName& part : parse_all<PartName>(list_unless_broken(disk, stored.path))) {
-    if (const auto format = format_of_file(disk, stored.path / part.name(), stored.kind)) return format;
-  }
-  return {};
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "checkpoint/scratch.hpp"
+#include "checkpoint/watched_disk.hpp"
 #include "spikemux/workers.hpp"
 
 namespace spikemux::test {
@@ -44,6 +45,27 @@ TEST_F(Part, TakesAndGivesItemsOnManyWorkersAtOnce) {
   });
   Bytes item;
   EXPECT_THROW(reader.read(2, item), UsageError);
+}
+
+TEST_F(Part, IsLoadedInFewReadsInAnyOrderAndAgain) {
+  constexpr SourceId sources = 30'011;
+  PartWriter writer(*disk, path, Placement::round_robin(sources, 1), 0);
+  const auto small_item = [](SourceId id) { return Bytes(id % 200, static_cast<std::byte>(id)); };
+  for (SourceId id = 0; id < sources; ++id) writer.add(id, small_item(id));
+  writer.seal({.checkpoint = {}, .sources = sources}, {}, {}, {});
+  writer.output().publish();
+
+  WatchedDisk watched([](std::string_view, const Path&) {});
+  watched.counts_reads = true;
+  PartReader reader(watched, path);
+  watched.reads = 0;
+  Bytes item;
+  for (SourceId nth = 0; nth < 2 * sources; ++nth) {
+    const SourceId id = nth * 7919 % sources;
+    reader.read(id, item);
+    ASSERT_EQ(item, small_item(id));
+  }
+  EXPECT_EQ(watched.reads, 2 * 3);
 }
 
 TEST_F(Part, TakesUnderEightBytesBesideASmallItem) {

@@ -20,6 +20,9 @@ class WatchedDisk final : public Disk {
 
   bool can_link = true;
 
+  bool counts_reads = false;
+  std::atomic<int> reads = 0;
+
   std::function<void()> before_list = [] {};
 
   /// May change what a listing gives.
@@ -27,7 +30,7 @@ class WatchedDisk final : public Disk {
 
   std::unique_ptr<File> create(const Path& file) override {
     hook_("create", file);
-    return std::make_unique<WatchedFile>(disk_->create(file), file, hook_);
+    return std::make_unique<WatchedFile>(disk_->create(file), file, hook_, reads);
   }
   void rename(const Path& from, const Path& to) override {
     hook_("rename", from);
@@ -35,7 +38,11 @@ class WatchedDisk final : public Disk {
   }
   void sync_folder(const Path& folder) override { hook_("sync_folder", folder); }
 
-  std::unique_ptr<File> open(const Path& file) override { return disk_->open(reach(file)); }
+  std::unique_ptr<File> open(const Path& file) override {
+    std::unique_ptr<File> opened = disk_->open(reach(file));
+    if (opened && counts_reads) return std::make_unique<WatchedFile>(std::move(opened), file, hook_, reads);
+    return opened;
+  }
   void make_folder(const Path& folder) override { disk_->make_folder(folder); }
   std::vector<std::string> list(const Path& folder) override {
     before_list();
@@ -56,11 +63,12 @@ class WatchedDisk final : public Disk {
   /// Syncs are left out: these tests cut no power, and should not depend on the speed of the disk.
   class WatchedFile final : public File {
    public:
-    WatchedFile(std::unique_ptr<File> file, Path path, const Hook& hook)
-        : file_(std::move(file)), path_(std::move(path)), hook_(hook) {}
+    WatchedFile(std::unique_ptr<File> file, Path path, const Hook& hook, std::atomic<int>& reads)
+        : file_(std::move(file)), path_(std::move(path)), hook_(hook), reads_(reads) {}
 
     std::uint64_t size() override { return file_->size(); }
     std::size_t read(std::uint64_t offset, std::span<std::byte> into) override {
+      ++reads_;
       return file_->read(offset, into);
     }
     void write(std::uint64_t offset, ByteView bytes) override {
@@ -73,6 +81,7 @@ class WatchedDisk final : public Disk {
     std::unique_ptr<File> file_;
     Path path_;
     const Hook& hook_;
+    std::atomic<int>& reads_;
   };
 
   const Path& reach(const Path& path) const {

@@ -24,6 +24,7 @@ class GuardedDisk final : public Disk {
   }
 
   void make_folder(const Path& folder) override {
+    if (disk_->is_folder(folder)) return;
     check(folder);
     disk_->make_folder(folder);
   }
@@ -35,7 +36,7 @@ class GuardedDisk final : public Disk {
 
   void rename(const Path& from, const Path& to) override {
     check(from);
-    check(to);
+    if (to.parent_path() != from.parent_path()) check(to);
     disk_->rename(from, to);
   }
 
