@@ -8,7 +8,7 @@ import subprocess
 import tomllib
 
 import pytest
-from earlier import ACCEPT, ALL, CONTINUED, DOUBT, SAFE, earlier_model, files_of, manifest_of, stored
+from earlier import ACCEPT, ALL, CONTINUED, CONTINUED_BY_0_6_0, DOUBT, SAFE, earlier_model, files_of, manifest_of, stored
 from gates import Gates, needs_gates
 from lab import MODEL
 from trees import snapshot
@@ -87,6 +87,19 @@ def test_a_run_that_is_about_to_meet_a_flaw_goes_on_in_todays_arithmetic(lab, na
         assert lab.report()["delivery_digest"] == lab.report("run-reference")["delivery_digest"]
 
 
+@pytest.mark.parametrize("name", ["0.6.0/static", "0.6.0/brief", "0.6.0/branch"])
+def test_a_run_of_0_6_0_and_its_branch_go_on_to_its_record_also_in_slices(lab, name):
+    stored(lab, name)
+    saved = lab.report()["last_step"]
+    lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1)
+    lab.call("resume", "run", "--duration", 200, "--weights-every", "8checkpoints")
+    assert lab.report()["first_step"] == saved
+    lab.call("resume", "run", "--duration", 450, "--processes", 3)
+    assert lab.report()["first_step"] == 2000
+    for folder in "run", "branch":
+        assert CONTINUED_BY_0_6_0[name].items() <= lab.report(folder).items()
+
+
 @pytest.mark.parametrize("name", ["static", "brief", "branch"])
 def test_stored_copies_make_up_for_a_lost_record(lab, name):
     run = stored(lab, f"0.5.1/{name}")
@@ -98,7 +111,7 @@ def test_stored_copies_make_up_for_a_lost_record(lab, name):
     assert lab.report()["first_step"] == saved and lab.call("spikes", "run").stdout.startswith(spikes)
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.5.1"])
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.5.1", "0.6.0"])
 def test_a_branch_goes_on_without_its_origin(lab, release):
     stored(lab, f"{release}/branch")
     change = ("--set", "population.E.params.I_e=320")

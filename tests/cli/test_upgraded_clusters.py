@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
-from earlier import ACCEPT, CONTINUED, DOUBT, earlier_model, files_of, manifest_of, stored
+from earlier import ACCEPT, CONTINUED, CONTINUED_BY_0_6_0, DOUBT, earlier_model, files_of, manifest_of, stored
 from gates import Gates, needs_gates
 from lab import until
 from test_identity import ends
@@ -21,6 +21,17 @@ def test_machines_convert_a_run_alike_and_go_on_to_the_record_of_0_5_1(lab, shar
         assert lab.report(folder)["first_step"] == 200
         assert CONTINUED["0.5.1/host0"].items() <= lab.report(folder).items()
         assert manifest_of(lab.path / folder) == manifest_of(lab.path / "run")
+
+
+def test_machines_of_0_6_0_may_leave_unless_they_are_neighbours(lab):
+    for each in range(4):
+        stored(lab, f"0.6.0/host{each}", f"host{each}")
+    cluster = Cluster(lab, 2)
+    for other, status in ("host1", 2), ("host2", 0):
+        cluster.folders = ["host0", other]
+        assert set(ends([cluster.resume(each, "--duration", 450) for each in cluster.all])) == {status}
+    assert lab.report("host0")["first_step"] == 200
+    assert CONTINUED_BY_0_6_0["0.6.0/host0"].items() <= lab.report("host0").items()
 
 
 def test_a_refusal_leaves_a_shared_folder_as_it_was(lab):
