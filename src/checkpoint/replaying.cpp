@@ -18,8 +18,8 @@ struct NoItems final : ItemWriter {
 /// gets its name.
 class OwnItems {
  public:
-  /// Collective. Two that live at one time need different purposes.
-  OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose) {
+  /// Collective. Any two of one recovery differ in their purpose or in `nth`.
+  OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose, std::size_t nth = 0) {
     if (parts.own) {
       std::vector<Path> others = parts.supplied;
       std::erase(others, *parts.own);
@@ -30,7 +30,8 @@ class OwnItems {
     }
     const Path folder = context.folder_of(context.id_at(step), StateKind::base);
     context.disk.make_folder(folder);
-    PartWriter& part = scratch_.emplace(context.disk, folder / fmt::format("{}{}", purpose, context.rank()),
+    const std::size_t number = nth * context.communicator.size() + context.rank();
+    PartWriter& part = scratch_.emplace(context.disk, folder / fmt::format("{}{}", purpose, number),
                                         context.placement, context.rank(), parts.anchor);
     counts_ = gather_own_items(context, parts.supplied, part);
     part.seal(header_of(context, {step, step}), context.run(), {}, {});
@@ -68,7 +69,7 @@ SpikeLog replay_chain(const Context& context, Replayer& host, PartReader& brief,
   const Step step = brief.header().checkpoint.step;
   const auto open = [&](std::size_t nth) {
     if (chain.links[nth].id.step == 0) return std::unique_ptr<OwnItems>();
-    return std::make_unique<OwnItems>(context, step, links[nth], nth % 2 == 0 ? "base" : "link");
+    return std::make_unique<OwnItems>(context, step, links[nth], "base", nth);
   };
   std::unique_ptr<OwnItems> base = open(0);
   const auto replay_up_to = [&](std::size_t nth, PartReader& logged) {

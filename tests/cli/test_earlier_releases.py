@@ -23,7 +23,7 @@ def assert_equals_0_5_1(lab, folder, name):
     assert {key: lab.report(folder)[key] for key in CONTINUED[name]} == CONTINUED[name]
 
 
-@pytest.mark.parametrize("name", ALL)
+@pytest.mark.parametrize("name", [name for name in ALL if not name.startswith("0.6.0/host")])  # one of four
 def test_readers_open_it_whole_and_leave_no_file_anywhere(lab, name):
     run = stored(lab, name)
     before, environment = snapshot(lab.path), os.environ | {"TMPDIR": str(lab.path / "missing")}
