@@ -24,7 +24,7 @@ bool publish_with_copies(const Context& context, const CheckpointId& id, NewFile
                          const Copying& copying) {
   std::deque<NewFile> copies;
   if (const Machines& sites = context.sites; sites.count() > 1) {
- const Rank holder = rank_at(sites, context.rank(), distance_of(copying.spacing, sites.count()));
+    const Rank holder = rank_at(sites, context.rank(), distance_of(copying.spacing, sites.count()));
     std::vector<Inflow> inflows;
     for (const Rank rank : copied_to(sites, context.rank(), copying.spacing)) {
       copies.emplace_back(context.disk, context.folder_of(id) / PartName{rank, true}.name());

@@ -40,7 +40,8 @@ Counts sum_over_processes(const Context& context, const Counts& own);
 void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders);
 
 /// Removes this process's files of a checkpoint of this epoch. On one site, only an anchor has a copy.
-void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind, bool may_be_anchor = false);
+void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind,
+                      bool may_be_anchor = false);
 
 /// Removes the checkpoints of earlier epochs for which `outdated` is true.
 void remove_earlier_checkpoints(const Context& context,

@@ -15,7 +15,7 @@ namespace {
 struct Sighting {
   Machine by = 0;
   Machine of = 0;  ///< The first machine whose probe it sees.
-  Step held = 0;  ///< Of the record, if that is its own.
+  Step held = 0;   ///< Of the record, if that is its own.
 };
 
 Machine first_machine_seen(Disk& disk, const Path& folder, const FolderProbe& own) {
@@ -31,8 +31,8 @@ Machine first_machine_seen(Disk& disk, const Path& folder, const FolderProbe& ow
 Machines group_by_sightings(const Machines& machines, const std::vector<Sighting>& sightings) {
   std::vector<std::optional<Machine>> joins(machines.count());
   for (const Sighting& sighting : sightings) {
- if (sighting.of != sighting.by) joins.at(sighting.by) = sighting.of;
-}
+    if (sighting.of != sighting.by) joins.at(sighting.by) = sighting.of;
+  }
   std::vector<std::string> names;
   std::vector<Machine> site_of_machine;
   for (Machine machine = 0; machine < machines.count(); ++machine) {
@@ -79,7 +79,8 @@ Machine second_keeper(const Context& context, const std::vector<Sighting>& sight
   std::pair<Step, Machine> best = {0, sites / 2};
   for (const Sighting& each : sightings) {
     const Machine site = context.sites.of(context.communicator.machines().ranks_on(each.by).front());
-    if (each.held > 0 && std::min(site, sites - site) >= least_distance) best = std::max(best, {each.held, site});
+    if (each.held > 0 && std::min(site, sites - site) >= least_distance)
+      best = std::max(best, {each.held, site});
   }
   return best.second;
 }

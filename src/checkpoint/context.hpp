@@ -54,9 +54,9 @@ struct Context {
   }
 };
 
-/// Collective: sets the sites and the keepers. A site is a group of machines that share the run's folder. Also makes that folder, and leaves
-/// a probe in it. Throws InputError if the processes of a machine do not share it, or if a
-/// part of it is a link or a mount.
+/// Collective: sets the sites and the keepers. A site is a group of machines that share the run's folder.
+/// Also makes that folder, and leaves a probe in it. Throws InputError if the processes of a machine do not
+/// share it, or if a part of it is a link or a mount.
 void find_sites(Context& context);
 
 void remove_probe(const Context& context);

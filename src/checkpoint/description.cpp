@@ -16,7 +16,8 @@ void put_field(ByteWriter& output, FieldTag tag, const auto&... values) {
 
 }  // namespace
 
-Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain, const Whereabouts& whereabouts) {
+Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain,
+                         const Whereabouts& whereabouts) {
   Bytes bytes;
   ByteWriter output(bytes);
   output.array(fixed);

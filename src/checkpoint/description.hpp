@@ -9,12 +9,13 @@ namespace spikemux::checkpoint {
 
 struct Description {
   Bytes fixed;
-  StoredRun run = {};  ///< Its digest is in `fixed`, where every version of the format has it.
-  Chain chain = {};    ///< Of a part.
+  StoredRun run = {};            ///< Its digest is in `fixed`, where every version of the format has it.
+  Chain chain = {};              ///< Of a part.
   Whereabouts whereabouts = {};  ///< Of a mark.
 };
 
-Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain = {}, const Whereabouts& whereabouts = {});
+Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain = {},
+                         const Whereabouts& whereabouts = {});
 /// Throws FormatError, or InputError if `file` has a field that must not be skipped and is not known.
 Description decode_description(ByteView bytes, const Path& file);
 

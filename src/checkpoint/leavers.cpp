@@ -32,7 +32,8 @@ std::string describe_need(const Context& context, const CheckpointChoice& choice
 
 }  // namespace
 
-void refuse_loss_by_leavers(const Context& context, const CheckpointChoice& choice, const Mark& mark, bool accepts) {
+void refuse_loss_by_leavers(const Context& context, const CheckpointChoice& choice, const Mark& mark,
+                            bool accepts) {
   if (holds_anywhere(context.communicator, Channel::main, accepts)) return;
   const std::string own = context.leads() ? describe_need(context, choice, mark) : std::string();
   const ByteView text = text_bytes(own);

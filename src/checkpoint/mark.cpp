@@ -30,8 +30,10 @@ Bytes describe(const Mark& mark, const MarkContent& content) {
 MarkContent read_content(ByteReader& input, const Mark& mark, const Description& description) {
   StoredRun run = description.run;
   run.digest = input.get<Digest>();
-  MarkContent content{std::move(run), input.get<Digest>(), input.get<Machine>(), input.array<std::byte>(), description.whereabouts};
-  for (std::size_t left = input.count(); left > 0; --left) earlier::read_neighbours(input, content.whereabouts);
+  MarkContent content{std::move(run), input.get<Digest>(), input.get<Machine>(), input.array<std::byte>(),
+                      description.whereabouts};
+  for (std::size_t left = input.count(); left > 0; --left)
+    earlier::read_neighbours(input, content.whereabouts);
   for (std::size_t left = input.count(); left > 0; --left)
     content.lists.push_back(SegmentList::read(input, mark.epoch));
   if (content.lists.empty()) content.lists.emplace_back(mark.epoch);

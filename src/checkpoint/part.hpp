@@ -26,8 +26,8 @@ struct PartHeader {
 /// Throws Damage.
 void read_item(const SealedFile& file, const ItemEntry& entry, Bytes& item);
 
-/// What `read` gives for the first file in a checkpoint's folder for which it throws no Damage. Asking for part 0
-/// by name spares a thousand machines on one file system from listing a thousand parts each.
+/// What `read` gives for the first file in a checkpoint's folder for which it throws no Damage. Asking for
+/// part 0 by name spares a thousand machines on one file system from listing a thousand parts each.
 template <class Read>
 auto from_any_part(Disk& disk, const Path& folder, const Read& read) {
   std::optional<decltype(read(folder))> result;
@@ -38,7 +38,8 @@ auto from_any_part(Disk& disk, const Path& folder, const Read& read) {
     }
     return result.has_value();
   };
-  if (!is_read(PartName())) std::ranges::any_of(parse_all<PartName>(list_unless_broken(disk, folder)), is_read);
+  if (!is_read(PartName()))
+    std::ranges::any_of(parse_all<PartName>(list_unless_broken(disk, folder)), is_read);
   return result;
 }
 

@@ -10,7 +10,8 @@
 namespace spikemux::checkpoint {
 
 /// A *chunk* is the items that begin in one megabyte of the file. It is read when the first of them is asked
-/// for, and dropped after the last. Items that come in so wild an order that too many chunks wait are read alone.
+/// for, and dropped after the last. Items that come in so wild an order that too many chunks wait are read
+/// alone.
 class ReadAhead {
  public:
   explicit ReadAhead(std::span<const ItemEntry> index);

@@ -140,8 +140,7 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
   SavedCheckpoint& saved = start.checkpoint.emplace(SavedCheckpoint{choice.id.value()});
   const bool is_stored_anew = must_be_whole || !parts.in_place;
   saved.holders = is_stored_anew ? holders_of(context.sites, Spacing::far) : parts.holders;
-  if (is_stored_anew)
-    context.communicator.barrier(Channel::main);  // every folder now has a mark
+  if (is_stored_anew) context.communicator.barrier(Channel::main);  // every folder now has a mark
   if (must_be_whole) {
     return time_replay(context, choice, start, [&] {
       saved.id = make_checkpoint_whole(context, replayer_of(simulation), choice.step(), parts, choice.replay);
@@ -194,7 +193,8 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
                     saved, choice.loss));
   }
-  if (choice.step() < saved && !summary) refuse_loss_by_leavers(context, choice, mark, options.accepts_lost_steps);
+  if (choice.step() < saved && !summary)
+    refuse_loss_by_leavers(context, choice, mark, options.accepts_lost_steps);
   if (choice.step() < saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }

@@ -19,7 +19,8 @@ struct NoItems final : ItemWriter {
 class OwnItems {
  public:
   /// Collective. Any two of one recovery differ in their purpose or in `nth`.
-  OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose, std::size_t nth = 0) {
+  OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose,
+           std::size_t nth = 0) {
     if (parts.own) {
       std::vector<Path> others = parts.supplied;
       std::erase(others, *parts.own);

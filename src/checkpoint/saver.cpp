@@ -236,8 +236,10 @@ void Saver::commit(Commit commit) {
     };
     if (!await(committer, has_short_tail)) return;
     Copying copying{job.ends_run ? ChunkWindow::full_speed : ChunkWindow::beside_spikes};
-    // All links are needed together, so as few pairs of sites as possible should be able to take one with them.
-    if (chain.own == 0 && holders == holders_of(context_.sites, Spacing::far)) copying.spacing = Spacing::nearer;
+    // All links are needed together, so as few pairs of sites as possible should be able to take one with
+    // them.
+    if (chain.own == 0 && holders == holders_of(context_.sites, Spacing::far))
+      copying.spacing = Spacing::nearer;
     holders = holders_of(context_.sites, copying.spacing);
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =

@@ -35,7 +35,8 @@ void add_files(Disk& disk, const Path& folder, std::map<Epoch, std::vector<Store
 /// Empty if nothing of it can be loaded.
 std::optional<std::uint32_t> format_of(Disk& disk, const Stored& stored) try {
   const auto version_of = [&](const Path& file) { return SealedFile(disk, file, stored.kind).version(); };
-  return stored.kind == FileKind::part ? from_any_part(disk, stored.path, version_of) : version_of(stored.path);
+  return stored.kind == FileKind::part ? from_any_part(disk, stored.path, version_of)
+                                       : version_of(stored.path);
 } catch (const Damage&) {
   return {};
 } catch (const InputError&) {  // for the recovery to refuse

@@ -71,7 +71,8 @@ Whereabouts Whereabouts::from_bytes(ByteView bytes) {
   for (std::size_t left = input.count(); left > 0; --left) where.sites.push_back(input.text());
   where.parts = input.array<Holders>();
   for (const Holders& holders : where.parts) {
-    if (std::ranges::max(holders) >= where.sites.size()) throw FormatError("it puts a part on an unknown disk");
+    if (std::ranges::max(holders) >= where.sites.size())
+      throw FormatError("it puts a part on an unknown disk");
   }
   return where;
 }

@@ -16,7 +16,8 @@ class Copies : public ToyRun {
     folder_of = [this](Machine machine) { return first_folder + machine; };
     Machine left = 0;
     for (Machine machine = 0; machine < machines; ++machine) {
-      if (!leaves(machine)) fs::copy(scratch.path() / std::to_string(machine), folder(left++), fs::copy_options::recursive);
+      if (!leaves(machine))
+        fs::copy(scratch.path() / std::to_string(machine), folder(left++), fs::copy_options::recursive);
     }
     return left;
   }

@@ -70,7 +70,7 @@ def test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote(lab):
     runs = first.start_endless(4, *EVICT)
     signal_all(runs[3], signal.SIGKILL)
     runs[0].when_logged("going on from")
-    aside = [pair.resume(each, "--processes", 2) for each in pair.all]
+    aside = [pair.resume(each, "--processes", 2, "--accept-lost-steps") for each in pair.all]
     until(lambda: (status := lab.status("disk4")) and status["state"] == "running", "the pair to run")
     pair.stop(aside)
     assert first.resume(3).end() == 3

@@ -21,7 +21,7 @@ class CableBetween(Cable):
 
 def test_a_run_saves_or_fails_if_a_link_is_cut_that_no_spikes_take(lab):
     cluster = Cluster(lab, 6)
-    cable = CableBetween(cluster, 1, 2)
+    cable = CableBetween(cluster, 1, 4)
     layout = ("--processes", 6, "--threads", 1, "--workers", 1, "--shares", "equal", "--timeout", 30)
     runs = [cluster.run(each, *ENDLESS, *layout) for each in cluster.all]
     runs[0].when(lambda status: status["done_step"] > 0, "a step")

@@ -8,7 +8,18 @@ import subprocess
 import tomllib
 
 import pytest
-from earlier import ACCEPT, ALL, CONTINUED, CONTINUED_BY_0_6_0, DOUBT, SAFE, earlier_model, files_of, manifest_of, stored
+from earlier import (
+    ACCEPT,
+    ALL,
+    CONTINUED,
+    CONTINUED_BY_0_6_0,
+    DOUBT,
+    SAFE,
+    earlier_model,
+    files_of,
+    manifest_of,
+    stored,
+)
 from gates import Gates, needs_gates
 from lab import MODEL
 from trees import snapshot

@@ -107,7 +107,7 @@ def damaged_marks(client: Client) -> Claims:
 
 def two_lost_disks(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}}", 4)
-    for folder in ("run0", "run1"):
+    for folder in ("run0", "run2"):
         shutil.rmtree(client.root / folder)
     commands = client.do_everywhere("resume run{} --duration 300 --audit", 4)
     yield Claim("the run says what is lost", "".join(command.words for command in commands), LOSS)
@@ -132,7 +132,7 @@ def fewer_machines(client: Client) -> Claims:
     """Each resume finds spikes in flight, and none is given a departed machine's folder."""
     client.use("delays.toml")
     client.do_everywhere("run model.toml --out run{} --audit --duration 104.2 --threads 1", 5)
-    for saved, staying in ((1042, [1, 3, 4]), (1142, [3, 4]), (1242, [4])):
+    for saved, staying in ((1042, [2, 3, 4]), (1142, [3, 4]), (1242, [4])):
         commands = client.do_everywhere(f"resume run{{}} --duration {saved / 10 + 10}", staying)
         yield Claim(f"machines {staying} go on alone", [c.words for c in commands if c.status], [])
         yield Claim("from the last save", client.report("run4")["first_step"], saved)

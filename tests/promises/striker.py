@@ -59,8 +59,8 @@ def main() -> None:
     draws = random.Random(settings.seed)
     site.boot(machine, settings.fresh)
     for number, kind in enumerate(settings.faults, 1):
-        # The first two machines hold the record, so they are drawn more often.
-        target = draws.choice([0, 0, 0, 1, 1, *range(settings.machines)])
+        # The first and the middle machine hold the record, so they are drawn more often.
+        target = draws.choice([0, 0, 0, *[settings.machines // 2] * 2, *range(settings.machines)])
         if target == own and reaches(machine, settings.after + number * settings.every):
             getattr(faults, kind)()
     while machine.is_up():

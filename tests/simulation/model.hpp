@@ -41,7 +41,7 @@ struct Model {
   std::size_t padding_bytes = 0;  ///< Of neuron 0's stored state.
   bool is_replayable = false;     ///< Whether checkpoints may leave out what is learned.
   bool has_slices = false;        ///< Whether they may hold a part of it.
-  bool has_racks = false;  ///< Whether a lost disk takes those of the next machines with it.
+  bool has_racks = false;         ///< Whether a lost disk takes those of the next machines with it.
 };
 
 /// The model's course, computed without the library.

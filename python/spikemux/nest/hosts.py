@@ -5,6 +5,7 @@ all hosts. So before each Simulate, and at the end, the scripts meet. Until all 
 such runs made for whoever reads, and gives the answers. A single machine is the first, and meets nobody.
 """
 
+import itertools
 import json
 import os
 import time
@@ -88,10 +89,14 @@ class Hosts:
     def _evict_after_s(self) -> float | None:
         return self._terms.get("evict_after_s")
 
-    def have_lost_neighbours(self, earlier: list[int]) -> bool:
-        """Then a checkpoint that those hosts have saved on their own disks has lost both copies of a part."""
-        lost = [index not in self._members for index in earlier]
-        return any(each and lost[at - 1] for at, each in enumerate(lost))
+    def may_have_lost_both_copies(self, earlier: list[int]) -> bool:
+        """Of a part or of the record, as those hosts have saved them on their own disks."""
+        lost = [at for at, index in enumerate(earlier) if index not in self._members]
+        nearest = len(earlier) // 2 - max(1, len(earlier) // 8)
+        return any(
+            first == 0 or nearest <= second - first <= len(earlier) - nearest
+            for first, second in itertools.combinations(lost, 2)
+        )
 
     def rank(self) -> int:
         """A script that goes on after its run has failed must not take itself for the first unasked."""

@@ -300,7 +300,7 @@ class Runner:
         return self._stages[position - 1].run
 
     def _is_lost(self, stage: StageRun) -> bool:
-        return self._options.hosts.have_lost_neighbours(stage.hosts)
+        return self._options.hosts.may_have_lost_both_copies(stage.hosts)
 
     def _simulated(self, stage: Stage, position: int, sampled: range | None = None) -> StageRun:
         """After the stages before this position."""

@@ -77,7 +77,7 @@ class RankRun {
                              job_.manifest.origin,
                              !job_.lacks_machines,
                              label_of(job_.manifest),
-                             false,
+                             job_.accepts_lost_steps,
                              /*needs_final_state=*/false,
                              job_.witness.get(),
                              job_.manifest.run};

@@ -255,10 +255,6 @@ class Launcher {
       }
     }
     job.lacks_machines = true;
-    for (Machine member = 0; member < generation.machines.size(); ++member) {
-      if (!contains(generation.machines, (generation.machines[member] + 1) % list_.count()))
-        job.before_gaps.push_back(member);
-    }
     try {
       job.misfit = find_misfit(job.model, job.settings, group);
       job.largest_share = largest_share(job.model, job.settings, group);

@@ -22,6 +22,7 @@ struct Request {
   bool resume_if_started = false;
   bool allows_no_effect = false;  ///< Of a branch's changes.
   bool accepts_earlier_results = false;
+  bool accepts_lost_steps = false;
   Options options;
   HostOptions host_options;
   TransportChoice transport = TransportChoice::automatic;

@@ -46,11 +46,12 @@ bool holds_unbegun_run(const Path& folder) {
 Session::Session(Request request, Group group, bool reference)
     : request_(std::move(request)), group_(std::move(group)), reference_(reference) {
   job_.folder = request_.folder;
+  job_.accepts_lost_steps = request_.accepts_lost_steps;
   if (job_.folder.empty()) throw InputError("the run's folder needs a name");
   request_.options = normalised(request_.options);
   appoint_deputy();
   for (const Path& folder : {job_.folder.parent_path(), job_.folder}) forget_missing_names(folder);
-  refuse_links(job_.folder);
+  refuse_links(job_.folder, group_.member == 0);
   if (request_.origin || request_.model_file) unchecked_ = request_;
   // Several members come one by one, and a folder that the first has only set up binds none of the others.
   const bool has_run = holds_a_run() && (group_.members == 1 || !holds_unbegun_run(job_.folder));
