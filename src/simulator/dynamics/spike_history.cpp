@@ -80,6 +80,7 @@ void SpikeHistory::Impl::copy_newest(std::uint32_t index) {
   auto& steps = earlier[index].steps;
   steps.fill(no_spike);
   newest[index] = {};
+  traces_before[index] = all.traces.size() < 2 ? 0 : all.traces.end()[-2];
   if (all.steps.empty()) return;
   std::copy_n(all.steps.rbegin() + 1, std::min(all.steps.size() - 1, steps.size()), steps.begin());
   newest[index] = {all.traces.back(), all.steps.back(), steps.front()};
@@ -110,6 +111,7 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
   impl_->exponents = trace_exponents(model, neurons);
   impl_->common_exponent = common_exponent(model, neurons, impl_->exponents);
   if (impl_->common_exponent) impl_->decays = decays_by_age(*impl_->common_exponent);
+  impl_->traces_before = LargeArray<double>(neurons.size());
   impl_->earlier = LargeArray<EarlierSpikes>(neurons.size());
   impl_->newest = LargeArray<NewestSpikes>(neurons.size());
   for (std::uint32_t index = 0; index < neurons.size(); ++index) impl_->copy_newest(index);
@@ -189,8 +191,8 @@ void SpikeHistory::clear(std::uint32_t index) {
 }
 
 std::size_t SpikeHistory::bytes() const {
-  std::size_t bytes = impl_->past.size() *
-                      (sizeof(double) + sizeof(EarlierSpikes) + sizeof(NewestSpikes) + sizeof(PastSpikes));
+  std::size_t bytes = impl_->past.size() * (2 * sizeof(double) + sizeof(EarlierSpikes) +
+                                            sizeof(NewestSpikes) + sizeof(PastSpikes));
   for (const PastSpikes& past : impl_->past) {
     bytes += past.steps.capacity() * sizeof(std::int32_t) + past.traces.capacity() * sizeof(double);
   }

@@ -58,6 +58,7 @@ class SpikeHistory::Impl {
 
   LargeArray<NewestSpikes> newest;
   LargeArray<EarlierSpikes> earlier;
+  LargeArray<double> traces_before;  ///< Just after each `step_before`.
   std::vector<PastSpikes> past;
   std::vector<double> exponents;          ///< The trace_exponent() by which a synapse reads each trace.
   std::optional<double> common_exponent;  ///< If all targets of learning synapses have the same.

@@ -197,6 +197,30 @@ HWY_INLINE std::size_t add_open(Numbers key, Numbers target, Numbers origin, Num
   return size + is_open.count();
 }
 
+/// More targets' NewestSpikes do not stay in the second-level cache.
+constexpr unsigned cached_target_bits = 14;
+/// One batch sees most of so few targets.
+constexpr unsigned small_block_bits = 10;
+
+/// A block's spikes have left the cache when its turn comes again.
+HWY_INLINE void fetch_small_block(StdpWork& work) {
+  const LearningSynapses& synapses = work.batch->synapses;
+  const std::size_t first = synapses.first_target;
+  if (synapses.target_bits > small_block_bits || std::exchange(work.cached_first_target, first) == first)
+    return;
+  const std::size_t end = std::min(work.history.newest.size(), first + (1U << synapses.target_bits));
+  for (std::size_t i = first; i < end; i += line_bytes / sizeof(NewestSpikes))
+    prefetch(&work.history.newest[i]);
+  for (std::size_t i = first; i < end; i += line_bytes / sizeof(EarlierSpikes))
+    prefetch(&work.history.earlier[i]);
+}
+
+HWY_INLINE void fetch_newest(const StdpWork& work, const Stride& stride) {
+  const auto* newest = reinterpret_cast<const double*>(work.history.newest.data());
+#pragma GCC unroll 8
+  for (std::size_t i = 0, size = stride.size; i < size; ++i) prefetch(newest + stride.entries[i]);
+}
+
 HWY_INLINE void look_at_newest(StdpWork& work, const Stride& stride) {
   const auto* newest = reinterpret_cast<const double*>(work.history.newest.data());
   const std::int32_t* targets = as_ints(work.deliveries.targets + stride.first);
@@ -276,6 +300,11 @@ HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
   for (const SynapseKey key : std::span(work.overtaken.data(), work.overtaken_count)) {
     const std::size_t i = synapse_of(key);
     const auto now = static_cast<std::int32_t>(synapses.sent[i] - synapses.delays[i]);
+    if (const std::int32_t before = work.history.newest[synapses.targets[i]].step_before; before < now) {
+      work.traces[i] = work.history.traces_before[synapses.targets[i]];
+      work.trace_ages[i] = static_cast<std::int32_t>(std::int64_t{now} - before);
+      continue;
+    }
     const PastSpikes& past = work.history.past[synapses.targets[i]];
     const auto& earlier = work.history.earlier[synapses.targets[i]].steps;
     const hn::CappedTag<std::int32_t, EarlierSpikes::size> some;
@@ -315,13 +344,17 @@ void look_up_batch(StdpWork& work) {
   auto read = work.batch->size < long_row * work.batch->row_count
                   ? read_any_rows
                   : by_address[work.batch->synapses.address_bytes - 2];
+  fetch_small_block(work);
   for (Stride stride; stride.first < work.batch->size; stride.first += StdpWork::stride) {
     stride.size = std::min(StdpWork::stride, work.batch->size - stride.first);
     read(work, stride);
+    if (work.batch->synapses.target_bits > cached_target_bits) fetch_newest(work, stride);
     work.fetch_some();
     look_at_newest(work, stride);
     work.fetch_some();
   }
+  for (const std::int32_t target : std::span(work.open.targets.data(), work.open.size))
+    prefetch(&work.history.earlier[target]);
   find_earlier_traces(work);
   for (std::size_t first = 0; first < EarlierSpikes::size; first += 4) look_at_earlier(work, first);
   make_chains(work);

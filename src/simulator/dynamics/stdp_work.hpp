@@ -69,6 +69,7 @@ struct StdpWork {
   std::span<std::unique_ptr<StdpBatch>> unfetched = {};  ///< Batches that follow it.
   std::size_t lines_per_fetch = 16;
   Step horizon = 0;
+  std::uint32_t cached_first_target = 0;  ///< Of the block whose spikes were last asked for.
 
   // By synapse.
   Column<std::int32_t> offsets = {};  ///< Of its record.

@@ -101,7 +101,7 @@ class SpikeHistory {
   void clear(std::uint32_t index);
   std::size_t bytes() const;
   /// bytes() and what save() writes, for one neuron that holds so many spikes.
-  static double predict_bytes(double spikes) { return 142 + 6 * spikes; }
+  static double predict_bytes(double spikes) { return 150 + 6 * spikes; }
   static double predict_saved_bytes(double spikes) { return 11 + 2 * spikes; }
 
   class Impl;

@@ -42,6 +42,8 @@ void PulledTraces::append(Worker worker, SynapseType type, const NumberedSpikes&
     const Passed& passed = passed_[section];
     std::span found = std::span(passed.arrivals[turn]).subspan(some.data() - passed.first_spikes[turn]);
     found = found.first(std::min(found.size(), some.size()));
+    // Mostly another core has written them.
+    for (std::size_t i = 0; i < found.size(); i += line_bytes / sizeof(Arrival)) prefetch_once(&found[i]);
     arrivals.insert(arrivals.end(), found.begin(), found.end());
     some = some.subspan(found.size());
   }
