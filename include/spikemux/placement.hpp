@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 
 #include "spikemux/digest.hpp"
@@ -30,7 +29,8 @@ class Placement {
   /// uneven speed. Needs a few hundred bytes for each process.
   static Placement weighted(std::uint64_t sources, std::span<const double> shares);
   /// Deals out blocks of `block_size` consecutive sources in turn. A process's n-th block begins at its index
-  /// n * block_size, and only the last block of all may be shorter.
+  /// n * block_size, and only the last block of all may be shorter. Each round begins with a later process,
+  /// so that none gets the same part of every area.
   ///
   /// The turns go round within groups of about `group_size` consecutive ranks, and each group has one stretch
   /// of consecutive sources. So in a network of areas, a process hears no more areas as the run grows.
@@ -57,14 +57,13 @@ class Placement {
   SourceId source_at(Rank rank, std::uint32_t index) const;
   /// How many of the rank's sources are below `source`, which may be any up to sources().
   std::uint32_t count_below(Rank rank, SourceId source) const;
-  /// From the first source of each of the rank's blocks to that of its next, if the shares are equal.
-  std::optional<std::uint64_t> stride_on(Rank rank) const;
+  /// source_at() for many spikes of the rank, which name their sources by index until then.
+  void name_sources(Rank rank, std::span<Spike> spikes) const;
   Digest digest() const;
 
  private:
   struct Group;
   struct Groups;
-  std::uint32_t block_count() const;
   Group group_of_rank(Rank rank) const;
   Group group_of_block(std::uint32_t block) const;
   /// No `shares` are equal ones.
@@ -73,7 +72,8 @@ class Placement {
   std::uint64_t sources_ = 0;
   Rank processes_ = 1;
   std::uint32_t block_size_ = 1;
-  std::shared_ptr<const Groups> groups_;  // null for one group with equal shares
+  std::uint32_t blocks_ = 0;
+  std::shared_ptr<const Groups> groups_;  // null for round robin
 };
 
 }  // namespace spikemux

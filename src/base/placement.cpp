@@ -8,6 +8,8 @@
 #include <numeric>
 #include <vector>
 
+#include "base/divider.hpp"
+
 namespace spikemux {
 namespace detail {
 
@@ -59,9 +61,16 @@ std::vector<std::uint16_t> turns_by(std::span<const double> shares) {
 
 /// Consecutive ranks, and the consecutive blocks that they take turns at. An index counts one rank's blocks.
 struct Placement::Group {
+  /// With equal shares: the member that begins a round, and a member's place in it.
+  Rank first_in(std::uint32_t round) const { return static_cast<Rank>(round * drift >> 32); }
+  Rank turn_in(std::uint32_t round, Rank member) const {
+    const Rank after_first = member - first_in(round);
+    return std::min(after_first, after_first + ranks);  // whichever has not wrapped around
+  }
+
   Rank rank_of(std::uint32_t block) const {
     const std::uint32_t nth = block - first_block;
-    return first_rank + (turns != nullptr ? turns->member_of[nth % turns->length()] : nth % ranks);
+    return first_rank + (turns != nullptr ? turns->member_of[nth % turns->length()] : (nth + first_in(nth / ranks)) % ranks);
   }
 
   std::uint32_t index_of(std::uint32_t block) const {
@@ -73,7 +82,7 @@ struct Placement::Group {
 
   std::uint32_t block_at(Rank rank, std::uint32_t index) const {
     const Rank member = rank - first_rank;
-    if (turns == nullptr) return first_block + index * ranks + member;
+    if (turns == nullptr) return first_block + index * ranks + turn_in(index, member);
     const std::uint32_t length = turns->length_of(member);
     return first_block + index / length * turns->length() + turns->blocks_of[member][index % length];
   }
@@ -81,7 +90,7 @@ struct Placement::Group {
   std::uint32_t count_below(Rank rank, std::uint32_t block) const {
     const Rank member = rank - first_rank;
     const std::uint32_t nth = std::clamp(block, first_block, end_block) - first_block;
-    if (turns == nullptr) return (nth + ranks - 1 - member) / ranks;
+    if (turns == nullptr) return nth / ranks + (turn_in(nth / ranks, member) < nth % ranks ? 1 : 0);
     const std::vector<std::uint32_t>& own = turns->blocks_of[member];
     const auto in_last_round = std::ranges::lower_bound(own, nth % turns->length()) - own.begin();
     return static_cast<std::uint32_t>(nth / turns->length() * own.size() + in_last_round);
@@ -91,6 +100,7 @@ struct Placement::Group {
   Rank ranks;
   std::uint32_t first_block;
   std::uint32_t end_block;
+  std::uint64_t drift = 0;  ///< Of the first member, from round to round, in units of 2^-32.
   const detail::Turns* turns = nullptr;  ///< Null for equal shares.
 };
 
@@ -120,6 +130,7 @@ Placement Placement::blocks(std::uint64_t sources, Rank processes, std::uint32_t
   placement.sources_ = sources;
   placement.processes_ = processes;
   placement.block_size_ = block_size;
+  placement.blocks_ = static_cast<std::uint32_t>((sources + block_size - 1) / block_size);
   placement.form_groups({}, group_size);
   return placement;
 }
@@ -156,7 +167,7 @@ Placement Placement::custom(std::uint64_t sources, Rank processes,
 
 void Placement::form_groups(std::span<const double> shares, Rank group_size) {
   const Rank count = std::max<Rank>(1, (processes_ + group_size / 2) / group_size);
-  if (count == 1 && shares.empty()) return;
+  if (count == 1 && shares.empty() && block_size_ == 1) return;
   auto groups = std::make_shared<Groups>();
   const double all = shares.empty() ? processes_ : sum_of(shares);
   double dealt = 0;
@@ -172,7 +183,9 @@ void Placement::form_groups(std::span<const double> shares, Rank group_size) {
       group.turns = &groups->turns.emplace_back(turns_by(own), group.ranks);
     }
     group.first_block = group.end_block;
-    group.end_block = static_cast<std::uint32_t>(std::llround(dealt / all * block_count()));
+    group.end_block = static_cast<std::uint32_t>(std::llround(dealt / all * blocks_));
+    const std::uint64_t rounds = (group.end_block - group.first_block + group.ranks - 1) / group.ranks;
+    if (block_size_ > 1 && rounds > 0) group.drift = (std::uint64_t{group.ranks} << 32) / rounds;
     groups->each.push_back(group);
   }
   groups_ = std::move(groups);
@@ -180,12 +193,8 @@ void Placement::form_groups(std::span<const double> shares, Rank group_size) {
 
 Rank Placement::groups() const { return groups_ ? static_cast<Rank>(groups_->each.size()) : 1; }
 
-std::uint32_t Placement::block_count() const {
-  return static_cast<std::uint32_t>((sources_ + block_size_ - 1) / block_size_);
-}
-
 Placement::Group Placement::group_of_rank(Rank rank) const {
-  if (!groups_) return {0, processes_, 0, block_count()};
+  if (!groups_) return {0, processes_, 0, blocks_};
   return std::ranges::upper_bound(groups_->each, rank, {}, &Group::first_rank)[-1];
 }
 
@@ -205,16 +214,19 @@ std::uint32_t Placement::largest_count() const {
 }
 
 Rank Placement::rank_of(SourceId source) const {
+  if (!groups_) return source % processes_;
   const std::uint32_t block = source / block_size_;
   return group_of_block(block).rank_of(block);
 }
 
 std::uint32_t Placement::index_of(SourceId source) const {
+  if (!groups_) return source / processes_;
   const std::uint32_t block = source / block_size_;
   return group_of_block(block).index_of(block) * block_size_ + source % block_size_;
 }
 
 SourceId Placement::source_at(Rank rank, std::uint32_t index) const {
+  if (!groups_) return index * processes_ + rank;
   return group_of_rank(rank).block_at(rank, index / block_size_) * block_size_ + index % block_size_;
 }
 
@@ -224,10 +236,18 @@ std::uint32_t Placement::count_below(Rank rank, SourceId source) const {
          (in_block > 0 && rank_of(source - 1) == rank ? in_block : 0);
 }
 
-std::optional<std::uint64_t> Placement::stride_on(Rank rank) const {
+void Placement::name_sources(Rank rank, std::span<Spike> spikes) const {
   const Group group = group_of_rank(rank);
-  if (group.turns != nullptr) return std::nullopt;
-  return std::uint64_t{group.ranks} * block_size_;
+  if (!groups_) {
+    for (Spike& spike : spikes) spike.source = spike.source * group.ranks + rank;
+    return;
+  }
+  const std::uint32_t size = block_size_;
+  const Divider by_size(size);
+  for (Spike& spike : spikes) {
+    const auto nth = static_cast<std::uint32_t>(by_size(spike.source));
+    spike.source += (group.block_at(rank, nth) - nth) * size;
+  }
 }
 
 Digest Placement::digest() const {

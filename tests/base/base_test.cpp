@@ -91,11 +91,22 @@ TEST(Placement, DealsBlocksInTurnWithinGroups) {
   const Placement placement = Placement::blocks(120, 4, 10, 2);
   std::vector<Rank> ranks;
   for (SourceId source = 0; source < 120; source += 10) ranks.push_back(placement.rank_of(source));
-  EXPECT_THAT(ranks, testing::ElementsAre(0, 1, 0, 1, 0, 1, 2, 3, 2, 3, 2, 3));
+  EXPECT_THAT(ranks, testing::ElementsAre(0, 1, 0, 1, 1, 0, 2, 3, 2, 3, 3, 2));
   EXPECT_NE(placement.digest(), Placement::blocks(120, 4, 10).digest());
   EXPECT_NE(Placement::blocks(120, 4, 10).digest(), Placement::round_robin(120, 4).digest());
   EXPECT_THROW(Placement::blocks(120, 4, 0), UsageError);
   EXPECT_THROW(Placement::blocks(120, 4, 10, 0), UsageError);
+}
+
+TEST(Placement, GivesNoRankTheSamePartOfEveryArea) {
+  constexpr SourceId area_size = 3200;  // exactly one round
+  const Placement placement = Placement::blocks(std::uint64_t{16} * area_size, 32, 100);
+  for (Rank rank = 0; rank < 32; ++rank) {
+    std::uint32_t in_first_quarters = 0;
+    for (SourceId first = 0; first < placement.sources(); first += area_size)
+      in_first_quarters += placement.count_below(rank, first + area_size / 4) - placement.count_below(rank, first);
+    EXPECT_EQ(in_first_quarters, placement.count_on(rank) / 4);
+  }
 }
 
 TEST(Placement, GivesEachRankItsShareInBlocksAtAnySize) {

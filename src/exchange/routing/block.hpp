@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "exchange/routing/divider.hpp"
+#include "base/divider.hpp"
 #include "spikemux/bytes.hpp"
 #include "spikemux/types.hpp"
 

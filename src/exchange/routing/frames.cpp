@@ -14,44 +14,6 @@ struct WireHead {
 };
 static_assert(sizeof(WireHead) == 16);
 
-/// One rank's sources and their indices, without a division where its blocks lie at equal distances.
-class EvenBlocks {
- public:
-  EvenBlocks(const Placement& placement, Rank rank, std::uint64_t stride)
-      : first_(placement.source_at(rank, 0)),
-        gap_(stride - placement.block_size()),
-        by_size_(placement.block_size()),
-        by_stride_(stride) {}
-
-  SourceId source_at(std::uint32_t index) const {
-    return static_cast<SourceId>(first_ + index + by_size_(index) * gap_);
-  }
-  std::uint32_t index_of(SourceId source) const {
-    return static_cast<std::uint32_t>(source - first_ - by_stride_(source - first_) * gap_);
-  }
-
- private:
-  SourceId first_;
-  std::uint64_t gap_;
-  Divider by_size_;
-  Divider by_stride_;
-};
-
-struct AnyBlocks {
-  SourceId source_at(std::uint32_t index) const { return placement.source_at(rank, index); }
-  std::uint32_t index_of(SourceId source) const { return placement.index_of(source); }
-
-  const Placement& placement;
-  Rank rank;
-};
-
-/// Calls `job` with the faster of those two that suits the rank.
-template <class Job>
-void with_blocks_of(const Placement& placement, Rank rank, Job job) {
-  const std::optional<std::uint64_t> stride = placement.stride_on(rank);
-  stride ? job(EvenBlocks(placement, rank, *stride)) : job(AnyBlocks{placement, rank});
-}
-
 }  // namespace
 
 void FrameHead::write(ByteWriter& writer) const {
@@ -135,11 +97,7 @@ void Frames::begin(Interval interval, std::span<const Spike> fired) {
   group::shrink_after_burst(frame_);
   coder_ = KeyCoder(interval);
   own_keys_.resize(fired.size());
-  with_blocks_of(placement_, layout_.rank_at(own_), [&](auto blocks) {
-    std::ranges::transform(fired, own_keys_.begin(), [blocks, coder = coder_](Spike spike) {
-      return coder.key(blocks.index_of(spike.source), spike.step);
-    });
-  });
+  std::ranges::transform(fired, own_keys_.begin(), [&](Spike spike) { return coder_.key(placement_.index_of(spike.source), spike.step); });
   sort_keys(own_keys_, limit_at(own_), scratch_keys_);
   if (layout_.size() > 1) write_block(own_keys_, limit_at(own_), own_block_);
   group::shrink_after_burst(own_keys_);
@@ -206,19 +164,19 @@ void Frames::append(group::Position origin, std::size_t count, ForEachKey for_ea
                     std::vector<Spike>& spikes) const {
   const SourceSet& wanted = wanted_[origin];
   spikes.resize(spikes.size() + count);
-  with_blocks_of(placement_, layout_.rank_at(origin), [&, coder = coder_](auto blocks) {
-    Spike* end = spikes.data() + spikes.size() - count;
-    const auto keep_if = [&](auto is_wanted) {
-      for_each_key([&](Key key) {
-        const std::uint32_t index = coder.index(key);
-        *end = {coder.step(key, index), blocks.source_at(index)};
-        end += is_wanted(index);
-      });
-    };
-    wanted.is_all() ? keep_if([](std::uint32_t) { return true; })
-                    : keep_if([&](std::uint32_t index) { return wanted.contains(index); });
-    spikes.resize(end - spikes.data());
-  });
+  Spike* const first = spikes.data() + spikes.size() - count;
+  Spike* end = first;
+  const auto keep_if = [&, coder = coder_](auto is_wanted) {
+    for_each_key([&](Key key) {
+      const std::uint32_t index = coder.index(key);
+      *end = {coder.step(key, index), index};
+      end += is_wanted(index);
+    });
+  };
+  wanted.is_all() ? keep_if([](std::uint32_t) { return true; })
+                  : keep_if([&](std::uint32_t index) { return wanted.contains(index); });
+  placement_.name_sources(layout_.rank_at(origin), {first, end});
+  spikes.resize(end - spikes.data());
 }
 
 void Frames::unpack_block(std::size_t block, std::vector<Spike>& spikes) const {

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-namespace spikemux::routing {
+namespace spikemux {
 
 class Divider {
  public:
@@ -25,4 +25,4 @@ class Divider {
   std::uint64_t reciprocal_;
 };
 
-}  // namespace spikemux::routing
+}  // namespace spikemux
