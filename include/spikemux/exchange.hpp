@@ -20,6 +20,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "spikemux/ballot.hpp"
@@ -246,6 +247,9 @@ class Exchange {
   /// A process with subscriptions gets the rows of its tables only once all spikes have come too. If it has
   /// no such rows, it need not call deliver().
   PulledSpikes pull(Worker worker);
+  /// Relays and unpacks as pull() does, but returns nothing where that would wait. Call it between pieces of
+  /// other work.
+  std::optional<PulledSpikes> try_pull(Worker worker);
 
   /// Collective: the closing round, after the last delivery.
   void close();

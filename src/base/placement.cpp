@@ -70,7 +70,8 @@ struct Placement::Group {
 
   Rank rank_of(std::uint32_t block) const {
     const std::uint32_t nth = block - first_block;
-    return first_rank + (turns != nullptr ? turns->member_of[nth % turns->length()] : (nth + first_in(nth / ranks)) % ranks);
+    return first_rank + (turns != nullptr ? turns->member_of[nth % turns->length()]
+                                          : (nth + first_in(nth / ranks)) % ranks);
   }
 
   std::uint32_t index_of(std::uint32_t block) const {
@@ -100,7 +101,7 @@ struct Placement::Group {
   Rank ranks;
   std::uint32_t first_block;
   std::uint32_t end_block;
-  std::uint64_t drift = 0;  ///< Of the first member, from round to round, in units of 2^-32.
+  std::uint64_t drift = 0;               ///< Of the first member, from round to round, in units of 2^-32.
   const detail::Turns* turns = nullptr;  ///< Null for equal shares.
 };
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <optional>
 
+#include "base/spin.hpp"
 #include "exchange/driver.hpp"
 #include "exchange/group/buffers.hpp"
 #include "exchange/group/member.hpp"
@@ -467,7 +468,15 @@ PulledSpikes Exchange::pull(Worker worker) {
   const Duration before = self.driver->time_of(worker);
   self.driver->await_end(worker, exchange);
   self.driver->throw_if_failed();
-  return {self.inbox->pull(worker), self.subscribed, self.driver->time_of(worker) - before};
+  while (!spin_until(std::chrono::milliseconds(2), [&] { return self.inbox->help_to_pull(worker); }))
+    continue;
+  return {self.inbox->pulled(), self.subscribed, self.driver->time_of(worker) - before};
+}
+
+std::optional<PulledSpikes> Exchange::try_pull(Worker worker) {
+  if (!progress(worker)) return std::nullopt;
+  impl_->driver->throw_if_failed();
+  return impl_->inbox->help_to_pull(worker) ? std::optional(pull(worker)) : std::nullopt;
 }
 
 void Exchange::read_all(Worker worker, RowReader& reader, detail::Handover* handover) {

@@ -104,7 +104,8 @@ TEST(Placement, GivesNoRankTheSamePartOfEveryArea) {
   for (Rank rank = 0; rank < 32; ++rank) {
     std::uint32_t in_first_quarters = 0;
     for (SourceId first = 0; first < placement.sources(); first += area_size)
-      in_first_quarters += placement.count_below(rank, first + area_size / 4) - placement.count_below(rank, first);
+      in_first_quarters +=
+          placement.count_below(rank, first + area_size / 4) - placement.count_below(rank, first);
     EXPECT_EQ(in_first_quarters, placement.count_on(rank) / 4);
   }
 }

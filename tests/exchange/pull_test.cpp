@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "exchange/harness.hpp"
 
@@ -92,6 +93,12 @@ void check_pulls(const Placement& placement, Worker workers, std::optional<Shari
                             }));
         if (sharing && worker % 2 == 0) exchange.read_rows(worker, rows);
         if (worker == 2) continue;  // It has no rows of its own.
+        if (worker == 1) {
+          std::optional<PulledSpikes> tried;
+          while (!(tried = exchange.try_pull(worker))) std::this_thread::yield();
+          EXPECT_TRUE(std::ranges::is_sorted(tried->all(), by_source));
+          EXPECT_EQ(tried->all().size(), exchange.pull(worker).all().size());
+        }
         std::vector<SourceRange> asked = ranges;
         asked.insert(asked.end(), {{100, 101}, {120, 777}, {40'000 + worker, 45'000}});
         for (const SourceRange range : asked) {

@@ -97,7 +97,9 @@ void Frames::begin(Interval interval, std::span<const Spike> fired) {
   group::shrink_after_burst(frame_);
   coder_ = KeyCoder(interval);
   own_keys_.resize(fired.size());
-  std::ranges::transform(fired, own_keys_.begin(), [&](Spike spike) { return coder_.key(placement_.index_of(spike.source), spike.step); });
+  std::ranges::transform(fired, own_keys_.begin(), [&](Spike spike) {
+    return coder_.key(placement_.index_of(spike.source), spike.step);
+  });
   sort_keys(own_keys_, limit_at(own_), scratch_keys_);
   if (layout_.size() > 1) write_block(own_keys_, limit_at(own_), own_block_);
   group::shrink_after_burst(own_keys_);

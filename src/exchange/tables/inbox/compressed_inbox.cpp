@@ -122,8 +122,10 @@ class CompressedInbox final : public Inbox {
     return true;
   }
 
-  const PulledSpikes::Index* pull(Worker worker) override {
-    return pulled_ != nullptr && parts() > 0 ? &pulled_->make(readers_[worker]) : nullptr;
+  bool help_to_pull(Worker worker) override { return pulled() == nullptr || pulled_->help(readers_[worker]); }
+
+  const PulledSpikes::Index* pulled() const override {
+    return pulled_ != nullptr && parts() > 0 ? &pulled_->index() : nullptr;
   }
 
   std::uint64_t entries() const override {

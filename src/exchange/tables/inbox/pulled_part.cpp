@@ -111,37 +111,46 @@ void PulledPart::divide(const Blocks& blocks, InboxReader& admitter) {
 
   const std::size_t lists =
       std::min({blocks.spikes / fewest_spikes_per_list, std::size_t{tables_.workers}, blocks.counts.size()});
-  is_made_.store(lists <= 1, std::memory_order_relaxed);
-  band_bits_ = bits_to_drop(buckets - 1, lists <= 1 ? 1 : bands_per_list * lists);
-  if (lists <= 1) {
+  is_made_at_once_ = lists <= 1;
+  band_bits_ = bits_to_drop(buckets - 1, is_made_at_once_ ? 1 : bands_per_list * lists);
+  if (is_made_at_once_) {
     admitter.unpack(router_, blocks.first, blocks.first + blocks.counts.size(), admitter.scratch);
     return fill(0, admitter.scratch, 0, admitter);
   }
   lists_.resize(lists);
   bands_ = ((buckets - 1) >> band_bits_) + 1;
   failure_.clear();
-  next_job_.store(0, std::memory_order_relaxed);
-  done_jobs_.store(0, std::memory_order_relaxed);
+  list_jobs_.reset(lists);
+  band_jobs_.reset(bands_);
 }
 
-const PulledSpikes::Index& PulledPart::make(InboxReader& reader) {
-  if (is_made_.load(std::memory_order_acquire)) return *index_;
-  for (std::size_t job = next_job_++; job < jobs(); job = next_job_++) {
+void PulledPart::Jobs::reset(std::size_t its_count) {
+  count = its_count;
+  next.store(0, std::memory_order_relaxed);
+  done.store(0, std::memory_order_relaxed);
+}
+
+bool PulledPart::help(InboxReader& reader) {
+  return is_made_at_once_ || (work_on(list_jobs_, &PulledPart::make_list, reader) &&
+                              work_on(band_jobs_, &PulledPart::make_band, reader));
+}
+
+bool PulledPart::work_on(Jobs& jobs, void (PulledPart::*job)(std::size_t, InboxReader&),
+                         InboxReader& reader) {
+  // Looking first keeps the line shared among those that only wait.
+  while (jobs.next.load(std::memory_order_relaxed) < jobs.count) {
+    const std::size_t claimed = jobs.next++;
+    if (claimed >= jobs.count) break;
     try {
-      job < lists_.size() ? make_list(job, reader) : make_band(job - lists_.size(), reader);
+      (this->*job)(claimed, reader);
     } catch (...) {
       failure_.note(std::current_exception());
     }
-    // Even after a failure, since the other workers wait for the count.
-    if (++done_jobs_ == jobs() && !failure_.get()) is_made_ = true;
+    ++jobs.done;  // even after a failure, since the other workers wait for the count
   }
-  await_jobs(jobs());
-  return *index_;
-}
-
-void PulledPart::await_jobs(std::size_t count) const {
-  while (!spin_until(std::chrono::milliseconds(2), [&] { return done_jobs_.load() >= count; })) continue;
+  if (jobs.done < jobs.count) return false;
   if (const std::exception_ptr failure = failure_.get()) std::rethrow_exception(failure);
+  return true;
 }
 
 void PulledPart::make_list(std::size_t index, InboxReader& reader) {
@@ -159,7 +168,6 @@ void PulledPart::make_list(std::size_t index, InboxReader& reader) {
 }
 
 void PulledPart::make_band(std::size_t band, InboxReader& reader) {
-  await_jobs(lists_.size());
   // The lists are in other cores' caches. Asking for all first lets the waits overlap.
   for (const List& list : lists_) prefetch(&list.starts[band]);
   for (const List& list : lists_) prefetch(list.spikes.data() + list.starts[band]);
@@ -196,7 +204,8 @@ void PulledPart::fill(std::size_t band, std::span<const Spike> spikes, std::size
 }
 
 bool PulledPart::next_slice(InboxReader& reader) {
-  const PulledSpikes::Index& index = make(reader);
+  while (!spin_until(std::chrono::milliseconds(2), [&] { return help(reader); })) continue;
+  const PulledSpikes::Index& index = *index_;
   if (tables_.wanted_sources == 0) return false;
   const std::size_t count = index.starts[index.buckets];
   const bool is_shared = tables_.hands_over();

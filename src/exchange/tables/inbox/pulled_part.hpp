@@ -49,8 +49,9 @@ class PulledPart final : public AdmittedPart {
   bool next_slice(InboxReader& reader) override;
   std::size_t bytes() const override;
 
-  /// Helps to make the array, and returns once it is whole.
-  const PulledSpikes::Index& make(InboxReader& reader);
+  /// Does the jobs that need no wait. Returns whether the index is whole.
+  bool help(InboxReader& reader);
+  const PulledSpikes::Index& index() const { return *index_; }
 
  private:
   struct alignas(64) List {
@@ -58,8 +59,17 @@ class PulledPart final : public AdmittedPart {
     std::vector<std::size_t> starts;  ///< Of each band, and the end.
   };
 
-  std::size_t jobs() const { return lists_.size() + bands_; }
-  void await_jobs(std::size_t count) const;
+  /// Jobs that workers claim.
+  struct Jobs {
+    void reset(std::size_t its_count);
+
+    alignas(64) std::size_t count = 0;
+    std::atomic<std::size_t> next = 0;
+    alignas(64) std::atomic<std::size_t> done = 0;
+  };
+
+  /// Does those that are not yet claimed. Returns whether all are done.
+  bool work_on(Jobs& jobs, void (PulledPart::*job)(std::size_t, InboxReader&), InboxReader& reader);
   void make_list(std::size_t index, InboxReader& reader);
   void make_band(std::size_t band, InboxReader& reader);
   /// Sorts the band's `spikes` into the array from `start` on.
@@ -72,14 +82,14 @@ class PulledPart final : public AdmittedPart {
   Blocks blocks_;
   FirstFailure failure_;
 
-  alignas(64) std::atomic<bool> is_made_ = false;
+  alignas(64) bool is_made_at_once_ = false;  // by divide(), since there are few spikes
   PulledSpikes::Index* index_ = indices_.data();
 
   alignas(64) std::vector<List> lists_;
   std::size_t bands_ = 0;
   unsigned band_bits_ = 0;  // of a bucket's number
-  alignas(64) std::atomic<std::size_t> next_job_ = 0;
-  alignas(64) std::atomic<std::size_t> done_jobs_ = 0;
+  Jobs list_jobs_;
+  Jobs band_jobs_;
   alignas(64) std::atomic<std::size_t> next_claim_ = 0;
 };
 
