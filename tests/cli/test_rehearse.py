@@ -54,6 +54,20 @@ def test_the_ranks_own_neurons_keep_to_the_given_rate(lab, rate):
     assert report["rehearsal"]["own_rate_hz"] == pytest.approx(rate, rel=0.15)
 
 
+def test_with_blocks_it_finds_the_rates_of_populations_that_the_rank_lacks(lab):
+    one_by_one = rehearse(lab, BALANCED, *LAYOUT, "--sharing", "by-target", "--rank", 0)
+    for rank in 0, 4:
+        blocks = rehearse(lab, BALANCED, *LAYOUT, "--sharing", "by-block", "--rank", rank)
+        assert blocks["block_size"] > 1
+        assert blocks["rehearsal"]["rates_hz"] == pytest.approx(one_by_one["rehearsal"]["rates_hz"], rel=0.15)
+
+
+@pytest.mark.parametrize("sharing", ["by-block", "by-target"])
+def test_it_plays_the_rank_with_most_work(lab, sharing):
+    layout = ("--processes", 4, "--threads", 1, "--shares", "2,1,3,2", "--sharing", sharing)
+    assert rehearse(lab, BALANCED, *layout, "--duration", 3)["rehearsal"]["rank"] == 2
+
+
 def test_rates_from_a_run_that_recorded_only_some_neurons(lab):
     sparing = "--set", "population.E.record=500", "--set", "population.busy.record=false"
     lab.call("run", BALANCED, "--out", "all", "--threads", 1)

@@ -27,8 +27,9 @@ constexpr std::array<OptionSpec, 15> specs{{
     {"trace", "N|off", "off", "Write the last N intervals of every process to DIR/trace.json, for Perfetto"},
     {"routing", "auto|direct|routed", "auto",
      "Send frames straight to each process, or forward them in stages"},
-    {"sharing", "auto|by-target|by-source", "auto",
-     "by-source lets any worker take the next spikes or neurons; by-target ties both to one"},
+    {"sharing", "auto|by-target|by-source|by-block", "auto",
+     "by-source lets any worker take the next spikes or neurons; by-target ties both to one; "
+     "by-block gives each block of consecutive neurons its own synapses"},
     {"shares", "auto|equal|A,B,...", "auto",
      "Each process's share of the neurons; auto follows the machines' speeds"},
     {"evict-after", "SECONDS|never", "never", "Go on without a machine that has been silent for so long"},
@@ -118,7 +119,9 @@ Settings settings_from(const Options& options) {
   if (all.contains("threads")) settings.engine.threads = value("threads").count(max_threads);
   if (all.contains("duration")) settings.duration_ms = value("duration").number("a time of 0 ms or more", 0);
   settings.engine.compression = value("compression").choice<Compression>({"auto", "on", "off"});
-  settings.engine.sharing = value("sharing").choice<Sharing>({"auto", "by-target", "by-source"});
+  const auto sharing = value("sharing").choice<Sharing>({"auto", "by-target", "by-source", "by-block"});
+  settings.engine.always_blocks = value("sharing").is("by-block");
+  if (!settings.engine.always_blocks) settings.engine.sharing = sharing;
   settings.engine.audit = value("audit").choice<bool>({"off", "on"});
   if (!value("trace").is("off")) settings.traced_intervals = value("trace").count(most_traced_intervals);
   settings.routing = value("routing").choice<Routing>({"auto", "direct", "routed"});

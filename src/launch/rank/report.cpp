@@ -27,6 +27,7 @@ void add_shares(Report& report, std::span<const std::uint64_t> times, const Bala
   report["shares"] = shares_text(present);
   report["balanced_shares"] = shares_text(balanced);
   report["rebalancings"] = engine.moves();
+  report["block_size"] = placement.block_size();
 }
 
 /// A restarted process has seen only part of the command, so its span counts as little as its times.

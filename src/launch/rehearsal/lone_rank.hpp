@@ -15,6 +15,7 @@ class LoneRank {
            Workers& workers);
 
   const sim::Model& model() const { return model_; }
+  const Placement& placement() const { return placement_; }
   Rank number() const { return communicator_.rank(); }
   /// The rank's own neurons, ascending.
   std::vector<SourceId> neurons() const;

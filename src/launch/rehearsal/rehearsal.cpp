@@ -184,6 +184,7 @@ Report report_on(RehearsedRank& rehearsed, const RehearsalRequest& request, Rank
   for (const char* key : {"record_digest", "sample_digest", "delivery_digest"}) report.erase(key);
   report["total_peak_rss_bytes"] = report["memory_bytes"]["peak_rss"] =
       bare_bytes + (peak_rss_bytes() - bare_bytes) / ranks;
+  report["block_size"] = rehearsed.rank.placement().block_size();
   report["rehearsal"] = std::move(forecasts);
   return report;
 }

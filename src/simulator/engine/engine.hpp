@@ -48,6 +48,7 @@ struct EngineOptions {
   std::vector<double> shares = {};  ///< Of the neurons, by rank. Empty for equal ones.
   DeliveryLimits delivery = {};
   std::vector<Machine> hubs = {};
+  bool always_blocks = false;  ///< Also where the engine expects no gain from them.
 
   /// By blocks where that is likely to be faster, unless `sharing` is given.
   Placement placement(const Model& model, Rank processes) const;

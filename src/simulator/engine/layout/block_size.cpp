@@ -118,6 +118,7 @@ std::uint32_t choose_block_size(const Model& model, Rank processes, const Engine
   if (options.delivery.block_neurons > 0) return options.delivery.block_neurons;
   const std::uint32_t size = block_size_for(model.neurons(), processes, options.threads);
   if (const char* wanted = std::getenv("SPIKEMUX_BLOCK")) return atoi(wanted) ? atoi(wanted) : size;  // TRIAL
+  if (options.always_blocks) return size;
   if (options.sharing != Sharing::automatic || size < smallest_block) return 1;
   const Costs costs(model, processes, options);
   constexpr double margin = 0.9;
