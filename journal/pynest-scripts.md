@@ -21,6 +21,8 @@ writer to compare two models, they take 41 s. Both were changed at once, and the
 
 ## A further Simulate
 
+On one machine, [a live kernel](live-kernel.md) has replaced what this section and the next describe. The stages remain for several machines; the running ahead is gone.
+
 Unless [a run has gone ahead](#many-short-simulates), each one is a run, a resume or a branch, so it builds the network again. That is 1.3 s of `hpc_benchmark.py`'s 5.9 s on four threads. Waiting until a
 result is read would merge calls, but a script reads its `ascii` files without telling us, and would print false times. Keeping the program alive
 between calls was not built.

@@ -136,8 +136,13 @@ def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
 
 
 def _about_this_process() -> dict[str, str]:
-    """The program stops if its parent is killed, and what is typed at a prompt is no task of `srun --pty`."""
-    return {"SPIKEMUX_PARENT": str(os.getpid()), "SPIKEMUX_PROMPT": str(int(hasattr(sys, "ps1")))}
+    """The program stops if its parent is killed."""
+    return {"SPIKEMUX_PARENT": str(os.getpid())} | at_a_prompt()
+
+
+def at_a_prompt() -> dict[str, str]:
+    """What is typed there is no task of `srun --pty`."""
+    return {"SPIKEMUX_PROMPT": str(int(hasattr(sys, "ps1")))}
 
 
 @dataclass(frozen=True)
@@ -192,7 +197,7 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
             env=os.environ | _about_this_process() | ({DIES_WITH_PARENT: "1"} if bond.dies_too else {}),
             pass_fds=bond.held,
         )
-    with sigterm_passed_on_to(process), process:
+    with sigterm_passed_on_to(process.terminate), process:
         threading.Thread(target=relay, args=[process.stdout], daemon=True).start()
         try:
             while not relayed.is_set():

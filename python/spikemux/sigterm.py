@@ -4,7 +4,6 @@ No handler outlasts a simulation: a forked worker would inherit it, and could mi
 """
 
 import signal
-import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -19,8 +18,8 @@ def is_main_thread() -> bool:
 
 
 @contextmanager
-def sigterm_passed_on_to(process: subprocess.Popen[str]) -> Iterator[None]:
-    """A SIGTERM that would end this process at once goes to `process`, and ends this one after the block."""
+def sigterm_passed_on_to(terminate: Callable[[], None]) -> Iterator[None]:
+    """A SIGTERM that would end this process at once calls `terminate`, and ends this one after the block."""
     if not is_main_thread() or signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
         yield
         return
@@ -28,7 +27,7 @@ def sigterm_passed_on_to(process: subprocess.Popen[str]) -> Iterator[None]:
 
     def pass_on(*_: object) -> None:
         came.set()
-        process.terminate()
+        terminate()
 
     try:
         with handling(signal.SIGTERM, pass_on):

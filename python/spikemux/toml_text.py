@@ -4,6 +4,7 @@ import json
 import os
 import re
 from collections.abc import Mapping, Sequence
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -15,6 +16,8 @@ COMMENT = "#"  # In a section, the text under this key becomes a comment.
 
 
 def format_value(value: Any) -> str:
+    if type(value) in (int, float):
+        return repr(value)
     refuse_units(value)
     if hasattr(value, "__array__"):
         value = as_printed(own_copy(value))
@@ -35,6 +38,7 @@ def format_value(value: Any) -> str:
     raise InputError(f"a model cannot hold {value!r}")
 
 
+@lru_cache(1024)
 def _format_key(key: str) -> str:
     return key if re.fullmatch(r"[\w-]+", key, re.ASCII) else format_value(key)
 

@@ -159,12 +159,24 @@ class CommandLine {
                      "Recompute saved steps that only machines which have left can supply");
     }
 
+    CLI::App& serve =
+        *add_command("serve", "For the Python package: a run that a script drives", simulate).group("");
+    add_model(serve);
+    add_out(serve);
+    add_options(serve);
+    serve.add_option("--slice", request_.slice_steps, "The script's min_delay, in steps")
+        ->required()
+        ->check(CLI::Range(Step{1}, sim::max_delay_steps));
+
     CLI::App& reference =
         add_command("reference", "Simulate a model uncompressed, on one process and one thread",
                     [](const Arguments& arguments) { return launch::simulate_reference(arguments.request); });
     add_model(reference);
     add_out(reference);
     add_options(reference, {"duration", "audit"});
+    add_text(reference, "--changes", "FILE",
+             "The model/changes.log of a script's run, whose model/model.toml is MODEL",
+             [this](const std::string& text) { request_.changes = text; });
   }
 
   void add_reading_commands() {

@@ -4,6 +4,7 @@
 
 #include "cli/synapse_finder.hpp"
 #include "launch/conversion/conversion.hpp"
+#include "launch/folder/change_file.hpp"
 #include "launch/folder/earlier_results.hpp"
 #include "launch/folder/intake.hpp"
 #include "launch/folder/label.hpp"
@@ -11,6 +12,7 @@
 #include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
+#include "simulator/changes/changed_model.hpp"
 #include "simulator/model/lineage.hpp"
 #include "spikemux/record.hpp"
 
@@ -30,6 +32,7 @@ std::vector<sim::Recording> past_recordings_of(const Path& folder) {
   // Only a branch needs its run.json for this.
   const auto manifest =
       sim::inheritance_of(copy) ? launch::read_manifest(folder) : launch::readable_manifest(folder);
+  if (manifest && manifest->has_changes()) return sim::changed_model(copy).past;
   if (!manifest || !manifest->origin) return {};
   launch::require_intact(folder, manifest->files, {sim::origin_name, sim::recorded_before_name});
   return sim::load_past_recordings(copy, manifest->origin->step,
@@ -59,8 +62,9 @@ Recorded::Recorded(const Path& folder) : folder_(folder) {
   require_run(folder);
   launch::mention_later_subfolder(folder);
   // Readers take the time grid and the populations from the model file.
-  launch::require_intact(folder, launch::readable_manifest(folder).value_or(launch::Manifest()).files,
-                         {"model.toml"});
+  const launch::Manifest manifest = launch::readable_manifest(folder).value_or(launch::Manifest());
+  launch::require_intact(folder, manifest.files, {"model.toml"});
+  if (manifest.has_changes()) launch::require_change_log(folder, manifest);
   launch::mention_earlier_results(folder);
   folder_.past_recordings = [folder] { return past_recordings_of(folder); };
   folder_.find_synapses = [finder = std::make_shared<SynapseFinder>(folder)](const sim::Recorder& recorder) {

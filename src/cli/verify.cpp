@@ -39,6 +39,9 @@ int verify(const Arguments& arguments) {
         fmt::format("{} is a branch, whose first steps followed another model; verify its origin instead",
                     folder.string()));
   }
+  if (manifest.has_changes())
+    throw InputError(folder.string() +
+                     " was changed by a script on its way; check it with reference --changes, and compare");
   const Recorded run(folder);
   sim::Selection record(run.folder(), arguments.filter);
   const Step last_step = record.steps().last;

@@ -2,7 +2,7 @@ find_package(nlohmann_json REQUIRED)
 pkg_check_modules(hwloc REQUIRED IMPORTED_TARGET GLOBAL hwloc)
 spikemux_add_library(
   launch
-  PUBLIC spikemux::engine spikemux::checkpoint spikemux::transport spikemux::model nlohmann_json::nlohmann_json
+  PUBLIC spikemux::engine spikemux::checkpoint spikemux::transport spikemux::changes nlohmann_json::nlohmann_json
   PRIVATE spikemux::reference spikemux::wiring spikemux::dynamics spikemux::numerics PkgConfig::hwloc $<TARGET_NAME_IF_EXISTS:spikemux::mpi>)
 target_compile_definitions(spikemux_launch PRIVATE SPIKEMUX_VERSION="${PROJECT_VERSION}")
 # The converter rewrites model files.

@@ -1,5 +1,6 @@
 #include "launch/launch.hpp"
 
+#include "launch/serving/client.hpp"
 #include "launch/start/launcher.hpp"
 #include "launch/start/task.hpp"
 #include "launch/system/signals.hpp"
@@ -9,6 +10,7 @@ namespace spikemux::launch {
 
 int simulate(Request request) {
   reserve_standard_streams();
+  if (request.slice_steps > 0) Client::require_socket();
   hold_signals();
   CoreSet::for_new_threads().bind_this_thread();  // some library may have brought OpenMP in
   allow_many_descriptors();

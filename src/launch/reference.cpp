@@ -5,6 +5,7 @@
 
 #include "launch/folder/guarded_disk.hpp"
 #include "launch/folder/label.hpp"
+#include "launch/folder/model_copy.hpp"
 #include "launch/launch.hpp"
 #include "launch/start/machine_list.hpp"
 #include "launch/start/session.hpp"
@@ -43,16 +44,19 @@ Report reference_report(const Job& job, StatusFile& status) {
   const auto disk = make_guarded_disk(job.folder, job.check_folder);
   RecordWriter record(*disk, job.folder, label_of(job.manifest), job.manifest.run);
   ReferenceWatch watch(job.model, status);
+  sim::LogReader log(model_folder(job.folder) / sim::change_log_name);
   RunResult result;
   const bool audit = job.settings.engine.audit;
   const auto reference = sim::run_reference(
-      job.model, audit, [&](Step step, std::span<const Spike> spikes, std::span<const Sample> samples) {
+      job.model, audit,
+      [&](Step step, std::span<const Spike> spikes, std::span<const Sample> samples) {
         record.add(spikes, samples);
         result.recorded_spikes += spikes.size();
         for (const Spike spike : spikes) result.record_digest += digest_of(spike);
         for (const Sample& sample : samples) result.sample_digest += digest_of(sample);
         watch.on_step(step);
-      });
+      },
+      job.manifest.has_changes() ? &log : nullptr);
   record.finish(job.model.last_step);
 
   result.finished = true;
@@ -68,14 +72,31 @@ Report reference_report(const Job& job, StatusFile& status) {
   return report;
 }
 
+/// The run lasts as long as its script's, unless the user says otherwise.
+void fit_to_log(const Path& log, Request& request) {
+  const sim::LogPlace end = sim::end_of_log(log);
+  const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
+  if (end.entries == 0 || end.model != model.digest) {
+    throw InputError(fmt::format("{} is no log of changes to {}; name model.toml and changes.log of one run",
+                                 log.string(), model.file.string()));
+  }
+  if (!end.goal.is_release())
+    throw InputError(log.string() + " is damaged, or its run has not finished; resume that run first");
+  request.options.emplace("duration", number_text(end.last_step * model.step_ms));
+}
+
 }  // namespace
 
 int simulate_reference(Request request) {
   request.options.emplace("threads", "1");
+  const std::optional<Path> log = request.changes;
+  if (log) fit_to_log(*log, request);
   const std::string resume = fmt::format("{} resume {}", request.program, shell_word(request.folder));
   Session session(std::move(request), {.role = Role::rank, .command = random_id(), .resume_command = resume},
                   true);
   session.agree();
+  if (log)
+    replace_file(model_folder(session.job().folder) / sim::change_log_name, read_file(*log).value_or(""));
   const Report report = reference_report(session.job(), session.status());
   session.job().check_folder();
   write_report(session.job().folder, report);

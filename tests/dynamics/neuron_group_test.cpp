@@ -130,13 +130,13 @@ Bytes as_saved(const NeuronModel* model, std::span<const double> state) {
 void expect_as_reference(Model model, SourceId pitch, Step interval_steps) {
   model.interval_steps = interval_steps;
   constexpr Step steps = 420;
-  reference::Neurons reference(model, reference::Subset(model), limit);
+  reference::Neurons reference(model, reference::Subset(model));
   std::vector<Spike> expected;
   std::vector<reference::Input> input(model.neurons());
   for (Step step = 1; step <= steps; ++step) {
     for (SourceId neuron = 0; neuron < input.size(); ++neuron)
       input[neuron] = network_input(model, neuron, step);
-    ASSERT_EQ(reference.advance(step, input, expected), Spike{});
+    ASSERT_EQ(reference.advance(step, input, limit, expected), Spike{});
   }
   std::vector<SourceId> neurons = all_neurons(model);
   std::erase_if(neurons, [&](SourceId neuron) { return neuron % pitch != 0; });

@@ -35,8 +35,9 @@ def test_a_rule_too_large_to_list_has_the_number_of_connections_that_a_run_build
     neurons = nest.Create("iaf_psc_exp", 6500)
     nest.Connect(neurons, neurons, {"rule": "pairwise_bernoulli", "p": 0.5})
     nest.Simulate(1)
-    assert nest.num_connections == spikemux.Run(tmp_path / "run-1").report()["synapses"] != 6500**2 // 2
-    assert len(nest.GetConnections()) == nest.num_connections
+    assert len(nest.GetConnections()) == (count := nest.num_connections)
+    nest.ResetKernel()
+    assert count == spikemux.Run(tmp_path / "run-1").report()["synapses"] != 6500**2 // 2
 
 
 def test_new_delays_of_a_rule_widen_its_extremes():

@@ -42,7 +42,7 @@ later.set()
     assert not list(tmp_path.glob("spikemux-*"))
 
 
-def test_the_runs_of_earlier_trials_go_once_their_workers_have_ended(tmp_path, monkeypatch):
+def test_the_runs_of_earlier_trials_go_although_their_workers_live(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     text = """
 import glob, multiprocessing, os
@@ -60,7 +60,7 @@ for trial in range(4):
 print(len(glob.glob(os.environ["TMPDIR"] + "/spikemux-*/run*")))
 """
     result = run_text(text, "--threads", "1", folder=tmp_path)
-    assert result.stdout == "1\n", result.stderr
+    assert result.stdout == "0\n", result.stderr
 
 
 SPAWNING = """

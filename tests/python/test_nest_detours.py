@@ -8,7 +8,7 @@ import signal
 import numpy as np
 import pytest
 import spikemux.nest as nest
-from spikemux.nest import kernel, runner
+from spikemux.nest import kernel, live
 from spikemux.nest.options import Options
 from test_nest_interrupts import ctrl_c_raises  # noqa: F401
 
@@ -57,11 +57,10 @@ def simulate_interrupted(duration, monkeypatch):
 
     before = nest.biological_time
     with monkeypatch.context() as patch, contextlib.suppress(KeyboardInterrupt):
-        for name in ("run", "resume", "branch"):
-            patch.setattr(runner, name, interrupting(getattr(runner, name)))
+        patch.setattr(live.LiveRun, "advance", interrupting(live.LiveRun.advance))
         nest.Simulate(duration)
-    if nest.biological_time == before:  # Otherwise a run had gone ahead, and none was started.
-        nest.Simulate(duration)
+    assert nest.biological_time == before
+    nest.Simulate(duration)
 
 
 def result(seed, monkeypatch=None):

@@ -4,19 +4,19 @@ import signal
 
 import numpy as np
 import pytest
-import spikemux
 import spikemux.nest as nest
-from spikemux.nest import kernel, runner
+from spikemux.nest import kernel, live, server
+from spikemux.nest.arrivals import Arrivals
 from spikemux.nest.options import Options
 from spikemux.nest.recording import Recording
 
 # Where the signal comes: just after this call has done its work.
 PLACES = {
-    "run": (runner, "run"),
-    "resume": (runner, "resume"),
-    "branch": (runner, "branch"),
-    "spikes": (spikemux.Run, "spikes"),
-    "samples": (spikemux.Run, "traces"),
+    "start": (live.LiveRun, "_start"),
+    "edit": (server.Server, "_receive"),
+    "events": (server, "last_step_in"),
+    "spikes": (Arrivals, "spikes"),
+    "samples": (Arrivals, "samples"),
     "recorders": (Recording, "add"),
 }
 
@@ -57,9 +57,9 @@ def ctrl_c_raises():
 def test_a_script_goes_on_from_the_time_that_its_clock_shows(place, changes, monkeypatch):
     def begin():
         script = Script()
-        if place != "run":
+        if place != "start":
             nest.Simulate(50)
-        if place in ("branch", "samples"):
+        if place in ("edit", "samples"):
             script.change()
         return script
 

@@ -62,12 +62,17 @@ def simulate_a_change():
     nest.Simulate(5)
 
 
+def begin_anew():
+    nest.SetDefaults("stdp_pl_synapse_hom", {"tau_plus": 50.0})
+    nest.Simulate(5)
+
+
 @pytest.mark.usefixtures("ctrl_c_raises")
-@pytest.mark.parametrize("action", [list_a_rule, simulate_a_change, nest.ResetKernel])
+@pytest.mark.parametrize("action", [list_a_rule, begin_anew, nest.ResetKernel])
 def test_a_ctrl_c_while_a_folder_is_removed_stays_one(action, tmp_path, monkeypatch):
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     neurons = nest.Create("iaf_psc_exp", 3)
-    nest.Connect(neurons, neurons)
+    nest.Connect(neurons, neurons, syn_spec="stdp_pl_synapse_hom")
     for _ in range(3):
         simulate_a_change()
 

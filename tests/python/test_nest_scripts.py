@@ -178,7 +178,7 @@ def test_the_written_models_give_the_spikes_of_the_script(tmp_path):
     second = spikemux.branch(first, tmp_path / "second", model=tmp_path / "m-2.toml", progress=False)
     assert first.status().done_step == 300
     assert len(second.spikes()) == int(direct.stdout.split()[-1]) > 100
-    assert spikemux.compare(second, tmp_path / "kept" / "run-3")
+    assert spikemux.compare(second, tmp_path / "kept" / "run-1")
 
 
 @pytest.mark.parametrize("change", ["synapse.weight = 0.0", "nest.SetDefaults(model, {'alpha': 1e3})"])
@@ -211,7 +211,8 @@ for trial in range(6):
     nest.Simulate(10)
 """
     assert run_text(text, "--out", "kept", folder=tmp_path).returncode == 0
-    assert len(tomllib.loads((tmp_path / "kept/run-6/model/model.toml").read_text())["stimulus"]) == 10
+    spikemux.branch(tmp_path / "kept/run-1", tmp_path / "last", progress=False)
+    assert len(tomllib.loads((tmp_path / "last/model/model.toml").read_text())["stimulus"]) == 10
 
 
 def test_a_model_of_any_size_is_written_as_rules(tmp_path):

@@ -108,7 +108,7 @@ struct Case {
 void expect_close(std::string_view name, Case given, double step_ms, double error_mv, double shift_ms) {
   SCOPED_TRACE(fmt::format("{}: {}; {} nS, step {}", name, given.params, given.weight, step_ms));
   const Model model = model_of(population("a", 1, name, given.params), 100, step_ms);
-  reference::Neurons neurons(model, reference::Subset(model), infinity);
+  reference::Neurons neurons(model, reference::Subset(model));
   Yardstick yardstick(model);
   std::mt19937 random(5);
   const auto weight = [&] {
@@ -120,7 +120,7 @@ void expect_close(std::string_view name, Case given, double step_ms, double erro
   double worst = 0;
   for (Step step = 1; step <= model.last_step; ++step) {
     const reference::Input input = {weight(), -weight()};
-    ASSERT_EQ(neurons.advance(step, {&input, 1}, fired), Spike{});
+    ASSERT_EQ(neurons.advance(step, {&input, 1}, infinity, fired), Spike{});
     spikes += yardstick.advance(input);
     ASSERT_EQ(fired.size(), spikes) << step;
     const double potential = neurons.read(0, model.populations[0].model->recordables.front());

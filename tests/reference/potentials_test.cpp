@@ -15,12 +15,12 @@ struct Trace {
 };
 
 std::vector<Trace> traces_of(const Model& model) {
-  reference::Neurons neurons(model, reference::Subset(model), infinity);
+  reference::Neurons neurons(model, reference::Subset(model));
   const std::vector<reference::Input> no_network(model.neurons());
   std::vector<Trace> traces(model.neurons());
   std::vector<Spike> fired;
   for (Step step = 1; step <= model.last_step; ++step) {
-    neurons.advance(step, no_network, fired);
+    neurons.advance(step, no_network, infinity, fired);
     for (SourceId id = 0; id < traces.size(); ++id)
       traces[id].potentials.push_back(neurons.read(id, population_of(model, id).model->recordables.front()));
   }
@@ -164,7 +164,7 @@ TEST(InitialValues, AreWhatAMultimeterWouldReadAtStep0) {
       if (std::ranges::count(only_recorded, what.name) > 0) continue;
       const Model model =
           model_of(population("a", 2, kind.name, fmt::format("{} = [-63.5, -62]", what.name)));
-      const reference::Neurons neurons(model, reference::Subset(model), infinity);
+      const reference::Neurons neurons(model, reference::Subset(model));
       EXPECT_EQ(neurons.read(0, what), -63.5) << kind.name << ' ' << what.name;
       EXPECT_EQ(neurons.read(1, what), -62) << kind.name << ' ' << what.name;
     }

@@ -7,9 +7,9 @@ From the script to the program:
 - kernel: holds all that follows. attributes, node_status and link_status get and set its values.
 - settings, catalog, nodes (neurons, devices), connect (conn_spec, links, pieces, pairs): what was asked for.
 - description (wiring, stimuli, meters): the same as a model.
-- runner or model_writer (stages): simulates or saves that model.
-- recorders (recording), readings, listing: bring spikes, samples and weights back.
-- hosts (round, host_link): the scripts of several machines.
+- live (edits, messages, server, transcript): simulates that model. model_writer (stages): saves it.
+- recorders (arrivals, recording), learned, listing: bring spikes, samples and weights back.
+- runner (stages, readings, record), hosts (round, host_link): take the place of `live` on several machines.
 """
 
 import sys

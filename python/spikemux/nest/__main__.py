@@ -180,17 +180,32 @@ def main() -> int:
 
     process, leave = os.getpid(), os._exit
 
+    failures: list[SpikemuxError] = []
+
+    def finish_run() -> None:
+        """Only now, since the script's threads and exit handlers may still use it."""
+        try:
+            if not options.hosts.are_several:
+                current().close()
+        except SpikemuxError as error:
+            say(str(error))
+            failures.append(error)
+
     def judge_and_leave(status: int) -> NoReturn:
-        leave(judge(status) if os.getpid() == process else status)
+        finish_run()
+        leave(judge(status or 3 * bool(failures)) if os.getpid() == process else status)
 
     with noting:
         os._exit = judge_and_leave
+        atexit.register(finish_run)
         status, last_words = carry_out(options, command)
         # The interpreter would do both next, but then their refusals could not change the status.
         threading._shutdown()  # type: ignore[attr-defined]
         atexit._run_exitfuncs()
     os._exit = leave
-    return judge(status, last_words)
+    if os.getpid() == process:
+        options.await_kept_runs()
+    return judge(status or 3 * bool(failures), last_words)
 
 
 if __name__ == "__main__":

@@ -3,12 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from ..interrupts import uninterrupted
-from ..model import Model, Table
+from ..model import Table
 from ..nest_rules.sections import chosen_neurons, multimeter_keys, rounds_of
 from ..nest_rules.synapses import by_receptor
 from ..toml_text import COMMENT
@@ -16,7 +17,8 @@ from .connect import Connector
 from .devices import Devices, stimulus_of
 from .generators import equal_generators
 from .links import Link
-from .meters import Meters, Probe
+from .memo import Memo
+from .meters import LiveMeters, Meters, Probe
 from .neurons import Neurons
 from .nodes import Ids, Nodes
 from .settings import Settings
@@ -25,42 +27,58 @@ from .wiring import Wiring
 
 
 class Description:
-    def __init__(self, nodes: Nodes, connector: Connector, settings: Settings) -> None:
+    def __init__(self, nodes: Nodes, connector: Connector, settings: Settings, is_live: bool) -> None:
         self.wiring: Wiring | None = None
-        self.meters = Meters(settings)
+        self.meters = (LiveMeters if is_live else Meters)(settings)
         self.records_all = False  # Once the script has asked for the number of all spikes.
         self._stimuli = Stimuli(settings)
         self._connected: dict[Link, int] = {}  # The step at which each multimeter's link was made.
         self._tau_plus: dict[str, float] = {}  # By synapse type, in the last model.
         self._longest_tau_plus: float | None = None
+        self._memo = Memo()
         self._nodes = nodes
         self._connector = connector
         self._settings = settings
 
-    def model_for(self, first_step: int, last_step: int, passed_step: int) -> Model:
-        """For the steps after `first_step`, which is now or earlier. The first Simulate fixes the wiring."""
+    def document_for(self, first_step: int, last_step: int, passed_step: int) -> Table:
+        """For the steps after `first_step`, which is now or earlier. The first Simulate fixes the wiring.
+
+        A section that has not changed is the very object of last time.
+        """
         settings, links = self._settings, self._connector.links
         if self.wiring is None or settings.step == 0:
             self.wiring = Wiring([link for link in links if link.joins_neurons], self._nodes, settings)
         if settings.step == 0:  # An earlier Simulate may have failed.
-            self._stimuli, self.meters = Stimuli(settings), Meters(settings)
+            self._stimuli, self.meters, self._memo = Stimuli(settings), type(self.meters)(settings), Memo()
             settings.seeding.give_back("noise")
-        feeds, probes = list(self._feeds()), dict(self._probes())
+        memo = self._memo
+        feeds = [feed for link in self._links("generator", "neuron") for feed in self._feeds(link)]
+        meters = [
+            each.version for link in self._links("multimeter", "neuron") for each in self._senders(link)
+        ]
+        probes = memo.get("probes", meters, lambda: dict(self._probes()))
         with uninterrupted():
-            self._stimuli.update(feeds, first_step)
-            self.meters.update(probes, passed_step)
-        model = Model(settings.file_ms(last_step), step_ms=settings.file_ms(1), seed=settings.model_seed())
+            memo.get("stimuli", [settings.seeding, *feeds], partial(self._stimuli.update, feeds, first_step))
+            memo.get("meters", [probes], partial(self.meters.update, probes, passed_step))
         types = self.wiring.synapse_types()
         self._note_tau_plus(types)
-        model.document["simulation"]["longest_tau_plus"] = self._longest_tau_plus
-        model.document |= {
+        scalings = [each for link in self._links("neuron", "neuron") for each in (link.gain, link.scaling)]
+        return {
+            "simulation": {
+                "seed": settings.model_seed(),
+                "step_ms": settings.file_ms(1),
+                "duration_ms": settings.file_ms(last_step),
+                "longest_tau_plus": self._longest_tau_plus,
+            },
             "synapse_type": types,
             "population": self._populations(),
-            "projection": self.wiring.projections(),
+            "projection": memo.get("projections", scalings, self.wiring.projections),
             "stimulus": self._stimuli.tables(),
             "recorder": self.meters.tables(),
         }
-        return model
+
+    def note_change(self, population: Neurons) -> None:
+        self._memo.forget(population)
 
     def _note_tau_plus(self, types: list[Table]) -> None:
         """A longer one costs a repetition of all so far. So from the first on, any is provided for."""
@@ -69,8 +87,16 @@ class Description:
             self._longest_tau_plus = math.inf
         self._tau_plus = now
 
-    def _links(self, source_role: str, target_role: str) -> Iterator[Link]:
-        return (link for link in self._connector.links if link.roles == (source_role, target_role))
+    def _links(self, *roles: str) -> list[Link]:
+        """With such a source and target. Links are only ever added."""
+        links = self._connector.links
+        return self._memo.get(roles, links[-1:], lambda: [link for link in links if link.roles == roles])
+
+    def _senders(self, link: Link) -> list[Devices]:
+        def find() -> list[Devices]:
+            return [each for each, _ in self._nodes.group(link.sources) if isinstance(each, Devices)]
+
+        return self._memo.get((link, "senders"), [], find)
 
     def _by_population(self, neurons: Ids) -> Iterator[tuple[Neurons, Any, Ids]]:
         """Each population among some neurons, with their positions there and their ids in the model."""
@@ -79,31 +105,45 @@ class Description:
             yield population, part, neurons[part] + np.int32(population.first_id - population.first_node)
 
     def _populations(self) -> list[Table]:
-        recorded: dict[Neurons, int] = defaultdict(int)  # A population records its first so many neurons.
+        recorded = self._memo.get(
+            "recorded", [self.records_all, self._links("neuron", "spike_recorder")], self._recorded
+        )
+        return [
+            self._memo.get(each, [recorded], partial(_population, each, recorded[each]))
+            for each in self._nodes.populations
+        ]
+
+    def _recorded(self) -> dict[Neurons, int]:
+        """A population records its first so many neurons."""
+        recorded: dict[Neurons, int] = defaultdict(int)
         recorded |= {each: each.size for each in self._nodes.populations if self.records_all}
         for link in self._links("neuron", "spike_recorder"):
             for population, _, ids in self._by_population(link.sources):
                 recorded[population] = max(recorded[population], int(ids.max()) - population.first_id + 1)
-        return [
-            {
-                COMMENT: ", ".join(each.lines),
-                "name": each.name,
-                "size": each.size,
-                "model": each.model.original,
-                "record": {0: False, each.size: True}.get(recorded[each], recorded[each]),
-                "params": each.params() or None,
-            }
-            for each in self._nodes.populations
-        ]
+        return recorded
 
-    def _feeds(self) -> Iterator[Feed]:
-        for link in self._links("generator", "neuron"):
+    def _feeds(self, link: Link) -> list[Feed]:
+        inputs = [link.values, link.synapse.defaults]
+        # By their generators' values, which they keep alive, and their rows.
+        known: dict[tuple[int, bytes], list[Feed]] = self._memo.get((link, "known"), inputs, dict)
+
+        def find() -> list[Feed]:
+            found = {}
             for generators, values, rows in equal_generators(self._nodes, link.sources):
-                head = {COMMENT: f"{values['line']}, {link.line}", "name": generators.model.name}
-                keys = head | stimulus_of(generators.model, values)
-                receptors = link.receptors[rows] if isinstance(link.receptors, np.ndarray) else link.receptors
-                for receptor, chosen in by_receptor(receptors):
-                    yield from self._feeds_of(link, rows[chosen], keys | {"receptor_type": receptor}, values)
+                key = id(values), rows.tobytes()
+                found[key] = known.get(key) or list(self._feeds_from(link, generators, values, rows))
+            known.clear()
+            known.update(found)
+            return [feed for feeds in found.values() for feed in feeds]
+
+        return self._memo.get(link, [*inputs, *(each.version for each in self._senders(link))], find)
+
+    def _feeds_from(self, link: Link, generators: Devices, values: Table, rows: Ids) -> Iterator[Feed]:
+        head = {COMMENT: f"{values['line']}, {link.line}", "name": generators.model.name}
+        keys = head | stimulus_of(generators.model, values)
+        receptors = link.receptors[rows] if isinstance(link.receptors, np.ndarray) else link.receptors
+        for receptor, chosen in by_receptor(receptors):
+            yield from self._feeds_of(link, rows[chosen], keys | {"receptor_type": receptor}, values)
 
     def _feeds_of(self, link: Link, rows: Ids, keys: Table, values: Table) -> Iterator[Feed]:
         for population, part, ids in self._by_population(link.targets[rows]):
@@ -129,3 +169,14 @@ class Description:
                     Probe(node, population.name, step),
                     {**head, "target": population.name, "neurons": neurons},
                 )
+
+
+def _population(neurons: Neurons, recorded: int) -> Table:
+    return {
+        COMMENT: ", ".join(neurons.lines),
+        "name": neurons.name,
+        "size": neurons.size,
+        "model": neurons.model.original,
+        "record": {0: False, neurons.size: True}.get(recorded, recorded),
+        "params": neurons.params() or None,
+    }

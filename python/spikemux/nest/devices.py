@@ -19,6 +19,7 @@ from .settings import Settings, in_tics
 
 BACKENDS = ("memory", "ascii", "screen")
 LAST_TIME_MS = 2**60 / 1000  # NEST takes any later one for infinite.
+MOST_UNUSED_TABLES = 100
 GENERATOR_RECORDABLES = {"sinusoidal_poisson_generator": "rate", "ac_generator": "I"}
 SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
 
@@ -37,6 +38,7 @@ class Devices:
             values["clock"] = settings.step, 0
         self.tables: list[Table] = [values]
         self.table_of = np.zeros(size, np.int32)
+        self.version = object()  # Another after each change.
 
     def values_of(self, node: int) -> Table:
         return self.tables[int(self.table_of[node - self.first_node])]
@@ -58,11 +60,15 @@ class Devices:
                 self.set(offsets[i : i + 1], values | {key: values[key][i].item() for key in own}, settings)
             return
         tables = self.table_of[offsets]
-        for table in np.unique(tables):
+        self.version = object()
+        for table in sorted(set(tables.tolist())):
             self.tables.append(
                 changed(self.model, self.tables[table], values, settings) | {"line": script_line()}
             )
             self.table_of[offsets[tables == table]] = len(self.tables) - 1
+        if len(self.tables) > 2 * self.size + MOST_UNUSED_TABLES:
+            used, table_of = np.unique(self.table_of, return_inverse=True)
+            self.tables, self.table_of = [self.tables[each] for each in used], table_of.astype(np.int32)
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
         tables = (self.tables[table] for table in self.table_of[offsets])

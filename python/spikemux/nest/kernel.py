@@ -14,12 +14,15 @@ from .delays import SHORTEST, DelayRange
 from .description import Description
 from .errors import NESTError, ResultsNeeded, say, unsupported
 from .hosts import END
+from .learned import LearnedWeights
 from .links import Link
 from .listing import Listing
+from .live import LiveRun
 from .model_writer import ModelWriter
 from .neurons import Neurons
 from .nodes import Nodes
 from .options import Options
+from .parameters import Parameter
 from .preparation import Preparation
 from .readings import Readings
 from .recorders import Harvest, Recorders, files_of
@@ -46,7 +49,14 @@ class Kernel:
         self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
         self.preparation: Preparation | None = None  # Between Prepare and Cleanup.
         self.simulate_s = 0.0
-        self._description = Description(self.nodes, self.connector, self.settings)
+        is_live = self.writer is None and not options.hosts.are_several
+        self._description = Description(self.nodes, self.connector, self.settings, is_live)
+        self._live = LiveRun(options, self.settings) if is_live else None
+        self.learned = (
+            LearnedWeights(self._live, self._description, self.listing, self.nodes, self.settings)
+            if self._live
+            else None
+        )
         self._runner = Runner(options, self.settings)
         self._simulating_process: int | None = None
         self._slice_steps = 1
@@ -93,6 +103,8 @@ class Kernel:
             self._advance(steps.stop)
         fetched = self._fetch(owed)
         with uninterrupted():  # Up to here, a Ctrl-C leaves the script as it was before the call.
+            if steps and self._live and self.nodes.populations:
+                self._live.note_run()
             if steps:
                 settings.step = steps.stop
                 self.new_state.clear()
@@ -104,6 +116,9 @@ class Kernel:
     def close(self) -> None:
         """With several hosts, one stays until all are done, since the others may still read."""
         if self._simulating_process != os.getpid():  # A forked child leaves its parent's runs alone.
+            return
+        if self._live:
+            self._live.close()
             return
         if self.settings.step > 0:
             with self._hosts.meeting(END, self._readings):
@@ -136,13 +151,19 @@ class Kernel:
         if self.writer is not None and self.settings.step > 0:
             raise ResultsNeeded
 
-    def state(self, population: Neurons, key: str) -> NDArray[Any]:
+    def note_set(self, population: Neurons, restarted: list[str]) -> None:
+        self._description.note_change(population)
+        self.new_state |= {(population, key) for key in restarted}
+
+    def state(self, population: Neurons, key: str, offsets: NDArray[Any]) -> NDArray[Any]:
         """After a Simulate."""
         self.require_results()
-        return np.array(self._readings.state(population)[key])
+        if self._live:
+            return self._live.state(offsets + population.first_id, key)
+        return np.array(self._readings.state(population)[key][offsets])
 
     def learned_weights(self, link: Link) -> NDArray[Any]:
-        """Those at the `passed_step`, which is above 0."""
+        """Without `learned`: all of them at the `passed_step`, which is above 0."""
         self.require_results()
         return self._readings.learned(link)
 
@@ -153,7 +174,11 @@ class Kernel:
                 "local_spike_counter beside a generator without individual_spike_trains, which NEST counts"
             )
         self.require_results()
-        return self._readings.spike_count() if self.settings.step > 0 and self.nodes.populations else 0
+        return (
+            (self._live or self._readings).spike_count()
+            if self.settings.step > 0 and self.nodes.populations
+            else 0
+        )
 
     def _passed_at(self, step: int) -> int:
         """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""
@@ -166,12 +191,14 @@ class Kernel:
             raise unsupported("simulating in a spawned worker, with --hosts or --write-model")
         self._simulating_process = os.getpid()
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
-        model = self._description.model_for(first_step, last_step, self.passed_step)
-        restarts = sorted(f"population.{each.name}.params.{key}" for each, key in self.new_state)
+        document = self._description.document_for(first_step, last_step, self.passed_step)
+        restarted = sorted((each.name, key) for each, key in self.new_state)
+        if self._live:
+            self._live.advance(document, restarted, last_step, self._slice_steps)
+            return
+        restarts = [f"population.{name}.params.{key}" for name, key in restarted]
         with self._hosts.meeting(["simulate", self.settings.step, last_step], self._readings):
-            (self.writer or self._runner).advance(
-                Stage(model.document, restarts, last_step), self.passed_step
-            )
+            (self.writer or self._runner).advance(Stage(document, restarts, last_step), self.passed_step)
 
     def _catch_up(self) -> None:
         """On a host that has taken the first's place since its last Run."""
@@ -183,7 +210,7 @@ class Kernel:
     def _fetch(self, more: list[Harvest]) -> list[tuple[Harvest, dict[int, Events]]]:
         if not self._hosts.is_first or self.writer:
             return []
-        record = self._runner.record()
+        record = (self._live or self._runner).record()
         if record is None and (
             self.nodes.populations or not any(each.has_taps for each in self._owed + more)
         ):
@@ -212,3 +239,6 @@ def start(options: Options) -> Kernel:
         _current.close()
     _current = Kernel(options)
     return _current
+
+
+Parameter._kernels_rng = lambda: current().settings.rng

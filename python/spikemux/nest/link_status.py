@@ -1,7 +1,7 @@
 """Gets and sets the values of a link's connections."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from typing import Any
 
@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 from ..interrupts import uninterrupted
 from .errors import NESTError, unaccessed, unsupported
 from .kernel import Kernel
+from .learned import whole_of
 from .links import Link, Scaling
+from .nodes import Ids
 from .parameters import Parameter
 from .ratio import Ratio, ratio_between
 
@@ -26,6 +28,28 @@ def keys_of(kernel: Kernel, link: Link) -> set[str]:
     return keys - set(SYNAPSE_STATE) if kernel.settings.step > 0 else keys
 
 
+def _is_live(kernel: Kernel, link: Link) -> bool:
+    return kernel.learned is not None and link.learns and link.joins_neurons and kernel.settings.step > 0
+
+
+def excerpt(kernel: Kernel, link: Link, sources: Ids, targets: Ids) -> Link | None:
+    """Some of a rule's connections, if they can be had without listing all. They come by source."""
+    if kernel.learned and _has_learned(kernel, link) and kernel.settings.values["use_compressed_spikes"]:
+        return kernel.learned.excerpt(link, sources, targets)
+    return None
+
+
+def identities(kernel: Kernel, link: Link, rows: NDArray[Any]) -> list[object]:
+    """Equal for the same connection, also in an excerpt."""
+    if not (kernel.learned and _is_live(kernel, link)):
+        return [(link, row) for row in rows.tolist()]
+    keys = [
+        *(get_values(kernel, link, rows, key) for key in ("source", "target")),
+        *kernel.learned.places(link, rows),
+    ]
+    return [(whole_of(link), *each) for each in np.transpose(keys).tolist()]
+
+
 def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDArray[Any]:
     listed = kernel.listing.listed(link)
     if key in ("source", "target"):
@@ -35,6 +59,9 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
     if key == "receptor":
         return np.asarray(listed.column("receptor_type")[rows])
     if key == "weight":
+        learned = kernel.learned if _is_live(kernel, link) else None
+        if learned and (_has_learned(kernel, link) or learned.were_set(link)):
+            return learned.get(link, rows)
         return np.asarray(_weights(kernel, link)[rows])
     values = listed.column(key)[rows]
     return np.asarray(
@@ -45,9 +72,11 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
 @contextmanager
 def all_or_nothing(kernel: Kernel, links: list[Link]) -> Iterator[None]:
     """If the block raises, the links are as before. `set_values` changes no value in place."""
+    links = list(map(whole_of, links))
     before, former_delays = [replace(link) for link in links], kernel.delays.former
     try:
-        yield
+        with kernel.learned.setting() if kernel.learned else nullcontext():
+            yield
     except BaseException:
         with uninterrupted():
             kernel.delays.former = former_delays
@@ -72,7 +101,14 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     if link.joins_neurons and kernel.settings.step > 0:
         if key != "weight":
             raise unsupported(f"a new {key} for connections between neurons after Simulate")
-        _scale(kernel, link, rows, value)
+        if kernel.learned and link.learns:
+            if isinstance(value, Parameter):
+                value = value.draw(
+                    kernel.settings.rng, kernel.listing.count(link) if rows is None else len(rows)
+                )
+            kernel.learned.set(link, rows, value)
+        else:
+            _scale(kernel, link, rows, value)
         return
     if key == "delay":
         kernel.delays.keep(link)
@@ -129,7 +165,7 @@ def _precision(kernel: Kernel, link: Link) -> type | None:
 
 
 def _scale(kernel: Kernel, link: Link, rows: Rows, value: Any) -> None:
-    """A branch can only scale a projection's weights."""
+    """The program can only scale a projection's weights."""
     refusal = unsupported(
         f"new weights after Simulate, unless all of one Connect ({link.line}) change by one factor >= 0"
     )

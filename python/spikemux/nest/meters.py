@@ -61,3 +61,21 @@ class Meters:
                 name = f"{table['name']}_{len(self.sections) + 1}"
                 self.sections.append(MeterSection(probe.node, table | {"name": name}, window.after(step)))
                 self._of_probe[probe].append(self.sections[-1])
+
+
+class LiveMeters(Meters):
+    """A live simulation sends the samples of a Run's last slice whatever the window."""
+
+    def tables(self) -> list[Table]:
+        return [each.table for each in self.sections]
+
+    def update(self, wanted: Mapping[Probe, Table], passed_step: int) -> None:
+        for probe, table in wanted.items():
+            if not self._of_probe[probe]:
+                name = f"{table['name']}_{len(self.sections) + 1}"
+                self.sections.append(MeterSection(probe.node, {"name": name}, Window(0)))
+                self._of_probe[probe] = self.sections[-1:]
+            [section] = self._of_probe[probe]
+            window = window_of(table, self._settings).after(probe.connected_step)
+            section.window = Window(window.start, max(window.start, window.stop))
+            section.table = table | {"name": section.table["name"]} | section.window.keys(self._settings)

@@ -64,12 +64,12 @@ def sections_of(document: Table, kinds: tuple[str, ...]) -> Iterator[Table]:
 
 
 @contextmanager
-def refusals_at_script_lines(file: Path) -> Iterator[None]:
+def refusals_at_script_lines(file: Path | str, text: str | None = None) -> Iterator[None]:
     """The program names a line of the model file, whose section has a comment with the script's lines."""
     try:
         yield
     except InputError as error:
-        lines = file.read_text(encoding="utf-8").split("\n")
+        lines = (Path(file).read_text(encoding="utf-8") if text is None else text).split("\n")
 
         def script_lines(place: re.Match[str]) -> str:
             until = lines[: int(place[1]) + 1]
@@ -77,4 +77,6 @@ def refusals_at_script_lines(file: Path) -> Iterator[None]:
             return lines[header + 1].removeprefix("# ")
 
         message, places = re.subn(rf"{re.escape(str(file))}:(\d+)", script_lines, str(error))
-        raise (UnsupportedError if places else InputError)(message) from None
+        if places == 0:
+            raise
+        raise UnsupportedError(message) from None

@@ -88,7 +88,7 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
     settings, offsets = kernel.settings, ids - creation.first_node
     if key in creation.model.defaults and not _is_lost(kernel, key):
         if isinstance(creation, Neurons) and _is_in_run(kernel, creation, key):
-            return list(kernel.state(creation, key)[offsets].tolist())
+            return list(kernel.state(creation, key, offsets).tolist())
         return creation.get(offsets, key, settings)
     if key == "global_id":
         return list(ids.tolist())
@@ -170,15 +170,19 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
     if kernel.preparation:
         kernel.preparation.note_set(population, given)
     restarted = [key for key in values if _is_in_run(kernel, population, key)]
-    # A branch sets the state of a whole population.
-    others = {key: kernel.state(population, key) for key in restarted if len(ids) < population.size}
+    # The program sets the state of a whole population.
+    others = {
+        key: kernel.state(population, key, np.arange(population.size))
+        for key in restarted
+        if len(ids) < population.size
+    }
     changed = population.changed(offsets, values, others, kernel.settings)
     with uninterrupted():
         population.values |= changed
         if population.ports and lists:
             population.ports.set(offsets, lists)
         population.lines[script_line()] = None
-        kernel.new_state |= {(population, key) for key in restarted}
+        kernel.note_set(population, restarted)
 
 
 def _check_backend(kernel: Kernel, before: Table, values: Table) -> None:

@@ -1,17 +1,17 @@
 """What the command line says about how a script's Simulates are carried out."""
 
+import fcntl
 import json
 import os
-import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from .hosts import Hosts
+from .transcript import nameless_file
 
-
-def _nameless_file() -> int:
-    with tempfile.TemporaryFile() as file:
-        return os.dup(file.fileno())
+FOR_SEVERAL_MACHINES = ("hosts", "host_index", "secret_file", "interface", "evict_after")
 
 
 class Options:
@@ -32,11 +32,9 @@ class Options:
         given = run_options or {}  # The keywords of `spikemux.run`.
         self.hosts = Hosts({} if write_model else given)
         self.avoids_checkpoints = given.get("checkpoint_every") == "never"
-        # Kept runs end with the script, hosts must decide alike, and a branch needs a checkpoint.
-        self.may_run_ahead = out is None and not given.get("hosts") and not self.avoids_checkpoints
         self.may_simulate = True
         self._run_options = given
-        self._tally = _nameless_file() if out else None  # A byte for each, also the workers'.
+        self._tally = nameless_file() if out else None  # A byte for each, also the workers'.
 
     def next_kept_folder(self) -> Path | None:
         if self.out is None:
@@ -44,6 +42,25 @@ class Options:
         with open(f"/proc/self/fd/{self._tally}", "ab", buffering=0) as tally:
             tally.write(b".")
             return self.out / f"run-{tally.tell()}"
+
+    def on_one_machine(self) -> dict[str, Any]:
+        return {key: value for key, value in self._run_options.items() if key not in FOR_SEVERAL_MACHINES}
+
+    @contextmanager
+    def holding_kept_runs(self) -> Iterator[tuple[int, ...]]:
+        """`await_kept_runs` waits for the processes that inherit these descriptors."""
+        if self._tally is None:
+            yield ()
+            return
+        with open(f"/proc/self/fd/{self._tally}", "rb") as tally:
+            fcntl.flock(tally, fcntl.LOCK_SH)
+            yield (tally.fileno(),)
+
+    def await_kept_runs(self) -> None:
+        """A pool ends its workers by a signal, and their programs then finish by themselves."""
+        if self._tally is not None:
+            fcntl.flock(self._tally, fcntl.LOCK_EX)
+            fcntl.flock(self._tally, fcntl.LOCK_UN)
 
     def for_workers(self) -> str:
         is_plain = not (self.write_model or self.hosts.are_several)

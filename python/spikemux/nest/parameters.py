@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from dataclasses import replace
 from numbers import Real
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,6 +39,7 @@ class Parameter:
     """
 
     __array_ufunc__ = None  # A NumPy number on the left leaves the operator to this class.
+    _kernels_rng: ClassVar[Callable[[], np.random.Generator]]  # The kernel, which imports this, gives it.
 
     def __init__(self, draw: Draw, text: str, law: Law | None = None, varies: bool = True) -> None:
         self.draw = draw
@@ -144,9 +145,7 @@ class Parameter:
         return False
 
     def GetValue(self) -> float:
-        from .kernel import current  # The kernel's modules import this one.
-
-        return float(self.draw(current().settings.rng, 1)[0])
+        return float(self.draw(Parameter._kernels_rng(), 1)[0])
 
 
 def as_parameter(value: Any) -> Parameter:

@@ -1,4 +1,4 @@
-"""What a script reads of a simulation besides its events: the neurons' state, learned weights and counts."""
+"""What a script reads on several machines besides its events: the neurons' state, learned weights, counts."""
 
 from collections.abc import Callable
 from typing import Any
@@ -70,7 +70,7 @@ class Readings:
         elif kind == "spikes":
             self._runner.record_all_spikes(self._last_run.start)
             self._description.records_all = True
-        elif self._hosts.are_several:
+        else:
             # None has all parts of a checkpoint, so the weights go into the record.
             samplers = [each for name in self._learning_parts() for each in self._samplers(name)]
             self._runner.sample_at(self._passed_step(), samplers)
@@ -82,9 +82,7 @@ class Readings:
             record = self._runner.record()
             assert record is not None
             return np.array([len(record.spikes(self._last_run.start + 1, self._last_run.stop)[0])])
-        if self._hosts.are_several:
-            return np.concatenate([self._runner.samples(each["name"]) for each in self._samplers(name)])
-        return self._runner.run_until(self._passed_step()).weights(name)
+        return np.concatenate([self._runner.samples(each["name"]) for each in self._samplers(name)])
 
     def _learning_parts(self) -> dict[str, list[Part]]:
         assert self._description.wiring is not None

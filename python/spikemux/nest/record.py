@@ -13,8 +13,7 @@ from .settings import Settings
 class Record:
     """Requests include both ends. The first reads to the run's end, and no later one may begin earlier."""
 
-    def __init__(self, run: Run, last_step: int, settings: Settings) -> None:
-        self.last_step = last_step
+    def __init__(self, run: Run, settings: Settings) -> None:
         self._run = run
         self._settings = settings
         self._spikes: Spikes | None = None

@@ -8,6 +8,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain
 from typing import Any
 
@@ -15,9 +16,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..nest_rules.sections import multimeter_keys, window
+from .arrivals import Arrivals
 from .devices import Devices
 from .event_files import EventFiles
 from .links import Link
+from .memo import Memo
 from .meters import MeterSection
 from .nodes import Ids, Nodes
 from .record import Record
@@ -45,12 +48,36 @@ class Harvest:
         return bool(self.spike_taps or self.sample_taps)
 
 
+class Observed:
+    """The nodes of one recorder, ascending. One that is connected twice is there twice."""
+
+    def __init__(self, nodes: Ids, links: NDArray[Any]) -> None:
+        self.turns = np.argsort(nodes, kind="stable")  # In the order of connection.
+        self.nodes = nodes[self.turns].astype(int)
+        self.links = links[self.turns]  # Their positions.
+
+    def match(self, senders: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The positions of all equal pairs, among these ascending senders and among the nodes."""
+        if len(senders) < len(self.nodes):
+            return _equal_pairs(senders, self.nodes)
+        own, theirs = _equal_pairs(self.nodes, senders)
+        return theirs, own
+
+
+def _equal_pairs(few: NDArray[Any], many: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+    firsts = many.searchsorted(few)
+    counts = many.searchsorted(few, "right") - firsts
+    places = (firsts + counts - counts.cumsum()).repeat(counts)
+    return np.arange(len(few)).repeat(counts), places + np.arange(len(places))
+
+
 class Recorders:
     def __init__(self, nodes: Nodes, links: list[Link], settings: Settings) -> None:
         self.of_node: dict[int, Recording] = {}
         self._nodes = nodes
         self._links = links
         self._settings = settings
+        self._memo = Memo()
         self._sample_taps: list[tuple[Window, Tap]] = []  # Samples are handed on late, maybe in a later Run.
 
     def add(self, devices: Devices) -> None:
@@ -88,7 +115,7 @@ class Recorders:
         return {node: each.outlet() for node, each in self.of_node.items()}
 
     def fetch(
-        self, harvest: Harvest, record: Record | None, sections: list[MeterSection]
+        self, harvest: Harvest, record: Record | Arrivals | None, sections: list[MeterSection]
     ) -> dict[int, Events]:
         """By node. It changes nothing, so it may be interrupted."""
         for files in files_of(harvest.outlets):
@@ -123,10 +150,14 @@ class Recorders:
             return np.array([events["links"], events["steps"], events["senders"], slices])
         return np.array(np.broadcast_arrays(0, 0, node, slices + 1))
 
-    def _connected(self, harvest: Harvest, role: str, *observed: str) -> dict[int, tuple[Ids, NDArray[Any]]]:
-        """Each such recorder's nodes, in the order of connection, and the positions of their links."""
+    def _connected(self, harvest: Harvest, role: str, *observed: str) -> dict[int, Observed]:
+        """By such a recorder's node."""
+        last_link = self._links[max(harvest.links - 1, 0) : harvest.links]
+        return self._memo.get(role, last_link, partial(self._find_connected, harvest.links, role, observed))
+
+    def _find_connected(self, links: int, role: str, observed: tuple[str, ...]) -> dict[int, Observed]:
         parts = defaultdict(list)
-        for position, link in enumerate(self._links[: harvest.links]):
+        for position, link in enumerate(self._links[:links]):
             if role in link.roles and any(each in link.roles for each in observed):
                 recorders, neurons = (link.sources, link.targets)[:: 1 if link.roles[0] == role else -1]
                 for node in np.unique(recorders).tolist():
@@ -134,23 +165,21 @@ class Recorders:
                         (own := neurons[recorders == node], np.full(len(own), position, np.int32))
                     )
         return {
-            node: (np.concatenate([ids for ids, _ in own]), np.concatenate([at for _, at in own]))
+            node: Observed(np.concatenate([ids for ids, _ in own]), np.concatenate([at for _, at in own]))
             for node, own in parts.items()
         }
 
-    def _neurons_spikes(self, harvest: Harvest, record: Record) -> Iterator[tuple[int, Events]]:
+    def _neurons_spikes(self, harvest: Harvest, record: Record | Arrivals) -> Iterator[tuple[int, Events]]:
         if not (connected := self._connected(harvest, "spike_recorder", "neuron")):
             return
         steps, ids = record.spikes(harvest.spikes.start + 1, harvest.spikes.stop)
         order = np.argsort(ids, kind="stable")
         senders, steps = self._nodes.nest_ids(ids[order]), steps[order]
-        for node, (neurons, links) in connected.items():  # One that is connected twice is recorded twice.
-            firsts = senders.searchsorted(neurons)
-            counts = senders.searchsorted(neurons, "right") - firsts
-            rows = np.repeat(firsts + counts - counts.cumsum(), counts) + np.arange(counts.sum())
+        for node, observed in connected.items():
+            rows, places = observed.match(senders)
             events = {"senders": senders[rows], "steps": steps[rows]}
             if harvest.outlets[node].values["record_to"] == "screen":
-                events["links"] = np.repeat(links, counts)
+                events["links"] = observed.links[places]
             yield node, events
 
     def _generators_spikes(self, harvest: Harvest) -> Iterator[tuple[int, Events]]:
@@ -184,7 +213,7 @@ class Recorders:
                 yield node, events | dict.fromkeys(keys["record_from"], values)
 
     def _samples(
-        self, harvest: Harvest, record: Record | None, sections: list[MeterSection]
+        self, harvest: Harvest, record: Record | Arrivals | None, sections: list[MeterSection]
     ) -> Iterator[tuple[int, Events]]:
         parts = defaultdict(list)
         for section in sections:
@@ -200,8 +229,7 @@ class Recorders:
         connected = self._connected(harvest, "multimeter", "neuron", "generator") if parts else {}
         for node, own in parts.items():
             events = _joined(own)
-            order = np.argsort(neurons := connected[node][0])
-            turns = order[neurons.searchsorted(events["senders"], sorter=order)]
+            turns = connected[node].turns[connected[node].nodes.searchsorted(events["senders"])]
             yield node, _in_slices(events, turns, harvest.slice_steps)
 
 

@@ -1,11 +1,10 @@
-"""Carries out a script's Simulates: a run, then a resume while the model is the same, or else a branch.
+"""Carries out a script's Simulates on several machines: a run, then a resume while the model is the same, or
+else a branch.
 
-A result does not depend on where a run stops, so a stage can be repeated when a script needs more of it.
-So a run may also go ahead of a series of short Simulates, and is repeated if the series ends early.
-The same goes for one that a Ctrl-C has left beyond the script's clock, or that has gone with lost hosts.
+A result does not depend on where a run stops, so a stage can be repeated when a script needs more of it, when
+a Ctrl-C has left it beyond the script's clock, or when it has gone with lost hosts.
 """
 
-import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -16,11 +15,10 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from ..errors import InputError, RunStopped, SpikemuxError
+from ..errors import InputError, SpikemuxError
 from ..model import Model, Table
 from ..program import Bond, bound_by
 from ..runs import Run, branch, resume, run
-from .lookahead import Lookahead
 from .model_files import DEVICES, NETWORK, ModelFiles, refusals_at_script_lines
 from .neurons import Neurons
 from .options import Options
@@ -34,7 +32,6 @@ from .stages import (
     differ,
     keeping_spikes_like,
     keeps_other_spikes,
-    learns,
     reaches_back,
     recording_all,
 )
@@ -50,12 +47,11 @@ class _HostsLost(Exception):
 class StageRun(Stage):
     run: Run
     run_step: int | None  # Its end, if that is known. Only the latest stage's can differ from `last_step`.
-    sampled: range  # The steps at which the run has recorded the state.
+    has_state: bool  # Whether the run has recorded it at its end.
     hosts: list[int]  # Those that have saved its end.
     entered: list[
         int
     ]  # Those that began it. One that was evicted since may be frozen, with the folder's lock.
-    ahead: Record | None = None  # If the run was made to go beyond the Simulate that began it.
 
     def can_go_on(self, with_changes: bool) -> bool:
         return self.run_step == self.last_step or (self.run_step is not None and not with_changes)
@@ -66,7 +62,6 @@ class Runner:
         self._options = options
         self._settings = settings
         self._files = ModelFiles()
-        self._lookahead = Lookahead()
         # The latest ones. The first is kept only as an origin, or begins at 0.
         self._stages: list[StageRun] = []
         self._past = PastStages()  # Those before them, if they may be needed again.
@@ -81,10 +76,7 @@ class Runner:
         return self._stages[-1].run if self._stages else None
 
     def record(self) -> Record | None:
-        if self.run is None:
-            return None
-        last = self._stages[-1]
-        return last.ahead or Record(self.run, last.last_step, self._settings)
+        return Record(self.run, self._settings) if self.run else None
 
     def despite_lost_hosts(self, job: Callable[[], None]) -> None:
         """All hosts' runs are made in such a job. It is begun anew until those that are left have its result.
@@ -105,7 +97,6 @@ class Runner:
     def _advance(self, stage: Stage, passed_step: int) -> None:
         last = self._stages[-1].document if self._stages else None
         changes = last is None or bool(stage.restarts) or differ(last, stage.document, NETWORK + DEVICES)
-        self._lookahead.note_call(changes)
         if last and (changes or not self._may_resume(self._stages[-1])):
             self._require_checkpoints()
         if last and keeps_other_spikes(stage.document, last):
@@ -124,15 +115,9 @@ class Runner:
         else:
             self._go_on(stage)
         while len(self._stages) > 2 and self._stages[1].last_step < passed_step:
-            if self._scratch and (learns(stage.document) or self._options.hosts.are_several):
+            if self._scratch:
                 self._past.add(self._stages[0], self._scratch.path)
             self._discard(self._stages.pop(0).run)
-
-    def run_until(self, step: int) -> Run:
-        """One that ends at this step, which is above 0 and at least the last `passed_step`."""
-        self._align()
-        self._require_checkpoints()
-        return self._stages[self._split(step) - 1].run
 
     def sample_at(self, step: int, recorders: list[Table]) -> None:
         """Repeats the stage with such a step up to there, for `samples` of these recorders."""
@@ -152,7 +137,7 @@ class Runner:
         """If the last stage has not recorded the neurons' values at its end, it is repeated."""
         self._require_checkpoints()
         self._state_samples = self._state_samples or StateSamples(populations, self._settings)
-        if self._stages[-1].last_step not in self._stages[-1].sampled:
+        if not (self._stages[-1].has_state and self._stages[-1].can_go_on(with_changes=True)):
             self._repeat_last()
 
     def record_all_spikes(self, after_step: int) -> None:
@@ -171,7 +156,7 @@ class Runner:
 
     def close(self) -> None:
         if self._scratch is not None:
-            self._scratch.close()
+            self._scratch.remove()
 
     def keep(self) -> Path | None:
         """Gives the folder of the latest run, which then outlasts the script; but only once."""
@@ -201,7 +186,7 @@ class Runner:
         while stages and (stages[-2].last_step if len(stages) > 1 else 0) >= now:
             self._discard(stages.pop().run)
         if stages and stages[-1].last_step != now:
-            stages[-1] = replace(stages[-1], last_step=now, ahead=None)
+            stages[-1] = replace(stages[-1], last_step=now)
 
     def _go_on(self, stage: Stage) -> None:
         """With the latest stage's model."""
@@ -210,44 +195,23 @@ class Runner:
         assert last.run_step is not None
         if stage.last_step <= last.run_step:
             last.last_step = stage.last_step
-        elif (ahead := self._simulated_ahead(stage)) or not self._may_resume(last):
-            following = ahead or self._simulated(stage, len(self._stages))
-            self._stages[-1:] = [replace(last, last_step=last.run_step, ahead=None), following]
+        elif not self._may_resume(last):
+            following = self._simulated(stage, len(self._stages))
+            self._stages[-1:] = [replace(last, last_step=last.run_step), following]
         else:
-            self._stages[-1] = replace(last, run_step=None, ahead=None)
+            self._stages[-1] = replace(last, run_step=None)
             simulate = partial(resume, last.run, **self._run_options(stage))
-            self._timed(simulate, last.run.folder, partial(int, last.run_step))
+            self._carry_out(simulate, last.run.folder, partial(int, last.run_step))
             self._stages[-1] = replace(
                 last,
                 last_step=stage.last_step,
                 run_step=stage.last_step,
                 hosts=self._options.hosts.members,
-                ahead=None,
             )
 
     def _may_resume(self, stage: StageRun) -> bool:
         """A resume takes no recorders, and no folder that another list of hosts has locked."""
         return not self._state_samples and stage.entered == self._options.hosts.members
-
-    def _simulated_ahead(self, stage: Stage) -> StageRun | None:
-        """As a branch, so that a repetition begins no earlier than this run did."""
-        call_steps = stage.last_step - self._stages[-1].last_step
-        beyond, sampled = self._lookahead.steps_beyond(call_steps), None
-        if self._state_samples:
-            sampled = self._state_samples.steps_from(stage.last_step, call_steps, beyond)
-            beyond = sampled[-1] - stage.last_step
-        if beyond == 0 or self._shows_progress or not self._options.may_run_ahead:
-            return None
-        try:
-            further = self._simulated(
-                replace(stage, last_step=stage.last_step + beyond), len(self._stages), sampled
-            )
-        except RunStopped:
-            raise
-        except SpikemuxError:  # The script may never reach the step that failed.
-            return None
-        ahead = Record(further.run, further.last_step, self._settings)
-        return replace(further, last_step=stage.last_step, ahead=ahead)
 
     def _split(self, step: int) -> int:
         """Makes a stage end at this step. Returns the position of the next one."""
@@ -302,34 +266,30 @@ class Runner:
     def _is_lost(self, stage: StageRun) -> bool:
         return self._options.hosts.may_have_lost_both_copies(stage.hosts)
 
-    def _simulated(self, stage: Stage, position: int, sampled: range | None = None) -> StageRun:
+    def _simulated(self, stage: Stage, position: int) -> StageRun:
         """After the stages before this position."""
-        return self._branched(stage, self._origin_of(position), sampled)
+        return self._branched(stage, self._origin_of(position))
 
-    def _branched(self, stage: Stage, origin: Run | None, sampled: range | None = None) -> StageRun:
-        """Once the state has been read, it is recorded in the `sampled` steps, or else in the last."""
+    def _branched(self, stage: Stage, origin: Run | None) -> StageRun:
+        """Once the state has been read, it is recorded in the last step."""
         model = Model()
         model.document = stage.document | {"recorder": list(stage.document["recorder"])}
-        sampled = sampled or range(stage.last_step, stage.last_step + bool(self._state_samples))
         if self._state_samples:
-            self._state_samples.add_recorders(model, sampled)
-        if self._scratch is None or not self._scratch.is_own:  # A forked child may read, too.
-            self._scratch = Scratch()
-        scratch = self._scratch
+            self._state_samples.add_recorders(model, stage.last_step)
+        scratch = self._scratch = self._scratch or Scratch()
         file = self._files.save(model, scratch.path / "model.toml")
         out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
         entered = self._options.hosts.members
         with refusals_at_script_lines(file):
             simulate = partial(_start, file, out, origin, stage, self._run_options(stage))
-            done = self._timed(simulate, out, lambda: origin.status().done_step if origin else 0)
-        scratch.claim(done.folder)
-        hosts = self._options.hosts.members
+            done = self._carry_out(simulate, out, lambda: origin.status().done_step if origin else 0)
+        hosts, has_state = self._options.hosts.members, self._state_samples is not None
         return StageRun(
-            stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled, hosts, entered
+            stage.document, stage.restarts, stage.last_step, done, stage.last_step, has_state, hosts, entered
         )
 
-    def _timed(self, simulate: Callable[[], Run], folder: Path, first_step: Callable[[], int]) -> Run:
-        began, hosts = time.monotonic(), self._options.hosts
+    def _carry_out(self, simulate: Callable[[], Run], folder: Path, first_step: Callable[[], int]) -> Run:
+        hosts = self._options.hosts
         # To hosts that can go on without it, a killed script must look like a lost machine.
         bond = Bond(dies_too=hosts.can_evict, held=self._scratch.holders if self._scratch else ())
         try:
@@ -342,10 +302,6 @@ class Runner:
                 raise _HostsLost from error
             raise
         hosts.note_run(done)
-        if self._options.may_run_ahead:
-            report = done.report()
-            steps = report["last_step"] - report["first_step"]
-            self._lookahead.note_run(time.monotonic() - began, report["simulate_s"], steps)
         return done
 
     @property

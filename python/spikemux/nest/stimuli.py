@@ -1,12 +1,13 @@
 """Keeps a generator's change between two Simulates from reaching into the past.
 
-A branch treats a stimulus as if it had always been there, but in NEST what a generator has sent is sent. So a
-changed generator's old section stops at the change, and a new one starts there.
+The program treats a stimulus as if it had always been there, but in NEST what a generator has sent is sent.
+So a changed generator's old section stops at the change, and a new one starts there.
 """
 
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -42,6 +43,12 @@ class Feed:
         """Of the targets, in the model."""
         return self.link.targets[self.rows] + np.int32(self.population.first_id - self.population.first_node)
 
+    @cached_property
+    def text(self) -> str:
+        """Equal for those of a link that say the same."""
+        return content([self.table | {"rows": self.rows}])
+
+    @cached_property
     def table(self) -> Table:
         weight, delay = (self.link.file_value(key) for key in ("weight", "delay"))
         targets = target_keys(
@@ -59,6 +66,7 @@ class Section:
     draws_start: int = 0
     is_held: bool = False  # It only goes on with a generator's last draw.
     name: str = ""
+    in_model: Table | None = None  # Until its window changes.
 
 
 class Stimuli:
@@ -73,15 +81,15 @@ class Stimuli:
         self._free_names: dict[str, list[str]] = defaultdict(list)
 
     def tables(self) -> list[Table]:
-        return [self._table_of(section) for section in self._sections]
+        return [section.in_model or self._table_of(section) for section in self._sections]
 
     def update(self, feeds: Iterable[Feed], first_step: int) -> None:
         """Makes these the feeds from the next step on. The model is to serve the steps after `first_step`."""
         wanted: dict[tuple[Link, Hashable], tuple[Feed, Table]] = {}
         for feed in feeds:
-            table = feed.table()
+            table = feed.table
             seeding = self._settings.seeding if self._first_draw(table, Window(0)) is not None else None
-            wanted[feed.link, (content([table | {"rows": feed.rows}]), seeding)] = feed, table
+            wanted[feed.link, (feed.text, seeding)] = feed, table
         noisy = (feed.link for feed, table in wanted.values() if table["model"] == "noise_generator")
         redrawn = self._held.rows_to_redraw(list(dict.fromkeys(noisy)))
         ended = [key for key in self._open if key not in wanted or key[0] in redrawn]
@@ -100,7 +108,7 @@ class Stimuli:
         return self._settings.step and self._settings.step + LAGS[table["model"]]
 
     def _stop(self, section: Section) -> None:
-        table = section.table
+        table, section.in_model = section.table, None
         window = section.window = section.window.before(self._next_step(table))
         first = max(window.start, 1)
         if section.is_held or first >= window.stop:
@@ -122,7 +130,7 @@ class Stimuli:
 
         def part(rows: NDArray[Any]) -> tuple[Feed, Table]:
             own = feed if len(rows) == len(feed.rows) else replace(feed, rows=rows)
-            return own, table if own is feed else own.table()
+            return own, own.table
 
         if table["model"] == OU_NOISE:
             parts = self._ou_noise.sections(feed.link, feed.rows, feed.values, window, int(feed.ids()[0]))
@@ -181,7 +189,10 @@ class Stimuli:
     def _drop_past(self, first_step: int) -> None:
         kept = []
         for section in self._sections:
-            if section.window and section.window.stop + 1 + self._longest_delay(section) > first_step:
+            stop = section.window.stop
+            if section.window and (
+                stop >= first_step - 1 or stop + 1 + self._longest_delay(section) > first_step
+            ):
                 kept.append(section)
             else:
                 self._free_names[section.table["name"]].append(section.name)
@@ -196,4 +207,6 @@ class Stimuli:
     def _table_of(self, section: Section) -> Table:
         start = {"start": self._settings.file_ms(min(section.draws_start, MOST_STEPS)) or None}
         draws = section.draws and section.draws.table() | start
-        return section.table | {"name": section.name, **section.window.keys(self._settings), "draws": draws}
+        keys = {"name": section.name, **section.window.keys(self._settings), "draws": draws}
+        section.in_model = section.table | keys
+        return section.in_model

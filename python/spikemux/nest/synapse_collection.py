@@ -107,10 +107,14 @@ class SynapseCollection:
             return NotImplemented
         return len(self) == len(other) and self._identities() == other._identities()
 
-    def _identities(self) -> list[tuple[Link, int]]:
-        order = self._found.order
-        parts, rows = order.parts[self._positions].tolist(), order.rows[self._positions].tolist()
-        return [(self._found.parts[part][0], row) for part, row in zip(parts, rows, strict=True)]
+    def _identities(self) -> dict[int, object]:
+        """By position."""
+        found: dict[int, object] = {}
+        for link, positions, rows in self._by_part():
+            found.update(
+                zip(positions.tolist(), link_status.identities(self._found.kernel, link, rows), strict=True)
+            )
+        return found
 
     def __iter__(self) -> Iterator[SynapseCollection]:
         return (SynapseCollection(self._found, position) for position in self._positions[:, None])
@@ -243,7 +247,11 @@ def find_connections(
         masks = inside(link)
         if all(mask.all() for mask in masks):
             parts.append((link, None))
-        elif all(mask.any() for mask in masks):
+        elif not all(mask.any() for mask in masks):
+            continue
+        elif excerpt := link_status.excerpt(kernel, link, link.sources[masks[0]], link.targets[masks[1]]):
+            parts += [(excerpt, None)] if len(excerpt.sources) > 0 else []
+        else:
             rows = np.flatnonzero(np.logical_and(*inside(kernel.listing.listed(link))))
             parts += [(link, rows)] if len(rows) > 0 else []
     settings, links = kernel.settings, len(kernel.connector.links)

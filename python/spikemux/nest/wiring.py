@@ -77,6 +77,10 @@ class Wiring:
                 )
         return types
 
+    def declared_parts(self) -> list[list[Part]]:
+        """Beside `synapse_types`."""
+        return [parts for name, parts in self.parts.items() if name != "static_synapse"]
+
     def projections(self) -> list[Table]:
         return [keys | self._scaling_keys(link) for link, keys in self._projections]
 

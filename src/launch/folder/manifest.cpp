@@ -37,6 +37,10 @@ Json json_of(const Manifest& manifest) {
                       {"changes", hex(origin->changes)}};
     if (!manifest.knows_origins_path) json["origin"]["fetched"] = true;
   }
+  if (manifest.has_changes()) {
+    json["needs"] = Json::array({"changes"});
+    json["slice_steps"] = manifest.slice_steps;
+  }
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
   if (!manifest.earlier_results.empty()) json["earlier_results"] = manifest.earlier_results;
@@ -51,9 +55,9 @@ Json json_of(const Manifest& manifest) {
 
 /// A later release may add keys without a new format. It lists those that no reader may pass over.
 std::string other_keys_in(Json json, const Manifest& known) {
-  if (const Json needed = json.value("needs", Json::array()); !needed.empty())
-    throw LaterFormat(fmt::format("it needs a later spikemux, which knows {}", needed.dump()));
   const Json own = json_of(known);
+  if (const Json needed = json.value("needs", Json::array()); needed != own.value("needs", Json::array()))
+    throw LaterFormat(fmt::format("it needs a later spikemux, which knows {}", needed.dump()));
   for (const auto& entry : own.items()) json.erase(entry.key());
   return json.empty() ? "" : json.dump();
 }
@@ -95,6 +99,7 @@ Manifest manifest_from(std::string_view text) try {
   if (json.at("format") < manifest_format) return conversion::earlier_manifest(std::move(manifest), text);
   manifest.names = from_hex(json.at("names"));
   manifest.salt = json.at("salt");
+  manifest.slice_steps = json.value("slice_steps", Step());
   manifest.earlier_results = json.value("earlier_results", "");
   manifest.recordings_unknown_until = json.value("recordings_unknown_until", Step());
   if (const auto keys = json.find("sum_keys"); keys != json.end())

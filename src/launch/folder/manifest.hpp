@@ -37,6 +37,8 @@ struct Manifest {
   Digest names = 0;  ///< sim::names_digest(). 0 if it is not known.
   /// Mixed into the digest of the run's files, so that a rerun takes none that another release has computed.
   std::uint64_t salt = own_salt;
+  /// Of a run with a log of changes: its script's min_delay. Otherwise 0.
+  Step slice_steps = 0;
 
   // Of a branch.
   std::optional<Origin> origin = {};    ///< Its folder may differ between machines.
@@ -56,6 +58,7 @@ struct Manifest {
   bool has_checksum = true;       ///< False in format 1.
   std::string other_keys = {};    ///< A JSON object with what a later release has added.
 
+  bool has_changes() const { return slice_steps > 0; }
   bool is_earlier() const { return !earlier_text.empty(); }
   bool has_file(std::string_view name) const;
   /// The name under which the model's copy has that file in today's form.

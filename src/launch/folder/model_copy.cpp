@@ -6,10 +6,12 @@
 #include <algorithm>
 
 #include "launch/conversion/conversion.hpp"
+#include "launch/folder/change_file.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
+#include "simulator/changes/changed_model.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/recordings.hpp"
 #include "simulator/model/temporary_folder.hpp"
@@ -47,6 +49,12 @@ sim::Model load_from(const Path& copy, const Manifest& manifest, std::span<const
   return as_stored(sim::load_model(copy / manifest.name_of(model_name), duration_of(manifest), surveyed),
                    copy, manifest);
 }
+
+sim::ChangedModel as_saved(const Path& folder, const Manifest& manifest) {
+  return sim::changed_model(model_folder(folder), require_change_log(folder, manifest));
+}
+
+Path new_scratch_folder() { return sim::temporary_folder() / ("spikemux-" + hex(random_id())); }
 
 }  // namespace
 
@@ -104,6 +112,11 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
 }
 
 ReadModel read_model_copy(const Path& folder, const Manifest& manifest) {
+  if (manifest.has_changes()) {
+    sim::Model model = sim::parse_model(as_saved(folder, manifest).text, model_folder(folder) / model_name,
+                                        duration_of(manifest));
+    return {manifest, std::move(model)};
+  }
   if (!manifest.is_earlier()) return {manifest, load_from(model_folder(folder), manifest, {})};
   auto [converted, model] = conversion::read_in_memory(folder, manifest, duration_of(manifest));
   return {converted, as_stored(std::move(model), model_folder(folder), converted)};
@@ -115,11 +128,32 @@ StoredModel::Scratch::~Scratch() {
 
 StoredModel::StoredModel(const Path& folder, const Manifest& manifest)
     : manifest_(manifest), copy_(model_folder(folder)) {
+  if (manifest.has_changes()) {
+    copy_with_changes(folder);
+    return;
+  }
   if (manifest.is_earlier()) {
-    scratch_.path = sim::temporary_folder() / ("spikemux-" + hex(random_id()));
+    scratch_.path = new_scratch_folder();
     std::tie(manifest_, copy_) = conversion::convert_into(scratch_.path, folder, manifest);
   }
   model_ = load_from(copy_, manifest_, {});
+}
+
+void StoredModel::copy_with_changes(const Path& folder) try {
+  const sim::ChangedModel changed = as_saved(folder, manifest_);
+  copy_ = scratch_.path = new_scratch_folder();
+  create_directories(copy_);
+  for (const StoredFile& file : manifest_.files) {
+    if (file.name.ends_with(".toml")) {
+      replace_file(copy_ / file.name, changed.text);
+    } else {
+      create_symlink(absolute(model_folder(folder) / file.name), copy_ / file.name);
+    }
+  }
+  if (!changed.past.empty()) sim::write_recordings(changed.past, copy_ / sim::recorded_before_name);
+  model_ = sim::load_model(copy_ / model_name, duration_of(manifest_));
+} catch (const std::filesystem::filesystem_error& error) {
+  throw DiskError(error.what());
 }
 
 ModelCopyDraft::ModelCopyDraft(const Path& folder, Rank writer)
@@ -137,9 +171,11 @@ std::vector<StoredFile> ModelCopyDraft::copy_from(const Path& model_file,
     for (const std::string& name : copy(model_file, overrides, path_))
       files.push_back(describe_file(path_, name).value());
   }
-  if (const auto& inheritance = overrides.inheritance; inheritance && inheritance->first_step > 0) {
-    sim::write_recordings(sim::load_past_recordings(inheritance->copy, inheritance->first_step),
-                          path_ / sim::recorded_before_name);
+  const auto& inheritance = overrides.inheritance;
+  if (!inheritance) return files;
+  if (const auto past = sim::load_past_recordings(inheritance->copy, inheritance->first_step);
+      !past.empty()) {
+    sim::write_recordings(past, path_ / sim::recorded_before_name);
     files.push_back(describe_file(path_, sim::recorded_before_name).value());
   }
   return files;

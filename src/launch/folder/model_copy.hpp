@@ -33,10 +33,12 @@ struct ReadModel {
   sim::Model model;
 };
 
-/// load_model_copy() for a reader, which writes nothing, and takes an earlier release's manifest too.
+/// load_model_copy() for a reader, which writes nothing, and takes an earlier release's manifest too. It
+/// includes the changes of a script, as far as they are saved.
 ReadModel read_model_copy(const Path& folder, const Manifest& manifest);
 
-/// The same for a branch, which needs the files too. It converts an earlier release's in a temporary folder.
+/// The same for a branch, which needs the files too. It converts an earlier release's, or a script's, in a
+/// temporary folder.
 class StoredModel {
  public:
   StoredModel(const Path& folder, const Manifest& manifest);
@@ -53,6 +55,8 @@ class StoredModel {
     ~Scratch();
     Path path;
   };
+
+  void copy_with_changes(const Path& folder);
 
   Scratch scratch_;
   Manifest manifest_;

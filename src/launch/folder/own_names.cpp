@@ -8,6 +8,7 @@
 #include "launch/folder/manifest.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/system/files.hpp"
+#include "simulator/changes/change_log.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/recordings.hpp"
 
@@ -106,9 +107,9 @@ bool belongs_to_model_copy(std::string_view name) {
   if (name.starts_with(migrated)) return name.size() == migrated.size() + hex(0).size();
   return name == "model.toml" || name == sim::given_name || name == sim::origin_name ||
          name == sim::origin_given_name || name == sim::saved_with_name ||
-         name == sim::recorded_before_name || is_numbered(name, "edges_", ".csv") ||
-         is_numbered(name, "edges_", sim::set_edges_ending) || is_numbered(name, "edges_", ".rows") ||
-         is_numbered(name, "edges_", "_set.rows");
+         name == sim::recorded_before_name || name == sim::change_log_name ||
+         is_numbered(name, "edges_", ".csv") || is_numbered(name, "edges_", sim::set_edges_ending) ||
+         is_numbered(name, "edges_", ".rows") || is_numbered(name, "edges_", "_set.rows");
 }
 
 bool is_own_folder(std::string_view name) {

@@ -167,6 +167,14 @@ void BalancedEngine::build(Shares shares) {
   move_time_ = Clock::now() - began + save_and_load_time + std::chrono::duration_cast<Duration>(copying);
 }
 
+void BalancedEngine::rebuild(const std::function<void()>& edit) {
+  communicator_.barrier(Channel::main);  // No rank needs the old exchange any more.
+  add_times_and_counts(earlier_, engine_->stats());
+  engine_.reset();
+  edit();
+  engine_.emplace(job_.model, communicator_, workers_, options_).connect();
+}
+
 Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   steps_ += interval.last - interval.first + 1;
   if (!judge_) return engine_->advance(interval, ballot, record);

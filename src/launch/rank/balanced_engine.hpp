@@ -29,6 +29,10 @@ class BalancedEngine final : public PortionedSimulation {
   Replayer* replayer() override { return engine_->replayer(); }
   std::optional<Digest> weights_digest(Step step) const { return engine_->weights_digest(step); }
 
+  sim::Engine& engine() { return *engine_; }
+  /// Collective, within an epoch: lets `edit` give the job's model other weights.
+  void rebuild(const std::function<void()>& edit);
+
   /// With the times and counts of the engines before the present one.
   sim::EngineStats stats() const;
   /// The present engine's computing time for one step.

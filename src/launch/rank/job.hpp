@@ -14,6 +14,7 @@ struct Job {
   Manifest manifest;
   Settings settings;
   sim::Model model;
+  bool is_served = false;    ///< A script drives the run, and says where it ends.
   double largest_share = 1;  ///< That --shares auto may give a rank here, as a multiple of an equal one.
   Launchers launchers = {};
   bool can_evict = false;  ///< The launcher then decides when to give up, and the ranks never do.

@@ -6,6 +6,7 @@
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/learning_report.hpp"
 #include "launch/rank/report.hpp"
+#include "launch/rank/steered_engine.hpp"
 #include "launch/system/files.hpp"
 #include "spikemux/trace.hpp"
 
@@ -57,7 +58,9 @@ class RankRun {
   Outcome build_and_simulate() {
     try {
       workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
-      engine_.emplace(job_, communicator_, *workers_, monitor_);
+      engine_ = job_.manifest.has_changes()
+                    ? &steered_.emplace(job_, communicator_, *workers_, monitor_).balanced()
+                    : &plain_.emplace(job_, communicator_, *workers_, monitor_);
       while (!simulate_and_leave()) continue;
     } catch (const std::exception& error) {
       // Once the report is there, all results are safe, and only the farewell failed.
@@ -69,29 +72,32 @@ class RankRun {
   /// False after a stop for a move, or if a process was replaced during the last steps. Its successor starts
   /// with run(), so all must.
   bool simulate_and_leave() try {
-    const RunOptions options{job_.folder,
-                             job_.settings.engine.placement(job_.model, communicator_.size()),
-                             job_.model.interval_steps,
-                             job_.model.last_step,
-                             checkpoint_policy(job_.settings, job_.model.step_ms),
-                             job_.manifest.origin,
-                             !job_.lacks_machines,
-                             label_of(job_.manifest),
-                             job_.accepts_lost_steps,
-                             /*needs_final_state=*/false,
-                             job_.witness.get(),
-                             job_.manifest.run};
-    RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
+    RunOptions options{job_.folder,
+                       job_.settings.engine.placement(job_.model, communicator_.size()),
+                       job_.model.interval_steps,
+                       job_.model.last_step,
+                       checkpoint_policy(job_.settings, job_.model.step_ms),
+                       job_.manifest.origin,
+                       !job_.lacks_machines,
+                       label_of(job_.manifest),
+                       job_.accepts_lost_steps,
+                       /*needs_final_state=*/false,
+                       job_.witness.get(),
+                       job_.manifest.run};
+    if (steered_) steered_->adjust(options);
+    Simulation& simulation = steered_ ? static_cast<Simulation&>(*steered_) : *engine_;
+    RunResult result = spikemux::run(simulation, communicator_, *disk_, options, monitor_);
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;
     if (!result.finished && !user_wants_stop()) return false;
     if (!result.finished) monitor_.keep_stopping();
     job_.check_folder();
     if (result.finished && communicator_.rank() == 0) check_beside_record(job_.folder, job_.manifest);
-    Report report = gather_report(communicator_, job_.model, job_.manifest.options,
-                                  {*result_, engine_->stats(), engine_->build_time(), communicator_.traffic(),
-                                   monitor_.interval_times(), workers_->size(), binding_.holds()},
-                                  *engine_);
+    Report report =
+        gather_report(communicator_, job_.model, steered_ ? steered_->options() : job_.manifest.options,
+                      {*result_, engine_->stats(), engine_->build_time(), communicator_.traffic(),
+                       monitor_.interval_times(), workers_->size(), binding_.holds()},
+                      *engine_);
     if (!job_.manifest.earlier_results.empty()) report["earlier_results"] = job_.manifest.earlier_results;
     report["transport"] = context_.transport.name();
     add_learning(report, communicator_, *engine_, *result_);
@@ -145,7 +151,9 @@ class RankRun {
   std::unique_ptr<Disk> disk_ =
       monitor_.disk_watch().watch(make_guarded_disk(job_.folder, job_.check_folder));
   std::unique_ptr<Workers> workers_;
-  std::optional<BalancedEngine> engine_;
+  std::optional<BalancedEngine> plain_;
+  std::optional<SteeredEngine> steered_;
+  BalancedEngine* engine_ = nullptr;  // of one of those two
   std::optional<RunResult> result_;
   std::optional<Ending> ending_;
 };

@@ -19,6 +19,8 @@ struct Request {
   sim::ModelOverrides overrides;   ///< But for the duration, which is one of the options.
   std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
   std::optional<Step> from_step;   ///< The origin's last saved step, where its files leave that open.
+  Step slice_steps = 0;            ///< Only for `serve`: its script's min_delay.
+  std::optional<Path> changes;     ///< Only for `reference`: a script's log.
   bool resume_if_started = false;
   bool allows_no_effect = false;  ///< Of a branch's changes.
   bool accepts_earlier_results = false;

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "launch/conversion/conversion.hpp"
+#include "launch/folder/change_file.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/intake.hpp"
 #include "launch/folder/links.hpp"
@@ -162,6 +163,7 @@ void Session::inspect_folder() {
   }
   saved_here_ = std::max({saved_here_, found_steps_.saved, found_steps_.recorded});
   if (!damage_.empty()) return;
+  if (stored_->has_changes()) extend_to_end_of_log(folder, *stored_);
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
 }
 

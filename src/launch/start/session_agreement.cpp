@@ -265,6 +265,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   has_model_ = true;
   if (speaks()) mention_earlier_results(job_.folder, agreed);
   job_.manifest = agreed;
+  job_.is_served = request_.slice_steps > 0;
   job_.note_epochs =
       std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);

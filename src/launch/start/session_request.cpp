@@ -50,7 +50,13 @@ void Session::check_new_run() try {
   Manifest wanted{.model = model.digest,
                   .options = changed(defaults, request.options),
                   .reference = reference_,
-                  .names = sim::names_digest(*request.model_file, request.overrides)};
+                  .names = sim::names_digest(*request.model_file, request.overrides),
+                  .slice_steps = request.changes ? 1 : request.slice_steps};
+  const auto samples_weights = [](const sim::Recorder& each) {
+    return std::holds_alternative<sim::WeightSampler>(each.model);
+  };
+  if (wanted.has_changes() && (model.last_step == 0 || std::ranges::any_of(model.recorders, samples_weights)))
+    throw InputError("a run that a script changes needs a duration above 0, and can have no weight_sampler");
   check_memory(model, *request.model_file, settings_from(wanted.options), group_);
   sim::check_neurons(model);
   if (branch_point_) branch_point_->pass_on(wanted, request.accepts_earlier_results);

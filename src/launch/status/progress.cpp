@@ -62,9 +62,11 @@ std::string Progress::line(const ProcessStatus& status, TimePoint now) const {
   if (status.state == State::building) {
     return fmt::format("building the network, {} so far", time_text(now - began_.value_or(now)));
   }
+  const std::string saved = fmt::format(", saved until {:.10g} ms", status.last_saved_step * model_.step_ms);
+  if (status.done_step > model_.last_step)  // A script has asked for more.
+    return fmt::format("{:.10g} ms{}", status.done_step * model_.step_ms, saved);
   std::string text = fmt::format("{:.10g} of {:.10g} ms", status.done_step * model_.step_ms,
                                  model_.last_step * model_.step_ms);
-  const std::string saved = fmt::format(", saved until {:.10g} ms", status.last_saved_step * model_.step_ms);
   if (!speed_from_ || status.done_step <= speed_from_->step) return text + saved;
   const auto per_step =
       std::chrono::duration<double>(now - speed_from_->time) / (status.done_step - speed_from_->step);

@@ -7,8 +7,8 @@
 
 namespace spikemux::sim {
 
-SampleFrames::SampleFrames(const Recorder& recorder, std::vector<Place> places, Step interval_steps)
-    : recorder_(recorder), places_(std::move(places)), depth_(depth(recorder, interval_steps)) {
+SampleFrames::SampleFrames(const Recorder& recorder, std::vector<Place> places, Step depth)
+    : recorder_(recorder), places_(std::move(places)), depth_(depth) {
   std::ranges::sort(places_, {}, &Place::neuron);
   for (const Place& place : places_) width_ = std::max(width_, place.first + place.count);
   values_ = LargeArray<double>(depth_ * width_);
@@ -24,7 +24,7 @@ Step SampleFrames::depth(const Recorder& recorder, Step interval_steps) {
 }
 
 SampleStore::SampleStore(const Model& model, std::span<const SourceId> neurons)
-    : interval_steps_(model.interval_steps) {
+    : interval_steps_(model.interval_steps), opens_windows_(model.held_steps > 0) {
   for (const Recorder& recorder : model.recorders) {
     const auto* meter = std::get_if<Multimeter>(&recorder.model);
     if (meter == nullptr) continue;
@@ -38,8 +38,9 @@ SampleStore::SampleStore(const Model& model, std::span<const SourceId> neurons)
 }
 
 SampleFrames& SampleStore::add(const Recorder& recorder, std::vector<SampleFrames::Place> places) {
-  return frames_.emplace(recorder.id, SampleFrames(recorder, std::move(places), interval_steps_))
-      .first->second;
+  const Step depth = opens_windows_ ? (interval_steps_ - 1) / recorder.interval + 1
+                                    : SampleFrames::depth(recorder, interval_steps_);
+  return frames_.emplace(recorder.id, SampleFrames(recorder, std::move(places), depth)).first->second;
 }
 
 void SampleStore::begin(Interval interval) {

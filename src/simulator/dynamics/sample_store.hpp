@@ -23,7 +23,7 @@ class SampleFrames {
   };
 
   /// `places` come in any order.
-  SampleFrames(const Recorder& recorder, std::vector<Place> places, Step interval_steps);
+  SampleFrames(const Recorder& recorder, std::vector<Place> places, Step depth);
 
   const Recorder& recorder() const { return recorder_; }
   /// By ascending neuron.
@@ -65,6 +65,7 @@ class SampleStore {
   void go_to(std::uint64_t step);
 
   Step interval_steps_;
+  bool opens_windows_;  ///< A run that holds spikes also samples outside the recorders' windows.
   std::map<std::uint32_t, SampleFrames> frames_;
   // What comes next:
   std::uint64_t step_ = 1;

@@ -159,6 +159,7 @@ class Engine::Impl final : public Replayer {
   void change(const std::function<void()>& edit, const Renewal& renewal) {
     deliver_all();
     edit();
+    changed_ = true;
     records_all_ = records_all();
     neurons_.renew(workers_, renewal);
     if (!renewal.synapse_types && !renewal.tau_minus) return;

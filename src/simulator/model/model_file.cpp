@@ -53,14 +53,7 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   return std::move(draft.model);
 }
 
-}  // namespace
-
-Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
-  return read_model(load_document(file, overrides), file, overrides, surveyed);
-}
-
-Model load_populations(const Path& file) {
-  const toml::table root = load_document(file, {});
+Model read_outline(const toml::table& root) {
   const Table document(root, "the model");
   ModelDraft draft;
   read_simulation(document, draft.model);
@@ -68,6 +61,18 @@ Model load_populations(const Path& file) {
   read_populations(document, draft);
   read_recorders(document, draft);
   return std::move(draft.model);
+}
+
+}  // namespace
+
+Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
+  return read_model(load_document(file, overrides), file, overrides, surveyed);
+}
+
+Model load_populations(const Path& file) { return read_outline(load_document(file, {})); }
+
+Model parse_populations(std::string_view text, const Path& file) {
+  return read_outline(parse_document(text, file, {}));
 }
 
 Model parse_model(std::string_view text, const Path& file, const ModelOverrides& overrides) {

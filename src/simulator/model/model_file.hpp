@@ -45,6 +45,7 @@ Model load_model(const std::filesystem::path& file, const ModelOverrides& overri
 /// Only the time grid, the populations and the recorders, which is all that a reader of the record needs: it
 /// reads no edge file.
 Model load_populations(const std::filesystem::path& file);
+Model parse_populations(std::string_view text, const std::filesystem::path& file);
 
 /// As load_model, for text; `file` names it in messages, and edge files are relative to it.
 Model parse_model(std::string_view text, const std::filesystem::path& file,

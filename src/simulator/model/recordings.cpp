@@ -73,13 +73,13 @@ Recording recording_of(const Model& model, Step until) {
 }
 
 std::vector<Recording> load_past_recordings(const Path& copy, Step first_step, Step unknown_until) {
-  if (first_step == 0) return {};
   const auto has = [&](const char* name) {
     std::error_code ignored;
     return exists(copy / name, ignored);
   };
   std::vector<Recording> past;
   if (has(recorded_before_name)) past = read_recordings(copy / recorded_before_name);
+  if (first_step == 0) return past;
   if (past.empty() || past.back().until < first_step)  // or else the origin has made no step
     past.push_back(
         recording_of(load_populations(copy / (has(origin_name) ? origin_name : "model.toml")), first_step));

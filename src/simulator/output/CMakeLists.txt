@@ -3,7 +3,7 @@ option(SPIKEMUX_CAIRO "Plot to PNG and PDF, if cairo is found" ON)
 
 find_package(nlohmann_json REQUIRED)
 spikemux_add_library(output EXCLUDE "/optional/" PUBLIC spikemux::model
-                     PRIVATE spikemux::checkpoint nlohmann_json::nlohmann_json)
+                     PRIVATE spikemux::changes spikemux::checkpoint nlohmann_json::nlohmann_json)
 
 if(SPIKEMUX_HDF5)
   include(${PROJECT_SOURCE_DIR}/cmake/Hdf5.cmake)

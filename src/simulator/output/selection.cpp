@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "simulator/changes/change_log.hpp"
+#include "simulator/changes/changed_model.hpp"
 #include "simulator/model/model_file.hpp"
 #include "simulator/model/names.hpp"
 #include "simulator/model/time_grid.hpp"
@@ -15,10 +17,11 @@ namespace spikemux::sim {
 namespace {
 
 Model model_of_run(const Path& run) {
-  const Path file = run / "model" / "model.toml";
+  const Path copy = run / "model", file = copy / "model.toml";
   std::error_code ignored;
   if (!exists(file, ignored)) throw InputError(fmt::format("{} holds no run", run.string()));
-  return load_populations(file);
+  const bool has_changes = exists(copy / change_log_name, ignored) || exists(spare_log_in(copy), ignored);
+  return has_changes ? parse_populations(changed_model(copy).text, file) : load_populations(file);
 }
 
 std::span<const Population> choose(const Model& model, const std::optional<std::string>& name) {

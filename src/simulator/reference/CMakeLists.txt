@@ -1,1 +1,1 @@
-spikemux_add_library(reference PUBLIC spikemux::base spikemux::model PRIVATE spikemux::dynamics spikemux::wiring)
+spikemux_add_library(reference PUBLIC spikemux::base spikemux::model spikemux::changes PRIVATE spikemux::dynamics spikemux::wiring)

@@ -7,7 +7,7 @@ Network::Network(const Model& model, const InputGrid& grid, const Wiring& wiring
       grid_(grid),
       subset_(std::move(subset)),
       audit_(audit),
-      neurons_(model, subset_, grid.limit()),
+      neurons_(std::make_unique<Neurons>(model, subset_)),
       adjacency_(model, grid, wiring, subset_),
       pending_(grid, subset_, ports_of(model), adjacency_.max_delay()) {
   for (const SourceId neuron : subset_.neurons())
@@ -17,7 +17,11 @@ Network::Network(const Model& model, const InputGrid& grid, const Wiring& wiring
 
 std::span<const Spike> Network::advance(Step step) {
   fired_.clear();
-  const Spike overflow = neurons_.advance(step, pending_.take_next(), fired_);
+  now_ = step;
+  const bool has_earlier = !earlier_.empty();  // The limit is not for that input.
+  const std::span<Input> inputs = pending_.take_next(has_earlier ? &rests_ : nullptr);
+  earlier_.add_to(step, inputs, rests_);
+  const Spike overflow = neurons_->advance(step, inputs, has_earlier ? infinity : grid_.limit(), fired_);
   if (overflow.step != 0) throw InputError(overflow_message(model_, {step, subset_[overflow.source]}));
   for (Spike& spike : fired_) {
     if (stdp_) stdp_->note(spike);
@@ -45,9 +49,9 @@ void Network::deliver(Spike spike) {
                                        ? transmit(synapse, spike.step, *state++)
                                        : Weight{synapse.weight, synapse.weight};
     if (is_parrot_[synapse.target]) {
-      pending_.add_spike(synapse.delay, synapse.target);
+      pending_.add_spike(spike.step + synapse.delay - now_, synapse.target);
     } else {
-      pending_.add_weight(synapse.delay, port, synapse.target, weight);
+      pending_.add_weight(spike.step + synapse.delay - now_, port, synapse.target, weight);
     }
     if (!audit_) continue;
     delivery_digest_ +=

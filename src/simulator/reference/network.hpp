@@ -3,7 +3,9 @@
 
 #include <optional>
 
+#include "simulator/changes/weight_edit.hpp"
 #include "simulator/reference/adjacency.hpp"
+#include "simulator/reference/earlier_input.hpp"
 #include "simulator/reference/neurons.hpp"
 #include "simulator/reference/pending_input.hpp"
 #include "simulator/reference/stdp.hpp"
@@ -17,10 +19,17 @@ class Network {
 
   /// Makes one step, and returns the subset's spikes, sorted and valid until the next call.
   std::span<const Spike> advance(Step step);
-  /// Spikes of that step, of any of the model's neurons.
+  /// Spikes of that step or of earlier ones, of any of the model's neurons. None may be due by now.
   void deliver(std::span<const Spike> spikes);
 
-  const Neurons& neurons() const { return neurons_; }
+  /// After the model was edited. It replaces neurons().
+  void renew(const Renewal& renewal);
+  /// The same for a network that was built for new gains. `recent` has the delivered spikes that may still be
+  /// on their way.
+  void take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent);
+  void set_weights(WeightEdit& edit);
+
+  const Neurons& neurons() const { return *neurons_; }
   Adjacency& adjacency() { return adjacency_; }
   std::uint64_t deliveries() const { return deliveries_; }
   Digest delivery_digest() const { return delivery_digest_; }
@@ -32,6 +41,7 @@ class Network {
     double delivered;
   };
 
+  EarlierInput take_pending_input(std::span<const Spike> recent);
   void deliver(Spike spike);
   /// Passes a spike through a synapse with state, and returns its weight.
   Weight transmit(const Synapse& synapse, Step step, SynapseState& state) const;
@@ -40,9 +50,12 @@ class Network {
   const InputGrid& grid_;
   Subset subset_;
   bool audit_;
-  Neurons neurons_;
+  std::unique_ptr<Neurons> neurons_;
   Adjacency adjacency_;
   PendingInput pending_;
+  EarlierInput earlier_;
+  std::vector<double> rests_;
+  Step now_ = 0;
   std::vector<bool> is_parrot_;
   std::optional<Stdp> stdp_;
   std::vector<Spike> fired_;

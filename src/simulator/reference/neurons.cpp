@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include <utility>
+
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/neurons/list-inl.hpp"
@@ -75,8 +77,8 @@ constexpr auto advance_by_model =
 
 }  // namespace
 
-Neurons::Neurons(const Model& model, const Subset& subset, double limit)
-    : limit_(limit), stimuli_(model, subset), ports_(ports_of(model)) {
+Neurons::Neurons(const Model& model, const Subset& subset)
+    : stimuli_(model, subset), ports_(ports_of(model)) {
   neurons_.reserve(subset.size());
   for (const Population& population : model.populations) {
     const std::vector<SourceId> neurons = subset.within(population.neurons);
@@ -87,7 +89,24 @@ Neurons::Neurons(const Model& model, const Subset& subset, double limit)
   }
 }
 
-Spike Neurons::advance(Step step, std::span<const Input> network, std::vector<Spike>& fired) {
+void Neurons::take_state(const Neurons& old, const Model& model, const Subset& subset,
+                         const Renewal& renewal) {
+  for (std::size_t position = 0; position < neurons_.size(); ++position) {
+    Neuron& neuron = neurons_[position];
+    const Neuron& before = old.neurons_[position];
+    if (neuron.shape.variables() == 0) continue;
+    const std::vector<double> initial = std::exchange(neuron.state, before.state);
+    // The potential counts from E_L.
+    const double shift =
+        before.coefficients[coefficient::resting] - neuron.coefficients[coefficient::resting];
+    if (shift != 0) neuron.state[variable::potential] += shift;
+    const auto restarted = renewal.populations.find(find_population(model.populations, subset[position]));
+    if (restarted == renewal.populations.end()) continue;
+    for (const std::size_t each : restarted->second) neuron.state[each] = initial[each];
+  }
+}
+
+Spike Neurons::advance(Step step, std::span<const Input> network, double limit, std::vector<Spike>& fired) {
   step_ = step;
   const std::span<const StimulusInput> stimulated = stimuli_.input_at(step);
   for (SourceId id = 0; id < neurons_.size(); ++id) {
@@ -99,7 +118,7 @@ Spike Neurons::advance(Step step, std::span<const Input> network, std::vector<Sp
       input.excitatory += sums.excitatory;
       input.inhibitory += sums.inhibitory;
       const bool within_limit = model.counts_spikes ? input.excitatory <= max_multiplicity
-                                                    : sums.excitatory < limit_ && sums.inhibitory > -limit_;
+                                                    : sums.excitatory < limit && sums.inhibitory > -limit;
       if (!within_limit) return {step, id};
     }
     const std::size_t spikes =

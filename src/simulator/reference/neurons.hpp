@@ -3,19 +3,21 @@
 
 #include <vector>
 
+#include "simulator/dynamics/renewal.hpp"
 #include "simulator/reference/stimuli.hpp"
 
 namespace spikemux::sim::reference {
 
 class Neurons {
  public:
-  /// Keeps `model` by reference. Input from the network must stay below `limit`. Its calls name a neuron by
-  /// its position.
-  Neurons(const Model& model, const Subset& subset, double limit);
+  /// Keeps `model` by reference. Its calls name a neuron by its position.
+  Neurons(const Model& model, const Subset& subset);
+  /// From those that there were before the model was edited.
+  void take_state(const Neurons& old, const Model& model, const Subset& subset, const Renewal& renewal);
 
   /// `network` is by port, and then by neuron. Makes one step and appends its spikes, ascending. Returns the
   /// first neuron whose input reached the limit or whose solver failed, with the step; otherwise step 0.
-  Spike advance(Step step, std::span<const Input> network, std::vector<Spike>& fired);
+  Spike advance(Step step, std::span<const Input> network, double limit, std::vector<Spike>& fired);
 
   /// The variables of the neuron's model, in their order.
   std::span<const double> state(SourceId neuron) const { return neurons_[neuron].state; }
@@ -27,7 +29,6 @@ class Neurons {
     NeuronShape shape;
   };
 
-  double limit_;
   std::vector<Neuron> neurons_;
   Step step_ = 0;
   mutable Stimuli stimuli_;           ///< A reading may take them to the next step.

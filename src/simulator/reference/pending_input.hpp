@@ -33,12 +33,15 @@ class PendingInput {
   }
 
   /// Moves on to the next step, from which delays then count. By port, and then by neuron.
-  std::span<const Input> take_next() {
+  /// `rests` are as in InputGrid::add_up().
+  std::span<Input> take_next(std::vector<double>* rests) {
+    if (rests != nullptr) rests->assign(present_.size(), 0);
     now_ = (now_ + 1) % rows_;
     for (Port port = 0; port < ports_; ++port) {
       double* excitatory = &sums_[row(0, port)];
       double* inhibitory = excitatory + neurons_;
-      grid_.add_up(ids_, excitatory, inhibitory, plane_stride(), grid_.planes());
+      grid_.add_up(ids_, excitatory, inhibitory, plane_stride(), grid_.planes(),
+                   rests != nullptr ? &(*rests)[port * neurons_] : nullptr);
       for (std::size_t neuron = 0; neuron < neurons_; ++neuron)
         present_[port * neurons_ + neuron] = {std::exchange(excitatory[neuron], 0),
                                               std::exchange(inhibitory[neuron], 0)};

@@ -1,28 +1,110 @@
 #include "simulator/reference/reference.hpp"
 
+#include "simulator/changes/edit.hpp"
 #include "simulator/reference/network.hpp"
 #include "simulator/reference/recorders.hpp"
 
 namespace spikemux::sim {
+namespace {
 
-ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& record) {
-  const TimePoint start = std::chrono::steady_clock::now();
-  const InputGrid grid(model);
-  reference::Network network(model, grid, Wiring(model, [](SourceId) { return true; }),
-                             reference::Subset(model), audit);
-  reference::Recorders recorders(model, grid, network.neurons(), network.adjacency());
-  const TimePoint built = std::chrono::steady_clock::now();
-
-  std::vector<Spike> recorded;
-  for (Step step = 1; step <= model.last_step; ++step) {
-    const std::span<const Spike> fired = network.advance(step);
-    network.deliver(fired);
-    recorded.clear();
-    std::ranges::copy_if(fired, std::back_inserter(recorded),
-                         [&](Spike spike) { return is_recorded(model, spike.source); });
-    record(step, recorded, recorders.sample(step));
+/// The whole model, as the entries of its log so far have left it.
+class Course {
+ public:
+  Course(Model model, bool audit, LogReader* log)
+      : model_(std::move(model)), audit_(audit), log_(log), built_(std::make_unique<Built>(model_, audit)) {
+    make_recorders();
   }
+
+  reference::Network& network() { return built_->network; }
+
+  void make_step(Step step, const RecordStep& record) {
+    if (step == 1) follow_log();
+    const std::span<const Spike> fired = network().advance(step);
+    held_.insert(held_.end(), fired.begin(), fired.end());
+    if (step <= goal_.passed) pass_held(step);
+    recorded_.clear();
+    std::ranges::copy_if(fired, std::back_inserter(recorded_),
+                         [&](Spike spike) { return is_recorded(model_, spike.source); });
+    record(step, recorded_, recorders_->sample(step));
+    if (step == goal_.last) follow_log();
+    if (step <= goal_.passed || step == model_.last_step) pass_held(step);
+  }
+
+ private:
+  struct Built {
+    Built(const Model& model, bool audit)
+        : grid(model),
+          network(model, grid, Wiring(model, [](SourceId) { return true; }), reference::Subset(model),
+                  audit) {}
+
+    InputGrid grid;
+    reference::Network network;
+  };
+
+  void make_recorders() {
+    recorders_ = std::make_unique<reference::Recorders>(model_, built_->grid, network().neurons(),
+                                                        network().adjacency());
+  }
+
+  void pass_held(Step now) {
+    network().deliver(held_);
+    if (!goal_.is_release()) {
+      const Step arrived = now - std::min(now, network().adjacency().max_delay());
+      recent_.erase(recent_.begin(), std::ranges::upper_bound(recent_, arrived, {}, &Spike::step));
+      recent_.insert(recent_.end(), held_.begin(), held_.end());
+    }
+    held_.clear();
+  }
+
+  /// Up to its next advance.
+  void follow_log() {
+    goal_ = Advance::release();
+    while (const std::optional<LogEntry> entry = log_ != nullptr ? log_->next() : std::nullopt) {
+      if (entry->kind == EntryKind::advance) {
+        goal_ = Advance::from(entry->body);
+        return;
+      }
+      if (entry->kind == EntryKind::weights) {
+        WeightEdit weights(model_, entry->body);
+        network().set_weights(weights);
+      } else {
+        edit(entry->body);
+      }
+    }
+  }
+
+  void edit(ByteView text) {
+    Edit edit(model_, text);
+    edit.apply(model_);
+    if (edit.needs_build()) {
+      const std::unique_ptr<Built> old = std::exchange(built_, std::make_unique<Built>(model_, audit_));
+      network().take_over(old->network, edit.renewal(), recent_);
+    } else {
+      network().renew(edit.renewal());
+    }
+    make_recorders();
+  }
+
+  Model model_;
+  bool audit_;
+  LogReader* log_;
+  std::unique_ptr<Built> built_;
+  std::unique_ptr<reference::Recorders> recorders_;
+  Advance goal_;
+  std::vector<Spike> held_;
+  std::vector<Spike> recent_;  // passed, and perhaps still on their way
+  std::vector<Spike> recorded_;
+};
+
+}  // namespace
+
+ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& record, LogReader* log) {
+  const TimePoint start = std::chrono::steady_clock::now();
+  Course course(model, audit, log);
+  const TimePoint built = std::chrono::steady_clock::now();
+  for (Step step = 1; step <= model.last_step; ++step) course.make_step(step, record);
   const TimePoint ended = std::chrono::steady_clock::now();
+  reference::Network& network = course.network();
   return {.synapses = network.adjacency().size(),
           .synaptic_events = network.deliveries(),
           .delivery_digest = network.delivery_digest(),

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "simulator/changes/change_log.hpp"
 #include "simulator/model/model.hpp"
 #include "spikemux/sample.hpp"
 
@@ -22,7 +23,9 @@ struct ReferenceResult {
 
 using RecordStep = std::function<void(Step, std::span<const Spike>, std::span<const Sample>)>;
 
-/// `record` gets every step's recorded spikes and samples, sorted, also when there are none.
-ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& record);
+/// `record` gets every step's recorded spikes and samples, sorted, also when there are none. `log` has a
+/// script's changes.
+ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& record,
+                              LogReader* log = nullptr);
 
 }  // namespace spikemux::sim

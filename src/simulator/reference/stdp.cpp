@@ -9,11 +9,14 @@ namespace spikemux::sim::reference {
 
 namespace equations = sim::HWY_NAMESPACE;
 
-Stdp::Stdp(const Model& model, const Subset& subset)
-    : step_ms_(model.step_ms),
-      trace_exponents_(trace_exponents(model, subset.neurons())),
-      adding_exponents_(trace_exponents(model, subset.neurons(), TraceUse::adding)),
-      spikes_(subset.size()) {}
+Stdp::Stdp(const Model& model, const Subset& subset) : step_ms_(model.step_ms), spikes_(subset.size()) {
+  renew(model, subset);
+}
+
+void Stdp::renew(const Model& model, const Subset& subset) {
+  trace_exponents_ = trace_exponents(model, subset.neurons());
+  adding_exponents_ = trace_exponents(model, subset.neurons(), TraceUse::adding);
+}
 
 void Stdp::note(Spike spike) {
   std::vector<PastSpike>& past = spikes_[spike.source];

@@ -13,6 +13,8 @@ class Stdp {
   /// Its calls name a neuron by its position.
   Stdp(const Model& model, const Subset& subset);
 
+  /// After the model was edited.
+  void renew(const Model& model, const Subset& subset);
   /// In step order.
   void note(Spike spike);
 

@@ -12,15 +12,6 @@
 
 namespace spikemux::sim {
 
-bool types_change_the_grid(const Model& origin, const Model& branch) {
-  const auto shape = [](const InputGrid& grid) {
-    return std::tuple(grid.planes(), grid.quantum(), grid.limit());
-  };
-  Model changed = origin;
-  changed.synapse_types = branch.synapse_types;
-  return shape(InputGrid(origin)) != shape(InputGrid(changed));
-}
-
 bool BranchItems::are_needed(const Model& model, Step step) {
   return model.origin && step == model.origin->step;
 }

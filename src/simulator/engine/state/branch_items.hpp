@@ -5,14 +5,12 @@
 // was loaded, so the one of the origin's step always is the origin's.
 #pragma once
 
+#include "simulator/dynamics/grid_change.hpp"
 #include "simulator/dynamics/saved_neuron.hpp"
 #include "simulator/engine/state/origin_synapses.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::sim {
-
-/// Whether the branch's synapse types alone give it another grid of input than its origin's.
-bool types_change_the_grid(const Model& origin, const Model& branch);
 
 class BranchItems final : public ItemReader {
  public:

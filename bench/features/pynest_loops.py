@@ -1,0 +1,90 @@
+"""Times loops of short Simulates on a balanced network. Run it with `python -m spikemux.nest`, or in NEST."""
+
+import argparse
+import os
+import time
+from collections.abc import Callable
+
+import nest
+import numpy as np
+
+STATIC, LEARNING = "static_synapse", "stdp_pl_synapse_hom"
+
+
+class Network:
+    def __init__(self, size: int, indegree: int, learns: bool) -> None:
+        nest.ResetKernel()
+        nest.set(local_num_threads=len(os.sched_getaffinity(0)), rng_seed=1)
+        times = {"tau_syn_ex": 1.0, "tau_syn_in": 1.0, "V_m": nest.random.uniform(-70, -55)}
+        self.excitatory, inhibitory = (nest.Create("iaf_psc_exp", size * part // 5, times) for part in (4, 1))
+        neurons, weight = self.excitatory + inhibitory, 20 * (1000 / indegree) ** 0.5
+        delay = nest.math.redraw(nest.random.normal(2.5, 0.5), min=1.5, max=10.0)
+        nest.SetDefaults(LEARNING, {"lambda": 0.01, "alpha": 0.15})
+        for sources, targets, part, model in (
+            (self.excitatory, self.excitatory, 4, LEARNING if learns else STATIC),
+            (self.excitatory, inhibitory, 4, STATIC),
+            (inhibitory, neurons, 1, STATIC),
+        ):
+            rule = {"rule": "fixed_indegree", "indegree": indegree * part // 5}
+            nest.Connect(
+                sources,
+                targets,
+                rule,
+                {"weight": weight * (1 if part == 4 else -8), "delay": delay, "synapse_model": model},
+            )
+        background, self.stimulus = (
+            nest.Create("poisson_generator", params={"rate": hz}) for hz in (21000.0, 0.0)
+        )
+        for generator, targets in ((background, neurons), (self.stimulus, self.excitatory[:1000])):
+            nest.Connect(generator, targets, syn_spec={"weight": 20.0, "delay": 1.5})
+        self.recorder = nest.Create("spike_recorder")
+        nest.Connect(neurons, self.recorder)
+
+    def read(self) -> None:
+        self.recorder.get("n_events")
+
+    def closed(self) -> None:
+        self.stimulus.rate = 1000.0 + self.recorder.n_events % 997
+        self.recorder.n_events = 0
+
+    def trial(self) -> None:
+        self.excitatory.V_m = nest.random.uniform(-70, -55)
+        self.stimulus.rate = (self.stimulus.rate + 500) % 2000
+
+    def weights(self) -> None:
+        nest.GetConnections(self.excitatory[:20], synapse_model=LEARNING).get("weight")
+
+    def normalise(self) -> None:
+        inputs = nest.GetConnections(target=self.excitatory[0], synapse_model=LEARNING)
+        weights = np.array(inputs.weight)
+        inputs.weight = (weights * 14 / weights.mean()).tolist()
+
+
+LOOPS: dict[str, Callable[[Network], None]] = {
+    each.__name__: each
+    for each in (Network.read, Network.closed, Network.trial, Network.weights, Network.normalise)
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--loops", nargs="+", choices=LOOPS, default=list(LOOPS))
+    parser.add_argument("--neurons", type=int, default=20_000, help="at least 1,250")
+    parser.add_argument("--indegree", type=int, default=2000)
+    parser.add_argument("--calls", type=int, default=20)
+    parser.add_argument("--call-ms", type=float, default=20)
+    given = parser.parse_args()
+    nest.verbosity = nest.VerbosityLevel.ERROR
+    for name in given.loops:
+        network, times = Network(given.neurons, given.indegree, name in ("weights", "normalise")), []
+        nest.Simulate(100)
+        for _ in range(given.calls):
+            began = time.perf_counter()
+            LOOPS[name](network)
+            nest.Simulate(given.call_ms)
+            times.append(1000 * (time.perf_counter() - began))
+        print(f"{name}: {np.mean(times):.3f} ms a call, with a median of {np.median(times):.3f}")
+
+
+if __name__ == "__main__":
+    main()

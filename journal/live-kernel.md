@@ -1,0 +1,66 @@
+# A program that lives between a script's calls
+
+**Problem.** After any change, a `Simulate` started the program, built the network and branched through the disk. A closed loop of 2 ms calls on 4,000 neurons took 0.21 s a
+call, where NEST takes a few milliseconds. Reading 20 neurons' learned weights listed the whole projection, and setting some was refused. Running ahead
+[helped only loops without a change](pynest-scripts.md#many-short-simulates).
+
+**Choice.** A run is its first model and a log of entries: advance, edit, set weights. The first rank takes the next entry from the log if there is one, and otherwise from the
+script. So a live call, a recovery and a `resume` are one path of code, and the reference reads the same log. The other ranks only get entries from the first.
+They need neither the log nor the script, so other machines could serve in the same way.
+
+Unless a table says otherwise, only the chosen option was built.
+
+## Where the run waits
+
+| Option | Against |
+| --- | --- |
+| An extension module | The launcher forks and restarts ranks, and one wheel serves every Python. |
+| Split `run()` into open, advance, save and close | Recovery is a loop around the whole of `run()`, and each caller would have to repeat it. A checkpoint could fall between two calls, and would have to hold spikes that have not passed. |
+| Wait inside `Simulation::advance` (chosen) | The library needs one more question, `last_step()`. |
+
+The run's interval is a multiple of NEST's slice, and a call always ends with its last slice held. So the script is only ever heard *inside* an interval, and checkpoints
+lie between intervals. The stored format did not change. The background tasks go on saving while the run waits. Idle ranks meet ten times a second, which shows them a lost
+rank and keeps the progress timeout away.
+
+## NEST's timing
+
+NEST passes a slice's spikes through their synapses when the next slice begins, and so after the script's changes.
+
+| Option | Against |
+| --- | --- |
+| Repeat the last slice when a change needs it, as before | Learned weights cannot be taken back without a checkpoint. |
+| Stop the run a slice early, and show the script a copy that goes on | It copies all state and pending sums in each call. |
+| Exchange the spikes, and leave them undelivered | Several calls can end within one slice, and only one exchange can be open. |
+| Update the neurons, and keep the spikes on their own rank (chosen) | One more exchange in each call. |
+
+This also ended a special case. A branch needs `tau_minus_at_spikes`, since a new `tau_minus` acts on the held spikes' reading of a trace, but not on the traces that those steps
+have added. With held spikes that follows by itself. A source's own trace must wait with them, though, or a new `tau_plus` would miss it.
+
+A multimeter's new window reaches back into the held slice too. So in those steps all multimeters sample whatever their window. The script judges by the
+window that NEST would use, and the record keeps what the window of that time let through.
+
+## The log and the checkpoints
+
+The plan was a field in each checkpoint that names its place in the log. It proved needless: the log only grows, so the step names the place, which is the first advance
+that passes it. The log is synced only before a checkpoint. An entry that is merely written outlives a killed rank, and after a power loss no script is left that has seen its effect.
+
+A recovery cannot compute the events before its checkpoint, so those are sent to the script first. Each request says which events the script has and how many entries it knows of, so
+it can be repeated. Each epoch has a new socket, so no half message outlives a rank.
+
+Such a run has no brief checkpoints, since a replay knows only one set of parameters and no weights that were set. That costs large learning runs saving time, within the usual budget.
+
+Whatever takes the program away from the script's clock has one remedy: start another, and send it the same requests. That replaced the repeated stages, and the claims that kept
+runs for forked workers. It is dearer than before after a Ctrl-C late in a script with many changes, since it begins at step 0.
+
+## Weights
+
+Learned weights are doubles in rows by source. For few targets, the wiring is drawn for just those, and tells which rows to read. Setting them needs no gain any more, so they are exactly
+the script's. The old factor could miss their last digits, and within the first slice it rounded them to float32.
+
+A static weight may have no bits at all in its record, and the grid of the sums follows the weights. So those can still only be scaled, by building the synapses again from state in memory.
+Setting single ones would need exceptions in the wiring that the bounds, the grid and the record's format all know of. That was not built.
+
+## What the random scripts found
+
+Seeded scripts ran against NEST 3.11, against the reference, against 0.6.0, and with ranks killed between and within calls. The kills found two faults, both in a rank that
+survived. It delivered what a failed exchange had left before it took back its edits. And going back to step 0, it kept the initial potentials of the edited model.

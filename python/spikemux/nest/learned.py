@@ -1,0 +1,197 @@
+"""Reads and sets the learned weights of a live simulation, at a cost that follows their number."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+from typing import Any
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .description import Description
+from .errors import unsupported
+from .links import Link
+from .listing import Listing
+from .live import LiveRun
+from .messages import LEARNED, READ_WEIGHTS, Request, choice, set_weights
+from .nodes import Ids, Nodes
+from .ratio import Ratio
+from .settings import Settings
+from .wiring import Part
+
+MOST_GROWTH = (
+    16  # Weights that are set to more times their size get another gain, so that their sums have room.
+)
+
+
+@dataclass(eq=False, kw_only=True)
+class Excerpt(Link):
+    """All of a rule's connections from some sources onto some targets."""
+
+    whole: Link
+
+
+def whole_of(link: Link) -> Link:
+    return link.whole if isinstance(link, Excerpt) else link
+
+
+class LearnedWeights:
+    """The program knows a synapse by its type, source and target, and by its *turn* among those alike."""
+
+    def __init__(
+        self, run: LiveRun, description: Description, listing: Listing, nodes: Nodes, settings: Settings
+    ) -> None:
+        self._run = run
+        self._description = description
+        self._listing = listing
+        self._nodes = nodes
+        self._settings = settings
+        self._places: WeakKeyDictionary[Link, NDArray[Any]] = WeakKeyDictionary()
+        self._rivals: dict[Link, dict[int, list[Part]]] = {}
+        self._sizes: dict[Link, float] = {}  # For which the gains of the links that were set provide.
+        self._pending: list[Request] = []
+
+    def were_set(self, link: Link) -> bool:
+        return whole_of(link) in self._sizes
+
+    def excerpt(self, link: Link, sources: Ids, targets: Ids) -> Excerpt | None:
+        """None if only the link's whole list tells its synapses from those of others."""
+        if (chosen := self._own_choice(link, sources, targets)) is None:
+            return None
+        found = self._read(chosen)
+        sources, targets = (
+            self._nodes.nest_ids(found[key].astype(int) + 1).astype(np.int32) for key in ("source", "target")
+        )
+        values = link.values | {"weight": found["weight"], "delay": self._settings.delay_ms(found["delay"])}
+        listed = replace(link, sources=sources, targets=targets, values=values, rule=None, pieces=[])
+        return Excerpt(**vars(listed), whole=link)
+
+    def places(self, link: Link, rows: NDArray[Any]) -> NDArray[Any]:
+        return np.asarray(self._places_of(link)[:, rows])
+
+    def get(self, link: Link, rows: NDArray[Any]) -> NDArray[Any]:
+        weights = np.empty(len(rows))
+        for own, _, found, at in self._find(link, rows):
+            weights[own] = found["weight"][at]
+        return weights
+
+    @contextmanager
+    def setting(self) -> Iterator[None]:
+        """What is set within the block acts at its end, unless it raises."""
+        sizes = dict(self._sizes)
+        try:
+            yield
+            if self._pending:
+                self._run.change(self._pending)
+        except BaseException:
+            self._sizes = sizes
+            raise
+        finally:
+            self._pending = []
+
+    def set(self, link: Link, rows: NDArray[Any] | None, weights: Any) -> None:
+        """A number, or an array beside the rows. None stands for all rows."""
+        if not np.all((np.asarray(weights) >= 0) & (np.asarray(weights) <= np.finfo(np.float32).max)):
+            raise unsupported(f"weights of {link.synapse.name} that are negative, or too large for float32")
+        if (
+            rows is None
+            and np.ndim(weights) == 0
+            and (chosen := self._own_choice(link, link.sources, link.targets))
+        ):
+            self._pending.append(set_weights(chosen, np.empty(0, LEARNED), weights))
+            some = self.excerpt(link, link.sources, link.targets[:1])
+            assert some is not None
+            self._make_room(link, some.values["weight"], weights)
+            return
+        rows = np.arange(len(self._listing.listed(link).sources)) if rows is None else rows
+        for own, chosen, found, at in self._find(link, rows):
+            self._make_room(whole_of(link), found["weight"][at], np.max(weights))
+            found["weight"] = np.nan
+            found["weight"][at] = np.broadcast_to(weights, len(rows))[own]
+            pairs = _pairs(found["source"], found["target"])
+            self._pending.append(
+                set_weights(chosen, found if len(at) == len(found) else found[np.isin(pairs, pairs[at])])
+            )
+
+    def _make_room(self, link: Link, old: NDArray[Any], largest: float) -> None:
+        size = self._sizes.setdefault(link, float(old.max(initial=1.0)))
+        if largest > MOST_GROWTH * size:
+            link.gain = Ratio(link.gain.new * float(largest) / size)
+            self._sizes[link] = float(largest)
+
+    def _read(self, chosen: bytes) -> NDArray[Any]:
+        return np.frombuffer(self._run.read(Request(READ_WEIGHTS, chosen)), LEARNED)
+
+    def _choice(self, synapse_type: int, sources: Ids, targets: Ids) -> bytes:
+        return choice(
+            synapse_type, *(self._nodes.model_ids(self._nodes.present(each)) for each in (sources, targets))
+        )
+
+    def _own_choice(self, link: Link, sources: Ids, targets: Ids) -> bytes | None:
+        """Of a rule's synapses and no others, if there is one."""
+        for synapse_type, parts in self._rivals_of(link).items() if link.rule else ():
+            if len(parts) == 1:
+                return self._choice(synapse_type, sources, targets)
+        return None
+
+    def _find(
+        self, link: Link, rows: NDArray[Any]
+    ) -> Iterator[tuple[Any, bytes, NDArray[Any], NDArray[Any]]]:
+        """For each type: a mask of the rows, a choice that covers them, its synapses, the rows' places."""
+        listed, (types, turns) = self._listing.listed(link), self._places_of(link)[:, rows]
+        for synapse_type in self._rivals_of(whole_of(link)):
+            if (own := types == synapse_type).any():
+                ends = listed.sources[rows[own]], listed.targets[rows[own]]
+                found = self._read(chosen := self._choice(synapse_type, *ends))
+                pairs = _pairs(*(self._nodes.model_ids(each) - 1 for each in ends))
+                yield (
+                    own,
+                    chosen,
+                    found,
+                    _pairs(found["source"], found["target"]).searchsorted(pairs) + turns[own],
+                )
+
+    def _places_of(self, link: Link) -> NDArray[Any]:
+        """The types and the turns of its rows."""
+        if link not in self._places:
+            places = np.empty((2, len(self._listing.listed(link).sources)), np.int32)
+            for synapse_type, rivals in self._rivals_of(whole_of(link)).items():
+                parts = [Part(link, slice(None), 0)] if isinstance(link, Excerpt) else rivals
+                for part, turns in zip(parts, self._turns_in(parts), strict=True):
+                    if part.link is link:
+                        places[0, part.rows], places[1, part.rows] = synapse_type, turns
+            self._places[link] = places
+        return self._places[link]
+
+    def _turns_in(self, parts: list[Part]) -> list[NDArray[Any]]:
+        links = [self._listing.listed(part.link) for part in parts]
+        each = [
+            _pairs(link.sources[part.rows], link.targets[part.rows])
+            for link, part in zip(links, parts, strict=True)
+        ]
+        order = np.argsort(pairs := np.concatenate(each), kind="stable")
+        ascending, turns = pairs[order], np.empty(len(order), np.int32)
+        turns[order] = np.arange(len(order)) - ascending.searchsorted(ascending)
+        return np.split(turns, np.cumsum(list(map(len, each)))[:-1])
+
+    def _rivals_of(self, link: Link) -> dict[int, list[Part]]:
+        """For each of its types: its parts and those that may join the same pairs, in the program's order."""
+        if link not in self._rivals:
+            assert self._description.wiring is not None
+            is_source, is_target = np.zeros((2, self._nodes.size + 1), bool)
+            is_source[link.sources] = is_target[link.targets] = True
+            self._rivals[link] = {
+                number: [
+                    part
+                    for part in sorted(parts, key=lambda part: part.receptor or 0)
+                    if is_source[part.link.sources].any() and is_target[part.link.targets].any()
+                ]
+                for number, parts in enumerate(self._description.wiring.declared_parts(), 1)
+                if any(part.link is link for part in parts)
+            }
+        return self._rivals[link]
+
+
+def _pairs(sources: NDArray[Any], targets: NDArray[Any]) -> NDArray[Any]:
+    return np.asarray(sources.astype(np.int64) << 32 | targets)

@@ -1,0 +1,168 @@
+"""Carries out a script's Simulates on one machine, with one program that lives until ResetKernel.
+
+The model of the first Simulate and the transcript give every result. So wherever the program is not at the
+script's clock, as after a Ctrl-C or in a forked child, another is started and taken there.
+"""
+
+from collections import deque
+from contextlib import suppress
+from multiprocessing.util import Finalize
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..errors import InputError, SpikemuxError
+from ..interrupts import uninterrupted
+from ..model import Model, Table
+from ..program import as_options
+from ..sigterm import sigterm_passed_on_to
+from .arrivals import NO_SAMPLES, Arrivals
+from .edits import edit_between
+from .errors import unsupported
+from .messages import EDIT, Request, advance, read_state
+from .model_files import ModelFiles, refusals_at_script_lines
+from .options import Options
+from .scratch import Scratch
+from .server import Server
+from .settings import Settings
+from .transcript import Transcript
+from .windows import MOST_STEPS
+
+EDIT_NAME = "the change"  # In the program's messages.
+
+
+class LiveRun:
+    def __init__(self, options: Options, settings: Settings) -> None:
+        self._options = options
+        self._settings = settings
+        self._first: Table = {}  # The model of the first Simulate ...
+        self._latest: Table = {}  # ... and of the last.
+        self._slice_steps = 1
+        self._transcript: Transcript | None = None
+        self._arrivals: Arrivals | None = None
+        # What the server has done beyond the script's clock, until `note_run`.
+        self._ahead: tuple[Table, list[Request], Arrivals] | None = None
+        self._server: Server | None = None
+        self._is_in_step = False
+        self._is_kept = False  # Its folder.
+        self._scratch: Scratch | None = None
+        self._at_exit: Finalize | None = None
+
+    def advance(
+        self, document: Table, restarts: list[tuple[str, str]], last_step: int, slice_steps: int
+    ) -> None:
+        if last_step >= MOST_STEPS:
+            raise unsupported(f"simulating {MOST_STEPS:,} steps or more")
+        now, requests = self._settings.step, []
+        if now == 0:  # An earlier Simulate may have failed.
+            self._is_in_step, self._transcript = False, Transcript()
+            self._first, self._latest, self._slice_steps = document, document, slice_steps
+        self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
+        if text := edit_between(self._latest, document, restarts):
+            requests.append(Request(EDIT, text.encode()))
+        requests.append(advance(last_step))
+        with refusals_at_script_lines(EDIT_NAME, text):
+            replies = self._send(requests)
+        earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
+        self._ahead = document, requests, Arrivals(replies, document["recorder"], earlier)
+
+    def record(self) -> Arrivals | None:
+        return self._ahead[2] if self._ahead else self._arrivals
+
+    def note_run(self) -> None:
+        """The script's clock follows the last advance."""
+        assert self._ahead is not None
+        self._note(self._ahead[1])
+        (self._latest, _, self._arrivals), self._ahead = self._ahead, None
+
+    def spike_count(self) -> int:
+        assert self._arrivals is not None
+        return self._arrivals.fired
+
+    def state(self, ids: NDArray[Any], key: str) -> NDArray[Any]:
+        return np.frombuffer(self.read(read_state(ids, key)))
+
+    def read(self, request: Request) -> bytearray:
+        [reply] = self._send([request])
+        self._is_in_step = True
+        return reply
+
+    def change(self, requests: list[Request]) -> None:
+        self._send(requests)
+        with uninterrupted():
+            self._note(requests)
+
+    def close(self) -> None:
+        """A kept run ends at the script's clock."""
+        try:
+            if self._is_kept and self._is_in_step and self._server:
+                self._server.finish()
+        finally:
+            self._dismiss()
+
+    def _note(self, requests: list[Request]) -> None:
+        assert self._transcript is not None
+        self._transcript.add(requests)
+        self._is_in_step = True
+
+    def _keep_spikes_for(self, tau_plus: float | None) -> None:
+        """A longer one needs spikes that the server has forgotten."""
+        if tau_plus != self._first["simulation"]["longest_tau_plus"]:
+            self._is_in_step = False
+            self._first = self._first | {
+                "simulation": self._first["simulation"] | {"longest_tau_plus": tau_plus}
+            }
+
+    def _send(self, requests: list[Request]) -> list[bytearray]:
+        """Returns the replies to the last."""
+        is_behind = not (self._is_in_step and self._server and self._server.is_open)
+        self._is_in_step = False
+        server = self._start() if is_behind or self._server is None else self._server
+        assert self._transcript is not None
+        server.echoes = bool(self._options.progress or self._settings.values["print_time"])
+        with sigterm_passed_on_to(server.terminate), refusals_at_script_lines(self._model_file):
+            if is_behind:
+                for request in self._transcript:
+                    deque(server.ask(request), 0)
+            try:
+                replies = list(server.ask(requests[0]))
+            except InputError:  # A refusal changes nothing.
+                self._is_in_step = server.is_open
+                raise
+            for request in requests[1:]:
+                replies = list(server.ask(request))
+        return replies
+
+    def _start(self) -> Server:
+        is_child = self._scratch is not None and not self._scratch.is_own
+        self._dismiss()
+        scratch = self._scratch = Scratch()
+        model = Model()
+        model.document = self._first
+        self._model_file: Path = ModelFiles().save(model, scratch.path / "model.toml")
+        kept = None if is_child else self._options.next_kept_folder()
+        options = self._options.on_one_machine() | {
+            "slice": self._slice_steps,
+            "out": kept or scratch.path / "run",
+        }
+        with self._options.holding_kept_runs() as held, uninterrupted():
+            self._is_kept = kept is not None
+            self._server = Server([self._model_file, *as_options(options)], scratch.holders + held)
+            self._at_exit = Finalize(None, self.close, exitpriority=0)
+        return self._server
+
+    def _dismiss(self) -> None:
+        server, self._is_in_step = self._server, False
+        if server and self._is_kept:
+            server.terminate()
+            with suppress(SpikemuxError):  # The script has heard of whatever went wrong.
+                server.finish()
+        elif server:
+            server.kill()
+        self._server = None
+        if self._at_exit:
+            self._at_exit.cancel()
+        if self._scratch and self._scratch.is_own:
+            self._scratch.remove()

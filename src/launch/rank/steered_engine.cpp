@@ -1,0 +1,287 @@
+#include "launch/rank/steered_engine.hpp"
+
+#include "launch/folder/label.hpp"
+#include "launch/serving/items_in_memory.hpp"
+#include "simulator/changes/weight_edit.hpp"
+#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/model/lineage.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// In Ballot::any: some rank has enough events to send.
+constexpr std::uint32_t vote_to_send = 1U << 30;
+/// How often a run that advances looks whether its script is still there.
+constexpr std::chrono::milliseconds look_period(100);
+
+sim::Model changeable(sim::Model model, Step slice_steps) {
+  model.is_branch = true;
+  model.held_steps = slice_steps;
+  return model;
+}
+
+/// NEST judges a slice's samples by the window that its multimeter has when the next slice begins. So while
+/// this lives, the model's multimeters sample at all times.
+class OpenWindows {
+ public:
+  explicit OpenWindows(sim::Model& model) : model_(model) {
+    for (sim::Recorder& each : model.recorders)
+      windows_[each.id] = {std::exchange(each.start, 0), std::exchange(each.stop, max_step)};
+  }
+  OpenWindows(const OpenWindows&) = delete;
+  ~OpenWindows() {
+    for (sim::Recorder& each : model_.recorders) std::tie(each.start, each.stop) = windows_[each.id];
+  }
+
+  bool is_within_own(const Sample& sample) const {
+    const auto [start, stop] = windows_.at(sample.recorder);
+    return start < sample.step && sample.step <= stop;
+  }
+
+ private:
+  sim::Model& model_;
+  std::map<std::uint32_t, std::pair<Step, Step>> windows_;
+};
+
+}  // namespace
+
+SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor)
+    : first_(job.model),
+      job_(job),
+      communicator_(communicator),
+      monitor_(monitor),
+      balanced_(job_, communicator, workers, monitor),
+      outbound_(communicator, workers.size()) {
+  model() = changeable(first_, job.manifest.slice_steps);
+}
+
+void SteeredEngine::adjust(RunOptions& options) const {
+  const Step slice = job_.manifest.slice_steps;
+  options.interval_steps = std::max(slice, first_.interval_steps / slice * slice);
+  if (job_.is_served) options.last_step = max_step;
+}
+
+Digest SteeredEngine::connect() {
+  if (communicator_.rank() == 0 && !director_) {
+    job_.check_folder();
+    director_.emplace(job_.folder, job_.manifest, first_, job_.is_served);
+  }
+  if (director_) director_->connect();
+  model().origin = nullptr;
+  balanced_.connect();  // Its digest follows the gains.
+  return as_begun(job_.manifest, mix(mix(first_.digest + sim::numerics_version) + job_.manifest.slice_steps));
+}
+
+void SteeredEngine::reset() {
+  go_to(0);
+  balanced_.reset();
+}
+
+void SteeredEngine::load(Step step, ItemReader& items) {
+  go_to(step);
+  balanced_.load(step, items);
+}
+
+void SteeredEngine::go_to(Step step) {
+  step_ = passed_ = step;
+  goal_ = {};
+  final_step_ = max_step;
+  held_.clear();
+  samples_.clear();
+  outbound_.clear();
+  earlier_totals_.assign(sim::total_count, 0);
+  if (director_) director_->rewind();
+
+  sim::Model edited = changeable(first_, job_.manifest.slice_steps);
+  std::uint64_t builds = 0;
+  while (goal_.passed < step) {
+    const Order order = next_order();
+    if (order.verb == Verb::advance) aim_at(order);
+    if (order.verb != Verb::edit) continue;
+    sim::Edit edit(edited, order.body);
+    edit.apply(edited);
+    if (edit.needs_build()) ++builds;
+  }
+  const auto take_it = [&] {
+    model() = edited;  // A copy keeps the addresses that the engine has.
+    builds_ = builds;
+  };
+  if (all_reduce(communicator_, Channel::main, {builds == builds_ ? 0U : 1U}, Reduction::max)[0] != 0) {
+    balanced_.rebuild(take_it);
+  } else if (has_begun_ || step > 0) {
+    balanced_.reset();  // which drops what a failed exchange has left
+    engine().change(take_it, {.synapse_types = true, .tau_minus = true, .stimuli = true, .recorders = true});
+  }
+  has_begun_ = true;
+}
+
+Order SteeredEngine::next_order() {
+  return share(communicator_, director_ ? director_->next(monitor_.user_wants_stop()) : Order());
+}
+
+void SteeredEngine::aim_at(const Order& order) {
+  const sim::Advance goal = sim::Advance::from(order.body);
+  if (goal.is_release() && job_.is_served) final_step_ = goal_.last;
+  goal_ = goal;
+  events_after_ = order.events_after;
+}
+
+void SteeredEngine::carry_out(const Order& order) {
+  const auto answer = [&](const std::function<Bytes()>& gather) {
+    Bytes body;
+    if (is_valid([&] { body = gather(); }) && director_) director_->answer(Reply::done, body);
+  };
+  switch (order.verb) {
+    case Verb::idle:
+      return;
+    case Verb::advance:
+      return aim_at(order);
+    case Verb::edit:
+      return edit(order.body);
+    case Verb::set_weights:
+      return set_weights(order.body);
+    case Verb::read_state:
+      return answer(
+          [&] { return outbound_.gather_state(model(), placement().value(), engine(), order.body); });
+    case Verb::read_weights:
+      return answer([&] { return outbound_.gather_weights(model(), engine(), order.body); });
+  }
+  throw InputError("the run was changed in a way that needs a later spikemux");
+}
+
+bool SteeredEngine::is_valid(const std::function<void()>& check) try {
+  check();
+  return true;
+} catch (const InputError& error) {  // All ranks get the same.
+  if (director_ && !director_->refuse(error.what())) throw;
+  return false;
+}
+
+void SteeredEngine::edit(ByteView text) {
+  std::optional<sim::Edit> read;
+  if (!is_valid([&] { read.emplace(model(), text); })) return;
+  if (director_) director_->accept();
+  sim::Edit& edit = read.value();
+  if (edit.needs_build()) return rebuild_for(edit);
+  engine().change([&] { edit.apply(model()); }, edit.renewal());
+}
+
+void SteeredEngine::set_weights(ByteView body) {
+  std::optional<sim::WeightEdit> read;
+  if (!is_valid([&] { read.emplace(model(), body); })) return;
+  if (director_) director_->accept();
+  sim::WeightEdit& edit = read.value();
+  engine().visit_learned(edit.choice(), [&](Worker, const sim::LearningSynapse& each, double& weight) {
+    edit.apply({each.source, each.target, each.port}, weight);
+  });
+}
+
+/// As a branch does it, so that the input on its way keeps the old weights.
+void SteeredEngine::rebuild_for(sim::Edit& edit) {
+  ItemsInMemory items;
+  balanced_.save(items);
+  earlier_totals_ = totals();
+  sim::OriginModel origin{step_, model(), edit.restarts(), {}};
+  origin.scalings.resize(model().projections.size());
+  for (const std::size_t projection : edit.reweighted()) origin.scalings[projection] = {sim::Gain()};
+  balanced_.rebuild([&] {
+    edit.apply(model());
+    ++builds_;
+  });
+  model().origin = std::make_shared<sim::OriginModel>(std::move(origin));
+  balanced_.load(step_, items);
+  model().origin = nullptr;
+}
+
+Ballot SteeredEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+  if (const TimePoint now = std::chrono::steady_clock::now(); director_ && now > next_look_) {
+    next_look_ = now + look_period;
+    if (goal_.passed > interval.last && events_after_ < max_step && director_->is_deserted())
+      monitor_.keep_stopping();
+  }
+  for (Ballot tally;;) {
+    while (step_ == goal_.last) carry_out(next_order());
+    const Step last = std::min(interval.last, final_step_), passed = std::min(goal_.passed, last);
+    while (passed_ < std::min(step_, passed)) tally = pass_piece(piece(passed_, step_), ballot);
+    while (step_ < passed) tally = advance_piece(piece(step_, passed), ballot, record);
+    if (passed_ == last) return tally;
+    while (step_ < goal_.last) hold_piece(piece(step_, goal_.last), record);
+    send_events();
+  }
+}
+
+Ballot SteeredEngine::advance_piece(Interval steps, Ballot ballot, std::vector<Spike>& record) {
+  const std::size_t spikes = record.size(), samples = samples_.size();
+  const std::uint64_t fired = engine().spikes_fired();
+  if (outbound_.has_enough()) ballot.any |= vote_to_send;
+  const Ballot tally = balanced_.advance(steps, ballot, record);
+  balanced_.take_samples(samples_);
+  step_ = passed_ = steps.last;
+  if (steps.last > events_after_)
+    outbound_.add(std::span(record).subspan(spikes), std::span(samples_).subspan(samples),
+                  engine().spikes_fired() - fired);
+  if ((tally.any & vote_to_send) != 0) send_events();
+  return tally;
+}
+
+void SteeredEngine::hold_piece(Interval steps, std::vector<Spike>& record) {
+  const std::size_t spikes = record.size(), held = held_.size();
+  const OpenWindows windows(model());
+  std::vector<Sample> samples;
+  engine().hold(steps, held_);
+  balanced_.take_samples(samples);
+  step_ = steps.last;
+  std::ranges::copy_if(std::span(held_).subspan(held), std::back_inserter(record),
+                       [&](Spike spike) { return is_recorded(model(), spike.source); });
+  std::ranges::copy_if(samples, std::back_inserter(samples_),
+                       [&](const Sample& each) { return windows.is_within_own(each); });
+  if (steps.last > events_after_)
+    outbound_.add(std::span(record).subspan(spikes), samples, held_.size() - held);
+}
+
+Ballot SteeredEngine::pass_piece(Interval steps, Ballot ballot) {
+  const auto end = std::stable_partition(held_.begin(), held_.end(),
+                                         [&](Spike spike) { return spike.step <= steps.last; });
+  const Ballot tally = engine().pass(steps, std::span(held_.begin(), end), ballot);
+  held_.erase(held_.begin(), end);
+  passed_ = steps.last;
+  return tally;
+}
+
+void SteeredEngine::send_events() {
+  if (step_ <= events_after_) return;
+  events_after_ = step_;
+  const Bytes events = outbound_.gather_events(model(), step_);
+  if (director_) director_->answer(Reply::events, events);
+}
+
+void SteeredEngine::take_samples(std::vector<Sample>& samples) {
+  samples.insert(samples.end(), samples_.begin(), samples_.end());
+  samples_.clear();
+}
+
+/// A recovery from this checkpoint cannot give the script the events before it.
+void SteeredEngine::save(ItemWriter& items) {
+  send_events();
+  secure_log();
+  balanced_.save(items);
+}
+
+void SteeredEngine::close() {
+  secure_log();
+  balanced_.close();
+}
+
+void SteeredEngine::secure_log() {
+  if (!director_) return;
+  job_.check_folder();
+  director_->secure();
+}
+
+Totals SteeredEngine::totals() const {
+  Totals totals = balanced_.totals();
+  std::ranges::transform(totals, earlier_totals_, totals.begin(), std::plus());
+  return totals;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,86 @@
+// A rank's engine in a run that a script reads and changes. All ranks carry out the orders of the first one's
+// Director.
+//
+// NEST passes a slice's spikes through their synapses only when the next slice begins. So an advance ends
+// with those spikes held, and orders are taken inside an interval of run(), which is whole slices. A
+// checkpoint therefore never has held spikes. See journal/live-kernel.md.
+#pragma once
+
+#include "launch/rank/balanced_engine.hpp"
+#include "launch/serving/director.hpp"
+#include "launch/serving/outbound.hpp"
+#include "simulator/changes/edit.hpp"
+
+namespace spikemux::launch {
+
+class SteeredEngine final : public Simulation {
+ public:
+  /// Builds nothing before connect(). Keeps all four references.
+  SteeredEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor);
+
+  BalancedEngine& balanced() { return balanced_; }
+  /// Gives them the intervals and the end that this run needs.
+  void adjust(RunOptions& options) const;
+
+  /// On the first rank they have the duration so far.
+  Options options() const { return director_ ? director_->options() : job_.manifest.options; }
+
+  Digest connect() override;
+  std::optional<Placement> placement() const override { return balanced_.placement(); }
+  void reset() override;
+  void load(Step step, ItemReader& items) override;
+  void save(ItemWriter& items) override;
+  Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
+  void take_samples(std::vector<Sample>& samples) override;
+  void close() override;
+  Totals totals() const override;
+  std::uint64_t state_bytes() const override { return balanced_.state_bytes(); }
+  Step last_step() const override { return final_step_; }
+
+ private:
+  sim::Model& model() { return job_.model; }
+  sim::Engine& engine() { return balanced_.engine(); }
+
+  /// Gives the model the edits that the state of that step includes.
+  void go_to(Step step);
+  Order next_order();
+  void aim_at(const Order& order);
+  void carry_out(const Order& order);
+  /// False if the script was told of an InputError.
+  bool is_valid(const std::function<void()>& check);
+  void edit(ByteView text);
+  void set_weights(ByteView body);
+  void rebuild_for(sim::Edit& edit);
+
+  /// The next steps after `after` that fit into one exchange.
+  Interval piece(Step after, Step last) const {
+    return {after + 1, after + std::min(last - after, first_.interval_steps)};
+  }
+  Ballot advance_piece(Interval steps, Ballot ballot, std::vector<Spike>& record);
+  void hold_piece(Interval steps, std::vector<Spike>& record);
+  Ballot pass_piece(Interval steps, Ballot ballot);
+  void send_events();
+  void secure_log();
+
+  const sim::Model& first_;
+  Job job_;  // with the edited model
+  Communicator& communicator_;
+  Monitor& monitor_;
+  BalancedEngine balanced_;
+  std::optional<Director> director_;  // on the first rank
+  Outbound outbound_;
+
+  Step step_ = 0;    // of the neurons
+  Step passed_ = 0;  // of the synapses
+  std::vector<Spike> held_;
+  sim::Advance goal_;
+  Step events_after_ = max_step;
+  Step final_step_ = max_step;
+  std::vector<Sample> samples_;  // for the record
+  Totals earlier_totals_;        // of the engines that edits have replaced
+  std::uint64_t builds_ = 0;     // the model's edits that needed one
+  bool has_begun_ = false;
+  TimePoint next_look_;
+};
+
+}  // namespace spikemux::launch

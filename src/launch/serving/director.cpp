@@ -1,0 +1,90 @@
+#include "launch/serving/director.hpp"
+
+#include <fmt/format.h>
+
+namespace spikemux::launch {
+namespace {
+
+/// So often, idle ranks meet. That shows them a lost rank, and that the first still advances.
+constexpr std::chrono::milliseconds idle_period(100);
+
+}  // namespace
+
+Director::Director(const Path& folder, const Manifest& manifest, const sim::Model& model, bool is_served)
+    : file_(folder, manifest, model.step_ms), slice_steps_(manifest.slice_steps) {
+  if (is_served) {
+    client_.emplace();
+    if (file_.end().entries == 0) file_.append(advance_to(model.last_step).entry());
+    return;
+  }
+  if (model.last_step < file_.end().last_step) {
+    throw InputError(fmt::format(
+        "a script has changed this run on its way to {0:.10g} ms, so --duration must be at least {0:.10g}",
+        file_.end().last_step * model.step_ms));
+  }
+  release();
+}
+
+void Director::connect() {
+  waiting_.reset();
+  if (client_) client_->connect();
+}
+
+void Director::rewind() { replay_.emplace(file_.path()); }
+
+void Director::release() {
+  if (!file_.end().goal.is_release()) file_.append(sim::Advance::release().entry());
+}
+
+Order Director::next(bool stops) {
+  open_.reset();
+  // A replay waits for the script too, which alone knows the events that it lacks.
+  if (client_ && !waiting_ && !file_.end().goal.is_release()) {
+    if (!stops) waiting_ = client_->receive(idle_period);
+    if (!waiting_ && !stops && !client_->is_gone()) return {};
+    if (!waiting_) release();
+  }
+  if (std::optional<sim::LogEntry> entry = replay_ ? replay_->next() : std::nullopt) {
+    return {static_cast<Verb>(entry->kind), waiting_ ? waiting_->events_after : max_step, 0,
+            std::move(entry->body)};
+  }
+  const bool is_released = file_.end().goal.is_release();
+  if (replay_ && replay_->place().entries + (is_released ? 1 : 0) < file_.end().entries)
+    throw Fault(file_.path().string() + " was damaged while the run went on");
+  replay_.reset();
+  if (is_released) return {Verb::advance, max_step, 0, sim::Advance::release().entry().body};
+  return take(std::exchange(waiting_, {}).value());
+}
+
+Order Director::take(Order order) {
+  if (order.number <
+      file_.end().entries) {  // The replay has just done it, and sent the events of an advance.
+    if (order.verb != Verb::advance) answer(Reply::done, {});
+    return {};
+  }
+  if (order.verb != Verb::advance) return open_.emplace(std::move(order));
+  const auto last = ByteReader(order.body).get<Step>();
+  if (last <= file_.end().last_step || last >= max_step) {
+    answer(Reply::refused,
+           text_bytes(fmt::format("a run can go on only to a later step below {}", max_step)));
+    return {};
+  }
+  sim::LogEntry entry = advance_to(last).entry();
+  file_.append(entry);
+  order.body = std::move(entry.body);
+  return order;
+}
+
+void Director::accept() {
+  if (!open_) return;
+  file_.append({static_cast<sim::EntryKind>(open_->verb), std::move(open_->body)});
+  open_.reset();
+  answer(Reply::done, {});
+}
+
+bool Director::refuse(const std::string& why) {
+  if (open_) answer(Reply::refused, text_bytes(why));
+  return open_.has_value();
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,47 @@
+// Tells a run with changes what to do next: first what its log says, and then what its script asks.
+// Only the first rank has one, so the others need neither the log nor the script.
+#pragma once
+
+#include "launch/folder/change_file.hpp"
+#include "launch/serving/client.hpp"
+
+namespace spikemux::launch {
+
+class Director {
+ public:
+  /// Unless it `is_served`, no change can follow those in the log.
+  Director(const Path& folder, const Manifest& manifest, const sim::Model& model, bool is_served);
+
+  /// In every epoch.
+  void connect();
+  /// Goes back to the log's first entry.
+  void rewind();
+  /// It waits only a moment for the script, and then gives Verb::idle. Once the script is gone, or with
+  /// `stops`, the log ends.
+  Order next(bool stops);
+
+  /// For the last order. The first puts it into the log.
+  void accept();
+  /// False if the order is in the log, so that no script is there to hear of it.
+  bool refuse(const std::string& why);
+  void answer(Reply kind, ByteView body) { client_.value().send(kind, body); }
+
+  Options options() const { return file_.manifest().options; }
+  bool is_deserted() const { return client_ && client_->is_gone(); }
+  /// Before anything is saved that depends on the log.
+  void secure() { file_.secure(); }
+
+ private:
+  sim::Advance advance_to(Step last) const { return {last, (last - 1) / slice_steps_ * slice_steps_}; }
+  void release();
+  Order take(Order order);
+
+  ChangeFile file_;
+  Step slice_steps_;
+  std::optional<Client> client_;
+  std::optional<sim::LogReader> replay_;
+  std::optional<Order> waiting_;  // for the end of the replay
+  std::optional<Order> open_;     // from the script, and not yet accepted
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,118 @@
+#include "launch/serving/outbound.hpp"
+
+#include <numeric>
+
+#include "simulator/changes/weight_edit.hpp"
+
+namespace spikemux::launch {
+
+Order share(Communicator& communicator, Order own) {
+  if (communicator.size() == 1) return own;
+  Bytes bytes;
+  if (communicator.rank() == 0) {
+    ByteWriter out(bytes);
+    out.put(own.verb);
+    out.put(own.events_after);
+    out.array(own.body);
+  }
+  bytes = communicator.all_reduce(Channel::main, std::move(bytes),
+                                  [](Bytes& total, ByteView part) { ByteWriter(total).raw(part); });
+  ByteReader in(bytes);
+  return {in.get<Verb>(), in.get<Step>(), 0, in.array<std::byte>()};
+}
+
+template <Plain T>
+std::vector<T> Outbound::gather(std::vector<T> own) {
+  if (communicator_.size() == 1) return own;
+  std::vector<Parcel> parcels(1);
+  ByteWriter(parcels[0].bytes).array(std::exchange(own, {}));
+  for (const Parcel& parcel : communicator_.all_to_all(Channel::main, std::move(parcels))) {
+    const std::vector<T> part = ByteReader(parcel.bytes).array<T>();
+    own.insert(own.end(), part.begin(), part.end());
+  }
+  return own;
+}
+
+void Outbound::add(std::span<const Spike> spikes, std::span<const Sample> samples, std::uint64_t fired) {
+  spikes_.insert(spikes_.end(), spikes.begin(), spikes.end());
+  samples_.insert(samples_.end(), samples.begin(), samples.end());
+  fired_ += fired;
+}
+
+void Outbound::clear() {
+  spikes_.clear();
+  samples_.clear();
+  fired_ = 0;
+}
+
+Bytes Outbound::gather_events(const sim::Model& model, Step step) {
+  std::map<std::uint32_t, std::uint32_t> positions;
+  for (const sim::Recorder& each : model.recorders) positions.emplace(each.id, positions.size());
+  for (Sample& sample : samples_) sample.recorder = positions.at(sample.recorder);
+  Bytes own;
+  ByteWriter own_out(own);
+  own_out.put(fired_);
+  own_out.array(spikes_);
+  own_out.array(samples_);
+  clear();
+
+  const Bytes all = gather(std::move(own));
+  for (ByteReader in(all); !in.empty();) {
+    const auto fired = in.get<std::uint64_t>();
+    const auto spikes = in.array<Spike>();
+    add(spikes, in.array<Sample>(), fired);
+  }
+  Bytes body;
+  ByteWriter out(body);
+  out.put(std::array<std::uint64_t, 3>{step, fired_, spikes_.size()});
+  out.raw(std::as_bytes(std::span(spikes_)));
+  out.raw(std::as_bytes(std::span(samples_)));
+  clear();
+  return body;
+}
+
+Bytes Outbound::gather_state(const sim::Model& model, const Placement& placement, sim::Engine& engine,
+                             ByteView question) {
+  ByteReader in(question);
+  const sim::NeuronSet neurons = sim::read_neurons(model, in);
+  const std::string_view name(reinterpret_cast<const char*>(in.rest().data()), in.rest().size());
+  const sim::Population& population = population_of(model, neurons.range.first);
+  const auto what = std::ranges::find(population.model->recordables, name, &sim::Recordable::name);
+  if (what == population.model->recordables.end() ||
+      overlap(population.neurons, neurons.range) < neurons.range.size)
+    throw InputError("only a variable of one population can be read at a time");
+
+  struct Reading {
+    std::uint64_t position;
+    double value;
+  };
+  std::vector<Reading> own;
+  for (std::size_t nth = 0; nth < neurons.size(); ++nth) {
+    if (placement.rank_of(neurons[nth]) == communicator_.rank())
+      own.push_back({nth, engine.read(neurons[nth], *what)});
+  }
+  Bytes body(neurons.size() * sizeof(double));
+  for (const Reading& each : gather(std::move(own)))
+    std::memcpy(&body[each.position * sizeof(double)], &each.value, sizeof(double));
+  return body;
+}
+
+Bytes Outbound::gather_weights(const sim::Model& model, sim::Engine& engine, ByteView question) {
+  ByteReader in(question);
+  struct alignas(64) Found {
+    std::vector<sim::LearnedWeight> weights;
+  };
+  std::vector<Found> found(workers_);
+  engine.visit_learned(
+      sim::read_choice(model, in), [&](Worker worker, const sim::LearningSynapse& each, double& weight) {
+        found[worker].weights.push_back({each.source, each.target, each.port, each.delay, weight});
+      });
+  std::vector<sim::LearnedWeight> all;
+  for (Found& each : found) std::ranges::copy(std::exchange(each.weights, {}), std::back_inserter(all));
+  all = gather(std::move(all));
+  std::ranges::stable_sort(all, {}, &sim::LearnedWeight::key);
+  const ByteView bytes = std::as_bytes(std::span(all));
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,40 @@
+// Brings what a script reads from all ranks to the first, and that one's orders to all.
+#pragma once
+
+#include "launch/serving/client.hpp"
+#include "simulator/engine/engine.hpp"
+
+namespace spikemux::launch {
+
+/// Collective. Gives the first rank's order.
+Order share(Communicator& communicator, Order own);
+
+/// Each gather is collective, and gives the body of the answer on the first rank.
+class Outbound {
+ public:
+  Outbound(Communicator& communicator, Worker workers) : communicator_(communicator), workers_(workers) {}
+
+  /// `fired` also counts the spikes that are not recorded.
+  void add(std::span<const Spike> spikes, std::span<const Sample> samples, std::uint64_t fired);
+  bool has_enough() const { return spikes_.size() + samples_.size() > 1 << 16; }
+  void clear();
+
+  /// All that was added since the last call, which is up to `step`.
+  Bytes gather_events(const sim::Model& model, Step step);
+  /// Both throw InputError before they communicate, if the question does not fit the model.
+  Bytes gather_state(const sim::Model& model, const Placement& placement, sim::Engine& engine,
+                     ByteView question);
+  Bytes gather_weights(const sim::Model& model, sim::Engine& engine, ByteView question);
+
+ private:
+  template <Plain T>
+  std::vector<T> gather(std::vector<T> own);
+
+  Communicator& communicator_;
+  Worker workers_;
+  std::vector<Spike> spikes_;
+  std::vector<Sample> samples_;
+  std::uint64_t fired_ = 0;
+};
+
+}  // namespace spikemux::launch

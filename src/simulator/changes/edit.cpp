@@ -1,0 +1,156 @@
+#include "simulator/changes/edit.hpp"
+
+#include "simulator/changes/edit_text.hpp"
+#include "simulator/dynamics/grid_change.hpp"
+#include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/model/document.hpp"
+#include "simulator/model/gain.hpp"
+#include "simulator/model/limits.hpp"
+#include "simulator/model/sections.hpp"
+#include "simulator/model/values.hpp"
+#include "simulator/numerics/distribution.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+ModelDraft empty_draft(const Model& model) {
+  ModelDraft draft;
+  draft.model.seed = model.seed;
+  draft.model.step_ms = model.step_ms;
+  return draft;
+}
+
+/// Stimuli and recorders do not need the populations' parameters, which may be long lists.
+ModelDraft draft_for_devices(const Model& model) {
+  ModelDraft draft = empty_draft(model);
+  for (const Population& each : model.populations) {
+    draft.populations.add(each.name);
+    Population& outline = draft.model.populations.emplace_back();
+    std::tie(outline.name, outline.neurons, outline.skipped_ids, outline.model, outline.ports) =
+        std::tie(each.name, each.neurons, each.skipped_ids, each.model, each.ports);
+  }
+  return draft;
+}
+
+/// Returns whether tau_minus differs.
+bool take_values(Population given, Population& population) {
+  if (given.name != population.name || given.neurons.size != population.neurons.size ||
+      given.shape() != population.shape() || given.recorded < population.recorded) {
+    throw InputError(given.origin +
+                     ": a population keeps its name, size, model and ports, and records no fewer neurons");
+  }
+  const auto tau_minus = [](const Population& each) {
+    const auto value = each.parameters.find(CommonParameters::tau_minus.key);
+    return value == each.parameters.end() ? 0 : value_digest(value->second);
+  };
+  const bool differs = tau_minus(given) != tau_minus(population);
+  population.recorded = given.recorded;
+  population.parameters = std::move(given.parameters);
+  population.port_parameters = std::move(given.port_parameters);
+  population.origin = std::move(given.origin);
+  return differs;
+}
+
+void take_gain(const Table& table, const Model& model, Projection& projection) {
+  table.allow_only({"gain"});
+  const Field gain = table.get("gain");
+  projection = with_gain(model, projection, read_gain(gain));
+  for (const double weight : {range_of(projection.weight).low, range_of(projection.weight).high}) {
+    if (!is_valid_weight(weight)) gain.refuse("with this gain, " + describe_bad_weight(weight));
+  }
+}
+
+}  // namespace
+
+struct Edit::Sections {
+  Sections(const Model& model, ByteView text)
+      : root(parse_document({reinterpret_cast<const char*>(text.data()), text.size()}, edit_name, {})),
+        stimuli(table, "stimulus", model.stimuli.size()),
+        recorders(table, "recorder", model.recorders.size()),
+        devices(draft_for_devices(model)) {}
+
+  toml::table root;
+  Table table{root, edit_name};
+  SectionOrder stimuli;
+  SectionOrder recorders;
+  ModelDraft devices;            ///< Has the new ones.
+  std::optional<Model> network;  ///< With all else edited, if there is anything else.
+};
+
+Edit::Edit(const Model& model, ByteView text) : sections_(std::make_unique<Sections>(model, text)) {
+  const Table& table = sections_->table;
+  table.allow_only({"order", "restart", "synapse_type", "population", "projection", "stimulus", "recorder"});
+  read_stimuli(table, sections_->devices);
+  read_recorders(table, sections_->devices);
+  renewal_.stimuli = sections_->stimuli.changes();
+  renewal_.recorders = sections_->recorders.changes();
+  if (table.find("synapse_type") || table.find("population") || table.find("projection")) read_network(model);
+  read_restarts(model);
+}
+
+Edit::~Edit() = default;
+
+void Edit::read_network(const Model& model) {
+  const Table& table = sections_->table;
+  Model& network = sections_->network.emplace(model);
+  ModelDraft given = empty_draft(model);
+
+  read_synapse_types(table, given);
+  auto type = given.model.synapse_types.begin();  // The first is the built-in one.
+  for (const std::size_t at :
+       SectionOrder(table, "synapse_type", model.synapse_types.size() - 1).replaced()) {
+    SynapseTypeSpec& own = network.synapse_types[at + 1];
+    if (++type; type->name != own.name || type->model.index() != own.model.index())
+      table.refuse("a synapse type keeps its name and model");
+    own = *type;
+    renewal_.synapse_types = true;
+  }
+  changes_grid_ = renewal_.synapse_types && types_change_the_grid(model, network);
+
+  if (table.find("population")) read_populations(table, given);
+  auto population = given.model.populations.begin();
+  for (const std::size_t at : SectionOrder(table, "population", model.populations.size()).replaced()) {
+    if (take_values(std::move(*population++), network.populations[at])) renewal_.tau_minus = true;
+    renewal_.populations[at];
+  }
+
+  const std::vector<Table> gains = table.tables("projection");
+  reweighted_ = SectionOrder(table, "projection", model.projections.size()).replaced();
+  for (std::size_t nth = 0; nth < gains.size(); ++nth)
+    take_gain(gains[nth], network, network.projections[reweighted_[nth]]);
+  if (needs_build()) static_cast<void>(InputGrid(network));
+  check_neurons(network);
+  // Later messages must name a place that the user still has.
+  for (const auto& [at, variables] : renewal_.populations)
+    network.populations[at].origin = model.populations[at].origin;
+}
+
+void Edit::read_restarts(const Model& model) {
+  for (const Table& restart : sections_->table.tables("restart")) {
+    restart.allow_only({"population", "name"});
+    const std::size_t at = sections_->devices.populations.position_of(restart.get("population"));
+    std::vector<Named<std::size_t>> variables;
+    for (const Recordable& each : model.populations[at].model->recordables)
+      variables.emplace_back(each.name, each.variable);
+    renewal_.populations[at].push_back(restart.get("name").choice("variable", variables));
+    restarts_.insert({"population", at, restart.get("name").text()});
+  }
+}
+
+void Edit::apply(Model& model) {
+  Model& devices = sections_->devices.model;
+  if (renewal_.stimuli) {
+    model.stimuli = sections_->stimuli.merge(std::move(model.stimuli), std::move(devices.stimuli));
+    for (Stream at = 0; at < model.stimuli.size(); ++at) model.stimuli[at].stream = at;
+  }
+  if (renewal_.recorders)
+    model.recorders = sections_->recorders.merge(std::move(model.recorders), std::move(devices.recorders));
+  if (!sections_->network) return;
+  Model& network = *sections_->network;
+  std::ranges::move(network.synapse_types, model.synapse_types.begin());
+  for (const auto& [at, variables] : renewal_.populations)
+    model.populations[at] = std::move(network.populations[at]);
+  if (needs_build()) model.projections = std::move(network.projections);
+}
+
+}  // namespace spikemux::sim

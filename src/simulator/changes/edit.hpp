@@ -1,0 +1,43 @@
+// New stimuli, recorders, parameters, initial values or gains for a running model. edit_text.hpp has its
+// form.
+#pragma once
+
+#include <memory>
+
+#include "simulator/dynamics/renewal.hpp"
+#include "simulator/model/model_file.hpp"
+#include "spikemux/bytes.hpp"
+
+namespace spikemux::sim {
+
+class Edit {
+ public:
+  /// Throws InputError for all that a run would refuse in the edited model.
+  Edit(const Model& model, ByteView text);
+  ~Edit();
+
+  const Renewal& renewal() const { return renewal_; }
+  const std::set<Restart>& restarts() const { return restarts_; }
+  /// The projections with a new gain. That leaves learned weights as they are.
+  const std::vector<std::size_t>& reweighted() const { return reweighted_; }
+  /// Whether the synapses must be built anew, since their weights or the grid of their sums differ.
+  bool needs_build() const { return changes_grid_ || !reweighted_.empty(); }
+
+  /// Once, for the model that it was made for. Unless it needs a build, the projections and the addresses of
+  /// the synapse types stay.
+  void apply(Model& model);
+
+ private:
+  struct Sections;
+
+  void read_network(const Model& model);
+  void read_restarts(const Model& model);
+
+  std::unique_ptr<Sections> sections_;
+  Renewal renewal_;
+  std::set<Restart> restarts_;
+  std::vector<std::size_t> reweighted_;
+  bool changes_grid_ = false;
+};
+
+}  // namespace spikemux::sim

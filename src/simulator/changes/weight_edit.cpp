@@ -1,0 +1,58 @@
+#include "simulator/changes/weight_edit.hpp"
+
+#include <fmt/format.h>
+
+#include "simulator/model/given_weights.hpp"
+#include "simulator/model/limits.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+void check_weight(double weight) {
+  if (weight < 0)
+    throw InputError(fmt::format("a learning synapse cannot have the negative weight {}", weight));
+  if (!std::isnan(weight) && !is_valid_weight(weight)) throw InputError(describe_bad_weight(weight));
+}
+
+}  // namespace
+
+NeuronSet read_neurons(const Model& model, ByteReader& in) {
+  NeuronSet set{in.get<NeuronRange>(), in.array<SourceId>()};
+  const bool fits =
+      std::uint64_t{set.range.first} + set.range.size <= model.neurons() &&
+      std::ranges::all_of(set.listed, [&](SourceId each) { return set.range.contains(each); }) &&
+      std::ranges::adjacent_find(set.listed, std::greater_equal()) == set.listed.end();
+  if (!fits) throw InputError("synapses must be chosen by ascending neurons of the model");
+  return set;
+}
+
+SynapseChoice read_choice(const Model& model, ByteReader& in) {
+  const auto type = in.get<std::uint32_t>();
+  if (type >= model.synapse_types.size() || !learns(model.synapse_types[type]))
+    throw InputError("only the weights of a learning synapse type can be read or set one by one");
+  return {static_cast<SynapseType>(type), read_neurons(model, in), read_neurons(model, in)};
+}
+
+WeightEdit::WeightEdit(const Model& model, ByteView body) {
+  ByteReader in(body);
+  choice_ = read_choice(model, in);
+  check_weight(for_all_ = in.get<double>());
+  listed_ = in.array<LearnedWeight>();
+  for (const LearnedWeight& each : listed_) check_weight(each.weight);
+  if (!std::ranges::is_sorted(listed_, {}, &LearnedWeight::key))
+    throw InputError("weights must be sorted by source, target and port");
+  seen_.resize(listed_.size());
+}
+
+void WeightEdit::apply(const LearnedWeight& synapse, double& weight) {
+  const auto is_own = [&](std::size_t at) {
+    return at < listed_.size() && listed_[at].key() == synapse.key();
+  };
+  std::size_t at =
+      std::ranges::lower_bound(listed_, synapse.key(), {}, &LearnedWeight::key) - listed_.begin();
+  if (is_own(at)) at += seen_[at]++;
+  const double given = is_own(at) ? listed_[at].weight : for_all_;
+  if (!std::isnan(given)) weight = first_weight(given);
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,65 @@
+// How the reference's network follows the changes of a script.
+#include "simulator/reference/network.hpp"
+
+namespace spikemux::sim::reference {
+
+void Network::renew(const Renewal& renewal) {
+  const std::unique_ptr<Neurons> old = std::exchange(neurons_, std::make_unique<Neurons>(model_, subset_));
+  neurons_->take_state(*old, model_, subset_, renewal);
+  if (stdp_) stdp_->renew(model_, subset_);
+}
+
+void Network::set_weights(WeightEdit& edit) {
+  const SynapseChoice& choice = edit.choice();
+  for (std::size_t nth = 0; nth < choice.sources.size(); ++nth) {
+    const SourceId source = choice.sources[nth];
+    SynapseState* state = adjacency_.states_of(source);
+    for (const Synapse& synapse : adjacency_.synapses_of(source)) {
+      const SourceId target = subset_[synapse.target];
+      if (synapse.type == choice.type && choice.targets.contains(target))
+        edit.apply({source, target, adjacency_.port_of(synapse)}, state->weight);
+      if (has_state(model_, grid_, synapse.type)) ++state;
+    }
+  }
+}
+
+void Network::take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent) {
+  neurons_->take_state(*old.neurons_, model_, subset_, renewal);
+  stdp_ = std::move(old.stdp_);
+  if (stdp_) stdp_->renew(model_, subset_);
+  std::tie(now_, deliveries_, delivery_digest_) = std::tie(old.now_, old.deliveries_, old.delivery_digest_);
+  earlier_ = old.take_pending_input(recent);
+  for (SourceId source = 0; source < model_.neurons(); ++source) {
+    SynapseState* state = adjacency_.states_of(source);
+    const SynapseState* old_state = old.adjacency_.states_of(source);
+    for (const Synapse& synapse : adjacency_.synapses_of(source)) {
+      if (has_trace(model_.synapse_types[synapse.type])) state->trace = old_state->trace;
+      if (learns(model_.synapse_types[synapse.type])) state->weight = old_state->weight;
+      if (has_state(model_, grid_, synapse.type)) ++state;
+      if (has_state(model_, old.grid_, synapse.type)) ++old_state;
+    }
+  }
+}
+
+EarlierInput Network::take_pending_input(std::span<const Spike> recent) {
+  // As in a branch of a model with only static synapses, even a weight of 0 is input that is kept.
+  std::set<std::pair<Step, std::size_t>> awaited;
+  const auto is_plastic = [&](const Projection& each) { return has_trace(model_.synapse_types[each.type]); };
+  for (const Spike spike : std::ranges::any_of(model_.projections, is_plastic) ? recent.first(0) : recent) {
+    for (const Synapse& synapse : adjacency_.synapses_of(spike.source))
+      awaited.emplace(spike.step + synapse.delay,
+                      adjacency_.port_of(synapse) * subset_.size() + synapse.target);
+  }
+  for (Step arrival = now_ + 1; arrival <= now_ + adjacency_.max_delay(); ++arrival) {
+    const std::span<const Input> inputs = pending_.take_next(&rests_);
+    for (std::size_t cell = 0; cell < inputs.size(); ++cell) {
+      if (inputs[cell].excitatory == 0 && inputs[cell].inhibitory == 0 && !awaited.contains({arrival, cell}))
+        continue;
+      earlier_.keep(arrival, cell, *population_of(model_, subset_[cell % subset_.size()]).model, inputs[cell],
+                    rests_[cell]);
+    }
+  }
+  return std::move(earlier_);
+}
+
+}  // namespace spikemux::sim::reference

@@ -1,0 +1,360 @@
+"""One program lives through a script's Simulates, and its folder is a run like any other."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from threading import Thread
+
+import numpy as np
+import pytest
+import spikemux
+import spikemux.nest as nest
+from random_scripts import LEARNING, Script
+from spikemux.nest import kernel, listing, server
+from spikemux.nest.options import Options
+from spikemux.program import attempt, call
+from test_nest_scripts import environment
+
+FIRST_SEED = int(os.environ.get("SPIKEMUX_FIRST_SEED", 0))
+SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("SPIKEMUX_SCRIPT_SEEDS", 6)))
+
+
+@pytest.fixture(autouse=True)
+def no_program_is_left():
+    yield
+    kernel.start(Options())
+
+
+def start(out=None, **run_options):
+    kernel.start(Options(out, run_options={"threads": 1} | run_options))
+
+
+def driven_neuron(out=None, **run_options):
+    start(out, **run_options)
+    neuron, recorder = nest.Create("iaf_psc_exp", params={"I_e": 600.0}), nest.Create("spike_recorder")
+    nest.Connect(neuron, recorder)
+    return neuron, recorder
+
+
+def group():
+    return kernel.current()._live._server._group
+
+
+def ranks():
+    """The shell of the server's group has started the launcher, and that one the ranks."""
+    parents = {}
+    for entry in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            state, parent, own_group = (entry / "stat").read_text().rpartition(")")[2].split()[:3]
+            if int(own_group) == group() and state != "Z":
+                parents[int(entry.name)] = int(parent)
+    return sorted(pid for pid, parent in parents.items() if parents.get(parent) in parents)
+
+
+def kill_a_rank(draw):
+    with suppress(IndexError, ProcessLookupError):  # The only one has just been killed.
+        os.kill(draw.choice(ranks()), signal.SIGKILL)
+
+
+def assert_equals_reference(folder, *options):
+    model, reference = folder / "model", folder.with_name("reference")
+    shutil.rmtree(reference, ignore_errors=True)
+    call("reference", model / "model.toml", "--changes", model / "changes.log", "--out", reference, *options)
+    assert spikemux.compare(folder, reference)
+    own, expected = (spikemux.Run(each).report() for each in (folder, reference))
+    for key in ("last_step", "record_digest", "sample_digest", "synaptic_events"):
+        assert own[key] == expected[key], key
+    assert own.get("weights_digest") == expected.get("weights_digest")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_random_script_gives_what_nest_gives(seed):
+    real = pytest.importorskip("nest")
+    real.ResetKernel()
+    start(processes=1 + seed % 2, threads=1 + seed % 3)
+    for own, expected in zip(Script(nest, seed).play(), Script(real, seed).play(), strict=True):
+        np.testing.assert_allclose(own, expected, rtol=1e-6, atol=1e-9)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_run_of_a_random_script_equals_the_reference(seed, tmp_path):
+    start(
+        tmp_path,
+        processes=1 + seed % 2,
+        threads=1 + seed % 3,
+        sharing=["by-source", "by-target"][seed // 2 % 2],
+    )
+    Script(nest, seed, noisy=True).play()
+    end = nest.biological_time + 30
+    nest.ResetKernel()
+    run = spikemux.Run(max(tmp_path.glob("run-*")))
+    assert run.status().state == "finished"
+    assert_equals_reference(run.folder)
+    spikemux.resume(run, duration=round(end, 1), processes=3, progress=False)
+    assert_equals_reference(run.folder, "--duration", f"{end:.1f}")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_killed_ranks_change_no_result(seed, tmp_path, monkeypatch):
+    start()
+    expected = Script(nest, seed, noisy=seed % 4 > 0).play()
+    draw, receive = random.Random(seed), server.Server._receive
+    moments = set(draw.sample(range(2, 70), 5))  # Between two calls, and within replies.
+    passed = iter(range(1 << 30))
+
+    def may_kill():
+        if next(passed) in moments:
+            kill_a_rank(draw)
+
+    monkeypatch.setattr(server.Server, "_receive", lambda *arguments: may_kill() or receive(*arguments))
+    start(tmp_path, processes=1 + seed % 3, checkpoint_every=[5, "auto"][seed % 2])
+    np.testing.assert_equal(Script(nest, seed, noisy=seed % 4 > 0).play(between=may_kill), expected)
+    kill_a_rank(draw)
+    nest.ResetKernel()
+    folder = max(tmp_path.glob("run-*"))
+    assert spikemux.Run(folder).status().state == "finished"
+    assert_equals_reference(folder)
+
+
+def test_a_rank_that_is_killed_in_a_long_simulate_loses_and_doubles_no_event(monkeypatch):
+    def script():
+        start(processes=2, checkpoint_every=20)
+        neurons, recorder = nest.Create("iaf_psc_exp", 300, {"I_e": 900.0}), nest.Create("spike_recorder")
+        meter = nest.Create("voltmeter", params={"interval": 0.1})
+        nest.Connect(neurons, recorder)
+        nest.Connect(meter, neurons)
+        nest.Simulate(400)
+        return recorder.events, meter.events, nest.local_spike_counter
+
+    expected, receive, sizes = script(), server.Server._receive, []
+
+    def killing(self, stream, size):
+        sizes.append(size)
+        if len(sizes) in (4, 9, 16):
+            os.kill(ranks()[len(sizes) % 2], signal.SIGKILL)
+        return receive(self, stream, size)
+
+    monkeypatch.setattr(server.Server, "_receive", killing)
+    np.testing.assert_equal(script(), expected)
+    assert len(sizes) > 16
+
+
+def test_changes_and_readings_start_no_further_program_and_save_nothing(tmp_path):
+    neuron, _ = driven_neuron(tmp_path, checkpoint_every=10_000)
+    current = nest.Create("dc_generator")
+    nest.Connect(current, neuron)
+    nest.Connect(neuron, neuron, syn_spec=LEARNING)
+    nest.Simulate(2)
+    first = ranks()
+    for call_number in range(50):
+        current.amplitude = neuron.V_m + nest.GetConnections(neuron, neuron).weight
+        neuron.set(V_m=-60.0, I_e=400.0 + call_number)
+        nest.SetDefaults(LEARNING, {"lambda": 0.001 * call_number})
+        nest.Simulate(2)
+    assert ranks() == first
+    assert not list(tmp_path.glob("*/checkpoints/step*"))
+
+
+def test_the_program_outlives_the_thread_that_started_it():
+    _, recorder = driven_neuron()
+    thread = Thread(target=nest.Simulate, args=[50])
+    thread.start()
+    thread.join()
+    first = ranks()
+    nest.Simulate(50)
+    assert (ranks(), recorder.n_events) == (first, 8)
+
+
+def test_a_script_may_rest_for_longer_than_the_ranks_wait():
+    _, recorder = driven_neuron(processes=2, progress_timeout=2)
+    nest.Simulate(50)
+    time.sleep(3)
+    nest.Simulate(50)
+    assert recorder.n_events == 8
+
+
+def test_a_refused_change_names_its_line_and_costs_nothing():
+    neuron, recorder = driven_neuron()
+    nest.Simulate(50)
+    first = ranks()
+    neuron.V_reset = 0.0
+    with pytest.raises(spikemux.errors.UnsupportedError, match=r"test_nest_live.py:\d+: V_reset"):
+        nest.Simulate(50)
+    neuron.V_reset = -70.0
+    nest.Simulate(50)
+    assert (ranks(), recorder.n_events) == (first, 8)
+
+
+def test_a_failure_comes_at_its_simulate_and_leaves_the_state_before_it():
+    neuron, _ = driven_neuron()
+    nest.CopyModel(LEARNING, "runaway", {"lambda": 1e30, "mu": 2.0, "alpha": 0.0})
+    nest.Connect(neuron, neuron, syn_spec={"synapse_model": "runaway", "weight": 1.0})
+    for _ in range(11):
+        nest.Simulate(2)
+    potential = neuron.V_m
+    with pytest.raises(spikemux.InputError, match="at 22.8 ms"):
+        nest.Simulate(2)
+    assert (nest.biological_time, neuron.V_m) == (22, potential)
+
+
+def test_a_script_goes_on_after_its_whole_program_was_killed():
+    _, recorder = driven_neuron()
+    nest.Simulate(50)
+    os.killpg(group(), signal.SIGKILL)
+    with pytest.raises(spikemux.RunStopped, match="signal 9"):
+        nest.Simulate(50)
+    nest.Simulate(50)
+    assert recorder.n_events == 8
+
+
+@pytest.mark.parametrize(
+    "first", ["neuron.V_m", "nest.GetConnections(neuron, neuron).weight", "neuron.set(I_e=0.0)"]
+)
+def test_without_checkpoints_a_script_may_still_read_and_change(first):
+    def script(**run_options):
+        neuron, recorder = driven_neuron(**run_options)
+        nest.Connect(neuron, neuron, syn_spec=LEARNING)
+        nest.Simulate(40)
+        read = eval(first, {"nest": nest, "neuron": neuron})
+        nest.Simulate(40)
+        return read, neuron.V_m, recorder.events["times"].tolist()
+
+    assert script(checkpoint_every="never") == script()
+
+
+def test_some_learned_weights_are_read_and_set_without_a_list_of_all(monkeypatch):
+    start(processes=2, threads=2)
+    neurons = nest.Create("iaf_psc_exp", 60, {"I_e": nest.random.uniform(400, 800)})
+    delay = nest.random.uniform(1, 3)
+    nest.Connect(
+        neurons,
+        neurons,
+        {"rule": "fixed_indegree", "indegree": 40},
+        {"synapse_model": LEARNING, "delay": delay},
+    )
+    nest.Simulate(100)
+    with monkeypatch.context() as patch:
+        patch.setattr(listing, "MOST_LISTED", 100)
+        inputs, outputs = nest.GetConnections(target=neurons[7]), nest.GetConnections(neurons[3:5])
+        inputs.weight = normalised = (np.divide(inputs.weight, sum(inputs.weight)) * 9e9).tolist()
+        some = outputs.get(["source", "target", "weight", "delay"])
+    every = nest.GetConnections()
+    columns = {key: np.array(values) for key, values in every.get(list(some)).items()}
+    assert columns["weight"][columns["target"] == 8].tolist() == normalised
+    first, end = columns["source"].searchsorted([4, 6]).tolist()
+    assert {key: values[first:end].tolist() for key, values in columns.items()} == some
+    assert every[first:end] == outputs != every[first + 1 : end + 1]
+    assert len(set(some["weight"])) > 20
+    nest.Simulate(50)  # The sums have room for such weights.
+    with pytest.raises(spikemux.errors.UnsupportedError, match="negative"):
+        inputs.weight = -1.0
+
+
+@pytest.fixture
+def kept(tmp_path):
+    """A run whose second half records more, and the script's own results."""
+    start(tmp_path)
+    neurons, recorder = nest.Create("iaf_psc_exp", 3, {"I_e": 600.0}), nest.Create("spike_recorder")
+    nest.Connect([1, 2], [2, 3], "one_to_one", {"weight": [10.0, 20.0]})
+    nest.Connect(neurons, neurons, syn_spec=LEARNING)
+    nest.Connect(neurons[0], recorder)
+    nest.Simulate(50)
+    meter = nest.Create("voltmeter")
+    nest.Connect(meter, neurons[2])
+    nest.Connect(neurons[1:], recorder)
+    neurons.I_e = 700.0
+    fixed = nest.GetConnections(neurons, neurons, "static_synapse")
+    fixed.weight = np.multiply(fixed.weight, 3)
+    nest.Simulate(50.5)
+    results = recorder.events, meter.events
+    nest.ResetKernel()
+    return spikemux.Run(tmp_path / "run-1"), *results
+
+
+def test_a_kept_run_exports_what_the_script_saw(kept):
+    run, spikes, samples = kept
+    assert sorted(zip(run.spikes().ids, run.spikes().steps, strict=True)) == sorted(
+        zip(spikes["senders"], np.rint(spikes["times"] * 10), strict=True)
+    )
+    assert run.traces("voltmeter_1")["V_m"].tolist() == samples["V_m"].tolist() != []
+    assert run.weights("static_synapse")["weight"].tolist() == [30, 60]
+    assert len(set(run.weights(LEARNING)["weight"]) - {1}) > 1
+    assert json.loads((run.folder / "run.json").read_text())["needs"] == ["changes"]
+    assert "reference --changes" in attempt("verify", run.folder).stderr
+
+
+def test_a_branch_of_a_kept_run_has_its_last_model(kept, tmp_path):
+    branch = spikemux.branch(kept[0], tmp_path / "branch", duration=200, progress=False)
+    assert spikemux.compare(branch, spikemux.resume(kept[0], duration=200, progress=False))
+    for run in (branch, kept[0]):
+        call("spikes", run.folder, "--format", "binary", "--output", tmp_path / "spikes")
+        assert b'"recorded_earlier":[{"last_step":500,"recorded":[1]}]' in (tmp_path / "spikes").read_bytes()
+
+
+def test_a_damaged_log_is_mended_from_its_spare_or_refused(kept):
+    folder = kept[0].folder
+    log, spare = folder / "model/changes.log", folder / "model/changes.log.spare"
+    whole = log.read_bytes()
+    damaged = whole.replace(b"700.0", b"701.0")
+    log.write_bytes(damaged)
+    spare.write_bytes(damaged)
+    for command in (["resume", folder, "--duration", "200"], ["spikes", folder]):
+        result = attempt(*command)
+        assert result.returncode == 2
+        assert "changes before step 1005 are not known" in result.stderr
+    assert log.read_bytes() == damaged != whole
+    spare.write_bytes(whole)
+    spikemux.resume(folder, duration=200, progress=False)
+    assert_equals_reference(folder, "--duration", "200")
+
+
+def test_a_run_without_checkpoints_is_computed_again_from_its_log(kept):
+    shutil.rmtree(kept[0].folder / "checkpoints")
+    spikemux.resume(kept[0], duration=200, progress=False)
+    assert_equals_reference(kept[0].folder, "--duration", "200")
+
+
+def test_a_killed_run_resumes_up_to_the_scripts_last_simulate(tmp_path):
+    neuron, recorder = driven_neuron(tmp_path, checkpoint_every=30)
+    for current in range(500, 900, 50):
+        neuron.I_e = float(current)
+        nest.Simulate(12.3)
+    os.killpg(group(), signal.SIGKILL)
+    with pytest.raises(spikemux.RunStopped):
+        nest.ResetKernel()
+    run = spikemux.Run(tmp_path / "run-1")
+    assert "at least 98.4" in attempt("resume", run.folder, "--duration", "95").stderr
+    spikemux.resume(run, progress=False)
+    assert run.spikes().steps.tolist() == np.rint(recorder.events["times"] * 10).tolist()
+    assert_equals_reference(run.folder)
+
+
+@pytest.mark.parametrize("end, state", [("nest.Simulate(1e8)", "stopped"), ("input()", "finished")])
+def test_the_run_of_a_killed_script_saves_and_ends(end, state, tmp_path):
+    (tmp_path / "script.py").write_text(
+        f"import nest\nnest.Create('iaf_psc_exp')\nnest.Simulate(5)\nprint(flush=True)\n{end}"
+    )
+    command = [sys.executable, "-m", "spikemux.nest", "--threads", "1", "--out", "kept", "script.py"]
+    run = spikemux.Run(tmp_path / "kept/run-1")
+    with subprocess.Popen(
+        command, cwd=tmp_path, env=environment(), stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as script:
+        script.stdout.readline()
+        while state == "stopped" and run.status().done_step <= 50 and script.poll() is None:
+            continue
+        script.kill()
+        script.stdout.read()  # It stays open for as long as the program lives.
+    assert run.status().state == state
+
+
+def test_only_a_script_can_start_serve(tmp_path):
+    result = attempt("serve", "model.toml", "--out", tmp_path / "run", "--slice", "1")
+    assert (result.returncode, list(tmp_path.iterdir())) == (2, [])
+    assert "python -m spikemux.nest" in result.stderr
