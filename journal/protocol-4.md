@@ -50,6 +50,7 @@ at most 256 and 512 KiB under way, so spike frames never queue behind more. A co
 
 A **spike frame** holds the interval's first and last step (4 + 4 bytes), the ballot (8), and runs of the origins on
 its route. A run has a varint start among them, a varint count, and for each origin a varint length and a block.
+Since version 6, which 0.7.0 speaks, that varint is twice the length, and 2n − 1 stands for n origins without a block.
 A **block** is empty, or a varint count and a bit string. A spike's key is
 `index × steps + (step − first step)`, where `index` is the source's among its process's. The gaps between ascending
 keys are Rice-coded: the low `k` bits of every gap, then the rest of each in unary. `k` follows from the mean gap, so

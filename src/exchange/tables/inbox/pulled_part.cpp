@@ -13,7 +13,7 @@
 namespace spikemux {
 
 const Spike* PulledSpikes::Index::first_from(SourceId source) const {
-  const std::size_t* const bucket = &starts[keys.of_any(source) >> bucket_bits];
+  const std::size_t* const bucket = &starts[keys(source) >> bucket_bits];
   return std::partition_point(spikes.data() + bucket[0], spikes.data() + bucket[1],
                               [source](Spike spike) { return spike.source < source; });
 }
@@ -161,7 +161,7 @@ void PulledPart::make_list(std::size_t index, InboxReader& reader) {
   List& list = lists_[index];
   list.starts.resize(bands_ + 1);
   const auto band_of = [keys = index_->keys, bits = index_->bucket_bits + band_bits_](Spike spike) {
-    return std::uint64_t{keys.of_heard(spike.source)} >> bits;
+    return std::uint64_t{keys(spike.source)} >> bits;
   };
   sort_into_buckets(reader.scratch, band_of, std::span(list.starts).subspan(1),
                     room_for(reader.scratch.size(), list.spikes));
@@ -186,7 +186,7 @@ void PulledPart::fill(std::size_t band, std::span<const Spike> spikes, std::size
                       InboxReader& reader) const {
   const std::size_t first = band << band_bits_;
   const auto bucket_of = [keys = index_->keys, bits = index_->bucket_bits, first](Spike spike) {
-    return (keys.of_heard(spike.source) >> bits) - first;
+    return (keys(spike.source) >> bits) - first;
   };
   std::vector<std::size_t>& ends = reader.bucket_ends;
   ends.resize(std::min(std::size_t{1} << band_bits_, index_->buckets - first));

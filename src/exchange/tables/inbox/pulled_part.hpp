@@ -15,12 +15,10 @@ struct alignas(64) PulledSpikes::Index {
   /// Numbers the sources in order, but leaves out long stretches that are not heard. So buckets of equally
   /// many keys get about equally many spikes.
   struct Keys {
-    std::uint32_t of_heard(SourceId source) const {
-      return chunk_starts[source >> chunk_bits] + (source & ((1U << chunk_bits) - 1));
-    }
     /// One that is not heard has the key of the next that is.
-    std::uint32_t of_any(SourceId source) const {
-      return std::min(of_heard(source), chunk_starts[(source >> chunk_bits) + 1]);
+    std::uint32_t operator()(SourceId source) const {
+      const std::uint32_t* const chunk = chunk_starts + (source >> chunk_bits);
+      return std::min(chunk[0] + (source & ((1U << chunk_bits) - 1)), chunk[1]);
     }
 
     const std::uint32_t* chunk_starts = nullptr;
