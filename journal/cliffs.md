@@ -60,5 +60,5 @@ A ring of at most 1 MB in place of 3, for a Zen 3's smaller cache, made 120 a qu
 | Many areas | `areas` and `many_areas` take 4 to 5.5 times the cost model. | Every worker has a few neurons of every area, and looks up every spike. |
 | Over a million neurons with an interval of one step | 124: 20 times | All state goes through memory in each step. |
 | Long delays with few synapses for each source | 103: 8 times | Thousands of short queues. |
-| Learning at high rates over long delays | 138: 8 times | `stdp::search` has a fifth of the profile. |
+| Learning at high rates over long delays | 138: 8 times | `stdp::search` had a fifth of the profile. [The new kernel](learning-on-blocks.md) has no such search. |
 | Weights that stay doubles, with plasticity | 109: 5 times; 125, with a million neurons and long delays: 20 | Two sums for each delivery, and three parts in a queue. |

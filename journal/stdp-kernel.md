@@ -1,5 +1,7 @@
 # The STDP kernel
 
+This is the kernel up to 0.6.0. [Learning on blocks](learning-on-blocks.md) has the one that replaced it.
+
 ## The problem
 
 `cortex_62k_stdp` and `hpc_56k` make 3e9 plastic deliveries per second of model time. Each needs its target's recent spikes, a

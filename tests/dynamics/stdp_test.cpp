@@ -120,8 +120,8 @@ std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& typ
       Source& source = sources[s];
       for (int n = step == last_step ? 1 : spikes_of(targets + s, step); n > 0; --n) {
         for (std::size_t i = 0; i < source.weights.size(); ++i) {
-          source.weights[i] = stdp.learn(std::get<StdpSynapse>(type.model), source.trace, step,
-                                         source.targets[i], source.delays[i], source.weights[i]);
+          source.weights[i] =
+              stdp.learn(type, source.trace, step, source.targets[i], source.delays[i], source.weights[i]);
         }
         advance_trace(type, model.step_ms, step, source.trace);
       }
@@ -147,7 +147,6 @@ void tidy(Step step, Step horizon, const std::vector<Source>& sources, SpikeHist
 
 std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& type, Step shared_delay,
                                      bool tidy_up) {
-  const auto& parameters = std::get<StdpSynapse>(type.model);
   std::vector<Source> sources = make_sources(type, shared_delay);
   SpikeHistory history(model, all_neurons(model));
   Kernel kernel(model, history);
@@ -162,17 +161,17 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
       firing.insert(firing.end(), step == last_step ? 1 : spikes_of(targets + s, step), &sources[s]);
     kernel.transmit(type, step, firing);
     if (tidy_up && step % (20 * interval_steps) == 0)
-      tidy(step, stdp_horizon(parameters, model.step_ms), sources, history);
+      tidy(step, stdp_horizon(tau_plus_of(type), model.step_ms), sources, history);
   }
   return sources;
 }
 
 /// With a delay for all synapses, or 0, and whether all targets have one tau_minus.
-class StdpParameters : public testing::TestWithParam<std::tuple<StdpSynapse, Step, bool>> {};
+class StdpParameters : public testing::TestWithParam<std::tuple<SynapseModel, Step, bool>> {};
 
 TEST_P(StdpParameters, GiveTheReferencesBits) {
   const Model model = std::get<bool>(GetParam()) ? target_model("20.0") : target_model();
-  const SynapseTypeSpec type = {"plastic", std::get<StdpSynapse>(GetParam())};
+  const SynapseTypeSpec type = {"plastic", std::get<SynapseModel>(GetParam())};
   const Step shared_delay = std::get<Step>(GetParam());
   const std::vector<Source> expected = learn_plainly(model, type, shared_delay);
   ASSERT_NE(expected[1].weights, make_sources(type, shared_delay)[1].weights);
@@ -194,9 +193,24 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(0, 23), testing::Values(false)));
 INSTANTIATE_TEST_SUITE_P(OneTauMinus, StdpParameters,
                          testing::Values(std::tuple(StdpSynapse{.lambda = 0.01, .alpha = 0.1}, 0, true)));
+// Weights begin at up to 30, so some are beyond these bounds.
+INSTANTIATE_TEST_SUITE_P(
+    Bounded, StdpParameters,
+    testing::Combine(
+        testing::Values(BoundedStdpSynapse{.Wmax = 25, .tau_plus = 1},
+                        BoundedStdpSynapse{.lambda = 0.02,
+                                           .alpha = 0.2,
+                                           .mu_plus = 0,
+                                           .mu_minus = 0,
+                                           .Wmax = -20,
+                                           .tau_plus = 5,
+                                           .Kplus = 2},
+                        BoundedStdpSynapseHom{
+                            {.lambda = 1e-3, .mu_plus = 0.3, .mu_minus = 2, .Wmax = 20, .tau_plus = 2}}),
+        testing::Values(0), testing::Values(true)));
 
 /// One synapse with a delay of 1 ms, onto a target with tau_minus = 20 ms.
-double weight_after(const StdpSynapse& parameters, double weight, SourceTrace trace,
+double weight_after(const SynapseModel& parameters, double weight, SourceTrace trace,
                     const std::vector<Step>& target_spikes, Step step) {
   const Model model = target_model();
   SpikeHistory history(model, std::array<SourceId, 2>{targets - 2, targets - 1});
@@ -215,8 +229,47 @@ TEST(Stdp, FollowsTheWrittenRule) {
     for (const double age_ms : {40.0, 34.0, 34.0, 10.0}) target_trace += std::exp(-age_ms / 20);
     w -= 0.1 * w * target_trace;
     // The synapse sees the first at its previous spike, and the last two at and after its present one.
-    EXPECT_NEAR(weight_after({}, start, {1.5, 0, 100}, {90, 150, 150, 390, 490, 491}, 500), w, w * 1e-11);
+    EXPECT_NEAR(weight_after(StdpSynapse{}, start, {1.5, 0, 100}, {90, 150, 150, 390, 490, 491}, 500), w,
+                w * 1e-11);
   }
+}
+
+TEST(Stdp, ABatchFindsRowsThatLieGigabytesApart) {
+  const SynapseTypeSpec type = {"plastic", StdpSynapse{}};
+  const LearningSynapses synapses{&type, reinterpret_cast<std::byte*>(page_bytes), 3};  // Nothing reads them.
+  const std::vector<Slot> firsts = {7, Slot{1} << 25, 1 << 29, (Slot{1} << 32) + (1 << 29), (1 << 29) - 2, 0};
+  std::vector<RowSpike> rows;
+  rows.reserve(firsts.size());
+  for (const Slot first : firsts) rows.push_back({{first, 1}});
+  const Arrival arrival;
+  const auto batch = std::make_unique<StdpBatch>();
+  std::vector<Slot> found;
+  WaitingRows waiting;
+  for (waiting.start(synapses, rows, &arrival); !waiting.empty();) {
+    batch->fill(waiting);
+    for (const std::int32_t offset : std::span(batch->lines).first(batch->line_count)) {
+      if (const Slot byte = batch->base + offset - synapses.records; byte % 11 == 0)
+        found.push_back(byte / 11);
+    }
+  }
+  EXPECT_EQ(found, firsts);
+}
+
+TEST(Stdp, AnySpikeOfTheTargetBringsAWeightBackToItsBound) {
+  const BoundedStdpSynapse rule{.alpha = 0, .Wmax = 10, .tau_plus = 1};
+  EXPECT_EQ(weight_after(rule, 12, {1, 0, 100}, {90, 4991}, 5000), 12);
+  EXPECT_EQ(weight_after(rule, 12, {1, 0, 100}, {4990}, 5000), 10);
+  EXPECT_EQ(weight_after(rule, 12, {}, {20}, 50), 10);
+}
+
+TEST(Stdp, RefusesWeightsWithoutTheSignOfTheirBound) {
+  const auto model_with = [](const std::string& weight) {
+    return model_of(population("a", 3, "iaf_psc_exp") + synapse_type("bounded", "stdp_synapse") +
+                    all_to_all("a", "a", weight, "synapse_type = 'bounded'"));
+  };
+  model_with("0");
+  EXPECT_THROW(model_with("-1"), InputError);
+  EXPECT_THROW(model_with(uniform(-2, 0)), InputError);
 }
 
 TEST(Stdp, PowersAreAsAccurateAsStated) {
@@ -225,20 +278,22 @@ TEST(Stdp, PowersAreAsAccurateAsStated) {
     const double x = i * 1.003e-3;
     ASSERT_NEAR(HWY_NAMESPACE::decayed(1, x) / std::exp2(x), 1, 3e-12) << x;
     const double weight = std::exp2(x);
-    const double change = HWY_NAMESPACE::potentiated(weight, 1e6, 0.4, -1) - weight;
+    const hwy::HWY_NAMESPACE::CappedTag<double, 1> d;
+    const double change =
+        HWY_NAMESPACE::decayed(1e6, GetLane(HWY_NAMESPACE::log_power(d, Set(d, weight), Set(d, 0.4))) - 1);
     ASSERT_NEAR(change / (1e6 * std::pow(weight, 0.4) / 2), 1, 4e-12) << x;
   }
 }
 
 TEST(Stdp, EndsAtZeroButDoesNotHideAnExplosion) {
   for_every_vector_target([] {
-    EXPECT_EQ(weight_after({.alpha = 100}, 5, {}, {80}, 100), 0);
-    EXPECT_EQ(weight_after({}, 0, {1, 0, 50}, {80}, 100), 0);
-    EXPECT_EQ(weight_after({}, -3, {}, {}, 100), 0);
+    EXPECT_EQ(weight_after(StdpSynapse{.alpha = 100}, 5, {}, {80}, 100), 0);
+    EXPECT_EQ(weight_after(StdpSynapse{}, 0, {1, 0, 50}, {80}, 100), 0);
+    EXPECT_EQ(weight_after(StdpSynapse{}, -3, {}, {}, 100), 0);
     // An infinite input is what ends the run.
     const InputGrid grid(target_model());
-    EXPECT_EQ(grid.effective(weight_after({.mu = 30}, 1e30, {1, 0, 50}, {70, 80}, 100)), infinity);
-    EXPECT_EQ(grid.effective(weight_after({}, infinity, {1, 0, 50}, {70, 80}, 100)), infinity);
+    EXPECT_EQ(grid.effective(weight_after(StdpSynapse{.mu = 30}, 1e30, {1, 0, 50}, {70, 80}, 100)), infinity);
+    EXPECT_EQ(grid.effective(weight_after(StdpSynapse{}, infinity, {1, 0, 50}, {70, 80}, 100)), infinity);
   });
 }
 

@@ -48,9 +48,7 @@ std::string projection(std::string_view target, std::string_view type, int indeg
                      target, indegree, delay_ms, type);
 }
 
-// A step brings each target a few synapses of the first two types, so their rows share what they see of it.
-// Those types differ in their delays and their targets, and the third has two delays.
-TEST(Learning, EqualsTheReferenceWhetherOrNotRowsShareTheirTargets) {
+TEST(Learning, EqualsTheReferenceWithSeveralTypesAndRepeatedSpikes) {
   const Model model = model_from(
       learning_type("near") + learning_type("far") + learning_type("mixed") + population("sources", 300, 80) +
           population("slow", 13, 30) + population("fast", 10, 900) + projection("slow", "near", 400, 1.5) +
@@ -66,6 +64,39 @@ TEST(Learning, EqualsTheReferenceWhetherOrNotRowsShareTheirTargets) {
   EXPECT_EQ(
       Trial(model).run_to(400, short_runs).run_to(800, shared_rows).run_to(model.last_step, own_rows).outcome,
       expected);
+}
+
+const Layout in_blocks{.threads = 3, .workers = 3, .delivery = {.block_neurons = 4000}};
+
+// Their traces are passed in several sections, and the two feeds' rows are read at different times.
+TEST(Learning, BlocksShareTheTracesOfManySources) {
+  const Model model =
+      model_from(learning_type("any") + population("near", 5, 100) + population("sources", 70000, 40) +
+                     population("far", 5, 100) + projection("near", "any", 9000, 1.0) +
+                     projection("far", "any", 9000, 3.0),
+                 40);
+  EXPECT_EQ(Trial(model).run_to(205, in_blocks).run_to(model.last_step, in_blocks).outcome,
+            reference_outcome(model));
+}
+
+// The second spike comes just before the histories are trimmed, when its late rows have not yet been read.
+TEST(Learning, LateRowsFindTheSpikesThatTheirSourcesTraceNoLongerNeeds) {
+  const std::string source = R"(
+    [[population]]
+    name = "sources"
+    size = 1
+    model = "parrot_neuron"
+    [[stimulus]]
+    model = "spike_generator"
+    target = "sources"
+    spike_times = [60.0, 197.5]
+    delay = 1.0
+  )";
+  const Model model =
+      model_from(learning_type("any") + source + population("fast", 5, 500) +
+                     projection("fast", "static_synapse", 1, 1.0) + projection("fast", "any", 1, 3.0),
+                 210);
+  EXPECT_EQ(simulate(model, in_blocks), reference_outcome(model));
 }
 
 }  // namespace

@@ -72,6 +72,14 @@ class Generator {
       name = "primed"
       copy_of = "learning"
       params = { Kplus = 1.0, tau_plus = 8.0 }
+      [[synapse_type]]
+      name = "bounded"
+      model = "stdp_synapse"
+      params = { lambda = 0.1, mu_plus = 0.5, Wmax = 30.0, tau_plus = 2.0 }
+      [[synapse_type]]
+      name = "bounded_below"
+      model = "stdp_synapse_hom"
+      params = { lambda = 0.1, mu_minus = 0.0, Wmax = -30.0 }
     )";
     for (int left = between(1, 4); left > 0; --left) text += population();
     for (int left = between(0, 9); left > 0; --left) text += projection();
@@ -197,13 +205,14 @@ class Generator {
     const Group& to = groups_[target];
     if (to.parrot() && groups_[source].parrot() && target <= source)
       return "";  // a loop would never stop growing
-    const std::string type =
-        only_static_
-            ? one_of({"static_synapse", "copy"})
-            : one_of({"static_synapse", "copy", "depressing", "twin", "tiring", "learning", "primed"});
-    const bool may_inhibit = type != "learning" && type != "primed";
+    const std::string type = only_static_ ? one_of({"static_synapse", "copy"})
+                                          : one_of({"static_synapse", "copy", "depressing", "twin", "tiring",
+                                                    "learning", "primed", "bounded", "bounded_below"});
+    const bool may_inhibit = type != "learning" && type != "primed" && !type.starts_with("bounded");
     const double odd_factor = has_alike_weights_ ? one_of({0.3, -0.7}) : one_of({1e-6, 1e-6, 0.0, -1e-30});
-    const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, odd_factor}) : 1.0);
+    const double unit = to.unit() * (may_inhibit               ? one_of({1.0, 1.0, -2.0, odd_factor})
+                                     : type == "bounded_below" ? -1.0
+                                                               : 1.0);
     const std::string keys = rule(groups_[source], to);
     const bool has_gaps = !to.parrot() && keys.find("one_to_one") == std::string::npos && between(0, 2) == 0;
     return fmt::format("[[projection]]\nsource = {}\ntarget = {}\nsynapse_type = \"{}\"\n{}\n{}\n{}\n{}",
@@ -234,7 +243,7 @@ class Generator {
                     target, between(1, group.size), one_of({0.0, 3.3}), one_of({"25.0", "inf"}));
     if (group.parrot() || between(0, 1) == 0) {
       return common + fmt::format("model = 'weight_sampler'\nsynapse_type = '{}'\ninterval = {}\n",
-                                  one_of({"learning", "primed"}), one_of({0.7, 10.0}));
+                                  one_of({"learning", "primed", "bounded"}), one_of({0.7, 10.0}));
     }
     const bool has_currents = group.model == "iaf_psc_exp" || group.model == "iaf_psc_alpha";
     return common + fmt::format("model = 'multimeter'\nrecord_from = [{}'V_m']\ninterval = {}\n",

@@ -29,6 +29,10 @@ std::string learning_model(std::string_view weight) {
     name = "additive"
     model = "stdp_pl_synapse_hom"
     params = { lambda = 0.002, alpha = 3.0, mu = 0.0 }
+    [[synapse_type]]
+    name = "bounded"
+    model = "stdp_synapse"
+    params = { mu_plus = 0.5, alpha = 0.1, Wmax = 1.2, tau_plus = 2.0 }
     [[population]]
     name = "parrots"
     size = 2
@@ -57,7 +61,7 @@ std::string learning_model(std::string_view weight) {
   }
   for (const char* source : {"parrots", "busy", "rare"}) {
     for (const char* target : {"busy", "rare"}) {
-      for (const char* type : {"quick", "depressing", "additive"}) {
+      for (const char* type : {"quick", "depressing", "additive", "bounded"}) {
         text += fmt::format(R"(
           [[projection]]
           source = "{}"
@@ -119,7 +123,7 @@ class Replaying : public testing::Test {
 
   Digest exported_digest() const {
     Digest sum = 0;
-    for (const SynapseType type : {1, 3}) {
+    for (const SynapseType type : {1, 3, 4}) {
       read_weights(model, scratch.path(), type,
                    [&](SourceId source, SourceId target, Receptor /*receptor*/, double weight,
                        Step /*delay*/) { sum += weight_digest(source, target, weight); });

@@ -206,7 +206,7 @@ def test_all_that_cannot_be_expressed_is_named():
     nest.Connect(nest.Create("mip_generator"), neurons)
     nest.Connect(nest.Create("noise_generator", params={"std": 2.0, "std_mod": 1.0}), neurons)
     nest.Connect(nest.Create("voltmeter", params={"offset": 0.5}), neurons)
-    nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="stdp_synapse")
+    nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="stdp_triplet_synapse")
     nest.Connect(neurons, nest.Create("parrot_neuron"), syn_spec={"receptor_type": 1})
     with pytest.raises(spikemux.UnsupportedError) as refusal:
         spikemux.from_nest()
@@ -216,7 +216,7 @@ def test_all_that_cannot_be_expressed_is_named():
         "std_mod of noise_generator",
         "voltmeter",
         "iaf_psc_exp_ps",
-        "stdp_synapse",
+        "stdp_triplet_synapse",
     ]:
         assert name in str(refusal.value)
     assert "receptor_type" in str(refusal.value)

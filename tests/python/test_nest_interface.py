@@ -164,7 +164,7 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Create('voltmeter', {'offset': 1})", "offset of voltmeter"),
         ("nest.Create('spike_recorder', {'record_to': 'sionlib'})", "sionlib"),
         ("nest.Create('iaf_psc_exp', positions=[])", "positions"),
-        ("nest.Connect(a, a, syn_spec='stdp_synapse')", "stdp_synapse"),
+        ("nest.Connect(a, a, syn_spec='stdp_triplet_synapse')", "stdp_triplet_synapse"),
         ("nest.Connect(a, nest.Create('parrot_neuron'), syn_spec={'receptor_type': 1})", "receptor_type"),
         ("nest.Connect(nest.Create('dc_generator'), a, syn_spec={'receptor_type': 1})", "receptor_type"),
         ("nest.Create('iaf_psc_exp_multisynapse', params={'tau_syn': []})", "without entries"),

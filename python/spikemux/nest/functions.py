@@ -107,7 +107,7 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
             if (
                 link.synapse is model
                 and link.learns
-                and any(values.get(key, link.value(key)) != link.value(key) for key in ("lambda", "mu"))
+                and any(values[key] != link.value(key) for key in ("lambda", "mu") if key in values)
             ):
                 link.rescale_at(kernel.passed_step)
     if "delay" in values:

@@ -92,8 +92,11 @@ class LearnedWeights:
 
     def set(self, link: Link, rows: NDArray[Any] | None, weights: Any) -> None:
         """A number, or an array beside the rows. None stands for all rows."""
-        if not np.all((np.asarray(weights) >= 0) & (np.asarray(weights) <= np.finfo(np.float32).max)):
-            raise unsupported(f"weights of {link.synapse.name} that are negative, or too large for float32")
+        sizes = np.abs(weights)
+        if not np.all(sizes <= np.finfo(np.float32).max):
+            raise unsupported(f"weights of {link.synapse.name} that are too large for float32")
+        if np.any(sizes != weights) and "Wmax" not in link.synapse.rules.carried:
+            raise unsupported(f"weights of {link.synapse.name} that are negative")
         if (
             rows is None
             and np.ndim(weights) == 0
@@ -102,11 +105,11 @@ class LearnedWeights:
             self._pending.append(set_weights(chosen, np.empty(0, LEARNED), weights))
             some = self.excerpt(link, link.sources, link.targets[:1])
             assert some is not None
-            self._make_room(link, some.values["weight"], weights)
+            self._make_room(link, some.values["weight"], sizes)
             return
         rows = np.arange(len(self._listing.listed(link).sources)) if rows is None else rows
         for own, chosen, found, at in self._find(link, rows):
-            self._make_room(whole_of(link), found["weight"][at], np.max(weights))
+            self._make_room(whole_of(link), found["weight"][at], np.max(sizes))
             found["weight"] = np.nan
             found["weight"][at] = np.broadcast_to(weights, len(rows))[own]
             pairs = _pairs(found["source"], found["target"])
@@ -115,7 +118,7 @@ class LearnedWeights:
             )
 
     def _make_room(self, link: Link, old: NDArray[Any], largest: float) -> None:
-        size = self._sizes.setdefault(link, float(old.max(initial=1.0)))
+        size = self._sizes.setdefault(link, float(np.abs(old).max(initial=1.0)))
         if largest > MOST_GROWTH * size:
             link.gain = Ratio(link.gain.new * float(largest) / size)
             self._sizes[link] = float(largest)

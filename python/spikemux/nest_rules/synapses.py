@@ -35,7 +35,11 @@ _REPORTED = frozenset(
     ]
 )
 _FIXED = {"receptor": 0, "rport": 0, "weight_recorder": ()}
-_COMMON = {"static_synapse_hom_w": ("weight",), "stdp_pl_synapse_hom": ("lambda", "alpha", "mu", "tau_plus")}
+_COMMON = {
+    "static_synapse_hom_w": ("weight",),
+    "stdp_pl_synapse_hom": ("lambda", "alpha", "mu", "tau_plus"),
+    "stdp_synapse_hom": ("lambda", "alpha", "mu_plus", "mu_minus", "Wmax", "tau_plus"),
+}
 
 
 @dataclass(frozen=True)

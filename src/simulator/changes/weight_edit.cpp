@@ -8,9 +8,10 @@
 namespace spikemux::sim {
 namespace {
 
-void check_weight(double weight) {
-  if (weight < 0)
-    throw InputError(fmt::format("a learning synapse cannot have the negative weight {}", weight));
+void check_weight(const SynapseTypeSpec& type, double weight) {
+  check_sign(type, type.name, weight);
+  if (weight < 0 && !bound_of(type))
+    throw InputError(fmt::format("a {} cannot have the negative weight {}", name_of(type.model), weight));
   if (!std::isnan(weight) && !is_valid_weight(weight)) throw InputError(describe_bad_weight(weight));
 }
 
@@ -36,9 +37,10 @@ SynapseChoice read_choice(const Model& model, ByteReader& in) {
 WeightEdit::WeightEdit(const Model& model, ByteView body) {
   ByteReader in(body);
   choice_ = read_choice(model, in);
-  check_weight(for_all_ = in.get<double>());
+  const SynapseTypeSpec& type = model.synapse_types[choice_.type];
+  check_weight(type, for_all_ = in.get<double>());
   listed_ = in.array<LearnedWeight>();
-  for (const LearnedWeight& each : listed_) check_weight(each.weight);
+  for (const LearnedWeight& each : listed_) check_weight(type, each.weight);
   if (!std::ranges::is_sorted(listed_, {}, &LearnedWeight::key))
     throw InputError("weights must be sorted by source, target and port");
   seen_.resize(listed_.size());

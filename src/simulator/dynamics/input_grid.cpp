@@ -41,6 +41,7 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
     const double increment = std::abs(rule->lambda);  // Additive learning leaves 0 in such steps.
     needs = {increment, increment, increment};
   }
+  if (bound_of(type) && needs.largest == 0) needs = {1, 1, 1};  // Such a rule leaves 0 too.
   if (needs.largest == 0) return {};
   if (needs.small == 0) needs.small = needs.large;
   needs.quantum = exponent_above(needs.small) - float_digits;

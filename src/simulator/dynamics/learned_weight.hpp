@@ -6,14 +6,14 @@
 namespace spikemux::sim {
 
 /// At any address.
-struct [[gnu::packed, gnu::may_alias]] LearnedWeight {
+struct [[gnu::packed, gnu::may_alias]] WeightInRecord {
   double value;
 };
 
 /// Those of neighbouring synapses.
 struct LearnedWeights {
-  LearnedWeight& operator[](std::size_t i) const {
-    return *reinterpret_cast<LearnedWeight*>(static_cast<std::byte*>(first) + i * stride);
+  WeightInRecord& operator[](std::size_t i) const {
+    return *reinterpret_cast<WeightInRecord*>(static_cast<std::byte*>(first) + i * stride);
   }
 
   void* first = nullptr;

@@ -95,7 +95,7 @@ std::span<const Arrival> TraceBatch::advance_all() {
       const SourceTrace before = *trace;
       rule.advance(previous, step, decays, *trace);
       if constexpr (requires { rule.gain(before); }) {
-        arrivals_[i] = {rule.gain(before), before.first == 0 ? step : previous, step};
+        arrivals_[i] = {rule.gain(before), rule.pairs(before) ? previous : step, step};
       } else {
         arrivals_[i] = {release(*trace), previous, step};
       }

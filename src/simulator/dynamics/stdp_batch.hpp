@@ -68,6 +68,10 @@ struct StdpBatch {
     return some.size();
   }
   void clear() { size = row_count = listed_rows = line_count = fetched_lines = 0; }
+  /// A synapse's row, which is at most 255 after `earlier_row`.
+  std::size_t row_at(std::size_t synapse, std::size_t earlier_row) const {
+    return earlier_row + static_cast<std::uint8_t>(row_marks[synapse] - earlier_row);
+  }
   std::span<const RowSpike> taken_rows() const { return {rows.data(), listed_rows}; }
 
   LearningSynapses synapses;

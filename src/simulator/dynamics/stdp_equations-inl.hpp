@@ -1,4 +1,4 @@
-// The rule of stdp_pl_synapse_hom, for any number of lanes. The reference uses it with one.
+// The learning rules, for any number of lanes. The engine and the replay use many, and the reference one.
 #if defined(SPIKEMUX_DYNAMICS_STDP_EQUATIONS_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef SPIKEMUX_DYNAMICS_STDP_EQUATIONS_INL
 #undef SPIKEMUX_DYNAMICS_STDP_EQUATIONS_INL
@@ -7,6 +7,7 @@
 #endif
 
 #include "simulator/numerics/math-inl.hpp"
+#include "simulator/synapses/list.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
@@ -67,37 +68,85 @@ HWY_INLINE V log_power(D d, V weight, V mu) {
   return mu * hn::IfThenElse(vanishes, hn::Set(d, -0x1p100), short_log2(d, weight));
 }
 
-/// weight + gain * weight^mu * 2^exponent, with one exponential for both powers.
-template <class D, class V = hn::Vec<D>>
-HWY_INLINE V potentiated(D d, V weight, V gain, V log_of_power, V exponent) {
-  return weight + gain * short_exp2(d, log_of_power + exponent);
-}
-
-/// `rate` is lambda * alpha. NaN stays, so that it ends the run instead of passing for a weight of 0.
-template <class D, class V = hn::Vec<D>>
-HWY_INLINE V depressed(D d, V weight, V rate, V target_trace) {
-  const auto lowered = weight - rate * weight * target_trace;
-  return hn::IfThenZeroElse(hn::Lt(lowered, hn::Zero(d)), lowered);
-}
-
-// The same for plain numbers.
-
 inline double decayed(double trace, double exponent) {
   const hn::CappedTag<double, 1> d;
   return hn::GetLane(decayed(d, hn::Set(d, trace), hn::Set(d, exponent)));
 }
 
-inline double potentiated(double weight, double gain, double mu, double exponent) {
-  const hn::CappedTag<double, 1> d;
-  const auto w = hn::Set(d, weight);
-  return hn::GetLane(
-      potentiated(d, w, hn::Set(d, gain), log_power(d, w, hn::Set(d, mu)), hn::Set(d, exponent)));
-}
+/// How a synapse model's weight changes.
+///   log_scale(weight)         The log2 of a factor of its potentiation, which shares the trace's
+///   exponential. raised(weight, term)      For a target's spike. The term is lambda * K, decayed and with
+///   that factor. lowered(weight, trace)    For a source's spike, with the target's trace. is_beyond(weight)
+///   If it is bounded: whether raised() would change it even with a term of 0.
+template <class Synapse, class D>
+struct WeightRule;
 
-inline double depressed(double weight, double rate, double target_trace) {
-  const hn::CappedTag<double, 1> d;
-  return hn::GetLane(depressed(d, hn::Set(d, weight), hn::Set(d, rate), hn::Set(d, target_trace)));
-}
+template <class D>
+struct WeightRule<StdpSynapse, D> {
+  using V = hn::Vec<D>;
+  static constexpr D d{};
+
+  HWY_INLINE explicit WeightRule(const StdpSynapse& synapse)
+      : mu(hn::Set(d, synapse.mu)), rate(hn::Set(d, synapse.lambda * synapse.alpha)) {}
+
+  HWY_INLINE V log_scale(V weight) const { return log_power(d, weight, mu); }
+  HWY_INLINE V raised(V weight, V term) const { return weight + term; }
+  /// NaN stays, so that it ends the run instead of passing for a weight of 0.
+  HWY_INLINE V lowered(V weight, V trace) const {
+    const V rest = weight - rate * weight * trace;
+    return hn::IfThenZeroElse(hn::Lt(rest, hn::Zero(d)), rest);
+  }
+
+  V mu, rate;
+};
+
+/// A power with a fixed exponent. That of a negative number is NaN, unless the exponent is whole.
+struct FixedPower {
+  explicit FixedPower(double mu)
+      : exponent(mu),
+        of_minus_one(std::trunc(mu) != mu           ? std::numeric_limits<double>::quiet_NaN()
+                     : std::trunc(mu / 2) == mu / 2 ? 1
+                                                    : -1) {}
+
+  template <class D, class V = hn::Vec<D>>
+  HWY_INLINE V operator()(D d, V base) const {
+    if (exponent == 0) return hn::Set(d, 1);
+    if (exponent == 1) return base;
+    const V size = short_exp2(d, log_power(d, hn::Abs(base), hn::Set(d, exponent)));
+    return hn::IfThenElse(hn::Lt(base, hn::Zero(d)), size * hn::Set(d, of_minus_one), size);
+  }
+
+  double exponent;
+  double of_minus_one;
+};
+
+/// A step that is NaN ends at the bound that it heads for.
+template <class D>
+struct WeightRule<BoundedStdpSynapse, D> {
+  using V = hn::Vec<D>;
+  static constexpr D d{};
+
+  HWY_INLINE explicit WeightRule(const BoundedStdpSynapse& synapse)
+      : bound(hn::Set(d, synapse.Wmax)),
+        sign(hn::Set(d, synapse.Wmax < 0 ? -1 : 1)),
+        rate(hn::Set(d, synapse.lambda * synapse.alpha)),
+        rise(synapse.mu_plus),
+        fall(synapse.mu_minus) {}
+
+  HWY_INLINE V log_scale(V /*weight*/) const { return hn::Zero(d); }
+  HWY_INLINE V raised(V weight, V term) const {
+    const V sum = weight + bound * (rise(d, hn::Set(d, 1) - weight / bound) * term);
+    return hn::IfThenElse(hn::Lt(sum * sign, bound * sign), sum, bound);
+  }
+  HWY_INLINE V lowered(V weight, V trace) const {
+    const V rest = weight - bound * (rate * fall(d, weight / bound) * trace);
+    return hn::IfThenElseZero(hn::Gt(rest * sign, hn::Zero(d)), rest);
+  }
+  HWY_INLINE hn::Mask<D> is_beyond(V weight) const { return hn::Gt(weight * sign, bound * sign); }
+
+  V bound, sign, rate;
+  FixedPower rise, fall;
+};
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -40,7 +40,7 @@ void StdpKernel::pass_oldest() {
   StdpBatch& batch = *batches_.front();
   std::rotate(batches_.begin(), batches_.begin() + 1, batches_.begin() + held_--);
   work.batch = &batch;
-  work.horizon = stdp_horizon(std::get<StdpSynapse>(batch.synapses.type->model), work.step_ms);
+  work.horizon = stdp_horizon(tau_plus_of(*batch.synapses.type), work.step_ms);
   work.unfetched = std::span(batches_).first(held_);
   batch.fetch(batch.line_count);
   // The processor drops some of a burst of requests, so none may be left over. A small batch keeps the pace.

@@ -105,7 +105,7 @@ class RecordReader {
 
   /// A vector has no more rows than lanes.
   HWY_INLINE OfRows of_rows(std::size_t i) {
-    row_ += static_cast<std::uint8_t>(marks_[i] - row_);
+    row_ = batch_.row_at(first_ + i, row_);
     const Numbers first_row = hn::Set(ints, row_);
     const Numbers mark = hn::PromoteTo(ints, hn::LoadU(hn::Rebind<std::uint8_t, Ints>(), marks_ + i));
     const Numbers further = hn::And(mark - first_row, hn::Set(ints, int_lanes - 1));

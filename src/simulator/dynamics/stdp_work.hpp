@@ -71,7 +71,7 @@ struct StdpWork {
   Step horizon = 0;
   std::uint32_t cached_first_target = 0;  ///< Of the block whose spikes were last asked for.
 
-  // By synapse.
+  // By synapse. Copies of the last fill its vector. They are written back too, so all passes must take them.
   Column<std::int32_t> offsets = {};  ///< Of its record.
   Column<double> weights = {};
   Column<double> traces = {};            ///< The target's, just after the last spike that counts in it.

@@ -103,7 +103,7 @@ class BranchLimits {
       return {"a tsodyks_synapse goes on with the origin's u, x and y"};
     if (change.key != "params.tau_plus") return {};
     const auto horizon_in = [&](const Model& model) {
-      return kept_horizon(model, std::get<StdpSynapse>(model.synapse_types[*change.now].model));
+      return kept_horizon(model, model.synapse_types[*change.now]);
     };
     if (horizon_in(branch_) <= horizon_in(origin_) || step_ <= horizon_in(origin_)) return {};
     return {fmt::format(

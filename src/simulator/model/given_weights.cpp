@@ -1,7 +1,11 @@
 #include "simulator/model/given_weights.hpp"
 
+#include <fmt/format.h>
+
 #include <cfloat>
 #include <cmath>
+
+#include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
 
@@ -21,16 +25,26 @@ bool stays_double(const Model& model, SynapseType type, const Population& target
   return jumps(target);
 }
 
+void check_sign(const SynapseTypeSpec& type, std::string_view origin, double weight) {
+  if (const std::optional<double> bound = bound_of(type); bound && (*bound < 0 ? weight > 0 : weight < 0)) {
+    throw InputError(
+        fmt::format("{}: its {} weights need a Wmax of the same sign, but that of its synapse type is {}",
+                    origin, weight < 0 ? "negative" : "positive", *bound));
+  }
+}
+
 void GivenWeightCounter::add(std::size_t target_population, double weight) {
   if (target_population != population_) {
     projection_.given_onto.insert(population_ = target_population);
     signs_ = nullptr;
   }
+  const SynapseTypeSpec& type = model_.synapse_types[projection_.type];
+  check_sign(type, projection_.origin, weight);
   const bool stays = stays_double(model_, projection_.type, model_.populations[population_], weight);
   if (weight == 0 && !stays) return;
   const double size = weight == 0 ? FLT_MIN : std::abs(weight);  // Learning may take it to any size.
   if (signs_ == nullptr) signs_ = &projection_.given[population_];
-  GivenWeights& noted = (*signs_)[weight < 0 ? 1 : 0];
+  GivenWeights& noted = (*signs_)[bound_of(type).value_or(weight) < 0 ? 1 : 0];
   if (stays || size < noted.smallest || size > noted.largest)
     noted.include({size, size, stays ? size : infinity});
 }

@@ -14,6 +14,9 @@ namespace spikemux::sim {
 /// hold their bits.
 inline double first_weight(double weight) { return weight + 0.0; }
 
+/// Throws InputError if the type's rule has no weights of that sign.
+void check_sign(const SynapseTypeSpec& type, std::string_view origin, double weight);
+
 /// A weight that stays a double, in a list whose other entries have no bit set.
 inline double listed_double(double weight) { return weight == 0 ? -0.0 : weight; }
 

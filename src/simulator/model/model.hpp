@@ -233,9 +233,8 @@ inline Port ports_of(const Model& model) {
 }
 
 /// The steps after a source's last spike for which its targets keep their own.
-inline Step kept_horizon(const Model& model, StdpSynapse rule) {
-  rule.tau_plus = std::max(rule.tau_plus, model.longest_tau_plus);
-  return stdp_horizon(rule, model.step_ms);
+inline Step kept_horizon(const Model& model, const SynapseTypeSpec& type) {
+  return stdp_horizon(std::max(tau_plus_of(type), model.longest_tau_plus), model.step_ms);
 }
 
 /// The position of the last of some consecutive populations that begins at or before `neuron`.

@@ -5,6 +5,7 @@
 #include "simulator/model/defaults.hpp"
 #include "simulator/model/edge_file.hpp"
 #include "simulator/model/gain.hpp"
+#include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/neuron_set.hpp"
 #include "simulator/model/pair_inputs.hpp"
@@ -175,6 +176,9 @@ Projection read_projection(const Table& table, const ModelDraft& draft) {
     if (const auto part = table.find("part")) projection.file.part = read_part(part->table());
   } else {
     read_drawn(table, draft, projection);
+    const ValueRange weights = range_of(projection.weight);
+    check_sign(draft.model.synapse_types[projection.type], projection.origin,
+               weights.low / 2 + weights.high / 2);
   }
   return projection;
 }

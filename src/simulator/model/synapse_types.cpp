@@ -12,7 +12,9 @@ double read_parameter(const Field& field, SynapseCondition condition) {
   const bool is_time = condition == time_constant || condition == time_constant_or_zero;
   const double value = is_time ? field.number_or(infinity) : field.number();
   if (condition == time_constant && value <= 0) field.must_be("above 0");
-  if (condition == time_constant_or_zero && value < 0) field.must_be("at least 0");
+  if ((condition == time_constant_or_zero || condition == not_negative) && value < 0)
+    field.must_be("at least 0");
+  if (condition == not_zero && value == 0) field.must_be("above or below 0");
   if (condition == fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
   return value;
 }

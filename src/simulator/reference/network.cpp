@@ -63,12 +63,11 @@ void Network::deliver(Spike spike) {
 
 Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseState& state) const {
   const SynapseTypeSpec& type = model_.synapse_types[synapse.type];
-  const auto* rule = std::get_if<StdpSynapse>(&type.model);
-  if (rule != nullptr)
-    state.weight = stdp_->learn(*rule, state.trace, step, synapse.target, synapse.delay, state.weight);
+  if (learns(type))
+    state.weight = stdp_->learn(type, state.trace, step, synapse.target, synapse.delay, state.weight);
   advance_trace(type, model_.step_ms, step, state.trace);
   const double factor = plasticity_of(type) == Plasticity::release ? release(state.trace) : 1;
-  const double weight = rule != nullptr ? state.weight : static_cast<float>(state.weight) * factor;
+  const double weight = learns(type) ? state.weight : static_cast<float>(state.weight) * factor;
   const float rounded = has_trace(type) ? grid_.effective_plastic(weight) : grid_.effective(weight);
   return {rounded, state.is_double ? grid_.effective_double(state.weight * factor) : rounded};
 }

@@ -9,7 +9,7 @@ std::vector<std::vector<const double*>> weights_onto(const Model& model, const I
                                                      Adjacency& adjacency, SynapseType type,
                                                      const NeuronSet& targets) {
   std::vector<std::vector<const double*>> lists(targets.size());
-  if (!std::holds_alternative<StdpSynapse>(model.synapse_types[type].model)) return lists;
+  if (!learns(model.synapse_types[type])) return lists;
   for (SourceId source = 0; source < model.neurons(); ++source) {
     const SynapseState* state = adjacency.states_of(source);
     for (const Synapse& synapse : adjacency.synapses_of(source)) {

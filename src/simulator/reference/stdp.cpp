@@ -25,8 +25,19 @@ void Stdp::note(Spike spike) {
   past.push_back({spike.step, equations::decayed(last.trace, exponent) + 1});
 }
 
-double Stdp::learn(const StdpSynapse& rule, const SourceTrace& trace, Step step, SourceId target, Step delay,
-                   double weight) const {
+double Stdp::learn(const SynapseTypeSpec& type, const SourceTrace& trace, Step step, SourceId target,
+                   Step delay, double weight) const {
+  visit_learning(
+      type, [&](const auto& synapse) { weight = learn_by(synapse, trace, step, target, delay, weight); });
+  return weight;
+}
+
+template <class Synapse>
+double Stdp::learn_by(const Synapse& synapse, const SourceTrace& trace, Step step, SourceId target,
+                      Step delay, double weight) const {
+  using OneLane = hwy::HWY_NAMESPACE::CappedTag<double, 1>;
+  const equations::WeightRule<Synapse, OneLane> rule(synapse);
+  const auto lane = [](double value) { return Set(OneLane(), value); };
   const std::vector<PastSpike>& past = spikes_[target];
   // The synapse sees the target's spikes `delay` late, so it compares them with its own less the delay.
   const std::int64_t previous = std::int64_t{trace.last_step} - delay;
@@ -39,22 +50,24 @@ double Stdp::learn(const StdpSynapse& rule, const SourceTrace& trace, Step step,
     return std::ranges::upper_bound(from, past.end(), time, {}, &PastSpike::step);
   };
 
-  if (trace.first != 0) {
-    const std::int64_t last = std::min(now, previous + stdp_horizon(rule, step_ms_));
-    auto spike = first_after(previous);
-    for (; spike != past.end() && spike->step <= last; ++spike) {
-      const double exponent =
-          static_cast<double>(spike->step - previous) * trace_exponent(step_ms_, rule.tau_plus);
-      weight = equations::potentiated(weight, rule.lambda * trace.first, rule.mu, exponent);
-    }
+  auto spike = first_after(previous);
+  const std::int64_t last = std::min(now, previous + stdp_horizon(synapse.tau_plus, step_ms_));
+  for (; trace.first != 0 && spike != past.end() && spike->step <= last; ++spike) {
+    const double exponent =
+        static_cast<double>(spike->step - previous) * trace_exponent(step_ms_, synapse.tau_plus);
+    const double term =
+        equations::decayed(synapse.lambda * trace.first, GetLane(rule.log_scale(lane(weight))) + exponent);
+    weight = GetLane(rule.raised(lane(weight), lane(term)));
   }
+  // The source's trace is 0 for any others.
+  if (spike != past.end() && spike->step <= now) weight = GetLane(rule.raised(lane(weight), lane(0)));
 
   const std::reverse_iterator before(first_after(now - 1));
   const double target_trace =
       before == past.rend() ? 0
                             : equations::decayed(before->trace, static_cast<double>(now - before->step) *
                                                                     trace_exponents_[target]);
-  return equations::depressed(weight, rule.lambda * rule.alpha, target_trace);
+  return GetLane(rule.lowered(lane(weight), lane(target_trace)));
 }
 
 }  // namespace spikemux::sim::reference

@@ -19,7 +19,7 @@ class Stdp {
   void note(Spike spike);
 
   /// The weight after a spike sent at `step`. `trace` is from before that spike.
-  double learn(const StdpSynapse& rule, const SourceTrace& trace, Step step, SourceId target, Step delay,
+  double learn(const SynapseTypeSpec& type, const SourceTrace& trace, Step step, SourceId target, Step delay,
                double weight) const;
 
  private:
@@ -27,6 +27,10 @@ class Stdp {
     std::int64_t step;
     double trace;  ///< Just after it.
   };
+
+  template <class Synapse>
+  double learn_by(const Synapse& synapse, const SourceTrace& trace, Step step, SourceId target, Step delay,
+                  double weight) const;
 
   double step_ms_;
   std::vector<double> trace_exponents_;

@@ -73,8 +73,6 @@ struct CurrentGaps {
 struct Constants {
   V source_exponent;
   V horizon;
-  V mu;
-  V depression_rate;
 };
 
 /// What one turn does to a vector of weights, apart from the weights themselves.
@@ -82,6 +80,7 @@ struct Turn {
   V exponent;
   V factor;  ///< Of 2^exponent: the gain of a potentiation, or the target's trace.
   hn::Mask<Doubles> depresses;
+  hn::Mask<Doubles> is_idle;  ///< The source has no further spike.
 };
 
 struct alignas(64) Ties {
@@ -120,7 +119,7 @@ HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t
   Turn turn{
       age * hn::IfThenElse(by_source, hn::Load(d, &lanes.target_exponents[first]), rule.source_exponent),
       hn::IfThenElse(by_source, target.trace, hn::IfThenElseZero(hn::Le(age, rule.horizon), source.trace)),
-      by_source};
+      by_source, hn::Eq(source.end, hn::Set(d, Gap::source_done))};
   if (HWY_UNLIKELY(!hn::AllFalse(d, hn::Eq(source.end, target.start)))) {
     Ties tied;
     hn::Store(turn.exponent, d, tied.exponents.data());
@@ -155,21 +154,25 @@ HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t
   return turn;
 }
 
-// These two are potentiated() and depressed(), with one exponential for both.
+// These two raise or lower, with one exponential for both.
 
-HWY_INLINE V whole_exponent(const Constants& rule, const Turn& turn, V weight) {
-  return hn::IfThenElse(turn.depresses, turn.exponent, log_power(d, weight, rule.mu) + turn.exponent);
+template <class Rule>
+HWY_INLINE V whole_exponent(const Rule& rule, const Turn& turn, V weight) {
+  return hn::IfThenElse(turn.depresses, turn.exponent, rule.log_scale(weight) + turn.exponent);
 }
 
-HWY_INLINE V after_turn(const Constants& rule, const Turn& turn, V weight) {
+template <class Synapse>
+HWY_INLINE V after_turn(const WeightRule<Synapse, Doubles>& rule, const Turn& turn, V weight) {
   const V term = decayed(d, turn.factor, turn.exponent);
-  return hn::IfThenElse(turn.depresses, depressed(d, weight, rule.depression_rate, term), weight + term);
+  const V changed = hn::IfThenElse(turn.depresses, rule.lowered(weight, term), rule.raised(weight, term));
+  return Synapse::is_bounded ? hn::IfThenElse(turn.is_idle, weight, changed) : changed;
 }
 
-void take_turns(const StdpSynapse& synapse, double step_ms, std::size_t turns, Lanes& lanes) {
-  const Constants rule{hn::Set(d, trace_exponent(step_ms, synapse.tau_plus)),
-                       hn::Set(d, stdp_horizon(synapse, step_ms)), hn::Set(d, synapse.mu),
-                       hn::Set(d, synapse.lambda * synapse.alpha)};
+template <class Synapse>
+void take_turns_by(const Synapse& synapse, double step_ms, std::size_t turns, Lanes& lanes) {
+  const WeightRule<Synapse, Doubles> rule(synapse);
+  const Constants constants{hn::Set(d, trace_exponent(step_ms, synapse.tau_plus)),
+                            hn::Set(d, stdp_horizon(synapse.tau_plus, step_ms))};
   CurrentGaps sources[vectors];
   CurrentGaps targets[vectors];
   KnownTies known[vectors];
@@ -182,7 +185,7 @@ void take_turns(const StdpSynapse& synapse, double step_ms, std::size_t turns, L
   for (Turn next[vectors]; turns > 0; --turns) {
 #pragma GCC unroll 1
     for (std::size_t i = 0; i < vectors; ++i)
-      next[i] = next_turn(rule, lanes, i * width, sources[i], targets[i], known[i]);
+      next[i] = next_turn(constants, lanes, i * width, sources[i], targets[i], known[i]);
 #pragma GCC unroll 1
     for (std::size_t i = 0; i < vectors; ++i) {
       next[i].exponent = whole_exponent(rule, next[i], hn::Load(d, &lanes.weights[i * width]));
@@ -196,6 +199,11 @@ void take_turns(const StdpSynapse& synapse, double step_ms, std::size_t turns, L
 }
 
 }  // namespace
+
+void take_turns(const SynapseTypeSpec& type, double step_ms, std::size_t turns, Lanes& lanes) {
+  visit_learning(type, [&](const auto& synapse) { take_turns_by(synapse, step_ms, turns, lanes); });
+}
+
 }  // namespace spikemux::sim::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -204,8 +212,8 @@ namespace spikemux::sim {
 
 HWY_EXPORT(take_turns);
 
-void take_turns(const StdpSynapse& rule, double step_ms, std::size_t turns, Lanes& lanes) {
-  HWY_DYNAMIC_DISPATCH(take_turns)(rule, step_ms, turns, lanes);
+void take_turns(const SynapseTypeSpec& type, double step_ms, std::size_t turns, Lanes& lanes) {
+  HWY_DYNAMIC_DISPATCH(take_turns)(type, step_ms, turns, lanes);
 }
 
 }  // namespace spikemux::sim

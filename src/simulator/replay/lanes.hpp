@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "simulator/synapses/stdp_pl_synapse_hom.hpp"
+#include "simulator/synapses/list.hpp"
 
 namespace spikemux::sim {
 
@@ -36,6 +36,6 @@ struct alignas(64) Lanes {
 };
 
 /// Further turns than a lane needs leave its weight as it is.
-void take_turns(const StdpSynapse& rule, double step_ms, std::size_t turns, Lanes& lanes);
+void take_turns(const SynapseTypeSpec& type, double step_ms, std::size_t turns, Lanes& lanes);
 
 }  // namespace spikemux::sim

@@ -36,8 +36,7 @@ std::vector<Interval> ReplaySources::pass(const SpikeTrains& spikes, Workers& wo
         for (const Step step : steps) batch.add(spec, step, traces[i]);
         if (i % sources_a_batch == 0 || i + 1 == end) batch.advance_all();
       }
-      parts[worker].add(std::span(traces).subspan(first, end - first),
-                        kept_horizon(model_, std::get<StdpSynapse>(spec.model)));
+      parts[worker].add(std::span(traces).subspan(first, end - first), kept_horizon(model_, spec));
     }
   });
   for (const NeededSteps& part : parts) needed.add(part);

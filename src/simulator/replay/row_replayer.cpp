@@ -65,7 +65,8 @@ RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
   if (type != type_ || source_gaps_.size() + gaps > source_gaps_.capacity()) {
     finish();
     type_ = type;
-    rule_ = &std::get<StdpSynapse>(model_.synapse_types[type_].model);
+    visit_learning(model_.synapse_types[type_],
+                   [&](const auto& synapse) { rule_.emplace(synapse, model_.step_ms); });
     source_gaps_.reserve(std::max(usual_source_gaps, gaps));
   }
   const SourceTrace& trace = sources_.trace(type, source);
@@ -76,7 +77,7 @@ RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
 }
 
 void RowReplayer::add_source_gaps(SourceTrace trace) {
-  const StdpSynapse::TraceRule rule(*rule_, model_.step_ms);
+  const StdpTraceRule rule = *rule_;
   decays_.resize(steps_.size());
   double* exponents = decays_.data();
   Step previous = trace.last_step;
@@ -87,7 +88,7 @@ void RowReplayer::add_source_gaps(SourceTrace trace) {
   source_gaps_.push_back({static_cast<double>(trace.last_step)});
   const double* decays = decays_.data();
   for (const Step step : steps_) {
-    source_gaps_.push_back({static_cast<double>(step), rule_->lambda * trace.first});
+    source_gaps_.push_back({static_cast<double>(step), rule.gain(trace)});
     rule.advance(std::exchange(trace.last_step, step), step, decays, trace);
   }
   source_gaps_.push_back({Gap::source_done, 0});
@@ -118,7 +119,7 @@ void RowReplayer::finish() {
 }
 
 void RowReplayer::run(WaitingSynapses& group) const {
-  take_turns(*rule_, model_.step_ms, std::exchange(group.turns, 0), group.lanes);
+  take_turns(model_.synapse_types[type_], model_.step_ms, std::exchange(group.turns, 0), group.lanes);
   for (std::uint32_t lane = 0; lane < group.size; ++lane)
     group.weights[lane]->value = group.lanes.weights[lane];
   group.size = 0;

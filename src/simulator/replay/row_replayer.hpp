@@ -39,7 +39,7 @@ class RowReplayer {
   /// Synapses that wait for others with about as many turns.
   struct WaitingSynapses {
     Lanes lanes{};
-    std::array<LearnedWeight*, Lanes::size> weights{};
+    std::array<WeightInRecord*, Lanes::size> weights{};
     std::uint32_t size = 0;
     std::uint32_t turns = 0;
   };
@@ -64,7 +64,7 @@ class RowReplayer {
   const SpikeTrains& spikes_;
 
   SynapseType type_ = 0;  // of all that wait
-  const StdpSynapse* rule_ = nullptr;
+  std::optional<StdpTraceRule> rule_;
   std::vector<WaitingSynapses> groups_;
   std::vector<Gap> source_gaps_;  // It grows only while no synapse waits.
   std::vector<KnownSource> known_ = std::vector<KnownSource>(window);

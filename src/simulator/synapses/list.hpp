@@ -5,9 +5,10 @@
 //   doubles, parameters()  Its parameters with their defaults, and their names. None can be left out.
 //   initial_trace()        Unless it is static: a source's trace before the first spike ...
 //   TraceRule              ... and how a spike changes it. list_exponents() gives the powers of e by which
-//   values
-//                          decay over a gap, and advance() takes those decays in the same order.
+//                          values decay over a gap, and advance() takes those decays in the same order.
 //   largest_release()      For Plasticity::release.
+//   Equations, is_bounded, For Plasticity::learning. `Equations` names its WeightRule, in
+//   lambda, tau_plus       dynamics/stdp_equations-inl.hpp.
 #pragma once
 
 #include <optional>
@@ -17,13 +18,15 @@
 
 #include "simulator/synapses/static_synapse.hpp"
 #include "simulator/synapses/stdp_pl_synapse_hom.hpp"
+#include "simulator/synapses/stdp_synapse.hpp"
 #include "simulator/synapses/tsodyks2_synapse.hpp"
 #include "simulator/synapses/tsodyks_synapse.hpp"
 
 namespace spikemux::sim {
 
 /// Digests hold a model's position, so a new one goes to the end.
-using SynapseModel = std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse, TsodyksSynapse>;
+using SynapseModel = std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse, TsodyksSynapse,
+                                  BoundedStdpSynapse, BoundedStdpSynapseHom>;
 
 /// A model with its parameters' values, under the user's name.
 struct SynapseTypeSpec {
@@ -37,8 +40,6 @@ inline constexpr auto synapse_models = []<class... Models>(std::variant<Models..
       (((std::is_empty_v<Models> ? 0 : sizeof(Models)) == Models::parameters().size() * sizeof(double)) &&
        ...),
       "parameters() must name every member, or types that differ in it would pass for equal");
-  static_assert(((Models::plasticity != Plasticity::learning || std::is_same_v<Models, StdpSynapse>)&&...),
-                "another learning rule needs its own code in engine/learner.cpp and reference/stdp.cpp");
   return std::array{SynapseModel(Models())...};
 }(SynapseModel());
 
@@ -83,6 +84,31 @@ void visit_plastic(const SynapseTypeSpec& type, Visit visit) {
         if constexpr (Model::plasticity != Plasticity::none) visit(synapse);
       },
       type.model);
+}
+
+/// The same if it learns, with the model whose equations it has.
+template <class Visit>
+void visit_learning(const SynapseTypeSpec& type, Visit visit) {
+  visit_plastic(type, [&]<class Model>(const Model& synapse) {
+    if constexpr (Model::plasticity == Plasticity::learning)
+      visit(static_cast<const typename Model::Equations&>(synapse));
+  });
+}
+
+/// Its Wmax, if it has one. All that it delivers has that sign.
+inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
+  std::optional<double> bound;
+  visit_learning(type, [&]<class Model>(const Model& synapse) {
+    if constexpr (Model::is_bounded) bound = synapse.Wmax;
+  });
+  return bound;
+}
+
+/// Of a type that learns.
+inline double tau_plus_of(const SynapseTypeSpec& type) {
+  double tau_plus = 0;
+  visit_learning(type, [&](const auto& synapse) { tau_plus = synapse.tau_plus; });
+  return tau_plus;
 }
 
 }  // namespace spikemux::sim

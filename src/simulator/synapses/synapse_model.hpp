@@ -29,7 +29,7 @@ inline double release(const SourceTrace& trace) { return trace.second * trace.fi
 inline constexpr std::size_t most_trace_decays = 3;
 
 /// A time constant may be infinite.
-enum class SynapseCondition { none, fraction, time_constant, time_constant_or_zero };
+enum class SynapseCondition { none, fraction, not_zero, not_negative, time_constant, time_constant_or_zero };
 
 template <class Model>
 struct SynapseParameter {

@@ -10,12 +10,11 @@ void trim_history(Network& network, Workers& workers, Step undelivered, SpikeHis
   workers.run([&](Worker worker) {
     NeededSteps part = needed;
     for (SynapseStore& store : network.stores()) {
-      const auto* rule = std::get_if<StdpSynapse>(&store.type().model);
-      if (rule == nullptr) continue;
+      if (!learns(store.type())) continue;
       const std::span<const SourceTrace> traces = store.traces();
       const std::size_t first = traces.size() * worker / parts.size();
       const std::size_t end = traces.size() * (worker + 1) / parts.size();
-      part.add(traces.subspan(first, end - first), kept_horizon(network.model(), *rule));
+      part.add(traces.subspan(first, end - first), kept_horizon(network.model(), store.type()));
     }
     parts[worker] = std::move(part);
   });

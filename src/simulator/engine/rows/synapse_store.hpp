@@ -69,7 +69,7 @@ class SynapseStore {
   static constexpr std::size_t slack_bytes = 256;
 
   static std::size_t record_bytes(const SynapseTypeSpec& type, const RecordFormat& format) {
-    return format.bytes + (learns(type) ? sizeof(LearnedWeight) : 0);
+    return format.bytes + (learns(type) ? sizeof(WeightInRecord) : 0);
   }
 
   const SynapseTypeSpec& type_;

@@ -219,7 +219,7 @@ void read_weight_list(ByteReader& in, std::span<double> weights) {
 
 void read_learned_weights(Network& network, Workers& workers, const WeightList& take, Slices slices) {
   in_turns(network, workers, slices, take, [&](auto& lists) {
-    lists.for_each_weight([](LearnedWeight in_store, double& in_list) { in_list = in_store.value; });
+    lists.for_each_weight([](WeightInRecord in_store, double& in_list) { in_list = in_store.value; });
     lists.for_each_list(take);
   });
 }
@@ -242,7 +242,7 @@ std::uint64_t learned_weight_bytes(const Network& network) {
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill, Slices slices) {
   in_turns(network, workers, slices, fill, [&](auto& lists) {
     lists.for_each_list(fill);
-    lists.for_each_weight([](LearnedWeight& in_store, double in_list) { in_store.value = in_list; });
+    lists.for_each_weight([](WeightInRecord& in_store, double in_list) { in_store.value = in_list; });
   });
 }
 

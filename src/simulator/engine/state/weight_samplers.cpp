@@ -34,7 +34,7 @@ struct SampledWeights {
       }
     }
     if (places.empty()) return;
-    weights = std::vector<const LearnedWeight*>(room);
+    weights = std::vector<const WeightInRecord*>(room);
     LargeArray<SourceId> sources(room);
     const auto row_types = network.row_types().all_of(type);
     for (const SynapseType row_type : row_types) {
@@ -70,7 +70,7 @@ struct SampledWeights {
   }
 
   void sort(std::size_t first, std::size_t end, const LargeArray<SourceId>& sources) {
-    std::vector<std::pair<SourceId, const LearnedWeight*>> list;
+    std::vector<std::pair<SourceId, const WeightInRecord*>> list;
     for (std::size_t at = first; at < end; ++at) list.emplace_back(sources[at], weights[at]);
     std::ranges::sort(list);
     for (std::size_t i = 0; i < list.size(); ++i) weights[first + i] = list[i].second;
@@ -80,15 +80,15 @@ struct SampledWeights {
   void merge_ports(const Wiring& wiring, SynapseType type, const Place& place) {
     std::vector<Connection> list = std::move(connections_onto(wiring, {&place.neuron, 1}).front());
     std::erase_if(list, [&](const Connection& each) { return each.type != type; });
-    const std::vector<const LearnedWeight*> by_port(&weights[place.first],
-                                                    &weights[place.first] + place.count);
+    const std::vector<const WeightInRecord*> by_port(&weights[place.first],
+                                                     &weights[place.first] + place.count);
     for (std::size_t next = 0; const std::size_t i : stored_order(list))
       weights[place.first + i] = by_port[next++];
   }
 
   static constexpr std::uint32_t none = ~0U;
   std::vector<Place> places;
-  std::vector<const LearnedWeight*> weights;
+  std::vector<const WeightInRecord*> weights;
 };
 
 }  // namespace

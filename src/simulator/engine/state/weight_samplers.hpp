@@ -20,8 +20,8 @@ class WeightSamplers {
  private:
   struct Sampler {
     const Recorder* recorder;
-    SampleFrames* frames;                       ///< Null if this process has none of its synapses.
-    std::vector<const LearnedWeight*> weights;  ///< For each place of a frame.
+    SampleFrames* frames;                        ///< Null if this process has none of its synapses.
+    std::vector<const WeightInRecord*> weights;  ///< For each place of a frame.
   };
 
   Workers& workers_;
