@@ -20,6 +20,7 @@ from random_scripts import LEARNING, Script
 from spikemux.nest import kernel, listing, server
 from spikemux.nest.options import Options
 from spikemux.program import attempt, call
+from test_nest_interrupts import ctrl_c_raises  # noqa: F401
 from test_nest_scripts import environment
 
 FIRST_SEED = int(os.environ.get("SPIKEMUX_FIRST_SEED", 0))
@@ -202,6 +203,24 @@ def test_a_failure_comes_at_its_simulate_and_leaves_the_state_before_it():
     with pytest.raises(spikemux.InputError, match="at 22.8 ms"):
         nest.Simulate(2)
     assert (nest.biological_time, neuron.V_m) == (22, potential)
+
+
+@pytest.mark.usefixtures("ctrl_c_raises")
+@pytest.mark.parametrize("keeps", [False, True])
+def test_a_ctrl_c_ends_the_program_at_once(keeps, tmp_path, monkeypatch):
+    driven_neuron(tmp_path if keeps else None)
+    nest.Simulate(5)
+    [rank] = ranks()
+
+    def interrupt(*_):
+        monkeypatch.undo()
+        signal.raise_signal(signal.SIGINT)
+
+    monkeypatch.setattr(server.Server, "_receive", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        nest.Simulate(1e8)
+    with suppress(FileNotFoundError, ProcessLookupError):
+        assert Path(f"/proc/{rank}/cmdline").read_bytes() == b""
 
 
 def test_a_script_goes_on_after_its_whole_program_was_killed():

@@ -117,6 +117,14 @@ class LiveRun:
 
     def _send(self, requests: list[Request]) -> list[bytearray]:
         """Returns the replies to the last."""
+        try:
+            return self._catch_up_and_send(requests)
+        except BaseException:
+            if not self._is_in_step:  # It must not go on computing for nobody.
+                self._dismiss()
+            raise
+
+    def _catch_up_and_send(self, requests: list[Request]) -> list[bytearray]:
         is_behind = not (self._is_in_step and self._server and self._server.is_open)
         self._is_in_step = False
         server = self._start() if is_behind or self._server is None else self._server
@@ -155,12 +163,14 @@ class LiveRun:
 
     def _dismiss(self) -> None:
         server, self._is_in_step = self._server, False
-        if server and self._is_kept:
-            server.terminate()
-            with suppress(SpikemuxError):  # The script has heard of whatever went wrong.
-                server.finish()
-        elif server:
-            server.kill()
+        try:
+            if server and self._is_kept:
+                server.terminate()
+                with suppress(SpikemuxError):  # The script hears of whatever went wrong.
+                    server.finish()
+        finally:  # A second Ctrl-C does not wait for the save.
+            if server:
+                server.kill()
         self._server = None
         if self._at_exit:
             self._at_exit.cancel()
