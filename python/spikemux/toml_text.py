@@ -13,12 +13,14 @@ from .errors import InputError
 from .plain_values import as_printed, own_copy, refuse_units
 
 COMMENT = "#"  # In a section, the text under this key becomes a comment.
+_QUOTER = json.JSONEncoder(ensure_ascii=False)
 
 
 def format_value(value: Any) -> str:
     if type(value) in (int, float):
         return repr(value)
-    refuse_units(value)
+    if type(value) not in (str, dict):
+        refuse_units(value)
     if hasattr(value, "__array__"):
         value = as_printed(own_copy(value))
     if type(value) is np.ndarray and value.ndim == 1 and value.dtype.kind in "iuf" and value.itemsize <= 8:
@@ -30,7 +32,7 @@ def format_value(value: Any) -> str:
     if isinstance(value, int | float):
         return repr(value)
     if isinstance(value, str | os.PathLike):
-        return json.dumps(os.fspath(value), ensure_ascii=False)
+        return _QUOTER.encode(os.fspath(value))
     if isinstance(value, Mapping):
         return "{ " + ", ".join(_format_entries(value)) + " }"
     if isinstance(value, Sequence):

@@ -1,6 +1,7 @@
 """What goes wrong in a script, and where. Each error is of the class that NEST raises, if NEST raises one."""
 
 import inspect
+import os
 import sys
 from pathlib import Path
 
@@ -90,4 +91,4 @@ def script_line() -> str:
     frame = inspect.currentframe()
     while frame is not None and frame.f_code.co_filename.startswith((PACKAGE, "<frozen")):
         frame = frame.f_back
-    return "?" if frame is None else f"{Path(frame.f_code.co_filename).name}:{frame.f_lineno}"
+    return "?" if frame is None else f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno}"

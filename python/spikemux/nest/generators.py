@@ -40,9 +40,10 @@ def equal_generators(nodes: Nodes, ids: Ids) -> Iterator[tuple[Devices, Table, I
         offsets = ids[part] - np.int32(generators.first_node)
         kinds = offsets if shares_train(generators.tables[0]) else generators.table_of[offsets]
         if (kinds == kinds[0]).all():
-            groups = [all_rows[part]]
-        else:
-            order = np.argsort(kinds, kind="stable")
-            groups = np.split(all_rows[part][order], np.flatnonzero(np.diff(kinds[order])) + 1)
-        for rows in groups:
-            yield generators, generators.values_of(int(ids[rows[0]])), rows
+            yield generators, generators.values_of(int(ids[part][0])), all_rows[part]
+            continue
+        order = np.argsort(kinds, kind="stable")
+        rows, firsts = all_rows[part][order], [0, *(np.flatnonzero(np.diff(kinds[order])) + 1).tolist()]
+        tables = generators.table_of[offsets[order[firsts]]].tolist()
+        for table, first, end in zip(tables, firsts, [*firsts[1:], len(rows)], strict=True):
+            yield generators, generators.tables[table], rows[first:end]
