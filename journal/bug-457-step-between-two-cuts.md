@@ -1,4 +1,6 @@
-# Bug 457: two cuts with a step between them counted as one silence (open)
+# Bug 457: two cuts with a step between them counted as one silence
+
+**Mended in 0.7.0:** a done step ends the silence of every peer but those that only a background channel waits for.
 
 **Found by** a model that ran further seeds of the fault simulation (86393). It was not tried on the real programs.
 
@@ -7,6 +9,6 @@
 **Cause.** Only a probe's round trip ended a peer's silence, and the link did not last for one.
 
 **What failed.** Counting the timeout from the last done step mended it, but a step takes every rank and not every link. That caused [bug 467](bug-467-cut-link-of-the-copies.md), which is far worse, so it was undone.
-A step may excuse only the peers that the main channel has waited for; that was not tried.
+A step may excuse only the peers that the main channel has waited for.
 
-**Test.** `LargeRuns.OutlastTwoCutsWithOneStepBetweenThem`, as expected to fail.
+**Test.** `LargeRuns.OutlastTwoCutsWithOneStepBetweenThem`.

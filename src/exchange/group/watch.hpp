@@ -91,6 +91,7 @@ class Watch {
     Duration answered = long_ago;
     Duration probed = long_ago;
     Duration missed = long_ago;  // when it last counted as missing
+    Duration excused{};  // when a step last began its timeout anew
     std::optional<Duration> unanswered_since;
     Duration unanswered_awake{};  // of that, in ticks that came in time
     bool has_probed = false;      // since the last tick
@@ -99,6 +100,7 @@ class Watch {
   static constexpr Duration long_ago = -std::chrono::hours(1);
 
   void find_stall(const TaskStates& tasks);
+  void end_silences_after_a_step(const TaskStates& tasks);
   void choose_needed(const TaskStates& tasks, const std::vector<Rank>& unresponsive);
   void measure_slack();
   void judge_links();
@@ -131,6 +133,8 @@ class Watch {
   std::array<std::uint64_t, channel_count> waits_seen_{};
   std::array<Duration, channel_count> unchanged_since_{};
   std::uint8_t blocked_channels_ = 0;
+  TaskState main_at_tick_;
+  Step done_at_tick_ = 0;
   std::optional<Stall> stall_;
   Duration alarmed_in_stall_{};
   std::vector<Rank> awaited_;  // in the stall, ascending

@@ -171,18 +171,14 @@ TEST(LargeRuns, NoticeBlockedDatagramsAndStillNameExactlyTheMissing) {
   });
 }
 
-// Expected to fail: bug 457. The timeout that nothing catches ends the process.
 TEST(LargeRuns, OutlastTwoCutsWithOneStepBetweenThem) {
-  const auto run_seeds = [] {
-    for (std::uint64_t seed = 1; seed <= 200; ++seed) {
-      const LargeRun whole(make_machines(2, 2), {.seed = seed}, [](LargeRun& run) {
-        run.start();
-        run.save();
-        EXPECT_TRUE(run.cut_off_twice({1}, CommunicatorOptions{}.timeout * 2 / 3).has_settled);
-      });
-    }
-  };
-  EXPECT_DEATH(run_seeds(), "no answer");
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    const LargeRun whole(make_machines(2, 2), {.seed = seed}, [](LargeRun& run) {
+      run.start();
+      run.save();
+      EXPECT_TRUE(run.cut_off_twice({1}, CommunicatorOptions{}.timeout * 2 / 3).has_settled);
+    });
+  }
 }
 
 TEST(LargeRuns, NameExactlyTheRanksThatNeverStart) {
