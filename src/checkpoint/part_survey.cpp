@@ -200,9 +200,12 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
   keep_passing(files, observer, [&](PartFile& file) {
     return !distrusted.contains(file.path) && read_header(context, id, file);
   });
-  if (PartSurvey survey = tally(context, id, files); !survey.missing.empty()) return survey;
+  PartSurvey survey = tally(context, id, files);
+  if (!survey.missing.empty()) return survey;
+  const std::size_t before = files.size();
   keep_passing(files, observer, [&](const PartFile& file) { return verify_and_sync(context, file); });
-  return tally(context, id, files);
+  if (holds_anywhere(context.communicator, Channel::main, files.size() < before)) survey = tally(context, id, files);
+  return survey;
 }
 
 Ancestry ancestry_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
