@@ -1,6 +1,7 @@
 # Bug 457: two cuts with a step between them counted as one silence
 
-**Mended in 0.7.0:** a done step ends the silence of every peer but those that only a background channel waits for.
+**Mended in 0.7.0:** a done step, or the end of a wait on the main channel, begins the timeout anew for every peer but those that only a background channel waits for.
+Seed 290545 of commit 7e8e5dc2 needed the second case: its link came back for 11 ms within a recovery. In seed 270072, a probe had left 0.1 ms before its peer died, so a silence now counts from one tick after the probe.
 
 **Found by** a model that ran further seeds of the fault simulation (86393). It was not tried on the real programs.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Each done step began every peer's timeout anew, also of one that only the checkpoint's copy waited for.
 
-**Fix.** That change was undone, and bug 457 is open again.
+**Fix.** That change was undone. Bug 457 was later mended without excusing such a peer.
 
 **Test.** `tests/cli/test_cut_copies.py`. It fails with that change.

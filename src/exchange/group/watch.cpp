@@ -64,7 +64,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& 
   find_stall(tasks);
   if (waited() < waited_before) alarmed_in_stall_ = {};
   if (stall_ && alarmed_since_) alarmed_in_stall_ += std::min(elapsed, stalled_after);
-  end_silences_after_a_step(tasks);
+  excuse_after_progress(tasks);
   choose_needed(tasks, unresponsive);
   test_datagrams();
   if (needed_.empty()) return std::nullopt;
@@ -108,12 +108,15 @@ bool Watch::stall_persists() const {
   return stall_ && (links_ != RankState::quiet || !silent_.empty()) && done_step_ == stall_->done_step;
 }
 
-// A link may come back for a step, but not for a probe's round trip. A step says nothing of a link that only
-// a background channel waits on.
-void Watch::end_silences_after_a_step(const TaskStates& tasks) {
+// A link may come back for long enough to end a wait, but not for a probe's round trip. That says nothing of a
+// link that only a background channel waits on.
+void Watch::excuse_after_progress(const TaskStates& tasks) {
   const TaskState& main = tasks[index_of(Channel::main)];
   const TaskState before = std::exchange(main_at_tick_, main);
-  if (std::exchange(done_at_tick_, done_step_) >= done_step_) return;
+  const bool has_stepped = std::exchange(done_at_tick_, done_step_) < done_step_;
+  // The end of an epoch ends a wait too.
+  const bool is_same_epoch = std::exchange(joined_at_tick_, roster_.joined()) == roster_.epoch();
+  if (!has_stepped && (!is_same_epoch || before.waits == main.waits)) return;
   for (const Rank rank : needed_) {
     const auto lacks = [&](const TaskState& task) { return std::ranges::count(task.missing, rank) > 0; };
     const auto lacks_in_background = [&](const TaskState& task) { return &task != &main && lacks(task); };
@@ -368,7 +371,9 @@ std::optional<Watch::Expiry> Watch::check_limits() {
   for (const Rank rank : needed_) {
     const bool may_have_left = allows_departures_ && roster_.is_vacant(rank);
     const Duration limit = may_have_left ? std::min(departed_after, timeout_) : timeout_;
-    if (std::min(unanswered_for(rank), clock_ - peers_[rank].excused) >= limit)
+    // The first probe without an answer may have left just before the peer fell silent.
+    const Duration silence = unanswered_for(rank) - Pump::tick;
+    if (std::min(silence, clock_ - peers_[rank].excused) >= limit)
       return Expiry{true, silent_.empty() ? std::vector{rank} : silent_, limit};
   }
   // The wait for a silent rank has its own limit, which may be the longer one.

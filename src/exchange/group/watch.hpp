@@ -100,7 +100,7 @@ class Watch {
   static constexpr Duration long_ago = -std::chrono::hours(1);
 
   void find_stall(const TaskStates& tasks);
-  void end_silences_after_a_step(const TaskStates& tasks);
+  void excuse_after_progress(const TaskStates& tasks);
   void choose_needed(const TaskStates& tasks, const std::vector<Rank>& unresponsive);
   void measure_slack();
   void judge_links();
@@ -135,6 +135,7 @@ class Watch {
   std::uint8_t blocked_channels_ = 0;
   TaskState main_at_tick_;
   Step done_at_tick_ = 0;
+  Epoch joined_at_tick_ = 0;
   std::optional<Stall> stall_;
   Duration alarmed_in_stall_{};
   std::vector<Rank> awaited_;  // in the stall, ascending
