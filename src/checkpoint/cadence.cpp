@@ -21,6 +21,8 @@ Duration Cadence::on_saved(Moment now, double fixed_share) {
   if (!begun_) return {};
   const Moment begun = *std::exchange(begun_, {});
   const Duration lost = now.time - begun.time - (now.step - begun.step) * step_time_;
+  all_held_ += held_;
+  all_lost_ += lost;
   const Duration cost = std::max(held_, lost);
   cost_.add(std::chrono::duration_cast<Duration>(cost * fixed_share));
   due_ = begun.time + period();

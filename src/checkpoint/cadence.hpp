@@ -50,6 +50,8 @@ class Cadence {
   /// Returns the cost, or 0 if none was begun. Rarer checkpoints would spare only its `fixed_share`, so that
   /// sets the period.
   Duration on_saved(Moment now, double fixed_share = 1);
+  /// Of all checkpoints. The pace varies either way, so this is less than the sum of their costs.
+  Duration total_cost() const { return std::max(all_held_, all_lost_); }
   /// Leaves a pause for something else out of the measurement.
   void skip(Duration pause) { begun_.value().time += pause; }
 
@@ -61,6 +63,8 @@ class Cadence {
   std::optional<Moment> begun_;  // while one is under way
   Moment saved_;
   Duration held_{};
+  Duration all_held_{};
+  Duration all_lost_{};
   Duration step_time_{};  // while no checkpoint was under way
   TimePoint due_;
 };

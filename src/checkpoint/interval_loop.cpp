@@ -327,8 +327,9 @@ void IntervalLoop::count_cost() {
       replayable > 0 ? replayable / (replayable + static_cast<double>(usual_state_bytes(simulation_, true)))
                      : 0;
   const TimePoint now = scheduler_.now();
+  so_far_.result.saving_cost -= cadence_.total_cost();
   const Duration cost = cadence_.on_saved({now, step_}, 1 - share);
-  so_far_.result.saving_cost += cost;
+  so_far_.result.saving_cost += cadence_.total_cost();
   if (!forms_) return;
   forms_->on_saved(std::chrono::duration_cast<Duration>(cost * share));
 

@@ -210,6 +210,21 @@ TEST_F(Running, GivesUpAnAutomaticCheckpointThatIsStillBeingCopiedAtTheEnd) {
   EXPECT_THAT(checkpoints(), SizeIs(1));
 }
 
+TEST_F(Running, SavesWhatItLearnsOftenOnASlowDiskAndSaysWhatThatCosts) {
+  using namespace std::chrono_literals;
+  model.replays = true;
+  policy = {When::automatic, 0, CheckpointPolicy::Replayable::replayed};
+  after_interval = [&](Communicator&, Step) { scheduler.skip(1s); };
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation == "create" && path.filename() == "part0.state.tmp") scheduler.skip(3s);
+  };
+  const Outcome outcome = finish(1, 1, 300 * model.interval_steps);
+  for (Step before = 0; const Step saved : outcome.saved)
+    EXPECT_LE(saved - std::exchange(before, saved), 18 * model.interval_steps);
+  EXPECT_GE(outcome.result.saving_cost, 45s);
+  EXPECT_THAT(outcome.notices, testing::HasSubstr("saving takes about"));
+}
+
 TEST(Cadence, CountsTheTimeThatCopyingTakesFromTheSimulationButNotASingleHiccup) {
   using namespace std::chrono_literals;
   checkpoint::Cadence::Moment now;
