@@ -1,6 +1,7 @@
 #include "checkpoint/leavers.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -10,24 +11,26 @@
 namespace spikemux::checkpoint {
 namespace {
 
-bool has_lost_a_site(const Context& context, const MarkContent& mark) {
+std::set<std::string_view> sites_that_left(const Context& context, const MarkContent& mark) {
   const Machines& machines = context.communicator.machines();
   std::set<std::string_view> left(mark.whereabouts.sites.begin(), mark.whereabouts.sites.end());
   for (Machine machine = 0; machine < machines.count(); ++machine) left.erase(machines.name(machine));
-  return !left.empty() || machines.count() < mark.disks;
+  return left;
 }
 
 /// Empty unless this site's mark shows that machines have left.
 std::string describe_need(const Context& context, const CheckpointChoice& choice, const Mark& mark) {
   const auto file = newest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder));
   if (!file || file->mark.epoch != mark.epoch || file->mark.saved != mark.saved) return {};
-  if (!has_lost_a_site(context, file->content)) return {};
+  const std::set<std::string_view> left = sites_that_left(context, file->content);
+  if (left.empty() && context.communicator.machines().count() >= file->content.disks) return {};
   const auto saved = std::ranges::find_if(choice.incomplete, [&](const IncompleteCheckpoint& each) {
     return each.id.step == mark.saved && each.id.epoch <= mark.epoch;
   });
-  const std::string holders =
+  std::string holders =
       saved == choice.incomplete.end() ? "" : file->content.whereabouts.name_holders(saved->missing);
-  return holders.empty() ? choice.loss : holders;
+  if (!holders.empty()) return holders;
+  return left.empty() ? choice.loss : fmt::format("some of {}, since {}", fmt::join(left, ", "), choice.loss);
 }
 
 }  // namespace

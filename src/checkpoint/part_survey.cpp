@@ -162,7 +162,10 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     survey.chain = Chain::from_bytes(
         any_of_all(context.communicator, files.empty() ? Bytes() : files[0].chain.to_bytes()));
   }
-  survey.in_place = survey.at_hand && survey.is_safe;
+  survey.in_place =
+      survey.at_hand && survey.is_safe && std::ranges::all_of(survey.holders, [&](Holders holders) {
+        return are_apart(holders, context.sites.count());
+      });
   for (const PartFile& file : files) {
     std::uint32_t& supplier = holdings[file.part].supplier;
     if (supplier != holding_of(context, file).supplier) continue;
@@ -204,7 +207,8 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
   if (!survey.missing.empty()) return survey;
   const std::size_t before = files.size();
   keep_passing(files, observer, [&](const PartFile& file) { return verify_and_sync(context, file); });
-  if (holds_anywhere(context.communicator, Channel::main, files.size() < before)) survey = tally(context, id, files);
+  if (holds_anywhere(context.communicator, Channel::main, files.size() < before))
+    survey = tally(context, id, files);
   return survey;
 }
 

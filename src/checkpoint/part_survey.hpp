@@ -27,7 +27,7 @@ struct PartSurvey {
   std::optional<Step> anchor;  ///< If the checkpoint is brief.
   bool at_hand = false;        ///< Every process has its own part.
   bool is_safe = false;        ///< The run's own folders have every part, on two sites if there are two.
-  bool in_place = false;       ///< Both.
+  bool in_place = false;       ///< Both, and those sites are far apart in today's list.
   bool is_doubled = false;     ///< They have two files of every part.
   std::vector<Path> supplied;  ///< Over all processes, one file for each part.
   std::optional<Path> own;     ///< That of them which has just this process's sources, if any has.

@@ -35,6 +35,11 @@ std::vector<Rank> copied_to(const Machines& sites, Rank rank, Spacing spacing) {
   return ranks;
 }
 
+bool are_apart(Holders holders, Machine sites) {
+  const Machine distance = holders[1] - holders[0];
+  return std::min(distance, sites - distance) + 1 >= sites / 2;
+}
+
 std::vector<Holders> holders_of(const Machines& sites, Spacing spacing) {
   std::vector<Holders> holders;
   for (Rank rank = 0; sites.count() > 1 && rank < sites.processes(); ++rank) {

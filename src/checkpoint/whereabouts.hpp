@@ -23,6 +23,8 @@ std::vector<Rank> copied_to(const Machines& sites, Rank rank, Spacing spacing);
 
 /// The two sites that have a part, the lower one first.
 using Holders = std::array<Machine, 2>;
+/// Whether they are as far apart as either spacing would put them.
+bool are_apart(Holders holders, Machine sites);
 /// By part, for a checkpoint that these sites write. Empty on a single site.
 std::vector<Holders> holders_of(const Machines& sites, Spacing spacing);
 

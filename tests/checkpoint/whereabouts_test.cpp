@@ -64,6 +64,17 @@ TEST_F(Copies, ThatHaveLeftAreNamedAndNothingIsRecomputedUnasked) {
   EXPECT_EQ(finish(4, 4, 100).result.first_step, 60U);
 }
 
+TEST_F(Copies, OfAnAnchorMoveApartIfANewListMakesThemNeighbours) {
+  model.replays = true;
+  folder_of = [](Machine machine) { return machine % 3 * 2 + machine / 3; };
+  finish(6, 6, 20);
+  folder_of = std::identity();
+  policy = {When::periodic, 20, CheckpointPolicy::Replayable::replayed, max_step};
+  finish(6, 6, 60);
+  leave(6, [](Machine machine) { return machine >= 4; });
+  EXPECT_EQ(finish(4, 4, 100).result.first_step, 60U);
+}
+
 TEST_F(Copies, OnEmptiedDisksOfTheSameListAreRecomputed) {
   finish(6, 6, 60);
   for (const Machine machine : {2, 5}) fs::remove_all(folder(machine));

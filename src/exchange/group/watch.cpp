@@ -108,8 +108,8 @@ bool Watch::stall_persists() const {
   return stall_ && (links_ != RankState::quiet || !silent_.empty()) && done_step_ == stall_->done_step;
 }
 
-// A link may come back for long enough to end a wait, but not for a probe's round trip. That says nothing of a
-// link that only a background channel waits on.
+// A link may come back for long enough to end a wait, but not for a probe's round trip. That says nothing of
+// a link that only a background channel waits on.
 void Watch::excuse_after_progress(const TaskStates& tasks) {
   const TaskState& main = tasks[index_of(Channel::main)];
   const TaskState before = std::exchange(main_at_tick_, main);

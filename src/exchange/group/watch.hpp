@@ -91,7 +91,7 @@ class Watch {
     Duration answered = long_ago;
     Duration probed = long_ago;
     Duration missed = long_ago;  // when it last counted as missing
-    Duration excused{};  // when a step last began its timeout anew
+    Duration excused{};          // when a step last began its timeout anew
     std::optional<Duration> unanswered_since;
     Duration unanswered_awake{};  // of that, in ticks that came in time
     bool has_probed = false;      // since the last tick
