@@ -86,6 +86,11 @@ void SpikeHistory::Impl::copy_newest(std::uint32_t index) {
   newest[index] = {all.traces.back(), all.steps.back(), steps.front()};
 }
 
+std::span<const double> SpikeHistory::Impl::decays() const {
+  if (common_exponent) std::call_once(has_decays_, [&] { decays_ = decays_by_age(*common_exponent); });
+  return decays_;
+}
+
 void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double trace) {
   PastSpikes& all = past[index];
   all.steps.push_back(step);
@@ -110,7 +115,6 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
     impl_->adding_exponents = trace_exponents(model, neurons, TraceUse::adding);
   impl_->exponents = trace_exponents(model, neurons);
   impl_->common_exponent = common_exponent(model, neurons, impl_->exponents);
-  if (impl_->common_exponent) impl_->decays = decays_by_age(*impl_->common_exponent);
   impl_->traces_before = LargeArray<double>(neurons.size());
   impl_->earlier = LargeArray<EarlierSpikes>(neurons.size());
   impl_->newest = LargeArray<NewestSpikes>(neurons.size());

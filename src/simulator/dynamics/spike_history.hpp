@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -62,8 +63,6 @@ class SpikeHistory::Impl {
   std::vector<PastSpikes> past;
   std::vector<double> exponents;          ///< The trace_exponent() by which a synapse reads each trace.
   std::optional<double> common_exponent;  ///< If all targets of learning synapses have the same.
-  /// By age: the decay with that exponent, up to the first that is 0. Empty if that would be too many.
-  LargeArray<double> decays;
   bool is_branch = false;
   std::vector<double> origin_exponents;  ///< In a branch: each adding_exponent() before it began.
   std::vector<double> adding_exponents;  ///< Empty if they are `exponents`.
@@ -76,6 +75,14 @@ class SpikeHistory::Impl {
   void append(std::uint32_t index, std::int32_t step, double trace);
   /// Must follow every change of `past`.
   void copy_newest(std::uint32_t index);
+  /// By age: the decay with the common exponent, up to the first that is 0. Empty if there is no such exponent,
+  /// or if they would be too many. Any thread may ask.
+  std::span<const double> decays() const;
+
+ private:
+  // A replay makes many histories, and needs none of these.
+  mutable std::once_flag has_decays_;
+  mutable LargeArray<double> decays_;
 };
 
 }  // namespace spikemux::sim

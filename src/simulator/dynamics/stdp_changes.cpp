@@ -157,7 +157,7 @@ void change_by(StdpWork& work, const Synapse& synapse) {
   }
   if constexpr (Synapse::is_bounded) bring_within_bound(work, synapse);
   std::int32_t* ages = work.trace_ages.data();
-  if (const std::span<const double> decays = work.history.decays; !decays.empty()) {
+  if (const std::span<const double> decays = work.decays; !decays.empty()) {
     // The age of no spike may be any number.
     const hn::RebindToUnsigned<Ints> words;
     const auto oldest = hn::Set(words, decays.size() - 1);

@@ -65,6 +65,7 @@ struct StdpWork {
   const SpikeHistory::Impl& history;
   double step_ms = 0;
   StdpDeliveries deliveries;
+  std::span<const double> decays = history.decays();
   const StdpBatch* batch = nullptr;
   std::span<std::unique_ptr<StdpBatch>> unfetched = {};  ///< Batches that follow it.
   std::size_t lines_per_fetch = 16;
