@@ -75,8 +75,8 @@ class SpikeHistory::Impl {
   void append(std::uint32_t index, std::int32_t step, double trace);
   /// Must follow every change of `past`.
   void copy_newest(std::uint32_t index);
-  /// By age: the decay with the common exponent, up to the first that is 0. Empty if there is no such exponent,
-  /// or if they would be too many. Any thread may ask.
+  /// By age: the decay with the common exponent, up to the first that is 0. Empty if there is no such
+  /// exponent, or if they would be too many. Any thread may ask.
   std::span<const double> decays() const;
 
  private:

@@ -20,6 +20,8 @@ namespace {
 /// The program, its libraries and its connections, and each worker's stack and scratch space.
 constexpr double process_bytes = 10e6;
 constexpr double worker_bytes = 0.5e6;
+/// A worker's StdpKernel.
+constexpr double learner_bytes = 0.9e6;
 /// Measured: a neuron's place in lists and in a checkpoint's index.
 constexpr double listed_neuron_bytes = 48;
 /// Measured: the record's buffers take so much for each spike of a second, until they are full.
@@ -394,6 +396,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double while_running = result.buffer_bytes + result.neuron_bytes +
                                SourceTraces::predict_bytes(traces) + sample_bytes(model, parts) +
                                workers * weight_list_bytes(census.learning / workers) +
+                               (census.learning > 0 ? workers * learner_bytes : 0) +
                                largest_learning_indegree(model) * saved_list_bytes;
   const double built = census.from_files * kept_edge_bytes + stores.held + result.table_bytes;
   result.peak_rss =
