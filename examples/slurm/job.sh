@@ -36,6 +36,7 @@ if [[ $plugin != none ]]; then set -- --transport mpi "$@"; fi
 
 # A silent node costs this long. The last of a repeated option counts, so yours wins.
 set -- --timeout 30 "$@"
+warning_s=300 # as in --signal above
 # Enough to outlast the five minutes for which a file server may keep a lost node's locks.
 most_fruitless_attempts=10
 
@@ -92,27 +93,38 @@ leave_out() {
   left_out[$1]=yes
 }
 
+# Takes a field of squeue's --format.
+own_field() (
+  unset "${!SQUEUE_@}"
+  SLURM_TIME_FORMAT=%s squeue --noheader --all --array --jobs="$SLURM_JOB_ID" --format="%A $1" |
+    grep -Po "^$SLURM_JOB_ID \K.+"
+)
+
+# Ranks that are lost cannot heed the warning, and new ones get none. Slurm sends it up to a minute early.
+is_past_warning() {
+  local end
+  end=$(own_field %e)
+  [[ $end =~ ^[0-9]+$ ]] && ((end - $(date +%s) < warning_s + 60))
+}
+
 leave_out_lost_nodes() {
   local node list
-  list=$(unset "${!SQUEUE_@}" && squeue --noheader --all --array --jobs="$SLURM_JOB_ID" --format='%A %N' |
-    grep -Po "^$SLURM_JOB_ID \K.+") && list=$(scontrol show hostnames "$list") || return
+  list=$(own_field %N) && list=$(scontrol show hostnames "$list") || return
   for node in "${nodes[@]}"; do
     grep -qxF "$node" <<<"$list" || leave_out "$node" "Slurm has taken from the job"
   done
 }
 
-# Takes ranks as the program names them, such as "2, 5-7".
-leave_out_silent_nodes() {
-  local -A is_named=()
-  local range rank node
-  for range in ${1//,/ }; do
-    for ((rank = ${range%-*}; rank <= ${range#*-}; rank++)); do is_named[${node_of_rank[rank]}]=1; done
+# Takes ranks as the program names them, such as "2 on a, 5-7 on c and 9 more", and sets `silent_ranks`.
+note_silence() {
+  local rest=", $1" ranks=() rank more=0 range=', ([0-9]+)(-([0-9]+))?([ ,].*|$)' others=' and ([0-9]+) more'
+  if [[ $rest =~ $others ]]; then more=${BASH_REMATCH[1]}; fi
+  while [[ $rest =~ $range ]]; do
+    rest=${BASH_REMATCH[4]}
+    for ((rank = BASH_REMATCH[1]; rank <= ${BASH_REMATCH[3]:-BASH_REMATCH[1]}; rank++)); do ranks+=("$rank"); done
   done
-  # Whoever misses most of the others is cut off itself.
-  local names_the_lost=$((2 * ${#is_named[@]} <= ${#chosen[@]}))
-  for node in "${chosen[@]}"; do
-    if ((${is_named[$node]:-0} == names_the_lost)); then leave_out "$node" "the other ranks cannot reach"; fi
-  done
+  # Whoever misses most of the others is cut off itself, and they name it.
+  if ((2 * (${#ranks[@]} + more) <= ${#node_of_rank[@]})); then silent_ranks=${ranks[*]}; fi
 }
 
 # Fills `chosen` and `node_of_rank`, and fails if no node is left.
@@ -158,7 +170,7 @@ note_failure() {
 attempt() {
   silent_ranks='' first_failed='' first_failure='' was_locked_out=''
   local line messages
-  local gave_up='^spikemux: .*(no answer from|no progress for .* waiting for|waited .* for) ranks? ([0-9][-0-9, ]*)'
+  local gave_up='^spikemux: .*(no answer from|no progress for .* waiting for|waited .* for) ranks? ([0-9].*)'
   local task_failed='^srun: error: ([^ :]+): tasks? [-0-9,]+: (.*)'
   local node_lost='^srun: error: (Node failure on|Task launch .* failed on node) ([^] :[]+)(:|$)'
   { exec {messages}< <(become_step "$@" 2>&1 >&3); } 3>&1
@@ -167,7 +179,7 @@ attempt() {
     line=$REPLY
     printf '%s\n' "$line" >&2
     if [[ -z $silent_ranks && $line =~ $gave_up ]]; then
-      silent_ranks=${BASH_REMATCH[2]}
+      note_silence "${BASH_REMATCH[2]}"
       end_step &
     elif [[ $line =~ $node_lost ]]; then
       leave_out "${BASH_REMATCH[2]}" "srun cannot use"
@@ -197,14 +209,14 @@ has_ended() {
 }
 
 prepare_next_attempt() {
-  local state saved
+  local state saved rank
   read -r _ _ state _ < <(own_row_of_queue)
   saved=$(saved_step)
   ((attempts++, fruitless = saved > last_saved ? 0 : fruitless + 1, last_saved = saved))
-  is_live "$state" && ((fruitless < most_fruitless_attempts)) || return
+  is_live "$state" && ((fruitless < most_fruitless_attempts)) && ! is_past_warning || return
   leave_out_lost_nodes
   if [[ $silent_ranks ]]; then
-    leave_out_silent_nodes "$silent_ranks"
+    for rank in $silent_ranks; do leave_out "${node_of_rank[rank]}" "the other ranks cannot reach"; done
   elif [[ $first_failed && -z $was_locked_out ]]; then
     if [[ ${has_failed[$first_failed]} ]]; then leave_out "$first_failed" "has failed twice"; fi
     has_failed[$first_failed]=yes

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -15,7 +16,7 @@ COMMANDS = {
     "srun": 'echo "$*" >> steps; '
     'if cat "failure-$(wc -l < steps)" >&2 2>&-; then exit "${FAILURE_STATUS:-137}"; fi; '
     'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
-    "squeue": 'case "$*" in *%N) exec sed "s/^/7 /" nodes;; esac; '
+    "squeue": 'case "$*" in *%N) exec sed "s/^/7 /" nodes;; *%e) exec sed "s/^/7 /" end;; esac; '
     '[ "$*" = "--noheader --all --array --states=all --jobs=7 --format=%A %i %T %r" ] && '
     '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
     "scontrol": 'if [ "$1" = show ]; then echo "$3" | tr , "\\n"; else echo "$@" >> requeued; fi',
@@ -138,15 +139,16 @@ def fail_steps(lab, *messages):
 
 
 CRASH = "srun: error: c: task 5: Segmentation fault\nsrun: error: a: tasks 0-1: Killed"
+LONELY = "spikemux: no answer from ranks 0-1 on a and 3 more for 30 s, in the interval after step 3\n"
 GAVE_UP = "\nsrun: error: a: task 0: Exited with exit code 3"
 
 
 @pytest.mark.parametrize(
     "failures, later_steps",
     [
-        (["spikemux: no progress for 60 s, waiting for ranks 1-2, 3 on a, b" + GAVE_UP], ["c,d 3"]),
-        (["spikemux: no answer from ranks 0-1, 4-6 on a, c, d for 30 s" + GAVE_UP], ["a,c,d 5"]),
-        (["spikemux: waited 30 s for rank 6 to start and to write into run" + GAVE_UP], ["a,b,c 6"]),
+        (["spikemux: no progress for 60 s, waiting for ranks 1 on a, 2-3 on b" + GAVE_UP], ["c,d 3"]),
+        ([LONELY + "spikemux: no answer from ranks 2-3 on b for 30 s" + GAVE_UP], ["a,c,d 5"]),
+        (["spikemux: waited 30 s for ranks 0, 6 to start and to write into run" + GAVE_UP], ["b,c 4"]),
         (["spikemux: waited 30 s for an earlier command to leave run" + GAVE_UP] * 3, ["a,b,c,d 7"] * 3),
         (["spikemux: waiting for rank 6 on d, 1 s so far\n" + CRASH, CRASH], ["a,b,c,d 7", "a,b,d 5"]),
         (["srun: error: Task launch for StepId=7.0 failed on node a: Socket timed out"], ["b,c,d 5"]),
@@ -179,6 +181,13 @@ def test_a_run_that_is_refused_on_fewer_nodes_goes_back_into_the_queue(lab):
     fail_steps(lab, "", "srun: error: a: task 0: Exited with exit code 2")
     job.signal_step(signal.SIGKILL)
     assert job.end() == 2 and len(job.steps()) == 2 and job.requeues() == ["requeue 7"]
+
+
+def test_a_job_that_fails_once_its_warning_is_due_goes_back_into_the_queue(lab):
+    job = Job(lab)
+    (lab.path / "end").write_text(f"{int(time.time()) + 300}\n")
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 128 + signal.SIGKILL and len(job.steps()) == 1 and job.requeues() == ["requeue 7"]
 
 
 def test_a_cancelled_job_whose_ranks_were_killed_does_not_go_on(lab):

@@ -131,3 +131,17 @@ def test_a_node_is_left_out_after_its_second_crash(job):
     send(job.ranks()[3], signal.SIGKILL)
     job.when_gone_on([1, 1, 1, 0], times=2)
     job.warn_and_check()
+
+
+def test_two_frozen_nodes_are_left_out_at_once(job):
+    job.submit()
+    send(job.ranks()[1] + job.ranks()[3], signal.SIGSTOP)
+    job.when_gone_on([1, 0, 1, 0])
+    job.warn_and_check()
+
+
+def test_a_fault_in_the_last_minutes_requeues_the_job(job):
+    job.submit("--time=6", "--signal=USR1@10")
+    send(job.ranks()[3], signal.SIGKILL)
+    wait_until(lambda: "Restarts=1" in ask("scontrol", "show", "job", job.id), "the requeue")
+    assert "job.sh: going on" not in job.log
