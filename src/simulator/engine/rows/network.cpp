@@ -10,13 +10,6 @@
 #include "simulator/engine/rows/stretch_meter.hpp"
 
 namespace spikemux::sim {
-namespace {
-
-/// A delay bound up to this is used as it is. A larger one may be far too large, so the draws decide.
-constexpr Step trusted_delay_bound = 256;
-constexpr std::uint64_t rows_per_sample = 64;
-
-}  // namespace
 
 Network::Network(const Model& model, Communicator& communicator, Workers& workers,
                  const EngineOptions& options)
@@ -31,7 +24,12 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       exchange_(communicator, workers,
                 exchange_options(model, placement_, workers.size(), row_types_, options)),
       learning_onto_(share_.neurons().size()) {
-  placement_.block_size() > 1 ? build_blocks(workers, options) : build_in_exchange(workers, options);
+  std::vector<StretchMeter> stretches(row_types_.size());
+  placement_.block_size() > 1 ? build_blocks(workers, options, stretches)
+                              : build_in_exchange(workers, options, stretches);
+  for (SynapseType type = 0; type < stores_.size(); ++type) {
+    if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
+  }
   exchange_.finish();
 }
 
@@ -49,69 +47,8 @@ void Network::make_stores(Step longest_delay, const EngineOptions& options) {
   }
 }
 
-void Network::build_blocks(Workers& workers, const EngineOptions& options) {
-  blocks_ = std::make_unique<BlockRows>(share_, row_types_.size());
-  std::vector<SourceCounters> counters(workers.size());
-  const Step longest_delay = count_in_blocks(workers, counters);
-  blocks_->assign_slots(workers);
-  std::vector<SourceRange> sources;
-  for (std::uint32_t block = 0; block < share_.blocks(); ++block) {
-    for (const Feed& feed : blocks_->feeds(block)) sources.push_back(feed.sources);
-  }
-  exchange_.subscribe(sources);
-  exchange_.assign_slots();
-  make_stores(longest_delay, options);
-  if (!options.audit && geometry_->may_keep_rows()) shortest_part_due_ = options.delivery.shortest_part_due;
-  std::atomic<Digest> digest = 0;
-  std::vector<StretchMeter> stretches(stores_.size());
-  workers.run([&](Worker worker) {
-    for (std::uint32_t block = worker; block < share_.blocks(); block += workers.size()) {
-      digest += store_in_block(block, counters[worker]);
-      sort_block(block, options, stretches);
-    }
-  });
-  digest_ = digest;
-  for (SynapseType type = 0; type < stores_.size(); ++type) {
-    if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
-  }
-}
-
-Step Network::count_in_blocks(Workers& workers, std::span<SourceCounters> counters) {
-  const Step bound = delay_bound(model_);
-  const bool measure = bound > trusted_delay_bound;
-  std::vector<Step> longest(workers.size(), measure ? 0 : bound);
-  workers.run([&](Worker worker) {
-    for (std::uint32_t block = worker; block < share_.blocks(); block += workers.size()) {
-      const std::span<const SourceId> neurons = share_.of_block(block);
-      const std::vector<Feed> feeds =
-          feeds_of(model_, row_types_, {neurons.front(), static_cast<std::uint32_t>(neurons.size())});
-      counters[worker].start(feeds);
-      wiring_.draw(
-          neurons, measure ? Detail::sources_and_delays : Detail::sources, [&](const ConnectionBatch& batch) {
-            counters[worker].for_each(row_types_.of(batch.type, batch.port), batch.sources,
-                                      [](std::size_t, std::size_t, std::uint32_t& length) { ++length; });
-            if (measure) longest[worker] = std::max(longest[worker], std::ranges::max(batch.delays));
-          });
-      blocks_->add(block, feeds, counters[worker]);
-    }
-  });
-  return std::ranges::max(longest);
-}
-
-Digest Network::store_in_block(std::uint32_t block, SourceCounters& counters) {
-  counters.start(blocks_->feeds(block));
-  const std::span<const RowIndex> indices = blocks_->indices(block);
-  return store_synapses(
-      {share_.of_block(block), share_.position_of_block(block)},
-      [&](SynapseType type, const ConnectionBatch& batch, Slot* slots, std::uint32_t* bits) {
-        counters.for_each(type, batch.sources, [&](std::size_t i, std::size_t feed, std::uint32_t& placed) {
-          slots[i] = indices[feed].row_of(batch.sources[i]).first + placed++;
-        });
-        std::ranges::copy(batch.targets, bits);
-      });
-}
-
-void Network::build_in_exchange(Workers& workers, const EngineOptions& options) {
+void Network::build_in_exchange(Workers& workers, const EngineOptions& options,
+                                std::span<StretchMeter> stretches) {
   std::optional<SourceBins> bins(std::in_place, model_, row_types_, share_);
   const Step longest_delay = count_connections(workers, *bins);
   exchange_.assign_slots();
@@ -125,11 +62,7 @@ void Network::build_in_exchange(Workers& workers, const EngineOptions& options) 
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) { digest += bins ? store_in_bins(worker, *bins) : store_in_rows(worker); });
   digest_ = digest;
-  std::vector<StretchMeter> stretches(stores_.size());
   bins ? sort_bins(workers, *bins, options, stretches) : sort_rows(workers, options, stretches);
-  for (SynapseType type = 0; type < stores_.size(); ++type) {
-    if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
-  }
 }
 
 void Network::connect(Communicator& communicator) {
@@ -275,30 +208,6 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOp
       if (bin) end_bin();
     }
   });
-}
-
-bool Network::keeps_rows(const Feed& feed) const {
-  return has_plain_weights(feed.type) && feed.mean_part_due(model_.interval_steps) >= shortest_part_due_;
-}
-
-void Network::sort_block(std::uint32_t block, const EngineOptions& options,
-                         std::span<StretchMeter> stretches) {
-  const RowIndex* next_index = blocks_->indices(block).data();
-  for (const Feed& feed : blocks_->feeds(block)) {
-    const RowIndex& index = *next_index++;
-    if (geometry_->fits_ring(feed.max_delay)) continue;
-    const bool keeps = keeps_rows(feed);
-    if (!keeps && (!may_have_stretches(feed.type, options) ||
-                   feed.mean_part_due(geometry_->window_steps) <= options.delivery.shortest_stretch))
-      continue;
-    RowSorter sorter(stores_[feed.type], *geometry_, 0);
-    for (SourceId source = feed.sources.first; source < feed.sources.end; ++source) {
-      const Row row = index.row_of(source);
-      sorter.sort(row);
-      if (!keeps && source % rows_per_sample == 0)
-        stretches[feed.type].add(stores_[feed.type], *geometry_, row);
-    }
-  }
 }
 
 void Network::sort_rows(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches) {

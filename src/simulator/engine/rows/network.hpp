@@ -1,4 +1,5 @@
-// The synapses that end in one process, built from the model's wiring into the exchange's slots.
+// The synapses that end in one process, built from the model's wiring into the exchange's rows or its
+// blocks'.
 #pragma once
 
 #include <optional>
@@ -63,6 +64,11 @@ class Network {
   std::uint64_t bytes() const;
 
  private:
+  /// A delay bound up to this is used as it is. A larger one may be far too large, so the draws decide.
+  static constexpr Step trusted_delay_bound = 256;
+  /// For a StretchMeter.
+  static constexpr std::uint64_t rows_per_sample = 64;
+
   /// Neurons at evenly spaced positions.
   struct Targets {
     std::span<const SourceId> neurons;
@@ -75,8 +81,8 @@ class Network {
   using Locate = std::function<void(SynapseType row_type, const ConnectionBatch&, Slot*, std::uint32_t*)>;
 
   /// Both set the geometry, and make and fill the stores.
-  void build_in_exchange(Workers& workers, const EngineOptions& options);
-  void build_blocks(Workers& workers, const EngineOptions& options);
+  void build_in_exchange(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches);
+  void build_blocks(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches);
   void make_stores(Step longest_delay, const EngineOptions& options);
   Slot slot_count(SynapseType type) const {
     return blocks_ ? blocks_->slot_count(type) : exchange_.slot_count(type);

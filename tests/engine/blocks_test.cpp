@@ -1,0 +1,169 @@
+// Delivery by blocks of consecutive neurons.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "engine/harness.hpp"
+#include "simulator/engine/layout/feeds.hpp"
+#include "simulator/engine/layout/share.hpp"
+#include "simulator/engine/plan.hpp"
+#include "simulator/engine/rows/row_index.hpp"
+#include "simulator/numerics/vector_targets.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+struct Cortex {
+  int areas = 6;
+  int size = 150;
+  int indegree = 60;
+  std::string weight = R"({ distribution = "lognormal", mean = 2.0, std = 1.0 })";
+  std::string distant_type = "static_synapse";
+  /// All of the first area fire at 5 ms and some steps after it.
+  bool bursts = false;
+
+  /// Each area hears itself over short delays, and the next one over long ones.
+  Model model() const {
+    std::string text;
+    for (int area = 0; area < areas; ++area) {
+      text += fmt::format(R"(
+        [[population]]
+        name = "A{0}"
+        size = {2}
+        model = "iaf_psc_exp"
+        params = {{ I_e = 390.0, t_ref = 0.1, V_m = {{ distribution = "uniform", min = -70.0, max = -55.0 }} }}
+        [[projection]]
+        source = "A{0}"
+        target = "A{0}"
+        rule = "fixed_indegree"
+        indegree = {3}
+        weight = {5}
+        delay = {{ distribution = "uniform", min = 1.5, max = 4.5 }}
+        [[projection]]
+        source = "A{1}"
+        target = "A{0}"
+        rule = "fixed_indegree"
+        indegree = {4}
+        synapse_type = "{6}"
+        weight = {5}
+        delay = {{ distribution = "uniform", min = 3.0, max = 14.0 }}
+        [[recorder]]
+        name = "V{0}"
+        model = "multimeter"
+        target = "A{0}"
+        neurons = 3
+        record_from = ["V_m"]
+      )",
+                          area, (area + 1) % areas, size, indegree, indegree / 4, weight, distant_type);
+    }
+    if (bursts) {
+      text += R"(
+        [[stimulus]]
+        model = "spike_generator"
+        target = "A0"
+        spike_times = [4.0]
+        weight = 40000.0
+      )";
+    }
+    return model_from(text, 45);
+  }
+};
+
+std::uint32_t block_size(const Model& model, Rank processes, const EngineOptions& options) {
+  return options.placement(model, processes).block_size();
+}
+
+TEST(Blocks, AreChosenForAreasAndFillAllThreads) {
+  const Model areas = Cortex{.areas = 32, .size = 125'000, .indegree = 8000}.model();
+  EXPECT_EQ(block_size(areas, 256, {.threads = 48}), 326U);
+  EXPECT_EQ(block_size(areas, 25, {.threads = 8}), 1000U);
+  EXPECT_EQ(block_size(areas, 256, {.threads = 48, .sharing = Sharing::by_source}), 1U);
+  EXPECT_EQ(block_size(areas, 256, {.threads = 48, .compression = Compression::off}), 1U);
+  const Model uniform = Cortex{.areas = 1, .size = 4'000'000, .indegree = 8000}.model();
+  EXPECT_EQ(block_size(uniform, 256, {.threads = 48}), 1U);
+}
+
+TEST(Blocks, EqualTheReferenceOnEveryWayToTheSums) {
+  const DeliveryLimits rings = {.block_neurons = 70, .piece_deliveries = 10};
+  const DeliveryLimits kept = {.ring_bytes = 0, .block_neurons = 100, .shortest_part_due = 0};
+  const DeliveryLimits queued = {.ring_bytes = 0, .block_neurons = 33, .shortest_part_due = 1e9};
+  const std::vector<Cortex> cortices = {
+      {},
+      {.weight = "4.0", .bursts = true},
+      {.areas = 2, .indegree = 1500, .weight = "0.05", .distant_type = "tsodyks2_synapse", .bursts = true},
+      {.weight = R"({ distribution = "lognormal", mean = -6.0, std = 4.0, max = 50.0 })",
+       .distant_type = "stdp_pl_synapse_hom"}};
+  for (const Cortex& cortex : cortices) {
+    const Model model = cortex.model();
+    const Outcome expected = reference_outcome(model, false);
+    ASSERT_GE(expected.record.size(), model.neurons());
+    for (const std::string& width : available_vector_targets()) {
+      use_vector_target(width);
+      Trial trial(model, false);
+      // Each way saves in the middle of the burst's input, and loads what another has saved.
+      for (Step stop = 41; const DeliveryLimits& limits : {kept, rings, queued, kept, rings})
+        trial.run_to(stop += 23, {.processes = 2, .threads = 3, .workers = 3, .delivery = limits});
+      EXPECT_EQ(trial.run_to(model.last_step, {.delivery = kept}).outcome, expected)
+          << width << ' ' << cortex.weight;
+    }
+    use_vector_target("");
+  }
+}
+
+TEST(Blocks, AProcessHearsOnlyTheAreasOfItsFeedsAsPlanned) {
+  const Model model = Cortex{.size = 2000}.model();
+  const DeliveryLimits limits = {.block_neurons = 2000};
+  Trial trial(model, false);
+  trial.run_to(model.last_step, {.processes = 6, .delivery = limits});
+  EXPECT_EQ(trial.entries, 2 * trial.outcome.record.size());
+
+  const double once_an_interval_hz = 1000 / 1.5;
+  const Plan planned = plan(model, 6, 1, {.delivery = limits}, once_an_interval_hz);
+  EXPECT_NEAR(planned.entries, 2.0 * model.neurons(), 1);
+  EXPECT_NEAR(planned.synapse_bytes / trial.stats[0].synapse_bytes, 1, 0.01);
+}
+
+TEST(Blocks, OverlappingProjectionsMakeOneFeed) {
+  const Model model = Cortex{.size = 5000}.model();
+  const RowTypes row_types(model, {}, false, 1, 1);
+  const std::vector<Feed> feeds = feeds_of(model, row_types, {4990, 30});
+  ASSERT_EQ(feeds.size(), 3U);
+  EXPECT_EQ(feeds[1].sources, (SourceRange{5000, 10'000}));
+  EXPECT_EQ(feeds[1].delays, (Interval{15, 140}));
+  EXPECT_DOUBLE_EQ(feeds[1].synapses, 10 * 15 + 20 * 60);
+  EXPECT_EQ(feeds[2].delays, (Interval{30, 140}));
+}
+
+TEST(Blocks, ThoseOfALastRoundAreSpreadOverAllWorkers) {
+  const Share share(Placement::blocks(595, 1, 100), 0, 4, 4);
+  ASSERT_EQ(share.blocks(), 6U);
+  EXPECT_EQ(share.of_block(5).size(), 95U);
+  EXPECT_EQ(share.home_of(3, 0.9), 3U);
+  const std::vector homes = {share.home_of(4, 0), share.home_of(4, 0.5), share.home_of(5, 0),
+                             share.home_of(5, 0.5)};
+  EXPECT_EQ(homes, (std::vector<Worker>{0, 1, 2, 3}));
+  for (SourceId neuron = 0; neuron < 595; ++neuron)
+    EXPECT_EQ(share.neurons()[share.position_of(neuron)], neuron);
+}
+
+TEST(Blocks, AnIndexFindsRowsOfEveryLength) {
+  std::mt19937 random(1);
+  for (const std::uint32_t longest : {1, 15, 16, 255, 256, 100'000}) {
+    std::vector<std::uint32_t> lengths(10'001, longest);
+    std::generate_n(lengths.begin(), 3000, [&] { return random() % (longest + 1); });
+    RowIndex index(7, lengths);
+    std::vector<std::uint64_t> words(index.words());
+    index.fill(lengths, words.data());
+    Slot next = Slot{1} << 33;
+    index.attach(words.data(), next);
+    for (SourceId source = 7; const std::uint32_t length : lengths) {
+      const Row row = index.row_of(source++);
+      ASSERT_EQ(std::pair(row.first, row.count), std::pair(next, length)) << longest;
+      next += length;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::sim::test
