@@ -25,7 +25,7 @@ struct Cortex {
 
   /// Each area hears itself over short delays, and the next one over long ones.
   Model model() const {
-    std::string text;
+    std::string text = fmt::format("[[synapse_type]]\nname = 'distant'\nmodel = '{}'\n", distant_type);
     for (int area = 0; area < areas; ++area) {
       text += fmt::format(R"(
         [[population]]
@@ -45,7 +45,7 @@ struct Cortex {
         target = "A{0}"
         rule = "fixed_indegree"
         indegree = {4}
-        synapse_type = "{6}"
+        synapse_type = "distant"
         weight = {5}
         delay = {{ distribution = "uniform", min = 3.0, max = 14.0 }}
         [[recorder]]
@@ -55,7 +55,7 @@ struct Cortex {
         neurons = 3
         record_from = ["V_m"]
       )",
-                          area, (area + 1) % areas, size, indegree, indegree / 4, weight, distant_type);
+                          area, (area + 1) % areas, size, indegree, indegree / 4, weight);
     }
     if (bursts) {
       text += R"(
@@ -77,7 +77,7 @@ std::uint32_t block_size(const Model& model, Rank processes, const EngineOptions
 TEST(Blocks, AreChosenForAreasAndFillAllThreads) {
   const Model areas = Cortex{.areas = 32, .size = 125'000, .indegree = 8000}.model();
   EXPECT_EQ(block_size(areas, 256, {.threads = 48}), 326U);
-  EXPECT_EQ(block_size(areas, 25, {.threads = 8}), 1000U);
+  EXPECT_EQ(block_size(areas, 1000, {.threads = 8}), 250U);
   EXPECT_EQ(block_size(areas, 256, {.threads = 48, .sharing = Sharing::by_source}), 1U);
   EXPECT_EQ(block_size(areas, 256, {.threads = 48, .compression = Compression::off}), 1U);
   const Model uniform = Cortex{.areas = 1, .size = 4'000'000, .indegree = 8000}.model();

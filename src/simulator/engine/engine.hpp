@@ -19,7 +19,7 @@ std::size_t half_of_second_level_cache();
 struct DeliveryLimits {
   /// A worker adds directly into a ring of up to this size, which stays in a core's share of the caches.
   std::size_t ring_bytes = 3 << 20;
-  /// The sums of one tile and window.
+  /// The sums of one tile and window. A block of neurons may have twice as much, to stay one tile.
   std::size_t block_bytes = half_of_second_level_cache();
   /// Where a row's deliveries to one queue would be more than so many, they are copied there together.
   double shortest_stretch = 2;
@@ -32,7 +32,7 @@ struct DeliveryLimits {
   /// A block's rows are claimed in pieces that usually bring so many deliveries in an interval.
   double piece_deliveries = 4096;
   /// A block's static rows are read as they fall due, if an interval takes at least so many synapses of each.
-  double shortest_part_due = 16;
+  double shortest_part_due = 28;
 
   /// The rings of a worker's blocks may take so much. Beyond that, rows that are read as they fall due are
   /// faster.

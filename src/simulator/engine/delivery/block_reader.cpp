@@ -79,14 +79,15 @@ Duration BlockReader::read(Worker worker, Deliverer& reader) {
   Exchange& exchange = network_.exchange();
   PerWorker& own = workers_[worker];
   // A worker that is done takes no other's late pieces yet: those even out the end.
-  while (!exchange.progress(worker)) {
+  std::optional<PulledSpikes> pulled = exchange.try_pull(worker);
+  for (; !pulled; pulled = exchange.try_pull(worker)) {
     if (const Piece* piece = late_.claim(worker, true)) {
       read_piece(worker, *piece, own.earlier, reader);
     } else if (!reader.work_ahead()) {
       break;
     }
   }
-  const NumberedSpikes latest = {exchange.pull(worker), own.earlier.exchange + 1};
+  const NumberedSpikes latest = {pulled ? *pulled : exchange.pull(worker), own.earlier.exchange + 1};
   traces_.pass_own(worker, latest);
   for (const bool only_own : {true, false}) {
     // Only a block's own worker adds to its ring, so that one begins with the early pieces and others do not.
@@ -133,8 +134,6 @@ void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSp
                                              std::min(piece.sources.end, index.sources().end)});
     while (!rest.empty()) {
       const std::size_t some = std::min<std::size_t>(rest.size(), own.rows.data() + rows_at_once - end);
-      // Other cores have written them.
-      for (std::size_t i = 0; i < some; i += line_bytes / sizeof(Spike)) prefetch_once(&rest[i]);
       end = index.look_up(rest.first(some), own.arrivals.size(), end);
       if (is_traced) traces_.append(worker, piece.type, spikes, rest.first(some), own.arrivals);
       rest = rest.subspan(some);

@@ -29,10 +29,8 @@ constexpr std::size_t cell_lead = 32;
 /// `at` in the first-level cache, and flush() takes them from there one by one.
 class Direct {
  public:
-  /// For static rows, which gain from prefetches even if the ring is small, unless all of it has been
-  /// fetched.
-  Direct(PendingInput& input, SumBlock& ring)
-      : input_(input), ring_(ring), prefetches_(!input.fetches_rings()) {}
+  /// For static rows, which gain from prefetches even if the ring is small.
+  Direct(PendingInput& input, SumBlock& ring) : input_(input), ring_(ring) {}
   /// Learning has prefetches of its own under way, and loses by those for a cached ring.
   Direct(PendingInput& input, SumBlock& ring, DeliveryBatch& batch)
       : input_(input),

@@ -27,13 +27,14 @@ std::size_t age_of(const KeptRows& rows, const Rest& rest, Step last) {
 class DueFetcher {
  public:
   DueFetcher(const KeptRows& rows, Step last)
-      : rows_(rows), next_(rows.rests.data()), end_(next_ + rows.rests.size()), last_(last) {
+      : rows_(rows), next_(rows.rests.data()), paged_(next_), end_(next_ + rows.rests.size()), last_(last) {
     for (std::size_t bytes = 0; bytes < lead_bytes && next_ != end_;) bytes += fetch_next();
   }
 
   HWY_INLINE std::size_t fetch_next() {
     while (next_ != end_ && next_->due > last_) ++next_;
     if (next_ == end_) return 0;
+    if (paged_ - next_ < rests_of_pages / 2) find_pages();
     const Rest& rest = *next_++;
     const float likely = rows_.parts_due[age_of(rows_, rest, last_)] * static_cast<float>(rest.count);
     const std::size_t records =
@@ -42,14 +43,25 @@ class DueFetcher {
     // Four at a time, though some hit the same line: that costs less than a branch that nothing can predict.
     for (std::size_t at = 0; at < bytes + line_bytes; at += 4 * line_bytes) {
       for (std::size_t line = 0; line < 4; ++line)
-        prefetch_once(rest.records + std::min(at + line * line_bytes, bytes));
+        prefetch(rest.records + std::min(at + line * line_bytes, bytes));
     }
     return bytes + line_bytes;
   }
 
  private:
+  static constexpr std::ptrdiff_t rests_of_pages = 16;
+
+  /// See RowBatches.
+  void find_pages() {
+    paged_ = std::max(paged_, next_);
+    for (const Rest* last = paged_ + std::min(end_ - paged_, rests_of_pages); paged_ != last; ++paged_) {
+      if (paged_->due <= last_) prefetch(paged_->records);
+    }
+  }
+
   const KeptRows& rows_;
   const Rest* next_;
+  const Rest* paged_;
   const Rest* end_;
   Step last_;
 };

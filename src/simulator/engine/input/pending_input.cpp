@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cfloat>
 #include <utility>
-#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -61,8 +60,6 @@ PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid,
     : geometry_(geometry),
       ring_geometry_(geometry.of_ring()),
       grid_(grid),
-      hits_all_lines_(usual_activity * synapses * line_bytes >
-                      2.0 * geometry.used_tiles * geometry.sign_cells * sizeof(double)),
       queues_(shape_for(geometry, workers.size(), synapses)),
       tiles_(geometry.tiles),
       rings_(geometry.tiles),
@@ -90,13 +87,7 @@ SumBlock* PendingInput::ring_for(Worker worker, std::uint32_t tile, std::uint64_
   const Ring& ring = rings_[tile];
   if (!ring.sums || ring.worker != worker || last > std::uint64_t{now_} + ring_geometry_.window_steps)
     return nullptr;
-  if (fetches_rings()) fetch_once(worker, *ring.sums, {now_ + 1, now_ + geometry_.ring_steps});
   return ring.sums.get();
-}
-
-void PendingInput::fetch_once(Worker worker, const SumBlock& sums, Interval steps) {
-  const std::pair wanted(&sums, now_);
-  if (hits_all_lines_ && std::exchange(workers_[worker].fetched, wanted) != wanted) sums.prefetch(steps);
 }
 
 void PendingInput::restart_at(Step step) {
@@ -180,7 +171,6 @@ void PendingInput::add_ahead(Worker worker) {
 void PendingInput::move_to_ring(Worker worker, std::uint32_t tile, Step step) {
   const std::uint32_t queue = geometry_.queue_of(step, tile);
   SumBlock& ring = *rings_[tile].sums;
-  if (hits_all_lines_) ring.prefetch(rest_of_window(step));
   add_queued(
       ring, [&](auto use) { queues_.drain(worker, queue, use); },
       ring_geometry_.row_of(step, false) - geometry_.row_of(step, false));
@@ -202,7 +192,6 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
   const bool borrows = !geometry_.cuts_windows() && !ends_window(steps) && !slot_of(queue);
   tiles_[tile].borrows_block = borrows;
   SumBlock& block = block_of(worker, queue);
-  fetch_once(worker, block, steps);
   add_queued(block, [&](auto use) {
     borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
   });

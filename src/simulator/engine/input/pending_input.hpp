@@ -50,8 +50,6 @@ class PendingInput {
   void make_ring(Worker worker, std::uint32_t tile);
   /// Null unless the worker may add to it, up to step `last`.
   SumBlock* ring_for(Worker worker, std::uint32_t tile, std::uint64_t last);
-  /// Whether ring_for() has the whole ring fetched.
-  bool fetches_rings() const { return hits_all_lines_ && !geometry_.is_direct; }
   const InputGeometry& ring_geometry() const { return ring_geometry_; }
   /// Off the direct way. Call bound_queues() after every few hundred deliveries.
   Queues::Writer writer(Worker worker) { return {queues_, worker}; }
@@ -106,8 +104,6 @@ class PendingInput {
   };
   struct alignas(64) PerWorker {
     std::unique_ptr<SumBlock> spare;  // zero, and in its cache
-    /// The sums that it has asked for last, and when.
-    std::pair<const SumBlock*, Step> fetched;
   };
 
   std::unique_ptr<SumBlock>& slot_of(std::uint32_t queue) {
@@ -121,8 +117,6 @@ class PendingInput {
   Interval rest_of_window(Step step) const {
     return geometry_.part_of_window(step, max_step + geometry_.max_delay);
   }
-  /// The synapses of one interval push the sums out of the cache.
-  void fetch_once(Worker worker, const SumBlock& sums, Interval steps);
   /// `read(use)` is to call use(item) for queued deliveries, whose window begins at cell `first`.
   template <class Read>
   void add_queued(SumBlock& block, Read read, Cell first = 0) const;
@@ -132,7 +126,6 @@ class PendingInput {
   const InputGeometry& geometry_;
   InputGeometry ring_geometry_;
   const InputGrid& grid_;
-  bool hits_all_lines_;  // of the sums, usually
   Queues queues_;
   std::vector<Tile> tiles_;
   std::vector<Ring> rings_;  // by tile

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "spikemux/prefetch.hpp"
-
 namespace spikemux::sim {
 
 namespace {
@@ -64,15 +62,6 @@ void SumBlock::deal_out(Cell cell, double weight) {
   if (!fine_cells_.empty()) list_if_new(cell);
   grid_.add(std::exchange(doubles_[cell], 0), &doubles_[cell], plane_cells_);
   grid_.add(weight, &doubles_[cell], plane_cells_);
-}
-
-void SumBlock::prefetch(Interval steps) const {
-  for (Step step = steps.first; step <= steps.last; ++step) {
-    const Cell first = geometry_.row_of(step, false), cells = 2 * geometry_.sign_cells;
-    const auto row = counts_.empty() ? std::as_bytes(doubles_.subspan(first, cells))
-                                     : std::as_bytes(counts_.subspan(first, cells));
-    for (std::size_t at = 0; at < row.size(); at += line_bytes) prefetch_to_write(&row[at]);
-  }
 }
 
 void SumBlock::add_doubles(std::span<double> weights, const Cell* cells) {

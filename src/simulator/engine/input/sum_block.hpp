@@ -75,9 +75,6 @@ class SumBlock {
       sums[cell] = after;
     });
   }
-  /// Asks for all sums of these steps. In order, a line costs a tenth of what it does when an addition misses
-  /// it.
-  void prefetch(Interval steps) const;
   /// For InputGrid::has_doubles(). It overwrites the weights.
   void add_doubles(std::span<double> weights, const Cell* cells);
   /// Adds one of those that sums_of() gave.

@@ -44,6 +44,12 @@ Step window_for(const InputGeometry::Process& process, const InputGrid& grid, co
   return window;
 }
 
+/// Only a block that is one tile can have a ring or keep rows, which is worth some sums beyond the cache.
+DeliveryLimits limits_of_tiles(const InputGeometry::Process& process, DeliveryLimits limits) {
+  if (process.block_neurons > 1) limits.block_bytes *= 2;
+  return limits;
+}
+
 unsigned tile_bits_for(Step window_steps, const InputGrid& grid, const DeliveryLimits& limits) {
   unsigned bits = 3;
   while (fits_block(window_steps, 2U << bits, grid, limits)) ++bits;
@@ -99,7 +105,8 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
       target_bits(process.block_neurons > 1 ? std::min(index_bits, bits_for(process.block_neurons))
                                             : index_bits + (shares_rows ? bits_for(process.workers) : 0)),
       tile_bits(is_direct ? index_bits
-                          : std::min({index_bits, target_bits, tile_bits_for(window_steps, grid, limits)})),
+                          : std::min({index_bits, target_bits,
+                                      tile_bits_for(window_steps, grid, limits_of_tiles(process, limits))})),
       tiles(first_tile(process.workers)),
       used_tiles(process.workers * std::max(1U, divide_up(process.neurons_per_worker, tile_size()))),
       sign_cells(padded_row(std::min(

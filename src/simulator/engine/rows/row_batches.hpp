@@ -35,7 +35,7 @@ class RowBatches {
   }
 
  private:
-  static constexpr std::ptrdiff_t lead_synapses = 640;
+  static constexpr std::ptrdiff_t lead_synapses = 256;
   /// Each row lies on pages of its own. The processor looks up several at once only if the prefetches come
   /// back to back.
   static constexpr std::ptrdiff_t rows_of_pages = 16;
@@ -50,8 +50,8 @@ class RowBatches {
   void find_pages() {
     for (const RowSpike* last = paged_ + std::min(end_ - paged_, rows_of_pages); paged_ != last; ++paged_) {
       const std::byte* first = records_ + paged_->first * record_bytes_;
-      prefetch_once(first);
-      prefetch_once(first + bytes_read(*paged_) - 1);
+      prefetch(first);
+      prefetch(first + bytes_read(*paged_) - 1);
     }
   }
 
@@ -61,7 +61,7 @@ class RowBatches {
     const std::byte* last = at + bytes_read(row) - 1;
     // Four at a time, though some hit the same line: that costs less than a branch that nothing can predict.
     do {
-      for (std::size_t line = 1; line <= 4; ++line) prefetch_once(std::min(at + 64 * line, last));
+      for (std::size_t line = 1; line <= 4; ++line) prefetch(std::min(at + 64 * line, last));
       at += 256;
     } while (at + 64 < last);
   }

@@ -23,19 +23,19 @@ class ShortRows {
   }
 
   ShortRows(const SynapseStore& store, std::span<const RowSpike> rows)
-      : store_(store), row_(rows.data()), end_(rows.data() + rows.size()) {
-    for (const RowSpike& row : rows.first(std::min<std::size_t>(lead, rows.size())))
-      fetch(store.record(0), store.record_bytes(), row);
-  }
+      : store_(store), row_(rows.data()), fetched_(row_), end_(rows.data() + rows.size()) {}
 
   /// Copies some more, and returns their number: 0 after the last.
   [[gnu::always_inline]] std::uint32_t next() {
     const std::byte* records = store_.record(0);  // copies that the stores below cannot alias
     const std::size_t bytes = store_.record_bytes();
     const RowSpike* row = row_;
+    // The processor looks up several pages at once only if the prefetches come back to back.
+    const std::span unfetched(fetched_, row + std::min(lead, end_ - row));
+    for (const RowSpike& ahead : unfetched) fetch(records, bytes, ahead);
+    fetched_ += unfetched.size();
     std::size_t size = 0;
     for (const RowSpike* end = end_; row != end && size < batch; ++row) {
-      if (end - row > lead) fetch(records, bytes, row[lead]);
       const RowSpike own = *row;
       const std::byte* from = records + own.first * bytes;
       std::byte* to = &records_[size * bytes];
@@ -63,9 +63,9 @@ class ShortRows {
   const Step* sent() const { return sent_.data(); }
 
  private:
-  static constexpr std::uint32_t batch = 96;
+  static constexpr std::uint32_t batch = 64;
   /// Rows are asked for so many ahead.
-  static constexpr std::ptrdiff_t lead = 96;
+  static constexpr std::ptrdiff_t lead = 80;
   /// Three chunks, which may overlap, cover a row of so many synapses.
   static constexpr std::size_t chunk = 16;
   static constexpr std::size_t longest = 3 * chunk / sizeof(std::uint64_t);
@@ -73,12 +73,13 @@ class ShortRows {
   static constexpr std::size_t room = 2 * batch + 64;
 
   static void fetch(const std::byte* records, std::size_t bytes, const Row& row) {
-    prefetch_once(records + row.first * bytes);
-    prefetch_once(records + row.first * bytes + std::max(row.count * bytes, chunk) - 1);
+    prefetch(records + row.first * bytes);
+    prefetch(records + row.first * bytes + std::max(row.count * bytes, chunk) - 1);
   }
 
   const SynapseStore& store_;
   const RowSpike* row_;
+  const RowSpike* fetched_;
   const RowSpike* end_;
   std::uint32_t done_ = 0;  // of that row
   std::array<Step, room> sent_;
