@@ -78,15 +78,14 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
 Duration BlockReader::read(Worker worker, Deliverer& reader) {
   Exchange& exchange = network_.exchange();
   PerWorker& own = workers_[worker];
-  // A worker that is done takes no other's late pieces yet: those even out the end.
+  const auto read_late_piece = [&](bool only_own) {
+    const Piece* piece = late_.claim(worker, only_own);
+    if (piece != nullptr) read_piece(worker, *piece, own.earlier, reader);
+    return piece != nullptr;
+  };
   std::optional<PulledSpikes> pulled = exchange.try_pull(worker);
-  for (; !pulled; pulled = exchange.try_pull(worker)) {
-    if (const Piece* piece = late_.claim(worker, true)) {
-      read_piece(worker, *piece, own.earlier, reader);
-    } else if (!reader.work_ahead()) {
-      break;
-    }
-  }
+  while (!pulled && (read_late_piece(true) || reader.work_ahead() || read_late_piece(false)))
+    pulled = exchange.try_pull(worker);
   const NumberedSpikes latest = {pulled ? *pulled : exchange.pull(worker), own.earlier.exchange + 1};
   traces_.pass_own(worker, latest);
   for (const bool only_own : {true, false}) {

@@ -12,7 +12,11 @@ namespace spikemux::sim {
 namespace {
 
 /// The sums of a window then fit half of a small second-level cache.
-constexpr std::uint64_t largest_block = 1024;
+constexpr std::uint64_t usual_block = 1024;
+/// A thread that would have so many gets blocks of twice the size, whose rows are longer.
+constexpr std::uint64_t many_blocks = 8;
+/// With longer intervals, those would not be one tile.
+constexpr Step longest_interval_of_large_blocks = 15;
 /// A smaller one would not repay the fixed costs of its update.
 constexpr std::uint32_t smallest_block = 64;
 /// No other process can help out, so each needs a fair sample of the areas.
@@ -23,12 +27,12 @@ constexpr double ring_cost = 1.5;
 constexpr double queue_cost = 3.3;
 constexpr double handover_cost = 2.5;
 /// A learning synapse's extra, where its targets' spikes do not stay in the first-level cache.
-constexpr double far_history_cost = 1.5;
+constexpr double far_history_cost = 2.5;
 // Of a spike in a table.
 constexpr double look_up_cost = 5;
 constexpr double short_row_cost = 5;
 constexpr double long_row_cost = 25;
-constexpr double due_part_cost = 40;
+constexpr double due_part_cost = 50;
 // Of an interval.
 constexpr double feed_cost = 30;
 constexpr double block_cost = 1000;
@@ -37,11 +41,13 @@ constexpr double meeting_cost = 5000;  ///< For each worker. Sharing by target n
 std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
 
 /// Each thread gets the same number of whole blocks.
-std::uint32_t block_size_for(std::uint64_t neurons, Rank processes, Thread threads) {
-  const std::uint64_t per_thread = divide_up(neurons, std::uint64_t{processes} * threads);
+std::uint32_t block_size_for(const Model& model, Rank processes, Thread threads) {
+  const std::uint64_t per_thread = divide_up(model.neurons(), std::uint64_t{processes} * threads);
+  const bool are_large =
+      per_thread >= many_blocks * usual_block && model.interval_steps <= longest_interval_of_large_blocks;
+  const std::uint64_t largest = are_large ? 2 * usual_block : usual_block;
   const std::uint64_t fewest = processes > 1 ? divide_up(fewest_blocks_of_several_processes, threads) : 1;
-  return static_cast<std::uint32_t>(
-      divide_up(per_thread, std::max(fewest, divide_up(per_thread, largest_block))));
+  return static_cast<std::uint32_t>(divide_up(per_thread, std::max(fewest, divide_up(per_thread, largest))));
 }
 
 /// What all processes together spend while each neuron fires once.
@@ -67,7 +73,7 @@ class Costs {
         of_rows(neurons_ * threads_, synapses) +
         synapses *
             (ring_fits(delay_reached(model_, processes_), limits_.ring_bytes) ? ring_cost : queue_cost) +
-        (neurons_ / threads_ > 2 * largest_block ? learning * far_history_cost : 0);
+        (neurons_ / threads_ > 2 * usual_block ? learning * far_history_cost : 0);
     const double by_source = of_rows(neurons_ * processes_, synapses) +
                              synapses * (queue_cost + handover_cost) + learning * far_history_cost +
                              threads_ * intervals_ * meeting_cost;
@@ -116,8 +122,7 @@ class Costs {
 std::uint32_t choose_block_size(const Model& model, Rank processes, const EngineOptions& options) {
   if (options.compression == Compression::off) return 1;
   if (options.delivery.block_neurons > 0) return options.delivery.block_neurons;
-  const std::uint32_t size = block_size_for(model.neurons(), processes, options.threads);
-  if (const char* wanted = std::getenv("SPIKEMUX_BLOCK")) return atoi(wanted) ? atoi(wanted) : size;  // TRIAL
+  const std::uint32_t size = block_size_for(model, processes, options.threads);
   if (options.always_blocks) return size;
   if (options.sharing != Sharing::automatic || size < smallest_block) return 1;
   const Costs costs(model, processes, options);
