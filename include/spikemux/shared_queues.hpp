@@ -60,7 +60,7 @@ class QueueChunks {
   static double predict_lane_bytes(const QueueShape& shape, std::size_t item_bytes, double bytes);
 
  protected:
-  /// Appending asks for lines up to so far ahead, which a chunk must therefore have to spare.
+  /// Appending asks for lines up to so far ahead, which most chunks therefore have to spare.
   static constexpr std::size_t write_lead = 192;
   static constexpr std::size_t read_lead = 3072;
 

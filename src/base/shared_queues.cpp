@@ -28,7 +28,10 @@ std::size_t capacity_for(const QueueShape& shape, std::size_t item_bytes) {
 }
 
 /// An odd number of lines, so that the chunks' starts spread over all sets of a cache.
-std::size_t whole_lines(std::size_t bytes) {
+/// Where memory is short, prefetches may reach into the next chunk.
+std::size_t chunk_bytes(std::size_t capacity, std::size_t write_lead) {
+  const std::size_t bytes =
+      capacity + (static_cast<double>(capacity) < small_chunk / 4 ? line_bytes : write_lead);
   return ((bytes + line_bytes - 1) / line_bytes | 1) * line_bytes;
 }
 
@@ -53,7 +56,7 @@ QueueChunks::QueueChunks(const QueueShape& shape, std::size_t item_bytes)
       stays_cached_(shape.items_per_worker * static_cast<double>(item_bytes) <= cached_bytes),
       lanes_(shape.workers),
       workers_(shape.workers),
-      pool_(whole_lines(capacity_ + write_lead)) {
+      pool_(chunk_bytes(capacity_, write_lead)) {
   for (LargeArray<Lane>& lanes : lanes_) lanes = LargeArray<Lane>(shape.queues, RaggedEnd::own_pages);
 }
 
@@ -61,7 +64,7 @@ double QueueChunks::predict_lane_bytes(const QueueShape& shape, std::size_t item
   const std::size_t capacity = capacity_for(shape, item_bytes);
   const double chunks = bytes / static_cast<double>(capacity) + std::min(0.5, bytes / 2 / item_bytes);
   return std::max(chunks, std::min(1.0, bytes / item_bytes)) *
-         static_cast<double>(whole_lines(capacity + write_lead));
+         static_cast<double>(chunk_bytes(capacity, write_lead));
 }
 
 std::byte* QueueChunks::extend(Worker worker, std::uint32_t queue) {
