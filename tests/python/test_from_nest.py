@@ -296,7 +296,18 @@ def test_no_copy_of_another_synapse_model_passes_for_a_supported_one():
         "tsodyks_synapse",
         "tsodyks2_synapse",
         "stdp_pl_synapse_hom",
+        "stdp_synapse_hom",
     }
+
+
+def test_stdp_synapse_is_told_from_its_twin_by_name():
+    neurons = nest.Create("iaf_psc_alpha", 2)
+    nest.Connect(neurons[0], neurons[1], syn_spec={"synapse_model": "stdp_synapse", "Wmax": 7.0})
+    (made,) = spikemux.from_nest().document["synapse_type"]
+    assert (made["model"], made["params"]["Wmax"]) == ("stdp_synapse", 7.0)
+    nest.Connect(neurons[0], neurons[1], syn_spec="stdp_nn_pre_centered_synapse")
+    with pytest.raises(spikemux.UnsupportedError, match="stdp_nn_pre_centered_synapse"):
+        spikemux.from_nest()
 
 
 def test_every_synapse_model_has_the_defaults_of_nest():

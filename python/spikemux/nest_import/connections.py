@@ -63,6 +63,12 @@ def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections
             if rules is None or ("weight" in values and "weight" in rules.common):
                 refusals.add(f"the synapse model {name}")
                 break
+            if rules.model == "stdp_synapse" and name not in synapse_rules():
+                refusals.add(
+                    f"the synapse model {name}, which NEST does not tell from a stdp_nn_pre_centered_synapse"
+                    " (connect with stdp_synapse itself, or copy stdp_synapse_hom)"
+                )
+                break
             _check_values(name, rules, defaults, values, refusals)
             values = {"receptor": 0, **defaults, **values}  # What all connections share is in the defaults.
             keys = ["source", "target", "weight", "delay", "receptor", *rules.parameters]
