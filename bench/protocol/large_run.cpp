@@ -13,8 +13,8 @@ namespace spikemux::simulation {
 namespace {
 
 void print(const char* what, const Phase& phase) {
-  fmt::print("{:28}{:8.2f}{:8}{:10}{:11}{:8}{}\n", what, to_seconds(phase.took), phase.costs.links,
-             phase.costs.messages, phase.costs.datagrams, phase.costs.rounds,
+  fmt::print("{:28}{:8.2f}{:8}{:10}{:11}{:8}{:8}{}\n", what, to_seconds(phase.took), phase.costs.links,
+             phase.costs.messages, phase.costs.datagrams, phase.costs.rounds, phase.costs.bytes / 1000,
              phase.has_settled ? "" : "  UNSETTLED");
   std::fflush(stdout);
 }
@@ -28,6 +28,7 @@ void play(LargeRun& run, Machine machines) {
   print("one process paused", run.pause({ranks.back()}));
   print("a leader paused", run.pause({ranks.front()}));
   print("a machine paused", run.pause(ranks));
+  print("the same for 5 s", run.pause(ranks, 5s));
   print("a machine cut off", run.cut_off({machines / 2}));
   std::vector<Machine> half(machines / 2);
   std::iota(half.begin(), half.end(), 0);
@@ -75,7 +76,8 @@ int main(int argc, char** argv) {
     if (scattered == 0) return simulation::play(large, machines);
     simulation::play_scattered_cut(large, scattered, milliseconds(cut_ms));
   };
-  fmt::print("{:28}{:>8}{:>8}{:>10}{:>11}{:>8}\n", "", "seconds", "links", "messages", "datagrams", "rounds");
+  fmt::print("{:28}{:>8}{:>8}{:>10}{:>11}{:>8}{:>8}\n", "", "seconds", "links", "messages", "datagrams",
+             "rounds", "kB");
   const simulation::LargeRun run(test::make_machines(processes, machines),
                                  {seed, milliseconds(spread_ms), milliseconds(wake_up_ms)}, script);
 }

@@ -47,7 +47,8 @@ Watch::Watch(Roster& roster, Scheduler& scheduler, const Machines& machines,
       machines_(machines),
       timeout_(options.gives_up ? options.timeout : Duration::max()),
       progress_timeout_(options.gives_up ? options.progress_timeout : Duration::max()),
-      signs_(machines.processes(), scheduler.now()) {}
+      signs_(machines.processes(), scheduler.now()),
+      summary_(Layout(machines), roster.rank()) {}
 
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& tasks,
                                             const std::vector<Rank>& unresponsive) {
@@ -305,15 +306,16 @@ void Watch::send_status(Rank to, bool wants_reply) {
   stamp_ = std::max<std::uint64_t>(stamp_ + 1, Duration(now.time_since_epoch()).count());
   const bool awaits = stall_ && std::ranges::binary_search(awaited_, to);
   renew_signs();
-  const Status status{.stamp = stamp_,
-                      .echo = peer.stamp,
-                      .echo_held = now - peer.stamp_came,
-                      .done_step = done_step_,
-                      .saved_step = saved_step_,
-                      .awaits = awaits ? std::optional(stall_->channel) : std::nullopt,
-                      .wants_reply = wants_reply,
-                      .are_signs_complete = has_alarm_lasted() && now - last_tick_ < stalled_after,
-                      .signs = {signs_.all().begin(), signs_.all().end()}};
+  const Status status{
+      .stamp = stamp_,
+      .echo = peer.stamp,
+      .echo_held = now - peer.stamp_came,
+      .done_step = done_step_,
+      .saved_step = saved_step_,
+      .awaits = awaits ? std::optional(stall_->channel) : std::nullopt,
+      .wants_reply = wants_reply,
+      .are_signs_complete = has_alarm_lasted() && now - last_tick_ < stalled_after,
+      .signs = summary_.of(signs_, {spreads_within, with_slack(missing_after), !alarmed_since_})};
   roster_.post(to, Kind::status, encode(status));
 }
 

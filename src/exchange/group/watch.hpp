@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "exchange/group/roster.hpp"
+#include "exchange/group/sign_summary.hpp"
 
 namespace spikemux::group {
 
@@ -147,6 +148,7 @@ class Watch {
   std::uint64_t stamp_ = 0;
 
   LifeSigns signs_;
+  SignSummary summary_;
   RankState links_ = RankState::quiet;                   // what this process has to say of them
   std::array<Duration, channel_count> awaited_until_{};  // by a peer
   Duration slow_since_{};

@@ -13,6 +13,31 @@ void check_rank(Rank rank, Rank size) {
   if (rank >= size) throw FormatError("a message names a rank that the run does not have");
 }
 
+/// No sign has this bit. It says that the number of its repeats follows.
+constexpr LifeSign repeats = 0x8000;
+
+void put_signs(ByteWriter& writer, const std::vector<LifeSign>& signs) {
+  for (auto first = signs.begin(); first != signs.end();) {
+    const auto end = std::find_if(first, signs.end(), [&](LifeSign sign) { return sign != *first; });
+    writer.put<LifeSign>(end - first > 1 ? *first | repeats : *first);
+    if (end - first > 1) writer.varint(end - first);
+    first = end;
+  }
+}
+
+std::vector<LifeSign> get_signs(ByteReader& reader, Rank size) {
+  std::vector<LifeSign> signs;
+  signs.reserve(size);
+  while (!reader.rest().empty() && signs.size() <= size) {
+    const auto sign = reader.get<LifeSign>();
+    const std::uint64_t count = (sign & repeats) != 0 ? reader.varint() : 1;
+    signs.insert(signs.end(), std::min<std::uint64_t>(count, size + 1),
+                 static_cast<LifeSign>(sign & ~repeats));
+  }
+  if (signs.size() != size) throw FormatError("a status is for another number of ranks");
+  return signs;
+}
+
 }  // namespace
 
 ByteView seal(Header& header, ByteView payload, Rank from, Rank to) {
@@ -42,7 +67,7 @@ Bytes encode(const Status& status) {
   writer.varint(status.awaits ? index_of(*status.awaits) : channel_count);
   writer.varint(status.wants_reply);
   writer.varint(status.are_signs_complete);
-  writer.array(status.signs);
+  put_signs(writer, status.signs);
   return bytes;
 }
 
@@ -58,8 +83,7 @@ Status decode_status(ByteView bytes, Rank size) {
     status.awaits = static_cast<Channel>(channel);
   status.wants_reply = reader.varint() != 0;
   status.are_signs_complete = reader.varint() != 0;
-  status.signs = reader.array<LifeSign>();
-  if (status.signs.size() != size) throw FormatError("a status is for another number of ranks");
+  status.signs = get_signs(reader, size);
   return status;
 }
 

@@ -400,10 +400,9 @@ void Agreement::make_calls() {
 // Widening the search for a lower machine step by step keeps a thousand members from all calling each other.
 Machine Agreement::next_search_width() const {
   if (own_.terms && search_width_ >= self_) return machine_count_;
-  // A newcomer that hears nobody may be on a network that is slow to connect, which more calls make slower.
+  // A member that hears nobody may be on a network that is slow to connect, which more calls make slower.
   const auto is_recent = [](const Silence& silence) { return silence.since_message <= ticks_present; };
-  const bool holds_back =
-      !own_.terms && search_width_ >= quick_search_width && std::ranges::none_of(silences_, is_recent);
+  const bool holds_back = search_width_ >= quick_search_width && std::ranges::none_of(silences_, is_recent);
   return holds_back ? search_width_ + search_width_ / 16 : std::max<Machine>(4 * search_width_, 2);
 }
 
@@ -422,7 +421,8 @@ void Agreement::tell(Machine machine, bool wants_answer) {
   own_.needs_voucher = !own_.is_operators_word() && !vouching_.newcomers().empty();
   own_.shares_disk = is_known && known->second.needs_voucher && callbacks_.shares_disk(machine);
   const Bytes message =
-      own_.encode(scheduler_.now(), is_known && !known->second.terms && vouching_.admits(machine));
+      own_.encode(scheduler_.now(), is_known && !known->second.terms && vouching_.admits(machine),
+                  is_known && known->second.phase == Phase::preparing);
   const ByteView part = message;
   transport_.send(machine, {&part, 1});
 }

@@ -40,7 +40,7 @@ void MemberState::learn_from(const RankHealth& ranks, const Generation& generati
   history.votes = true;
 }
 
-Bytes MemberState::encode(TimePoint now, bool with_body) const {
+Bytes MemberState::encode(TimePoint now, bool with_body, bool receiver_prepares) const {
   Bytes message;
   ByteWriter writer(message);
   writer.varint(0);
@@ -48,7 +48,7 @@ Bytes MemberState::encode(TimePoint now, bool with_body) const {
   for_each_number(*this, [&](const auto& field) { writer.put(field); });
   for (const bool* flag : flags_of(*this)) writer.varint(*flag ? 1 : 0);
   for (const MachineSet* machines : {&missing, &unready, &starved}) put_machines(writer, *machines);
-  writer.array(folder_state);
+  writer.array(!terms || receiver_prepares ? ByteView(folder_state) : ByteView());
   writer.array(objection);
   for (const auto& machine : {unreachable, evicting_leader}) writer.varint(machine ? *machine + 1 : 0);
   writer.put(begun_at ? Duration(now - *begun_at) : Duration());

@@ -106,7 +106,8 @@ struct MemberState {
   /// `ranks` work in `generation`.
   void learn_from(const RankHealth& ranks, const Generation& generation);
 
-  Bytes encode(TimePoint now, bool with_body) const;
+  /// With terms, `folder_state` only serves a receiver that may have to fetch the model.
+  Bytes encode(TimePoint now, bool with_body, bool receiver_prepares = true) const;
   /// Empty if `message` is not a MemberState. Any other message must begin with a byte other than 0.
   static std::optional<MemberState> decode(ByteView message, Machine machine_count, TimePoint now);
 };

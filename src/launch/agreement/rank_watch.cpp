@@ -6,7 +6,8 @@ namespace spikemux::launch {
 namespace {
 
 constexpr Duration longest_gap_between_signs = std::chrono::seconds(2);
-constexpr Duration time_to_name = std::chrono::seconds(1);
+/// Ranks often differ by less in a build, which need not make their launchers call each other.
+constexpr Duration usual_lag = std::chrono::seconds(5);
 constexpr Duration time_to_name_again = std::chrono::seconds(4);
 
 }  // namespace
@@ -24,7 +25,7 @@ RankHealth RankWatch::look(TimePoint now) {
   // A rank's restart ends every wait for a moment, which must not begin the count for an eviction anew.
   const bool have_advanced = std::exchange(intervals_, ranks.intervals) != ranks.intervals;
   if (have_advanced || highest_in(notes_, &RankNotes::has_reported)) held_up_until_ = {};
-  if (ranks.has_held_up > time_to_name) ranks.waited = std::max(ranks.waited, ranks.has_held_up);
+  if (ranks.has_held_up > usual_lag) ranks.waited = std::max(ranks.waited, ranks.has_held_up);
   if (ranks.waited > Duration()) held_up_until_ = now + time_to_name_again;
   ranks.are_held_up = now < held_up_until_;
   return ranks;

@@ -40,9 +40,21 @@ bool is_shared(const Path& folder, const HostOptions& own) {
   });
 }
 
+/// All machine files in a folder are of one list, so any speaks for the others.
+bool has_another_list(const Path& folder, const HostOptions& own) {
+  for (const Machine likely : {own.index.value_or(0), Machine{0}}) {
+    if (const auto stored = read_host_options(machine_file(folder, likely)))
+      return stored->hosts != own.hosts;
+  }
+  const std::vector<Path> files = machine_files(folder);
+  return !files.empty() &&
+         read_host_options(files.front()).value_or(HostOptions{"?", {}, {}}).hosts != own.hosts;
+}
+
 }  // namespace
 
 HostOptions recall_host_options(const Path& folder, HostOptions given) {
+  if (!given.hosts.empty() && given.index && !given.secret_file.empty()) return given;
   const std::vector<Path> files = machine_files(folder);
   const auto earlier = files.empty() ? std::nullopt : read_host_options(files.front());
   if (!earlier && !files.empty() &&
@@ -83,12 +95,7 @@ void forget_other_machines(const Path& folder, const HostOptions& host_options, 
 
 void remember_host_options(const Path& folder, const HostOptions& host_options, const Options& options,
                            EarlierFiles& earlier) {
-  // All machine files in a folder are of one list, so the first speaks for the others.
-  const std::vector<Path> files = machine_files(folder);
-  if (!files.empty() &&
-      read_host_options(files.front()).value_or(HostOptions{"?", {}, {}}).hosts != host_options.hosts) {
-    forget_other_machines(folder, host_options, earlier);
-  }
+  if (has_another_list(folder, host_options)) forget_other_machines(folder, host_options, earlier);
   if (host_options.hosts.empty()) return;
   const Json json = {{"format", format_version},
                      {"hosts", host_options.hosts},

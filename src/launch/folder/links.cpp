@@ -23,10 +23,9 @@ void refuse_mount(const Path& path) {
 }
 
 /// Among the run's names in `folder`, at any depth. One that leads nowhere is just a damaged file.
-std::optional<Path> link_in(const Path& folder, bool is_first) {
+std::optional<Path> link_in(const Path& folder) {
   std::optional<Path> found;
   std::error_code ignored;
-  if (!is_first && exists(folder / "part0.state", ignored)) return found;
   // The listing tells the kinds, which spares a network file system one request for each part.
   for (std::filesystem::directory_iterator entry(folder, ignored), end; entry != end;
        entry.increment(ignored)) {
@@ -35,7 +34,7 @@ std::optional<Path> link_in(const Path& folder, bool is_first) {
       if (!found && entry->exists(ignored)) found = entry->path();
     } else if (entry->is_directory(ignored)) {
       refuse_mount(entry->path());
-      if (const std::optional<Path> below = link_in(entry->path(), is_first); !found) found = below;
+      if (const std::optional<Path> below = link_in(entry->path()); !found) found = below;
     }
   }
   return found;
@@ -53,7 +52,7 @@ std::string command_to_replace(const Path& path) {
 
 }  // namespace
 
-void refuse_links(const Path& folder, bool is_first) try {
+void refuse_links(const Path& folder) try {
   // So that no path in the command looks like an option.
   const Path root = folder.native().starts_with('-') ? "." / folder : folder;
   std::optional<Path> first;
@@ -74,7 +73,7 @@ void refuse_links(const Path& folder, bool is_first) try {
     } else if (is_own_folder(name)) {
       require_target(path);
       refuse_mount(path);
-      if (const std::optional<Path> link = is_link(path) ? path : link_in(path, is_first))
+      if (const std::optional<Path> link = is_link(path) ? path : link_in(path))
         add(*link, command_to_replace(path));
     } else if (is_own_file(name) && is_link(path) && exists(path, ignored)) {
       add(path, command_to_replace(path));

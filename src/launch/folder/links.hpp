@@ -8,9 +8,7 @@ namespace spikemux::launch {
 
 /// Before a command changes the folder. Throws InputError, with the command that mends it, if one of the
 /// run's files or folders is a link.
-/// Of the commands that start a run together, only the first looks at each part on rank 0's disk, which all
-/// may share.
-void refuse_links(const Path& folder, bool is_first = true);
+void refuse_links(const Path& folder);
 
 /// While a command works. Throws DiskError if `path`, or a folder between it and the run's, has become one.
 void require_no_link(const Path& folder, const Path& path);

@@ -43,8 +43,6 @@ bool tells_of_a_step(std::string_view name) {
   return (name.starts_with("step") || name.starts_with("saved")) && name.find("-epoch") != name.npos;
 }
 
-bool is_locked_folder(const Path& folder) { return type_of(folder / "lock") == file_type::regular; }
-
 bool has_machine_file(const Path& folder) {
   return std::ranges::any_of(make_system_disk()->list(folder), [&](const std::string& name) {
     return is_machine_file(name) && is_checked_json(folder / name);
@@ -132,6 +130,8 @@ bool is_stored_name(std::string_view name) {
 
 bool is_probe(std::string_view name) { return name.starts_with("machine") && name.ends_with(".probe"); }
 
+bool is_locked_folder(const Path& folder) { return type_of(folder / "lock") == file_type::regular; }
+
 bool has_stored_files(const Path& folder) {
   const auto disk = make_system_disk();
   return std::ranges::any_of(disk->list(folder / "record"), tells_of_a_step) ||
@@ -139,6 +139,7 @@ bool has_stored_files(const Path& folder) {
 }
 
 void refuse_foreign_names(const Path& folder) try {
+  if (readable_manifest(folder)) return;
   // The names first: another member may be filling the folder, and then its signs are there by now.
   const std::vector<std::string> names = make_system_disk()->list(folder);
   if (has_held_a_run(folder)) return;

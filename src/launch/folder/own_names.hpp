@@ -38,4 +38,7 @@ bool has_stored_files(const Path& folder);
 /// that is half made, or has lost some of a run's files, passes.
 void refuse_foreign_names(const Path& folder);
 
+/// Whether a command has ever entered the folder.
+bool is_locked_folder(const Path& folder);
+
 }  // namespace spikemux::launch

@@ -67,18 +67,25 @@ void Monitor::on_join() {
 
 void Monitor::on_start(Step step) {
   const Epoch epoch = notes_.started = notes_.joined.load();
+  has_other_disks_ = job_.witness && job_.witness->last_noted().epoch >= epoch;
   const bool speaks = speaks_for_machine(communicator_.rank(), communicator_.machines(), {});
   if (speaks) job_.note_epochs(epoch, epoch);
   // Only ranks that have joined all others know that theirs is the newest generation, unless they have slept
   // since.
   if (!started_ && speaks && saved_step_in(job_.folder) <= step && !job_.has_gone_on_since(epoch)) {
-    remove_drafts_of_report(job_.folder);
+    if (!job_.witness || speaks_for_folder()) remove_drafts_of_report(job_.folder);
     if (!notes_.has_reported) remove_report(job_.folder);
   }
   on_saved(step);
   simulates_in_ = epoch;
   if (started_.exchange(true) || step > 0) progress_.tell_of_start(step, outbox_);
   interval_began_ = Clock::now();
+}
+
+/// For what one rank can do for all that share its folder.
+bool Monitor::speaks_for_folder() const {
+  const Rank rank = communicator_.rank();
+  return rank == 0 || (has_other_disks_ && speaks_for_machine(rank, communicator_.machines(), {}));
 }
 
 void Monitor::on_interval(Interval /*interval*/) {
@@ -165,12 +172,12 @@ Liveness Monitor::refresh_status() {
       liveness.epoch != simulates_in_ || (liveness.done_step == 0 && advanced_in_ == liveness.epoch);
   if (stands_for_disk_ && status.waiting_for.empty()) status.waiting_for = {communicator_.rank()};
   if (stands_for_disk_ || (started_ && is_recovering)) status.state = State::waiting;
-  status_.refresh();
+  speaks_for_folder() ? status_.refresh() : status_.refresh_sparingly();
   notes_.last_sign = Clock::now();
   notes_.done_step = status.done_step;
   if (status.last_saved_step > 0) notes_.saved_step = status.last_saved_step;  // or a predecessor knew more
   notes_.has_held_up = liveness.has_held_up;
-  notes_.waited = liveness.waiting_for.empty() ? Duration() : liveness.waited;
+  notes_.waited = status.waiting_for.empty() ? Duration() : liveness.waited;
   notes_.misses_others = !liveness.waiting_for.empty() && !liveness.are_only_slow;
   notes_.unreachable = liveness.unreachable ? communicator_.machines().of(*liveness.unreachable) + 1 : 0;
   return liveness;
@@ -182,8 +189,11 @@ Step Monitor::step_while_held_up(const Liveness& liveness) {
   Step saved = status_.status().last_saved_step;
   if (speaks_for_machine(communicator_.rank(), communicator_.machines(), liveness.waiting_for)) {
     // The look may sync, which must not hold up the signs of life.
-    if (!folders_step_.valid()) folders_step_ = std::async(saved_step_in, job_.folder);
-    if (folders_step_.wait_for(refresh_period) != std::future_status::timeout)
+    if (!folders_step_.valid() && Clock::now() > next_look_at_folder_) {
+      folders_step_ = std::async(saved_step_in, job_.folder);
+      next_look_at_folder_ = Clock::now() + 4 * refresh_period;
+    }
+    if (folders_step_.valid() && folders_step_.wait_for(refresh_period) != std::future_status::timeout)
       saved = std::max(saved, folders_step_.get());
   }
   communicator_.share_saved_step(saved);

@@ -65,6 +65,7 @@ class Monitor final : public RunObserver {
   const Histogram& interval_times() const { return interval_times_; }
 
  private:
+  bool speaks_for_folder() const;
   void watch();
   void stop_watching();
   void look_at_disk();
@@ -88,6 +89,7 @@ class Monitor final : public RunObserver {
   std::optional<TimePoint> signalled_at_;
   MissingRanks missing_ranks_;
   std::future<Step> folders_step_;
+  TimePoint next_look_at_folder_;
   Epoch advanced_in_ = 0;
   DiskWatch disk_watch_;
   std::uint64_t intervals_seen_ = 0;
@@ -103,6 +105,7 @@ class Monitor final : public RunObserver {
   bool moving_ = false;
 
   std::atomic<bool> building_{false};
+  std::atomic<bool> has_other_disks_{false};
   std::atomic<bool> started_{false};
   std::atomic<Epoch> simulates_in_{0};
   std::atomic<Step> saved_step_{0};

@@ -27,7 +27,7 @@ void Deputy::turn() {
     if (!signalled_at_ && is_stop_pending()) signalled_at_ = now;
     if (signalled_at_ && now - *signalled_at_ > duties_.patience) throw Interrupted(duties_.when);
     if (duties_.look) duties_.look();
-    if (status_ != nullptr) status_->refresh();
+    if (status_ != nullptr) status_->refresh_sparingly();
   } catch (const std::exception& error) {
     const Outcome outcome = outcome_of(error);
     if (status_ != nullptr) publish(outcome, *status_);

@@ -52,7 +52,10 @@ Session::Session(Request request, Group group, bool reference)
   request_.options = normalised(request_.options);
   appoint_deputy();
   for (const Path& folder : {job_.folder.parent_path(), job_.folder}) forget_missing_names(folder);
-  refuse_links(job_.folder, group_.member == 0);
+  // The search lists every checkpoint, so of the members that share a folder, only the first to enter makes
+  // it.
+  const bool searches_on_entry = group_.members > 1 && is_locked_folder(job_.folder);
+  if (!searches_on_entry) refuse_links(job_.folder);
   if (request_.origin || request_.model_file) unchecked_ = request_;
   // Several members come one by one, and a folder that the first has only set up binds none of the others.
   const bool has_run = holds_a_run() && (group_.members == 1 || !holds_unbegun_run(job_.folder));
@@ -61,8 +64,11 @@ Session::Session(Request request, Group group, bool reference)
   refuse_foreign_names(job_.folder);
   conversion::refuse_files_in_the_way(job_.folder);
   made_folder_ = !is_there(job_.folder);
-  lock_.emplace(
-      job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); }, patience());
+  const auto on_entry = [&](bool alone) {
+    if (alone && searches_on_entry) refuse_links(job_.folder);
+    enter(alone);
+  };
+  lock_.emplace(job_.folder, group_.command, group_.member, on_entry, patience());
   job_.check_folder = [this] { lock_->check_folder(); };
   branch_point_.reset();
   inspect_folder();

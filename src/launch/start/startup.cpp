@@ -248,7 +248,7 @@ void Startup::show_waiting(const MachineSet& awaited) {
   const bool shows_wait = waits && waited > tick;
   status_.status().state = shows_wait ? State::waiting : State::building;
   status_.status().waiting_for = ranks_of_(shows_wait ? awaited : MachineSet());
-  status_.refresh();
+  status_.refresh_sparingly();
 }
 
 std::string Startup::describe(const MachineSet& members) const {

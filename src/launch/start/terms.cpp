@@ -53,6 +53,7 @@ Bytes FolderState::encode() const {
 }
 
 FolderState FolderState::of(const MemberState& state) {
+  if (state.folder_state.empty()) return {};
   ByteReader reader(state.folder_state);
   return {get_manifest(reader), reader.get<std::uint64_t>(),         reader.get<Epoch>(), reader.get<Step>(),
           reader.text(),        {reader.text(), reader.get<Step>()}, reader.get<Digest>()};

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 namespace spikemux::launch {
@@ -15,11 +16,11 @@ struct BackgroundWriter::Shared {
   std::condition_variable on_idle;
   std::optional<Bytes> next;
   bool is_writing = false;
+  TimePoint flushed;
 };
 
 void overwrite(const Descriptor& file, ByteView bytes) {
-  if (pwrite(file.get(), bytes.data(), bytes.size(), 0) < 0) return;
-  const Descriptor closed_at_once(dup(file.get()));  // a network file system sends its writes at any close
+  std::ignore = pwrite(file.get(), bytes.data(), bytes.size(), 0);
 }
 
 BackgroundWriter::BackgroundWriter(Descriptor file) : shared_(std::make_shared<Shared>()) {
@@ -55,6 +56,12 @@ void BackgroundWriter::write_all(const std::shared_ptr<Shared>& shared) {
   while (const std::optional<Bytes> bytes = std::exchange(shared->next, {})) {
     lock.unlock();
     overwrite(shared->file, *bytes);
+    if (const TimePoint now = std::chrono::steady_clock::now();
+        now - shared->flushed > std::chrono::milliseconds(500)) {
+      shared->flushed = now;
+      const Descriptor closed_at_once(
+          dup(shared->file.get()));  // a network file system then sends its writes
+    }
     lock.lock();
   }
   shared->is_writing = false;

@@ -140,6 +140,16 @@ StatusFile::StatusFile(const Path& folder, ProcessStatus status, std::optional<R
 void StatusFile::refresh() {
   status_.written = calendar_time();
   writer_->post(encode(status_));
+  written_ = status_;
+}
+
+void StatusFile::refresh_sparingly() {
+  const auto news = [](const ProcessStatus& status) {
+    const bool advances = status.state == State::running && status.waiting_for.empty();
+    return std::tuple(status.state, status.epoch, status.waiting_for, advances ? 0 : status.done_step);
+  };
+  if (news(status_) != news(written_) || std::chrono::abs(calendar_time() - written_.written) > 900ms)
+    refresh();
 }
 
 void StatusFile::publish() {

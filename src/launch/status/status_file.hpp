@@ -51,7 +51,9 @@ class StatusFile {
   /// Has another thread write the status, since a slow disk must not hold up whoever gives signs of life.
   /// Never fails: a run must not end because it cannot be watched.
   void refresh();
-  /// Also waits for that thread to end, unless the disk hangs.
+  /// Only once a second, unless more has changed than that the run has advanced.
+  void refresh_sparingly();
+  /// Like refresh(), and waits for that thread to end, unless the disk hangs.
   void publish();
   void publish(State state);
   /// Closes the file in a forked child, which must not keep its parent's file locked.
@@ -67,6 +69,7 @@ class StatusFile {
   Path path_;
   std::optional<BackgroundWriter> writer_;
   ProcessStatus status_;
+  ProcessStatus written_;
 };
 
 std::vector<ProcessStatus> read_process_statuses(const Path& folder);

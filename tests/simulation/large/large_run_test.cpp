@@ -46,6 +46,18 @@ TEST(LargeRuns, CostAMachineLogarithmicallyMuchInEveryPhase) {
   }
 }
 
+TEST(LargeRuns, SendNoLongerMessagesInAWaitAmongMoreMachines) {
+  const auto mean_bytes = [](Machine machines) {
+    Costs costs;
+    const LargeRun whole(make_machines(2 * machines, machines), {}, [&](LargeRun& run) {
+      run.start();
+      costs = run.pause({machines}, 5s).costs;
+    });
+    return costs.bytes / costs.messages;
+  };
+  EXPECT_LE(mean_bytes(256), 2 * mean_bytes(16));
+}
+
 TEST(LargeRuns, NameAllRanksOnTheOtherSideOfACut) {
   const LargeRun whole(make_machines(160, 40), {}, [](LargeRun& run) {
     run.start();

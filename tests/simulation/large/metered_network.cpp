@@ -47,6 +47,7 @@ class MeteredNetwork::Port final : public Transport, Receiver {
     ByteWriter writer(message);
     writer.put<std::uint32_t>(round_ + (leaves_for(to) ? 1 : 0));
     for (const ByteView part : parts) writer.raw(part);
+    meter().bytes += leaves_for(to) ? message.size() : 0;
     return message;
   }
 
@@ -105,6 +106,7 @@ Costs MeteredNetwork::take_costs() {
     meter.count_links();
     costs.links = std::max(costs.links, std::exchange(meter.most_links, meter.links.size()));
     costs.datagrams = std::max(costs.datagrams, std::exchange(meter.datagrams, 0));
+    costs.bytes = std::max(costs.bytes, std::exchange(meter.bytes, 0));
     costs.messages = std::max(costs.messages, std::exchange(meter.messages, 0));
   }
   return costs;

@@ -12,7 +12,8 @@ struct Costs {
   std::size_t links = 0;  ///< At once, open or being called.
   std::size_t messages = 0;
   std::size_t datagrams = 0;  ///< Among the messages.
-  std::uint32_t rounds = 0;   ///< The longest chain of messages, each sent after the one before had come.
+  std::size_t bytes = 0;
+  std::uint32_t rounds = 0;  ///< The longest chain of messages, each sent after the one before had come.
 };
 
 class MeteredNetwork {
@@ -39,6 +40,7 @@ class MeteredNetwork {
     std::size_t most_links = 0;
     std::size_t datagrams = 0;
     std::size_t messages = 0;
+    std::size_t bytes = 0;
     std::map<Machine, Path> paths;
 
     void count_links();
