@@ -113,7 +113,11 @@ class Replacement final : public Unrest {
  private:
   void plot() override {
     lengthen_timeouts();
-    all_.size() % 2 == 1 && chance_.one_in(3) ? tempt_to_vote() : tempt_to_go_back();
+    if (all_.size() % 2 == 0 || chance_.one_in(2)) {
+      tempt_to_go_back();
+    } else {
+      chance_.one_in(2) ? tempt_to_vote() : tempt_to_vote_twice();
+    }
     wait_for_calm();
   }
 
@@ -142,6 +146,20 @@ class Replacement final : public Unrest {
       if (chance_.one_in(2)) fleet_[machine].note.reset();
       if (fleet_[machine].disk == lost) fleet_[machine].folder = old;
     }
+  }
+
+  /// A bare majority goes on, and crashes. One of it comes back with an empty disk, and meets only the
+  /// others.
+  void tempt_to_vote_twice() {
+    start_all();
+    const MachineSet majority = all_machines(all_.size() / 2 + 1);
+    fleet_.cut(routes_around(majority));
+    expect_progress(evict_after_ + longest_eviction, "the loss of a minority");
+    for (const Machine machine : majority) fleet_.crash(machine);
+    fleet_.heal(routes_around(majority));
+    const Machine restarted = chance_.pick(majority);
+    fleet_[restarted].folder = {};
+    start_later(restarted);
   }
 
   /// A machine is replaced, and its successor works with all others. Then a bare majority goes on with the
