@@ -4,8 +4,8 @@
 
 In a learning cortex of 32 areas, 63% of the deliveries learn. A block of 326 targets gets about 890 rows of 18 synapses from its own area in
 each interval, and 7,100 spikes from eight other areas, with 1.3 synapses each. [The earlier kernel](stdp-kernel.md) began each row at a whole vector. In the cache of
-a loaded Zen 5 it took 4.5 ns a synapse with rows of 40, 11 with rows of 4, and 37 with rows of 1. A trace for each row took 1 GB of a rank's 3. On blocks
-as it was, a rehearsed rank spent 43 core-ns a delivery, where 0.5.1 without blocks spent 12. Every weight must keep its bits, so the arithmetic is given.
+a loaded Zen 5 it took 4.5 ns a synapse with rows of 40, 11 with rows of 4, and 37 with rows of 1. A trace for each row took 1 GB of a rank's 3. In the first
+engine with blocks, a rehearsed rank spent 43 core-ns a delivery, where 0.5.1 spent 12 (one run each, on a loaded machine). Every weight must keep its bits, so the arithmetic is given.
 
 ## The roofline
 
@@ -59,6 +59,25 @@ Figures in brackets are the Zen 3's, from three runs.
 
 In `bench_dynamics`, storing single weights within the arithmetic's loops gains 6% on an idle core, and nothing on a busy one. Looking rows up in vectors cut
 that function's samples by about a third.
+
+## Whole runs
+
+32 vCPUs of the Zen 3, with default options, in core-ns an event: medians and ranges of three turns. The whole runs' records were equal.
+
+| | 0.5.1 | Now | Gain | Wanted | 0.6.0, in an earlier series |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 32 learning areas, rank 0 of 256 × 48, on 24 workers | 25.8 (24.4–27.0) | 23.9 (21.8–24.5) | 1.08× | 2× | 24.9 |
+| `hpc_4m`, the same | 25.2 (24.2–26.8) | 23.1 (22.9–23.8) | 1.09× | 1.5× | 23.6 |
+| `narrow_learning` | 13.5 (12.8–13.7) | 12.7 (12.5–12.9) | 1.06× | 1.5× | 12.5 |
+| `wide_learning` | 9.8 (8.6–13.5), on 12 cores | 14.5 (14.1–14.7), on 32 | 1.8× in time | 1.5× | 14.7 |
+| `sparse_learning` | 131 (110–140) | 43.2 (42.5–43.5) | 3.0× | 1.5× | 44.2 |
+| `learning_areas` | 92.4 (83.6–92.4) | 19.9 (19.8–20.0) | 4.7× | 1.5× | 23.2 |
+
+The first three targets are missed, and the ranges of the first and third overlap. The last column shows that the large gains are 0.6.0's, which mended [cliffs](cliffs.md) of 0.5.1.
+Beside that release, only `learning_areas` is clearly faster on this machine. So the new kernel lets blocks learn at the old price, but does not make a learning synapse cheaper.
+
+Two things hold the areas back. The instructions alone take 7 of the 13 core-ns that were wanted. And the distant rows are 37% of the learning synapses, but about half of their time. In the earlier series, blocks
+of 652 took 22.1 (20.3–22.6) where blocks of 326 took 25.6 (24.9–27.1). Not tried: rows that all of a process's blocks share for sparse feeds, and reading those once in several intervals.
 
 ## Not built
 
