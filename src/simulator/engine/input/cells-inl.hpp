@@ -45,7 +45,7 @@ template <class Item>
 HWY_INLINE bool are_coarse(const InputGrid& grid, const Item* items, std::size_t size) {
   if (grid.planes() == 1) return true;
   // An item begins with its amount. Doubling drops the sign, and taking 1 away puts 0 last.
-  constexpr std::size_t stride = sizeof(Item) / sizeof(std::uint32_t);
+  constexpr std::size_t item_bytes = sizeof(Item), stride = item_bytes / sizeof(Amount);
   const auto* first = reinterpret_cast<const Amount*>(items);
   const WordVector others = hn::Zero(words) - hn::And(hn::Iota(words, 0), all(stride - 1));
   const auto ranks = [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
