@@ -54,6 +54,8 @@ A ring of at most 1 MB in place of 3, for a Zen 3's smaller cache, made 120 a qu
 
 ## What remains
 
+[Delivery by blocks](blocks.md) has since lowered the first two.
+
 | Cliff | Seen | Likely cause |
 | --- | --- | --- |
 | The default layout | One process is 20 to 45% behind the better of 4 × 8 and 32 × 1 on `wide_static`, `areas`, `learning_areas`, `sparse_learning` and `large_quiet`. The aim is 15%. | Not found. It is also there when both share by target. |
