@@ -31,6 +31,11 @@ bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) {
   return checkpoint && !checkpoint->is_brief;
 }
 
+/// After an eviction, fewer machines replay what all have simulated. One of two is never evicted.
+Duration cycle_on(Machine machines) {
+  return machines > 2 ? FormChoice::cycle * (machines - 1) / machines : FormChoice::cycle;
+}
+
 std::vector<Link> links_after(const std::optional<SavedCheckpoint>& checkpoint) {
   if (!checkpoint) return {Link()};
   if (!checkpoint->chain.empty()) return checkpoint->chain.links_after(checkpoint->id);
@@ -96,7 +101,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
   const Votes own{
       .log_bytes = log.bytes(),
       .replayable_bytes = replayable_bytes_,
-      .owed_width = width_of(age / cycle),
+      .owed_width = width_of(age / cycle_on(context_.communicator.machines().count())),
       .cheap_width = cost <= Cadence::harmless_cost ? slice_count : width_of(simulated_ * cheap_share / cost),
       .storing_bases = is_storing_base ? 1U : 0U};
   return reduce_lists(
