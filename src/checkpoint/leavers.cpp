@@ -7,6 +7,7 @@
 
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/mark.hpp"
+#include "exchange/group/attendance.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -18,12 +19,20 @@ std::set<std::string_view> sites_that_left(const Context& context, const MarkCon
   return left;
 }
 
+/// A mark of up to 0.6.0 names no sites, but its attendance has a checksum of the machines' names. Before
+/// that release it does not say whether they shared a disk.
+bool is_of_another_list(const Context& context, const MarkContent& mark) {
+  if (!mark.whereabouts.parts.empty() || mark.attendance.empty() || (mark.run.is_named && mark.disks == 1))
+    return false;
+  return !group::read_attendance(0, context.communicator.machines(), mark.attendance).is_attended;
+}
+
 /// Empty unless this site's mark shows that machines have left.
 std::string describe_need(const Context& context, const CheckpointChoice& choice, const Mark& mark) {
   const auto file = newest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder));
   if (!file || file->mark.epoch != mark.epoch || file->mark.saved != mark.saved) return {};
   const std::set<std::string_view> left = sites_that_left(context, file->content);
-  if (left.empty() && context.communicator.machines().count() >= file->content.disks) return {};
+  if (left.empty() && !is_of_another_list(context, file->content)) return {};
   const auto saved = std::ranges::find_if(choice.incomplete, [&](const IncompleteCheckpoint& each) {
     return each.id.step == mark.saved && each.id.epoch <= mark.epoch;
   });

@@ -34,6 +34,17 @@ def test_machines_of_0_6_0_may_leave_unless_they_are_neighbours(lab):
     assert CONTINUED_BY_0_6_0["0.6.0/host0"].items() <= lab.report("host0").items()
 
 
+@pytest.mark.parametrize("release", ["0.5.1", "0.6.0"])
+def test_another_list_loses_no_earlier_releases_save_unasked(lab, release):
+    for copy in list(stored(lab, f"{release}/host0").glob("checkpoints/*/copy*")):
+        copy.unlink()
+    cluster = Cluster(lab, 4)
+    for options, status in ([], 2), (["--accept-lost-steps"], 0):
+        runs = [cluster.resume(each, "--duration", 30, "--processes", 4, *options) for each in cluster.all]
+        assert set(ends(runs)) == {status}
+    assert lab.report()["first_step"] == 0
+
+
 def test_a_refusal_leaves_a_shared_folder_as_it_was(lab):
     cluster = Cluster(lab, 3, shared_folder=True)
     before = files_of(stored(lab, "0.5.1/edges"))
