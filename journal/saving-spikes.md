@@ -1,5 +1,7 @@
 # Saving spikes in place of weights
 
+Since 0.7.0, [slices](weights-in-slices.md) take the place of automatic bases.
+
 ## The problem
 
 `hpc_4m` has 230 GB of learned weights, 7.2 GB on each of 32 machines. Its only run had a real-time factor of 70 before its first
@@ -103,8 +105,6 @@ the last. And an anchor that stayed on one disk needed two lost disks in a row t
 for its anchor.
 
 ## The rules of 0.4.0
-
-[The manual](../docs/promises.md#learned-weights) has their outline.
 
 | `--weights-every` | Checkpoints | Bases |
 | --- | --- | --- |
