@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from threading import Thread
@@ -21,7 +22,7 @@ from spikemux.nest import kernel, listing, server
 from spikemux.nest.options import Options
 from spikemux.program import attempt, call
 from test_nest_interrupts import ctrl_c_raises  # noqa: F401
-from test_nest_scripts import environment
+from test_nest_scripts import environment, run_text
 
 FIRST_SEED = int(os.environ.get("SPIKEMUX_FIRST_SEED", 0))
 SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("SPIKEMUX_SCRIPT_SEEDS", 6)))
@@ -171,6 +172,28 @@ def test_the_program_outlives_the_thread_that_started_it():
     first = ranks()
     nest.Simulate(50)
     assert (ranks(), recorder.n_events) == (first, 8)
+
+
+def test_threads_that_read_at_once_get_their_own_values():
+    start()
+    neurons = nest.Create("iaf_psc_exp", 300, {"I_e": np.arange(300.0)})
+    nest.Simulate(10)
+    with ThreadPoolExecutor(4) as pool:
+        assert tuple(pool.map(lambda neuron: neuron.V_m, neurons)) == neurons.V_m
+
+
+def test_a_script_may_end_while_a_daemon_thread_simulates(tmp_path):
+    text = """
+import threading, nest, spikemux
+nest.Create("iaf_psc_exp")
+nest.Simulate(1)
+threading.Thread(target=nest.Simulate, args=[1e8], daemon=True).start()
+while spikemux.Run("kept/run-1").status().done_step <= 10:
+    pass
+"""
+    result = run_text(text, "--threads", "1", "--out", "kept", folder=tmp_path)
+    assert result.returncode == 0, result.stderr
+    assert spikemux.Run(tmp_path / "kept/run-1").status().state == "stopped"
 
 
 def test_a_script_may_rest_for_longer_than_the_ranks_wait():

@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import tempfile
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import wraps
@@ -22,13 +23,28 @@ Result = TypeVar("Result")
 Class = TypeVar("Class", bound=type)
 
 _noted: set[str] = set()
+_turn = threading.RLock()
+
+
+def turn() -> threading.RLock:
+    """A thread holds it for a whole call. As in NEST, calls never overlap."""
+    return _turn
+
+
+def _free_turn() -> None:
+    global _turn
+    _turn = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_free_turn)
 
 
 def entry(function: Callable[Arguments, Result]) -> Callable[Arguments, Result]:
     @wraps(function)
     def call(*args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
         try:
-            return function(*args, **kwargs)
+            with _turn:
+                return function(*args, **kwargs)
         except RAW_ERRORS as error:
             is_own_call = sys._getframe(1).f_code.co_filename.startswith(PACKAGE)
             # The signatures are NEST's, so arguments that do not fit one are a TypeError there too.

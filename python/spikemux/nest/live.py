@@ -19,6 +19,7 @@ from ..model import Model, Table
 from ..program import as_options
 from ..sigterm import sigterm_passed_on_to
 from .arrivals import NO_SAMPLES, Arrivals
+from .boundary import turn
 from .edits import edit_between
 from .errors import unsupported
 from .messages import EDIT, Request, advance, read_state
@@ -96,10 +97,15 @@ class LiveRun:
 
     def close(self) -> None:
         """A kept run ends at the script's clock."""
+        if not turn().acquire(blocking=False):  # The script has ended while a daemon thread is in a call.
+            if server := self._server:
+                server.terminate()
+            return
         try:
             if self._is_kept and self._is_in_step and self._server:
                 self._server.finish()
         finally:
+            turn().release()
             self._dismiss()
 
     def _note(self, requests: list[Request]) -> None:
