@@ -64,3 +64,20 @@ Setting single ones would need exceptions in the wiring that the bounds, the gri
 
 Seeded scripts ran against NEST 3.11, against the reference, against 0.6.0, and with ranks killed between and within calls. The kills found two faults, both in a rank that
 survived. It delivered what a failed exchange had left before it took back its edits. And going back to step 0, it kept the initial potentials of the edited model.
+
+Two threads of a script that read at the same time mixed up their answers on the socket. A script's calls now take turns, as they do in NEST.
+
+## Times
+
+[The performance page](../docs/performance.md#pynest-scripts) has the loops beside NEST. Beside 0.6.0, in three turns on 32 shared vCPUs, the closed loop took these milliseconds a call:
+
+| Network | 0.6.0 | Now |
+| --- | ---: | ---: |
+| 4,000 neurons, calls of 2 ms, three cores | 121 (104–135) | 1.6 (1.4–2.0) |
+| 100,000 neurons × 1,000, calls of 10 ms, 32 cores | 575 (519–686) | 22 (12–57) |
+
+The aim for the second was 10. A loop without changes took 17 (11–52) there, and the slowest run's vCPUs waited 118 s for real ones. On three cores of a Zen 5, one run took
+19.6 ms a call, against 18.1 for the same time within one long `Simulate`. So the calls cost about 1.5 ms, and the rest is the simulation on 32 threads, which was not looked into.
+
+Python's part is mostly the writing of a changed generator as TOML. New rates for 784 generators took 124 ms a call, and 48 in NEST, in one run each. A stimulus with a rate for
+each target would mend that, but would change the scripts' noise.
