@@ -40,9 +40,13 @@ os.register_at_fork(after_in_child=_free_turn)
 
 
 def entry(function: Callable[Arguments, Result]) -> Callable[Arguments, Result]:
+    takes_turns = function.__name__ != "find_spec"  # Every import passes that, with the import lock held.
+
     @wraps(function)
     def call(*args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
         try:
+            if not takes_turns:
+                return function(*args, **kwargs)
             with _turn:
                 return function(*args, **kwargs)
         except RAW_ERRORS as error:
