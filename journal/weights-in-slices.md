@@ -77,4 +77,6 @@ A wrong guess was that gathering the weights would be the dearest part. Without 
 
 ## Tests
 
-The fault simulation has seeds with slices, and checks after a recovery that each part of the chain is synced twice. It found one bug: two links shared the name of a scratch file, so a removal that failed stopped the run.
+The fault simulation has seeds with slices, and checks after a recovery that each part of the chain is synced twice. In 18,000 seeds it found two bugs.
+Two links shared the name of a scratch file, so a removal that failed stopped the run. And a recovery that found a complete but unsaved checkpoint made room for it by removing what the older saved one needed.
+When the newer saved one, on which the unsaved one built, was then damaged on both disks, the run went back to step 0.
