@@ -94,9 +94,21 @@ the most loaded rank, which has 3% more deliveries.
 
 Two more series had `narrow` at 0.92, and 0.6.0 at 0.94. The cause was not found. The aim for the 32 areas was 2, and the static model misses it.
 
-On the Zen 3, before the last tuning, a rank of 2,560 × 48 with 320 areas took 1.34 ms, and one of 256 × 48 with 32 areas 1.32. In that series, the latter took only 1.16 without
-blocks. A later one had 0.59 with blocks and 0.69 without, as 384 × 32. `areas` took 2.09 against 2.64 there, and 1 × 32 was 7% behind 4 × 8. `many_areas` gained nothing, in
-a noisy series.
+Zen 3, 32 workers, three runs in turns, with a seed on which nothing was tuned; real-time factors. The whole runs' records were equal.
+
+| Case | Blocks | 0.5.1 | Now | Gain | Now as 4 × 8 |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 32 areas, a rank of 256 × 48 | Yes | 0.68–0.73 | 0.77–0.82 | 0.87 | |
+| `areas` | Yes | 2.23–2.57 | 1.57–1.62 | 1.46 | 1.41–1.59 |
+| `many_areas` | Yes | 1.57–1.64 | 1.39–1.56 | 1.13 | 0.95–1.02 |
+| `narrow` | No | 0.72–0.78 | 0.64–0.71 | 1.12 | |
+| `microcircuit` | No | 0.47–0.55 | 0.51–0.59 | 0.91 | |
+
+So on the Zen 3, blocks lose for that rank. A line costs three times as much there, and blocks read about twice the lines of shared rows. The cost model cannot see this, since all
+machines must choose alike; `--sharing by-source` gives the old way. Blocks did win there as 384 × 32, with 0.59 against 0.69 ms. Their cost does not grow with the run: in one series, a
+rank of 2,560 × 48 with 320 areas took 1.34 ms, and one of 256 × 48 took 1.32.
+
+`areas` took 3.8 GB in place of 4.5, and its slowest 1% of intervals 4.2 to 4.4 ms in place of 6.5 to 10.8. The rank was built in 0.5 s in place of 0.6 to 0.9.
 
 ## What remains
 
@@ -104,3 +116,4 @@ a noisy series.
 - **A busy block's update is serial,** and so is the reading of its kept rows. Other workers only look up and queue for it, and take its worker's other blocks.
 - **Weights that stay doubles** are not given blocks by default, since a queue takes them in three parts.
 - **Intervals of one step** lose by the second meeting of the workers, so the cost model rarely gives them blocks.
+- **`many_areas` as one process** takes 1.5 times as long as with four. Much of that is waiting for workers; the cause was not found.
