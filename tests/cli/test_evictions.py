@@ -84,13 +84,14 @@ def test_half_of_the_machines_never_go_on(lab: Lab) -> None:
 
 
 def test_no_saved_step_is_given_up_when_both_copies_are_missing(lab: Lab) -> None:
-    cluster = Cluster(lab, 5)
-    runs = cluster.start_endless(5, *EVICT)
-    for lost in (2, 3):
+    cluster = Cluster(lab, 7)
+    runs = cluster.start_endless(7, *EVICT)
+    holders = (1, 3, 4)  # of machine 1's part, in any checkpoint
+    for lost in holders:
         pause(runs[lost])
-    for each in (0, 1, 4):
+    for each in (0, 2, 5, 6):
         assert runs[each].end() == 3 and "cannot be loaded without the machines" in runs[each].log
-    for lost in (2, 3):
+    for lost in holders:
         runs[lost].crash()
     cluster.finish()
 

@@ -49,6 +49,11 @@ def _replace(client: Client, subnet: Subnet, index: int, steps: int = 100) -> tu
     sleeper.sleep()
     successor = subnet.replace(index)
     successor.start(RESUME)
+    if (
+        len(subnet.boxes) == 2
+    ):  # No second disk vouches for the other machine, so it needs the operator's word.
+        subnet.boxes[1 - index].command.finish()
+        subnet.boxes[1 - index].start(RESUME)
     _save_again(client, subnet, steps)
     return sleeper, successor
 
