@@ -24,9 +24,11 @@ def _save_again(client: Client, boxes: list[Box]) -> None:
     wait_until(lambda: all(_saved(client, [box]) > goal for box in boxes), "a new save")
 
 
-def _finish(client: Client, boxes: list[Box]) -> Claims:
+def _finish(client: Client, boxes: list[Box], has_shorter_list: bool = False) -> Claims:
     end_ms = _saved(client, boxes) // 10 + 50
     for box in boxes:
+        if has_shorter_list:
+            box.take_shorter_list()
         box.start(f"resume {{}} --duration {end_ms}")
     yield Claim("the run finishes", [box.command.status for box in boxes], [0] * len(boxes))
     yield from client.is_right(boxes[0].folder, end_ms)
@@ -57,7 +59,7 @@ def evicting_across_a_cut(client: Client) -> Claims:
     yield Claim("a signal stops the others", [box.command.status for box in boxes], [3, 3])
     step = int(re.findall(r"going on from step (\d+)", boxes[0].command.finish().words)[-1])
     yield Claim("no saved step was lost", max(saved - step, 0), 0)
-    yield from _finish(client, boxes)
+    yield from _finish(client, boxes, has_shorter_list=True)
 
 
 def evicting_without_room(client: Client) -> Claims:

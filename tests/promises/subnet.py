@@ -59,6 +59,10 @@ class Box:
         words = f"{line.format(self.folder)} {self._options}"
         self.command = self._client.start(words, wrapper=f"{self._inside} {within}")
 
+    def take_shorter_list(self) -> None:
+        """The one that its last command has printed."""
+        self._options = "--hosts" + self.command.with_shorter_list().partition("--hosts")[2]
+
     def cut_off(self) -> None:
         _execute(f"nft add element ip router silent {{ {self._link} }}")
 
