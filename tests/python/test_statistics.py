@@ -94,3 +94,13 @@ def test_neurons_are_selected_by_their_ids(run):
 def test_other_ids_are_refused(run, neurons, cause):
     with pytest.raises(spikemux.InputError, match=cause):
         run.spikes("first", neurons=neurons)
+
+
+def test_a_range_may_pass_over_ids_that_no_neuron_has(tmp_path):
+    text = "[simulation]\nduration_ms = 30\n"
+    for first_id in 1, 10:
+        text += f"[[population]]\nname = 'p{first_id}'\nfirst_id = {first_id}\nsize = 2\n"
+        text += "model = 'iaf_psc_exp'\nparams.I_e = 900\n"
+    (tmp_path / "model.toml").write_text(text)
+    run = spikemux.run(tmp_path / "model.toml", tmp_path / "run", progress=False)
+    assert set(run.spikes(neurons="2-10").ids) == {2, 10}

@@ -31,9 +31,12 @@ std::vector<bool> listed_neurons(const Model& model, std::span<const Population>
   for (std::size_t start = 0, end = 0; start <= list.size(); start = end + 1) {
     end = std::min(list.find(',', start), list.size());
     const auto [first, last] = range_in(list.substr(start, end - start));
+    for (const std::uint64_t id : {first, last}) {
+      if (!neuron_with_id(model, id)) throw InputError(fmt::format("--neurons: no neuron has the id {}", id));
+    }
     for (std::uint64_t id = first; id <= last; ++id) {
       const std::optional<SourceId> neuron = neuron_with_id(model, id);
-      if (!neuron) throw InputError(fmt::format("--neurons: no neuron has the id {}", id));
+      if (!neuron) continue;  // such as a device's, between two populations
       if (!is_recorded(model, *neuron))
         throw InputError(fmt::format("--neurons: neuron {} was not recorded", id));
       if (id < populations.front().first_id() || id > populations.back().last_id())
