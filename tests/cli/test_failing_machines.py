@@ -95,6 +95,19 @@ def test_the_only_disk_hangs_visibly_and_not_for_ever(lab, monkeypatch, machines
     cluster.finish()
 
 
+@needs_gates
+def test_ranks_end_although_their_look_at_a_new_mark_hangs(lab, monkeypatch):
+    """Whoever sees two marks syncs their folder."""
+    gates, cluster = Gates(lab, monkeypatch), Cluster(lab, 3, shared_folder=True)
+    runs = cluster.start_endless(3, "--progress-timeout", 12)
+    with gates.closed("remove", "/record/saved") as when_held:
+        when_held()
+        with gates.closed("sync", "/run/"):
+            assert [run.end() for run in runs] == [3] * 3
+    assert all("the disk does not answer" in run.log for run in runs)
+    cluster.finish()
+
+
 @pytest.mark.parametrize("ends", [(0, 1), (1, 3)])
 def test_one_end_of_a_cut_link_is_evicted(lab, ends):
     cluster = Cluster(lab, 4)

@@ -190,7 +190,9 @@ Step Monitor::step_while_held_up(const Liveness& liveness) {
   if (speaks_for_machine(communicator_.rank(), communicator_.machines(), liveness.waiting_for)) {
     // The look may sync, which must not hold up the signs of life.
     if (!folders_step_.valid() && Clock::now() > next_look_at_folder_) {
-      folders_step_ = std::async(saved_step_in, job_.folder);
+      std::packaged_task look([folder = job_.folder] { return saved_step_in(folder); });
+      folders_step_ = look.get_future();
+      std::thread(std::move(look)).detach();  // With std::async, a hung disk would hold up this rank's end.
       next_look_at_folder_ = Clock::now() + 4 * refresh_period;
     }
     if (folders_step_.valid() && folders_step_.wait_for(refresh_period) != std::future_status::timeout)

@@ -29,6 +29,10 @@ BackgroundWriter::BackgroundWriter(Descriptor file) : shared_(std::make_shared<S
 
 BackgroundWriter::~BackgroundWriter() {
   wait({});
+  let_go();
+}
+
+void BackgroundWriter::let_go() {
   if (thread_.joinable()) thread_.detach();
 }
 
@@ -44,9 +48,10 @@ void BackgroundWriter::post(Bytes bytes) try {
 }
 
 void BackgroundWriter::wait(Duration limit) {
-  if (!shared_ || !thread_.joinable()) return;
+  if (!shared_) return;
   std::unique_lock lock(shared_->mutex);
-  if (shared_->on_idle.wait_for(lock, limit, [&] { return !shared_->is_writing; })) thread_.join();
+  if (shared_->on_idle.wait_for(lock, limit, [&] { return !shared_->is_writing; }) && thread_.joinable())
+    thread_.join();
 }
 
 void BackgroundWriter::close() { shared_.reset(); }

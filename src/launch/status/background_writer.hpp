@@ -23,6 +23,8 @@ class BackgroundWriter {
   void post(Bytes bytes);
   /// Until all is written and the thread has ended.
   void wait(Duration limit);
+  /// Nobody joins the present thread, so wait() then waits only for its writing.
+  void let_go();
   /// Nothing is written afterwards.
   void close();
 

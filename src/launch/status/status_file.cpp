@@ -140,6 +140,8 @@ StatusFile::StatusFile(const Path& folder, ProcessStatus status, std::optional<R
 void StatusFile::refresh() {
   status_.written = calendar_time();
   writer_->post(encode(status_));
+  // A launcher joins its threads before it forks. A rank never forks, and may exit at any moment.
+  if (status_.role == Role::rank) writer_->let_go();
   written_ = status_;
 }
 
