@@ -110,6 +110,25 @@ rank of 2,560 × 48 with 320 areas took 1.34 ms, and one of 256 × 48 took 1.32.
 
 `areas` took 3.8 GB in place of 4.5, and its slowest 1% of intervals 4.2 to 4.4 ms in place of 6.5 to 10.8. The rank was built in 0.5 s in place of 0.6 to 0.9.
 
+## On idle machines
+
+A rank of 256 × 48 on 24 workers, at 6 Hz, in core-ns an event: medians and ranges of three turns. Each worker has two blocks of 326. On the Zen 5, the learning case
+had four turns of 0.5.1, and one turn of the other two columns is left out because a compiler ran beside it (38.9 and 51.0).
+
+| Model | Machine | 0.5.1 | By blocks | By source |
+| --- | --- | ---: | ---: | ---: |
+| 32 areas | Zen 5 | 8.1 (7.7–10.2) | 7.8 (7.8–7.9) | 8.3 (8.2–8.6) |
+| | Zen 3 | 15.1 (14.4–15.3) | 17.3 (15.7–17.7) | 14.4 (13.4–16.9) |
+| 32 areas, learning | Zen 5 | 15.0 (14.4–17.1) | 14.7 (11.9–18.3) | 14.1, 15.0 |
+| | Zen 3 | 26.8 (25.7–31.4) | 25.3 (24.5–29.9) | 25.0 (23.2–36.2) |
+| 320 areas, a rank of 2,560 | Zen 5 | 45.6 (42.0–46.5) | 9.3 (9.1–9.4) | |
+| | Zen 3 | 61.1 (60.0–67.2) | 18.7 (17.0–18.8) | |
+
+So blocks make the cost nearly independent of the number of processes, but gain nothing at 256. The gains on 8 workers above came largely from that trial's shape: a rank of 768 has
+rows a third as long, which hurts only sharing by source. With one block of 652 for each worker, the Zen 3 took 13.1 (12.7–13.8) static and 22.2 (19.5–22.8) learning.
+
+The cost model had charged 2.5 ns for a hand-over, and now charges 1.4. That leaves the static 32 areas of 256 × 48 with sharing by source, and the other cases of this table with blocks.
+
 ## What remains
 
 - **The sparse feeds.** Their rows could serve several neighbouring blocks, while each block keeps its dense ones. That should save about a seventh.

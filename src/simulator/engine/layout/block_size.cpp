@@ -25,7 +25,7 @@ constexpr std::uint64_t fewest_blocks_of_several_processes = 16;
 // Of a delivery.
 constexpr double ring_cost = 1.5;
 constexpr double queue_cost = 3.3;
-constexpr double handover_cost = 2.5;
+constexpr double handover_cost = 1.4;
 /// A learning synapse's extra, where its targets' spikes do not stay in the first-level cache.
 constexpr double far_history_cost = 2.5;
 // Of a spike in a table.
