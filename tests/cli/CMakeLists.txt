@@ -44,7 +44,7 @@ set(heavy "nest_cases_(on_1x1|on_4x48|with_48)|lost_the_current_options|no_link_
 # These keep more than a core busy, or measure speeds. All others mostly wait.
 set(computing "balance\\.|cut_copies\\.|starved_ranks\\.|automatic_saves|serves_another_run|more_processes_than")
 # These take a minute or two, so they start first.
-set(long "nest_cases|rejoins_with_a_slow_disk|takes_no_saved_step_back")
+set(long "nest_cases|slow_sync_in_an_eviction|rejoins_with_a_slow_disk|takes_no_saved_step_back")
 
 # One test for each test function, so that ctest can run them side by side.
 foreach(file ${files})

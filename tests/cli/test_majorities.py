@@ -4,6 +4,7 @@ import contextlib
 import os
 import pty
 import select
+import shutil
 import signal
 import time
 
@@ -13,6 +14,20 @@ from gates import Gates, needs_gates
 from lab import ENDLESS, MODEL, send, until
 
 EVICT = ("--evict-after", 2)
+
+
+def test_evict_after_outlives_the_first_folder(lab):
+    cluster = Cluster(lab, 5)
+    cluster.stop(cluster.start_endless(5, *EVICT))
+    shutil.rmtree(lab.path / "run")
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    for run in runs:
+        run.when_running()
+        run.when_saved_again()
+    runs.pop(2).crash()
+    runs[0].when_logged("going on without")
+    cluster.stop(runs)
+    cluster.finish()
 
 
 def test_half_of_the_machines_never_say_that_they_go_on(lab):

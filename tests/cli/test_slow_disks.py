@@ -52,9 +52,23 @@ def test_a_slow_sync_in_an_eviction_evicts_no_second_machine(lab, monkeypatch, s
     with gates.closed("sync", f"/{cluster.folders[slow]}/"):
         runs.pop().crash()
         runs[1].when_logged("trying to go on without")
-        time.sleep(10)
+        time.sleep(120 if slow == 3 else 10)
     runs[slow].when_saved_again()
     assert runs[1].log.count("trying to go on without") == 1
+
+
+@needs_gates
+def test_a_stop_in_an_eviction_reaches_a_machine_with_a_slow_disk(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3, "--timeout", 3000)
+    with gates.closed("sync", "/disk3/"):
+        runs.pop().crash()
+        for run in runs[:3]:
+            run.when_logged("trying to go on without")
+        runs[0].when(lambda status: 3 in status["waiting_for"], "a wait for the slow machine")
+        runs[0].stop(signal.SIGTERM)
+        assert [run.end() for run in runs[:3]] == [3] * 3
+    assert runs[3].end() == 3
 
 
 @needs_gates
