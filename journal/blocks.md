@@ -129,6 +129,9 @@ rows a third as long, which hurts only sharing by source. With one block of 652 
 
 The cost model had charged 2.5 ns for a hand-over, and now charges 1.4. That leaves the static 32 areas of 256 × 48 with sharing by source, and the other cases of this table with blocks.
 
+The suite's whole runs on the Zen 3, with a new seed and before that change, took 0.71 of 0.5.1's time in the geometric mean, with equal records. `areas` took 0.65, `learning_areas` 0.21,
+and `many_areas` 1.10, the worst. After the change, and with another seed, those three took 0.64, 0.21 and 1.09.
+
 ## What remains
 
 - **The sparse feeds.** Their rows could serve several neighbouring blocks, while each block keeps its dense ones. That should save about a seventh.
