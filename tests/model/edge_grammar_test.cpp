@@ -134,8 +134,10 @@ TEST_F(EdgeGrammar, SkipsNoRowThatBeginsLikeAComment) {
 }
 
 TEST_F(EdgeGrammar, SkipsNoRowThatLacksOnlyAFurtherCell) {
-  expect_refused({{"source,target,weight,delay,note\n1,2,5,1,a\n#N/A,3,5,1\n",
-                   "3: this line may be a comment or a row"}});
+  expect_refused(
+      {{"source,target,weight,delay,note\n1,2,5,1,a\n#N/A,3,5,1\n", "3: this line may be a comment or a row"},
+       {"label source target weight delay note\nx 1 2 5 1 a\n#a b 3 4 5 1 \n",
+        "3: this line may be a comment or a row"}});
 }
 
 TEST_F(EdgeGrammar, SkipsNoRowThatHasOnlyAnError) {

@@ -157,15 +157,15 @@ void EdgeText::choose_header(std::string_view row) {
 /// mark before one of the four numbers can only make a comment.
 bool EdgeText::may_be_row(std::string_view comment, const EdgeHeader& header) {
   split_cells(comment, header.separator, cells_);
+  const std::size_t last_number = std::ranges::max(header.positions);  // The cells after it may be missing.
   // A label without quotes may hold the separator, and then shifts the numbers.
-  for (std::size_t shift = 1; shift + width_of(header) <= cells_.size(); ++shift) {
+  for (std::size_t shift = 1; shift + last_number < cells_.size(); ++shift) {
     const auto is_shifted = [&](std::size_t position) {
       return position > 0 && is_number(cells_[position + shift]);
     };
     if (!header.has_row_names && std::ranges::all_of(header.positions, is_shifted)) return true;
   }
-  const bool lacks_further_cells =
-      cells_.size() < width_of(header) && cells_.size() > std::ranges::max(header.positions);
+  const bool lacks_further_cells = cells_.size() < width_of(header) && cells_.size() > last_number;
   if (!(header.has_width(cells_) || lacks_further_cells) || header.has_row_names) return false;
   bool has_values = false;
   for (const std::size_t position : header.positions) {
