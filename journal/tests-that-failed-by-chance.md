@@ -11,3 +11,9 @@ Most runs had a tracer beside them that held random threads of the test for up t
 | `cli.marks.a_mark_that_is_lost_at_the_end_is_written_anew` | It took the first reading of a segment for the last check. If the first save ends before the run does, that save reads one. | It holds readings only from the last mark on. |
 | `cli.balance.a_replacement_with_less_memory_makes_no_other_rank_grow` | It waited for a first move. If the calibration finds the slow machine slow by chance, none is needed. Pausing that machine meanwhile shows it. | Both begin with room for an equal share only. It still fails without its fix. |
 | `UnsavedSegment.OfALongerCallDoesNotStandInForStepsThatOnlyTheCheckpointHolds` | It hung, waiting for the checkpoint of step 50 to be the newest, while the run had gone on to later ones. | Later checkpoints are held too. |
+
+## A test's folder vanished
+
+One run of the CI failed because a test's `tmp_path` was removed while it ran. Hundreds of pytest processes shared one folder of numbered subfolders, and each removes old ones at its end.
+By pytest 7.2's source, a remover unlinks the lock by its old path after the rename, so it can unlock a subfolder that a slow starter has just made under the same number. The race was not reproduced.
+Each pytest process now has a folder of its own, which no other looks at.

@@ -1,5 +1,26 @@
+import shutil
+import tempfile
+
+import pytest
 from inherited import reset_signals
 
+OWN_FOLDER = pytest.StashKey()
 
-def pytest_configure():
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_configure(config):
     reset_signals()
+    # Processes that share the default folder remove its old subfolders, and by a race one that is in use.
+    if not config.option.basetemp:
+        config.option.basetemp = config.stash[OWN_FOLDER] = tempfile.mkdtemp(prefix="pytest-")
+
+
+def pytest_sessionfinish(session):
+    """A failed test's files stay, with the whole logs."""
+    if OWN_FOLDER in session.config.stash and not session.testsfailed:
+        shutil.rmtree(session.config.stash[OWN_FOLDER], ignore_errors=True)
+
+
+def pytest_terminal_summary(terminalreporter, exitstatus, config):
+    if exitstatus == pytest.ExitCode.TESTS_FAILED:
+        terminalreporter.write_line(f"The tests' files and logs are in {config.option.basetemp}")

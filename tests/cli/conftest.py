@@ -1,6 +1,4 @@
 import os
-import shutil
-import tempfile
 import zlib
 
 import pytest
@@ -21,14 +19,3 @@ def audits(test_name):
 def lab(tmp_path, request):
     with Lab(tmp_path, audits(request.node.name)) as opened:
         yield opened
-
-
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item):
-    """Keeps a failed test's logs, since the tests that run beside it soon remove its tmp_path."""
-    report = (yield).get_result()
-    if report.failed and (lab := getattr(item, "funcargs", {}).get("lab")):
-        kept = tempfile.mkdtemp(prefix=f"spikemux-{item.originalname}-")
-        for command in lab.commands:
-            shutil.copy(command.log_file, kept)
-        report.sections.append(("whole logs", kept))
