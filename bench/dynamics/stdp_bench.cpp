@@ -111,7 +111,11 @@ BENCHMARK_CAPTURE(learn, distant, {.row_size = 1.3, .delay_bits = 7})
     ->Iterations(timed_intervals)
     ->Arg(1)
     ->Arg(1100);
-BENCHMARK_CAPTURE(learn, long_rows, {.row_size = 275, .targets = 1563})
+BENCHMARK_CAPTURE(learn, large_distant, {.row_size = 7.9, .delay_bits = 7, .targets = 1954})
+    ->Iterations(timed_intervals)
+    ->Arg(1)
+    ->Arg(1100);
+BENCHMARK_CAPTURE(learn, large_local, {.row_size = 108, .targets = 1954})
     ->Iterations(timed_intervals)
     ->Arg(1)
     ->Arg(1100);

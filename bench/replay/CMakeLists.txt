@@ -5,3 +5,7 @@ find_package(CLI11 REQUIRED)
 add_executable(bench_replay replay.cpp)
 spikemux_set_flags(bench_replay)
 target_link_libraries(bench_replay PRIVATE spikemux::replay CLI11::CLI11 fmt::fmt)
+
+add_executable(bench_rank_weights rank_weights.cpp)
+spikemux_set_flags(bench_rank_weights)
+target_link_libraries(bench_rank_weights PRIVATE spikemux::engine spikemux::replay spikemux::wiring CLI11::CLI11 fmt::fmt)

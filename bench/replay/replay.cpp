@@ -8,6 +8,7 @@
 #include <numeric>
 #include <random>
 
+#include "drawn_spikes.hpp"
 #include "simulator/model/model_file.hpp"
 #include "simulator/replay/row_replayer.hpp"
 
@@ -39,24 +40,11 @@ Model model_of(std::uint32_t neurons) {
                      "bench.toml");
 }
 
-SpikeTrains draw_spikes(std::uint32_t neurons, double mean, std::mt19937_64& random) {
-  std::geometric_distribution<Step> gaps(mean / steps);
-  Bytes list;
-  for (std::uint32_t neuron = 0; neuron < neurons; ++neuron) {
-    Bytes train;
-    for (Step step = 0, gap = 0; (step += gap = 1 + gaps(random)) <= steps;) ByteWriter(train).varint(gap);
-    ByteWriter(list).array(train);
-  }
-  SpikeTrains spikes({1, steps}, neurons);
-  spikes.add(std::move(list), std::identity());
-  return spikes;
-}
-
 void time_replay(const Shape& shape) {
   std::mt19937_64 random(1);
   const std::uint32_t neurons = std::max(shape.targets, shape.rows);
   const Model model = model_of(neurons);
-  const SpikeTrains spikes = draw_spikes(neurons, shape.spikes, random);
+  const SpikeTrains spikes = draw_spikes(neurons, steps, shape.spikes, random);
   std::vector<SourceId> ids(shape.targets);
   std::iota(ids.begin(), ids.end(), 0);
   const ReplaySources sources(model);
