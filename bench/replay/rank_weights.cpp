@@ -1,4 +1,5 @@
-// What one rank of a large run spends on gathering, loading and replaying its learned weights, without a disk.
+// What one rank of a large run spends on gathering, loading and replaying its learned weights, without a
+// disk.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -51,8 +52,8 @@ void time_rank(const Shape& shape) {
     });
     print_cost("  loading them", share_of(slices), [&] {
       write_learned_weights(
-          network, *workers, [](Worker, std::uint32_t, std::span<double> list) { std::ranges::fill(list, 5); },
-          slices);
+          network, *workers,
+          [](Worker, std::uint32_t, std::span<double> list) { std::ranges::fill(list, 5); }, slices);
     });
   }
 
@@ -67,7 +68,8 @@ void time_rank(const Shape& shape) {
                [&] { replay_weights(network, communicator, *workers, past, true); });
   }
   Digest digest = 0;
-  print_cost("core-ns for a synapse's digest", synapses, [&] { digest = digest_of_weights(network, *workers); });
+  print_cost("core-ns for a synapse's digest", synapses,
+             [&] { digest = digest_of_weights(network, *workers); });
   fmt::print("digest {:016x}\n", digest);
 }
 

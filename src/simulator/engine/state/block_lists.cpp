@@ -1,55 +1,57 @@
 #include "simulator/engine/state/block_lists.hpp"
 
 #include <bit>
+#include <numeric>
 
 #include "simulator/replay/slices.hpp"
 
 namespace spikemux::sim {
-namespace {
 
-constexpr Slot slots_at_once = 2048;
-
-}  // namespace
-
-// A synapse takes 12 bytes here, so all workers together then stay near weight_list_bytes().
+// All workers together then stay near weight_list_bytes().
 bool BlockLists::suit(const Network& network, Slices slices) {
   const Share& share = network.share();
-  return network.blocks() != nullptr && std::popcount(slices) * share.workers() <= 6 * share.blocks();
+  return network.blocks() != nullptr && std::popcount(slices) * share.workers() <= 7 * share.blocks();
 }
 
 bool BlockLists::next() {
   const Share& share = network_.share();
   if (next_block_ >= share.blocks()) return false;
   block_ = std::exchange(next_block_, next_block_ + share.workers());
-  runs_.clear();
-  targets_.clear();
-  const BlockRows& rows = *network_.blocks();
-  for (std::size_t feed = 0; feed < rows.feeds(block_).size(); ++feed) {
-    const SynapseType type = rows.feeds(block_)[feed].type;
-    if (learns(network_.stores()[type].type())) add_runs(type, rows.indices(block_)[feed]);
-  }
-
-  std::vector<std::uint32_t> lengths(share.of_block(block_).size());
-  for (const std::uint32_t target : targets_) ++lengths[target];
-  weights_.resize(targets_.size());
+  const std::vector<std::uint32_t> all = lengths();
+  const std::size_t size = std::accumulate(all.begin(), all.end(), list_lead);
+  if (size > weights_.size()) weights_ = LargeArray<double>(size + size / 16, RaggedEnd::thrifty);
   starts_.assign(1, weights_.data());
-  for (const std::uint32_t length : lengths) starts_.push_back(starts_.back() + length);
+  for (const std::uint32_t length : all) starts_.push_back(starts_.back() + length);
   return true;
 }
 
-void BlockLists::add_runs(SynapseType type, const RowIndex& index) {
-  SynapseStore& store = network_.stores()[type];
-  for_each_stretch(slices_, index.sources(), [&](SourceRange sources) {
-    const Row last = index.row_of(sources.end - 1);
-    const Slot end = last.first + last.count;
-    for (Slot first = index.row_of(sources.first).first; first < end; first += slots_at_once) {
-      const RowSpike run{
-          {.first = first, .count = static_cast<std::uint32_t>(std::min(slots_at_once, end - first))}};
-      batch_.unpack(store, {&run, 1}, 0);
-      targets_.insert(targets_.end(), batch_.positions.data(), batch_.positions.data() + run.count);
-      runs_.push_back({store.learned(first), run.count});
-    }
-  });
+std::vector<std::uint32_t> BlockLists::lengths() {
+  std::vector<std::uint32_t> lengths(network_.share().of_block(block_).size());
+  if (slices_ == all_slices) {
+    for (std::uint32_t position = network_.share().position_of_block(block_);
+         std::uint32_t & length : lengths)
+      length = network_.learning_onto(position++);
+  } else {
+    stream_records([&](const auto& take) { list_runs(take); },
+                   [counts = lengths.data()](const LearningRecords piece) {
+#pragma GCC unroll 4
+                     for (std::size_t i = 0; i < piece.size; ++i) ++counts[piece.target(i)];
+                   });
+  }
+  return lengths;
+}
+
+void BlockLists::list_runs(const std::function<void(LearningRecords)>& take) {
+  const BlockRows& rows = *network_.blocks();
+  for (std::size_t feed = 0; feed < rows.feeds(block_).size(); ++feed) {
+    SynapseStore& store = network_.stores()[rows.feeds(block_)[feed].type];
+    if (!learns(store.type())) continue;
+    const RowIndex& index = rows.indices(block_)[feed];
+    for_each_stretch(slices_, index.sources(), [&](SourceRange sources) {
+      const Row last = index.row_of(sources.end - 1);
+      take({store, index.row_of(sources.first).first, last.first + last.count, 0});
+    });
+  }
 }
 
 void BlockLists::for_each_list(const WeightList& visit) {

@@ -1,8 +1,8 @@
-// The lists of learned weights of one block after another, which stay in their worker's cache.
+// The lists of learned weights of one block after another.
 #pragma once
 
 #include "simulator/engine/state/learned_weights.hpp"
-#include "spikemux/prefetch.hpp"
+#include "simulator/engine/state/record_stream.hpp"
 
 namespace spikemux::sim {
 
@@ -23,31 +23,29 @@ class BlockLists {
   template <class Pair>
   void for_each_weight(Pair pair) {
     cursors_ = starts_;
-    const std::uint32_t* target = targets_.data();
-    for (std::size_t nth = 0; nth < runs_.size(); ++nth) {
-      prefetch(&runs_[std::min(nth + 2, runs_.size() - 1)].weights[0]);
-      const auto [weights, count] = runs_[nth];
-      for (std::uint32_t i = 0; i < count; ++i) pair(weights[i], *cursors_[*target++]++);
-    }
+    stream_records([&](const auto& take) { list_runs(take); },
+                   [&, cursors = cursors_.data()](const LearningRecords piece) {
+#pragma GCC unroll 4
+                     for (std::size_t i = 0; i < piece.size; ++i) {
+                       double* in_list = cursors[piece.target(i)]++;
+                       prefetch_to_write(in_list + list_lead);
+                       pair(piece.weight(i), *in_list);
+                     }
+                   });
   }
 
  private:
-  struct Run {
-    LearnedWeights weights;
-    std::uint32_t count;
-  };
+  static constexpr std::size_t list_lead = line_bytes / sizeof(double);
 
-  void add_runs(SynapseType type, const RowIndex& index);
+  void list_runs(const std::function<void(LearningRecords)>& take);
+  std::vector<std::uint32_t> lengths();
 
   Network& network_;
   Worker worker_;
   Slices slices_;
   std::uint32_t next_block_;
   std::uint32_t block_ = 0;
-  DeliveryBatch batch_;
-  std::vector<Run> runs_;
-  std::vector<std::uint32_t> targets_;  // of the runs' synapses, within the block
-  std::vector<double> weights_;
+  LargeArray<double> weights_;
   std::vector<double*> starts_;  // by neuron, and one more
   std::vector<double*> cursors_;
 };

@@ -6,40 +6,8 @@
 #include "simulator/engine/state/block_lists.hpp"
 #include "simulator/engine/state/learning_runs.hpp"
 
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "simulator/engine/state/learned_weights.cpp"
-#include <hwy/foreach_target.h>
-
-#include "simulator/dynamics/lanes-inl.hpp"
-
-HWY_BEFORE_NAMESPACE();
-namespace spikemux::sim::HWY_NAMESPACE {
-
-/// Sets bit i of `chosen` if position i has one of `width` indices from `first` on. Reads into a batch's
-/// slack.
-void choose_by_index(std::span<const std::uint32_t> positions, unsigned index_bits, std::uint32_t first,
-                     std::uint32_t width, std::uint64_t* chosen) {
-  const hn::CappedTag<std::uint32_t, 16> d;
-  const auto index_mask = hn::Set(d, (1U << index_bits) - 1);
-  for (std::size_t start = 0; start < positions.size(); start += 64) {
-    std::uint64_t bits = 0;
-    for (std::size_t i = 0; i < 64; i += hn::Lanes(d)) {
-      const auto index = hn::And(hn::LoadU(d, positions.data() + start + i), index_mask);
-      const auto within = hn::Lt(hn::Sub(index, hn::Set(d, first)), hn::Set(d, width));
-      bits |= std::uint64_t{bits_of(d, within, hn::Lanes(d))} << i;
-    }
-    *chosen++ = bits & ~std::uint64_t{0} >> (64 - std::min<std::size_t>(64, positions.size() - start));
-  }
-}
-
-}  // namespace spikemux::sim::HWY_NAMESPACE
-HWY_AFTER_NAMESPACE();
-
-#if HWY_ONCE
 namespace spikemux::sim {
 namespace {
-
-HWY_EXPORT(choose_by_index);
 
 /// More passes over the rows would take longer, and fewer would raise the peak memory.
 constexpr double passes = 8;
@@ -89,33 +57,25 @@ class WeightLists {
     if (used_ == 0) return;
     workers_.run([&](Worker reader) {
       if (reader >= runs_.readers()) return;
-      std::vector<double*> cursors = cursors_of(reader);
-      std::vector<std::uint64_t> chosen;
-      std::vector<std::uint32_t> order;
-      runs_.read(reader, [&, geometry = network_.geometry(), first = first_, width = width_](
-                             std::span<const std::uint32_t> positions, LearnedWeights weights) {
-        chosen.resize((positions.size() + 63) / 64);
-        HWY_DYNAMIC_DISPATCH(choose_by_index)(positions, geometry.index_bits, first, width, chosen.data());
-        const auto for_each_chosen = [&](auto visit) {
-          for (std::size_t word = 0; word < chosen.size(); ++word) {
-            for (std::uint64_t bits = chosen[word]; bits != 0; bits &= bits - 1)
-              visit(64 * word + std::countr_zero(bits));
-          }
-        };
-        // Nearly every weight and every eighth place in a list is a cache miss, so ask for both ahead.
-        order.resize(positions.size());
-        std::uint32_t* end = order.data();
-        for_each_chosen([&](std::uint32_t i) {
-          prefetch(&weights[i]);
-          *end++ = i;
-        });
-        for (const std::uint32_t i : std::span(order.data(), end)) {
-          const Worker owner = positions[i] >> geometry.index_bits;
-          double*& cursor = cursors[owner * width + positions[i] - (owner << geometry.index_bits) - first];
-          prefetch(cursor + 8);
-          pair(weights[i], *cursor++);
-        }
-      });
+      std::vector<double*> own = cursors_of(reader);
+      runs_.read(
+          reader, first_, width_,
+          [&, cursors = own.data(), index_bits = network_.geometry().index_bits, first = first_,
+           width = width_](const LearningRecords piece) {
+            const auto nth_of = [=](std::uint32_t position) { return position % (1U << index_bits) - first; };
+            std::array<std::size_t, records_per_piece> chosen;
+            std::size_t count = 0;
+#pragma GCC unroll 8
+            for (std::size_t i = 0; i < piece.size; ++i) {
+              chosen[count] = i;
+              count += nth_of(piece.target(i)) < width ? 1 : 0;
+            }
+            for (const std::size_t i : std::span(chosen).first(count)) {
+              double* in_list = cursors[(piece.target(i) >> index_bits) * width + nth_of(piece.target(i))]++;
+              prefetch_to_write(in_list + line_bytes / sizeof(double));
+              pair(piece.weight(i), *in_list);
+            }
+          });
     });
   }
 
@@ -143,8 +103,8 @@ class WeightLists {
       const Worker list = shared ? reader + 1 : 1;
       if (list >= lists) return;
       std::uint32_t* counts = earlier_[list].data();
-      runs_.read(reader, [&](std::span<const std::uint32_t> positions, LearnedWeights /*weights*/) {
-        for (const std::uint32_t position : positions) ++counts[position];
+      runs_.read(reader, 0, share_.largest(), [=](const LearningRecords piece) {
+        for (std::size_t i = 0; i < piece.size; ++i) ++counts[piece.target(i)];
       });
     });
     for (Worker reader = 1; reader < lists; ++reader) {
@@ -247,4 +207,3 @@ void write_learned_weights(Network& network, Workers& workers, const WeightList&
 }
 
 }  // namespace spikemux::sim
-#endif

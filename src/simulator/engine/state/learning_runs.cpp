@@ -6,8 +6,6 @@
 namespace spikemux::sim {
 namespace {
 
-/// So many slots are unpacked at once that their targets just stay in the first-level cache.
-constexpr Slot slots_at_once = 2048;
 /// A reader of shared rows takes 4 bytes for each neuron, so there is one for so many of a neuron's synapses.
 constexpr std::uint64_t synapses_per_reader = 8;
 /// Runs are kept if they have at least so many synapses on average.
@@ -25,16 +23,15 @@ Worker count_readers(const Network& network, std::uint64_t synapses) {
 LearningRuns::LearningRuns(Network& network, std::uint64_t synapses, Slices slices)
     : network_(network), synapses_(synapses), slices_(slices), kept_(count_readers(network, synapses)) {}
 
-void LearningRuns::read(Worker reader, const Visit& visit) {
-  DeliveryBatch batch;
+void LearningRuns::list_runs(Worker reader, std::uint32_t first, std::uint32_t width,
+                             const std::function<void(LearningRecords)>& take) {
   const auto read_run = [&](const SlotRun& run) {
     SynapseStore& store = network_.stores()[run.type];
-    for (Slot first = run.first; first < run.end; first += slots_at_once) {
-      const RowSpike part{
-          {.first = first, .count = static_cast<std::uint32_t>(std::min(slots_at_once, run.end - first))}};
-      network_.unpack(reader, run.type, {&part, 1}, batch);
-      visit({batch.positions.data(), batch.size}, store.learned(first));
-    }
+    const RowSpike row{{.first = run.first}};
+    const std::uint32_t position = network_.first_target(reader, run.type, {&row, 1});
+    const std::uint32_t index = position % (1U << network_.geometry().index_bits);
+    if (index < first + width && first <= index + store.format().target_of(~0U))
+      take({store, run.first, run.end, position});
   };
   if (std::optional<std::vector<SlotRun>>& kept = kept_[reader]; kept) {
     std::ranges::for_each(*kept, read_run);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulator/engine/rows/network.hpp"
+#include "simulator/engine/state/record_stream.hpp"
 #include "simulator/replay/slices.hpp"
 
 namespace spikemux::sim {
@@ -14,16 +15,17 @@ namespace spikemux::sim {
 /// workers' synapses are cut into consecutive parts, one for each reader.
 class LearningRuns {
  public:
-  /// Gets some synapses' targets as positions, with the slack of a DeliveryBatch, and their weights.
-  using Visit = std::function<void(std::span<const std::uint32_t> positions, LearnedWeights weights)>;
-
   /// `synapses` counts those of all slices.
   LearningRuns(Network& network, std::uint64_t synapses, Slices slices);
 
   /// Workers from this on read nothing.
   Worker readers() const { return static_cast<Worker>(kept_.size()); }
-  /// Called by that worker.
-  void read(Worker reader, const Visit& visit);
+  /// Called by that worker. As stream_records(), with positions as targets. It may leave out those that are
+  /// not among their worker's `width` neurons from the index `first` on.
+  template <class Visit>
+  void read(Worker reader, std::uint32_t first, std::uint32_t width, const Visit& visit) {
+    stream_records([&](const auto& take) { list_runs(reader, first, width, take); }, visit);
+  }
 
  private:
   struct SlotRun {
@@ -32,6 +34,8 @@ class LearningRuns {
     Slot end;
   };
 
+  void list_runs(Worker reader, std::uint32_t first, std::uint32_t width,
+                 const std::function<void(LearningRecords)>& take);
   void find_runs(Worker reader, const std::function<void(const SlotRun&)>& take) const;
 
   Network& network_;
