@@ -78,6 +78,12 @@ on_sigterm() {
   requeue_if_worthwhile
 }
 
+# shellcheck disable=SC2317  # The trap calls it.
+on_sigusr1() {
+  stop_wanted=yes
+  kill -USR1 "$step" 2>/dev/null
+}
+
 # Fills `nodes` and `tasks_on`. Slurm writes the tasks as in 2(x3),1.
 list_nodes() {
   mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
@@ -186,6 +192,8 @@ attempt() {
       note_failure "${BASH_REMATCH[2]}"
     elif [[ $line == "spikemux: waited "*" for an earlier command "* ]]; then
       was_locked_out=yes
+    elif [[ $line == "spikemux: asked to stop, "* ]]; then
+      stop_wanted=yes
     elif [[ $line =~ $task_failed ]]; then
       note_failure "${BASH_REMATCH[@]:1}"
     fi
@@ -213,6 +221,7 @@ prepare_next_attempt() {
   read -r _ _ state _ < <(own_row_of_queue)
   saved=$(saved_step)
   ((attempts++, fruitless = saved > last_saved ? 0 : fruitless + 1, last_saved = saved))
+  [[ -z $stop_wanted ]] || return
   is_live "$state" && ((fruitless < most_fruitless_attempts)) && ! is_past_warning || return
   leave_out_lost_nodes
   if [[ $silent_ranks ]]; then
@@ -232,11 +241,12 @@ if [[ ! $spares =~ ^(0|[1-9][0-9]*)$ ]] || ((spares >= ${#nodes[@]})); then
   exit 2
 fi
 choose_nodes
-saved_before=$(saved_step) terminated=
+saved_before=$(saved_step) terminated='' stop_wanted=''
 last_saved=$saved_before attempts=0 fruitless=0
 trap on_sigterm TERM
+trap on_sigusr1 USR1
 attempt "$@"
-until has_ended || ! prepare_next_attempt || [[ $terminated ]]; do attempt "$@"; done
+until has_ended || ! prepare_next_attempt || [[ $terminated$stop_wanted ]]; do attempt "$@"; done
 
 if ((status != 0)); then requeue_if_worthwhile; fi
 exit "$status"

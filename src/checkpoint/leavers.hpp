@@ -5,9 +5,9 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective, if the checkpoint of `mark` is lost. Throws InputError if a disk of its epoch has left the
-/// run, unless some process `accepts` that.
+/// Collective. Throws InputError if the last save is lost and a disk of its epoch may have left the run,
+/// unless some process accepts that. `mark` is the newest that is known.
 void refuse_loss_by_leavers(const Context& context, const CheckpointChoice& choice, const Mark& mark,
-                            bool accepts);
+                            const RecoveryOptions& options);
 
 }  // namespace spikemux::checkpoint

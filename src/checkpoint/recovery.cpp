@@ -193,8 +193,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
                     saved, choice.loss));
   }
-  if (choice.step() < saved && !summary)
-    refuse_loss_by_leavers(context, choice, mark, options.accepts_lost_steps);
+  if (!summary) refuse_loss_by_leavers(context, choice, mark, options);
   if (choice.step() < saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }

@@ -64,6 +64,31 @@ TEST_F(Copies, ThatHaveLeftAreNamedAndNothingIsRecomputedUnasked) {
   EXPECT_EQ(finish(4, 4, 100).result.first_step, 60U);
 }
 
+TEST_F(Copies, MayHaveLeftIfNoMarkTells) {
+  for (const bool is_removed : {false, true}) {
+    for (const Machine staying : {1, 4}) {
+      SCOPED_TRACE(testing::Message() << is_removed << " " << staying);
+      fs::remove_all(scratch.path());
+      folder_of = std::identity();
+      accepts_lost_steps = false;
+      finish(6, 6, 60);
+      leave(6, [&](Machine machine) { return staying == 1 ? machine > 0 : machine % 3 == 2; });
+      for (const Path& mark : files_in(scratch.path(), ".ended"))
+        is_removed ? disk.remove(mark) : fs::resize_file(mark, fs::file_size(mark) - 3);
+      const std::vector<Path> before = files_in(scratch.path(), ".state");
+      for (int attempt = 0; attempt < 2; ++attempt) {
+        for (const Outcome& outcome : run_all(staying, staying, 100)) {
+          EXPECT_EQ(outcome.status, 2);
+          EXPECT_THAT(outcome.error, HasSubstr("step 60 cannot be loaded, and no intact file"));
+        }
+      }
+      EXPECT_EQ(files_in(scratch.path(), ".state"), before);
+      accepts_lost_steps = true;
+      EXPECT_LT(finish(staying, staying, 100).result.first_step, 60U);
+    }
+  }
+}
+
 TEST_F(Copies, OfAnAnchorMoveApartIfANewListMakesThemNeighbours) {
   model.replays = true;
   folder_of = [](Machine machine) { return machine % 3 * 2 + machine / 3; };

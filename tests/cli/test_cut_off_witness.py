@@ -83,6 +83,7 @@ def test_a_replaced_machine_takes_no_saved_step_back(lab, disks, away, fate):
     kill_all([runs[machine] for machine in users_of(cluster, "run")])
     take_snapshot(lab, "run")
     shutil.copytree(lab.path / "run", lab.path / "backup")
+    reboot(lab, cluster, users_of(cluster, "run") * (fate != "snapshot"))  # or their memory would tell
     elsewhere, saved = save_with_successors(lab, cluster)
     put_back(lab, "run") if fate == "snapshot" else shutil.rmtree(lab.path / "run")
     if fate == "backup":
@@ -109,6 +110,7 @@ def test_a_machine_that_is_paused_with_the_terms_is_no_longer_the_operators_word
         signal_all(replaced, signal.SIGSTOP)
         kill_all([first])
     time.sleep(NOTICED_PAUSE)
+    reboot(lab, cluster, [0])
     elsewhere, saved = save_with_successors(lab, cluster)
     shutil.rmtree(lab.path / "run")
     with gates.closed("read", "/b/model/edges"):  # or it would start its ranks before it hears of the other
@@ -197,6 +199,25 @@ def test_the_machines_of_one_disk_do_not_evict_the_only_other_disk_unasked(lab):
     assert "going on" not in replaced[0].log
     assert [run.end() for run in replaced] == [3, 3] and "to go on: " in replaced[0].log
     elsewhere.finish("--timeout", 300, at_least=saved)
+
+
+@pytest.mark.parametrize("others", ["replaced", "left out"])
+def test_a_machine_that_has_lost_only_its_disk_knows_that_two_others_are_behind(lab, others):
+    cluster, (first, *cut_off) = begin(lab, "abc")
+    kill_all([first])
+    if others == "replaced":
+        save_with_successors(lab, cluster)
+    else:
+        shorter = Cluster(lab, 2)
+        shorter.folders = ["run", "new"]
+        runs = [shorter.resume(machine, "--accept-lost-steps") for machine in shorter.all]
+        runs[1].when_saved_again()
+        kill_all(runs)
+    shutil.rmtree(lab.path / "run")
+    again = cluster.resume(0)
+    until(lambda: any(run.process.poll() for run in cut_off) or "getting the" in again.log, "an outcome")
+    assert "getting the" not in again.log
+    assert any(run.process.poll() == 3 and "have gone on without this one" in run.log for run in cut_off)
 
 
 @pytest.mark.parametrize("limit", ["its resume waits", "two are replaced", "put back with its memory"])

@@ -170,6 +170,31 @@ def test_a_spare_replaces_the_node_that_real_ranks_name(lab):
     assert Job(lab, SPIKEMUX_SPARE_NODES="1").steps() == ["a,b,c 6", "a,c,d 5"]
 
 
+def test_a_stop_that_real_ranks_could_not_make_for_a_silent_node_ends_the_job(lab):
+    words = ("run", MODEL, "--out", "first", *ENDLESS, "--threads", 1)
+    ranks = [start_task(lab, task, 3, *words) for task in range(3)]
+    until(lambda: (lab.status("first") or {}).get("done_step"))
+    ranks[2].process.send_signal(signal.SIGSTOP)
+    ranks[0].when_logged("waiting for")
+    ranks[0].process.send_signal(signal.SIGUSR1)
+    ranks[0].when_logged("asked to stop")
+    job = Job(lab)
+    fail_steps(lab, "", ranks[0].log + "spikemux: no answer from rank 2 on b for 30 s" + GAVE_UP)
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 137 and len(job.steps()) == 2 and job.requeues() == ["requeue 7"]
+
+
+def test_the_script_passes_a_request_to_stop_on_and_remembers_it(lab):
+    job = Job(lab)
+    job.signal_step(signal.SIGSTOP)
+    status = Path(f"/proc/{job.step}/status")
+    until(lambda: "(stopped)" in status.read_text())
+    job.script.send_signal(signal.SIGUSR1)
+    until(lambda: int(re.search(r"ShdPnd:\s+(\w+)", status.read_text())[1], 16) >> signal.SIGUSR1 - 1 & 1)
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 128 + signal.SIGKILL and len(job.steps()) == 1 and job.requeues() == ["requeue 7"]
+
+
 def test_a_node_that_slurm_has_taken_is_left_out_although_the_starter_exits_with_0(lab):
     fail_steps(lab, "")
     (lab.path / "nodes").write_text("a,b,d\n")

@@ -25,6 +25,7 @@ struct Content {
   Epoch begun = 0;
   Epoch in_folder = 0;
   Duration since_boot{};
+  Digest folder = 0;  ///< Its identity.
 };
 
 /// The start of all users' names for a note.
@@ -70,6 +71,12 @@ Descriptor open_private(const Path& file, int flags) {
   return is_private ? std::move(opened) : Descriptor();
 }
 
+std::optional<Content> read_note(const std::string& name) {
+  Content noted;
+  const Descriptor file = open_private(own_file(name), O_RDONLY);
+  return pread(file.get(), &noted, sizeof noted, 0) == sizeof noted ? std::optional(noted) : std::nullopt;
+}
+
 /// Whether another user who can write in `folder` has a note of that name which is at least as new.
 bool is_superseded(const std::string& name, const Path& folder) {
   struct stat of_folder {};
@@ -89,10 +96,10 @@ bool is_superseded(const std::string& name, const Path& folder) {
 }  // namespace
 
 MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint64_t run)
-    : folder_(std::move(folder)), name_by_folder_(name_for(identity_of(folder_, run))) {
+    : folder_(std::move(folder)), identity_(identity_of(folder_, run)) {
   const std::string& list = host_options.hosts;
   // A machine by itself only corrects what it has noted as one of several.
-  if (!list.empty() || !notes_named(name_by_folder_).empty()) names_.push_back(name_by_folder_);
+  if (!list.empty() || !notes_named(name_for(identity_)).empty()) names_.push_back(name_for(identity_));
   if (list.empty()) return;
   names_.push_back(fmt::format("{}{}-{:016x}-", name_for(run), host_options.index.value_or(0),
                                checksum(text_bytes(list))));
@@ -100,21 +107,23 @@ MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint
 
 MachineNote::Memory MachineNote::recall(Epoch in_folder) const {
   Memory memory{.begun = in_folder,
-                .is_folder_current = !names_.empty() && !is_superseded(name_by_folder_, folder_)};
+                .is_folder_current = !names_.empty() && !is_superseded(name_for(identity_), folder_)};
   for (const std::string& name : names_) {
-    Content noted;
-    const bool is_there =
-        pread(open_private(own_file(name), O_RDONLY).get(), &noted, sizeof noted, 0) == sizeof noted;
-    memory.is_folder_current &= is_there && in_folder >= noted.in_folder;
-    if (!is_there || noted.begun < memory.begun) continue;
-    memory.begun = noted.begun;
-    memory.age = time_since_boot() - noted.since_boot;
+    const std::optional<Content> noted = read_note(name);
+    memory.is_folder_current &= noted && in_folder >= noted->in_folder;
+    if (!noted) continue;
+    // The folder of that time may have gone on with another list before it was lost.
+    for (const Content& each : {*noted, read_note(name_for(noted->folder)).value_or(*noted)}) {
+      if (each.begun < memory.begun) continue;
+      memory.begun = each.begun;
+      memory.age = time_since_boot() - each.since_boot;
+    }
   }
   return memory;
 }
 
 void MachineNote::write(Epoch begun, Epoch in_folder) const {
-  const Content content{begun, in_folder, time_since_boot()};
+  const Content content{begun, in_folder, time_since_boot(), identity_};
   for (const std::string& name : names_) {
     const Path path = own_file(name);
     Descriptor file = open_private(path, O_WRONLY);

@@ -27,8 +27,8 @@ class MachineNote {
 
  private:
   Path folder_;
+  Digest identity_;  // of the folder
   // The note is kept twice: a folder can change its list of machines, and a machine its folder.
-  std::string name_by_folder_;
   std::vector<std::string> names_;
 };
 

@@ -208,6 +208,13 @@ void Monitor::give_up_if_stuck(const Liveness& liveness) {
   const Duration absence = missing_ranks_.longest_absence(
       liveness.are_only_slow ? std::span<const Rank>() : liveness.waiting_for, now);
   const Duration asked = now - *signalled_at_;
+  // The job script reads this, lest it take the end of the wait for a fault to get round.
+  if (!status_.status().waiting_for.empty() &&
+      speaks_for_machine(communicator_.rank(), communicator_.machines(), liveness.waiting_for) &&
+      !std::exchange(has_told_of_stop_, true)) {
+    outbox_.post("asked to stop, but the last save needs " +
+                 name_ranks(status_.status().waiting_for, communicator_.machines()));
+  }
   Outcome outcome;
   if (!started_ && asked > patience_while_building) {
     outcome = outcome_of(Interrupted("while building"));

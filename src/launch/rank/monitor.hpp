@@ -99,6 +99,7 @@ class Monitor final : public RunObserver {
   bool stands_for_disk_ = false;
   Reminder next_word_of_disk_{Duration()};
   bool has_told_of_datagrams_ = false;
+  bool has_told_of_stop_ = false;
 
   Histogram interval_times_;
   TimePoint interval_began_;

@@ -140,6 +140,9 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, true).manifest;
     return !newest || disagreement(request_.options, newest->options).empty();
   };
+  callbacks.remembered = [this](std::uint64_t run) {
+    return MachineNote(job_.folder, request_.host_options, run).recall(0).begun;
+  };
   return callbacks;
 }
 
