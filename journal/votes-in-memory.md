@@ -58,5 +58,18 @@ same disks, memory and messages as in a history in which they must go on.
 | Two machines were replaced, and the third disk is lost | One lost disk of three |
 | The only other machine is put back with its memory | A plain crash of one of two |
 
-So only a command for each of those ordinary faults would end them. A machine that has lost its disk but not its memory could still tell in the first two cases. That was
-not built, since a lost disk mostly comes with a reboot. `test_the_limits_of_the_promises_cost_saved_steps_but_no_spike` pins all three.
+**What a stored fact could end is ended.** A machine that has lost its disk, but not its memory, did not know which run's note to read. It now reads that of the run whose
+terms it is offered, and dismisses a sender that has missed an epoch. The note of a place in a list also names its folder, so it leads to what that folder did with a shorter list.
+That ends the case of two machines that were left out and vouched for each other, unless the third has rebooted too.
+
+**Nothing can end the rest.** Call the history with successors H, and its twin in the table T.
+
+1. A fact about the successors' epoch can only be on a machine that took part in it, or that has since heard from one that did.
+2. In H, the replaced machines were cut off throughout, the successors are down, and the only other machine has lost its disk and memory, or has both from before. So no machine that is up has such a fact, whatever we store.
+3. A cut and a peer that is down both look like silence, and T can last as long as H. So each machine that is up has the same inputs and clock in both, and does the same.
+4. If it goes on in H, saved steps go back. If it refuses in T, one lost disk or one plain crash needs more than promise 6 allows. And the operator's answer to that refusal would be a new command, which in H is the resume of a replaced machine.
+
+One way round is to make H impossible: successors save nothing until their predecessors must have given up. That takes a whole `--timeout`, after which the survivors have given up too.
+Another is to let a waiting `resume` count only for a few seconds. It would narrow the first case without closing it, and machines that are started by hand would dismiss each other in turn. Neither was built.
+
+`test_the_limits_of_the_promises_cost_saved_steps_but_no_spike` pins all three.

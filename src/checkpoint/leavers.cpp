@@ -44,7 +44,8 @@ bool has_a_copy_of(const Context& context, const IncompleteCheckpoint& checkpoin
 /// Collective.
 bool may_have_had_other_disks(const Context& context, const CheckpointChoice& choice) {
   const bool has_copies =
-      context.leads() && std::ranges::any_of(choice.incomplete, std::bind_front(has_a_copy_of, std::cref(context)));
+      context.leads() &&
+      std::ranges::any_of(choice.incomplete, std::bind_front(has_a_copy_of, std::cref(context)));
   return holds_anywhere(context.communicator, Channel::main, context.sites.count() > 1 || has_copies);
 }
 
@@ -67,15 +68,18 @@ std::string describe_need(const Context& context, const CheckpointChoice& choice
 void refuse_loss_by_leavers(const Context& context, const CheckpointChoice& choice, const Mark& mark,
                             const RecoveryOptions& options) {
   // Without any mark, a checkpoint that lacks parts may have been saved.
-  const Step saved = mark.epoch == 0 && !choice.incomplete.empty() ? choice.incomplete[0].id.step : mark.saved;
+  const Step saved =
+      mark.epoch == 0 && !choice.incomplete.empty() ? choice.incomplete[0].id.step : mark.saved;
   Communicator& communicator = context.communicator;
-  if (choice.step() >= saved || holds_anywhere(communicator, Channel::main, options.accepts_lost_steps)) return;
+  if (choice.step() >= saved || holds_anywhere(communicator, Channel::main, options.accepts_lost_steps))
+    return;
   const std::optional<MarkFile> file = own_file_of(context, mark);
   // A process that has already run in this list knows it as well as a mark does.
   if (!holds_anywhere(communicator, Channel::main, file || options.reported.epoch != 0) &&
       may_have_had_other_disks(context, choice)) {
     throw InputError(fmt::format(
-        "the checkpoint of step {} cannot be loaded, and no intact file in {} tells which machines had it; if "
+        "the checkpoint of step {} cannot be loaded, and no intact file in {} tells which machines had it; "
+        "if "
         "any have left, keep them in the list, or copy their folders into one that stays; otherwise add "
         "--accept-lost-steps to recompute from step {}",
         saved, record_in(context.folder).string(), choice.step()));

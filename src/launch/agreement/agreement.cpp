@@ -254,7 +254,8 @@ void Agreement::consider(Machine from, const MemberState& state) {
   // One that refuses the terms still passes them on, or a slow reader would wait where all others refuse.
   if ((!state.objection.empty() && (own_.terms || !state.terms)) || !own_.objection.empty()) return;
   if (dismissal_ != Dismissal::none) return;
-  // A machine that has lost its disk, but not its memory, may know that the run has gone on without the sender.
+  // A machine that has lost its disk, but not its memory, may know that the run has gone on without the
+  // sender.
   if (own_.run == 0 && state.terms && state.run != 0) {
     if (const Epoch begun = callbacks_.remembered(state.run); begun > state.attended) {
       own_.run = state.run;
