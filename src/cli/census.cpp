@@ -42,10 +42,7 @@ Census count_onto(std::atomic<std::uint64_t>& next, std::uint64_t neurons, const
   return census;
 }
 
-}  // namespace
-
-int census(const Arguments& arguments) {
-  const sim::Model model = sim::load_model(arguments.request.model_file.value(), arguments.request.overrides);
+nlohmann::ordered_json counted(const sim::Model& model) {
   const sim::Wiring wiring(model, [](SourceId /*target*/) { return true; });
   const auto workers = make_thread_pool(static_cast<Worker>(CoreSet::for_new_threads().cores().size()));
   std::vector<Census> parts(workers->size());
@@ -55,7 +52,27 @@ int census(const Arguments& arguments) {
   for (const Census& part : parts) all.add(part);
   nlohmann::ordered_json json = {{"connections", all.connections}};
   if (all.connections > 0) json["delay_steps"] = {all.shortest_delay, all.longest_delay};
-  fmt::print("{}\n", json.dump());
+  return json;
+}
+
+nlohmann::ordered_json outlined(const sim::Model& model) {
+  double connections = 0;
+  Census all;
+  for (const sim::Projection& projection : model.projections) {
+    const sim::ProjectionBounds bounds = sim::bounds_of(model, projection);
+    connections += bounds.expected_connections;
+    if (bounds.expected_connections > 0) all.add({0, bounds.min_delay, bounds.max_delay});
+  }
+  nlohmann::ordered_json json = {{"connections", connections}};
+  if (connections > 0) json["delay_steps"] = {all.shortest_delay, all.longest_delay};
+  return json;
+}
+
+}  // namespace
+
+int census(const Arguments& arguments) {
+  const sim::Model model = sim::load_model(arguments.request.model_file.value(), arguments.request.overrides);
+  fmt::print("{}\n", (arguments.outline ? outlined(model) : counted(model)).dump());
   return launch::exit_finished;
 }
 

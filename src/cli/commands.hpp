@@ -17,6 +17,7 @@ struct Arguments {
   std::string synapse_type;
   std::string recorder;
   std::string expression;
+  std::optional<std::string> population;
   std::uint32_t sample_size = 256;
   std::uint64_t sample_seed = 0;
   sim::TraceFormat trace_format = sim::TraceFormat::csv;
@@ -26,6 +27,8 @@ struct Arguments {
   std::optional<Rank> rank;
   std::optional<Machine> machines;
   bool json = false;
+  bool binary = false;
+  bool outline = false;
 };
 
 using Command = int (*)(const Arguments&);
@@ -41,6 +44,7 @@ int status(const Arguments& arguments);
 int plan(const Arguments& arguments);
 int rehearse(const Arguments& arguments);
 int models(const Arguments& arguments);
+int positions(const Arguments& arguments);
 int census(const Arguments& arguments);
 int bounds(const Arguments& arguments);
 int terms(const Arguments& arguments);

@@ -70,6 +70,7 @@ class CommandLine {
     add_verify();
     add_plan();
     add_rehearse();
+    add_positions();
     add_command("models", "List the models with their parameters and defaults, as JSON", models);
     const Command tasks = [](const Arguments&) {
       fmt::print("{}\n", launch::read_task_environment().size);
@@ -87,7 +88,11 @@ class CommandLine {
         *add_command("check-files", "For the Python package: refuse as others would", check_files).group("");
     add_path(checking, "--output", "FILE", arguments_.output, "That is to be written");
     add_path(checking, "--secret-file", "FILE", request_.host_options.secret_file, "That is to be used");
-    add_model(*add_command("census", "For the Python package: count the connections", census).group(""));
+    CLI::App& counting =
+        *add_command("census", "For the Python package: count the connections", census).group("");
+    add_model(counting);
+    counting.add_flag("--outline", arguments_.outline,
+                      "Draw none: give the expected number, and the delays' bounds");
     add_command("bounds", "For the Python package: the range of an expression", bounds)
         .group("")
         ->add_option("--expression", arguments_.expression);
@@ -267,6 +272,14 @@ class CommandLine {
     add_machines(planning);
     add_rate(planning, "Mean firing rate (default: 5)");
     planning.add_flag("--json", arguments_.json, "For programs");
+  }
+
+  void add_positions() {
+    CLI::App& placing = add_command("positions", "Print where a model's neurons lie, as CSV", positions);
+    add_model(placing);
+    add_text(placing, "--population", "NAME", "Only this one",
+             [this](const std::string& text) { arguments_.population = text; });
+    placing.add_flag("--binary", arguments_.binary, "For each population, a line of JSON and then doubles");
   }
 
   void add_rehearse() {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "simulator/model/projection_space.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/wiring/wiring.hpp"
@@ -67,7 +68,7 @@ std::vector<Digest> firing_classes(const sim::Model& model) {
   };
   for (const sim::Projection& projection : model.projections) {
     const bool is_even =
-        projection.rule != sim::Rule::from_file && !projection.gaps && !projection.varying_probability;
+        projection.rule != sim::Rule::from_file && !projection.gaps && !sim::is_uneven(projection);
     if (projection.targets.size > 0) add(projection.targets, is_even, input_digest(model, projection));
   }
   for (const sim::Stimulus& stimulus : model.stimuli) {

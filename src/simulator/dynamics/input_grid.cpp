@@ -9,6 +9,7 @@
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/members.hpp"
+#include "simulator/model/projection_space.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -67,10 +68,14 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   return needs;
 }
 
-/// The mean, but a varying probability or a file may well have a hub that every source reaches.
+/// The mean, but a varying probability, a mask or a file may well have a hub that every source reaches.
 double indegree_of(const Projection& projection, const ProjectionBounds& bounds) {
-  if (projection.varying_probability) return projection.probability * source_count(projection);
   const double mean = bounds.expected_connections / target_count(projection);
+  if (is_uneven(projection) && projection.rule != Rule::fixed_indegree) {
+    const double sources = source_count(projection);
+    return projection.rule == Rule::fixed_outdegree ? std::max(mean, sources)
+                                                    : projection.probability * sources;
+  }
   if (projection.rule != Rule::from_file) return mean;
   return std::max(mean,
                   std::min<double>(bounds.expected_connections, projection.sources.size) / SumGrid::volleys);

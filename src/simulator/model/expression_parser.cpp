@@ -179,9 +179,11 @@ class Parser {
     if (name == "pi") return number(std::numbers::pi);
     Names known = {"inf", "pi"};
     for (std::size_t position = 0; position < inputs_.size(); ++position) {
-      if (inputs_[position].name == name)
-        return expression_.add(Operation::input, {}, static_cast<double>(position));
-      known.push_back(inputs_[position].name);
+      const ExpressionInput& input = inputs_[position];
+      if (input.unmet_need.empty()) known.push_back(input.name);
+      if (input.name != name) continue;
+      if (!input.unmet_need.empty()) refuse(place, fmt::format("{} needs {}", name, input.unmet_need));
+      return expression_.add(Operation::input, {}, static_cast<double>(position));
     }
     for (const Function& function : functions()) {
       if (function.name == name) return call(place, function, arguments_of(place, function));

@@ -37,6 +37,8 @@ using NeuronValue = std::variant<Distribution, std::vector<double>>;
 /// Keys a section's random draws. By default it is the section's position among those of its kind.
 using Stream = std::uint32_t;
 
+struct Layer;
+
 struct Population {
   NeuronShape shape() const { return {model, ports}; }
 
@@ -52,6 +54,7 @@ struct Population {
   std::map<std::uint32_t, std::vector<NeuronValue>> port_parameters;
   /// In place of tau_minus where a neuron adds a spike to its trace, but not where a synapse reads that.
   std::optional<NeuronValue> tau_minus_at_spikes;
+  std::shared_ptr<const Layer> layer;  ///< Its positions, if it has any.
   Stream stream = 0;
   std::string origin;  ///< FILE:LINE, for messages.
 
@@ -68,7 +71,8 @@ enum class Rule {
   one_to_one,
   all_to_all,
   from_file,
-  fixed_outdegree
+  fixed_outdegree,
+  pairwise_poisson
 };
 
 struct Hub {
@@ -138,18 +142,20 @@ struct Rescaling {
 };
 
 struct ProjectionEnds;
+struct ProjectionSpace;
 
 struct Projection {
   Rule rule = Rule::all_to_all;
   NeuronRange sources;  ///< For from_file and with gaps, the smallest ranges that cover them.
   NeuronRange targets;
-  std::shared_ptr<const ProjectionEnds> gaps;  ///< Null if a rule's neurons fill both: see members.hpp.
+  std::shared_ptr<const ProjectionEnds> gaps;    ///< Null if a rule's neurons fill both: see members.hpp.
+  std::shared_ptr<const ProjectionSpace> space;  ///< Null without positions or a search.
   SynapseType type = 0;
   Receptor receptor = 0;
   Stream stream = 0;
   std::optional<Draws> draws;  ///< In place of the stream.
   std::uint64_t count = 0;     ///< `indegree`, `outdegree` or `N`.
-  double probability = 0;      ///< If it varies, the largest.
+  double probability = 0;      ///< `p` or `pairwise_avg_num_conns`. If it varies, the largest.
   std::shared_ptr<const Expression> varying_probability;
   bool allow_autapses = true;
   bool allow_multapses = true;

@@ -1,5 +1,6 @@
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/members.hpp"
+#include "simulator/model/projection_space.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/numerics/expression.hpp"
 #include "simulator/stimuli/poisson_generator.hpp"
@@ -87,6 +88,7 @@ class Digester {
     }
     for (const auto& [key, values] : p.port_parameters) (*this)(key, values);
     if (p.tau_minus_at_spikes) (*this)(std::string_view("tau_minus_at_spikes"), *p.tau_minus_at_spikes);
+    if (p.layer) (*this)(std::string_view("positions"), p.layer->digest());
   }
   void add(const Projection& p) {
     (*this)(p.rule, p.sources, p.targets, p.type, p.count, p.probability, p.allow_autapses, p.allow_multapses,
@@ -98,6 +100,7 @@ class Digester {
     add_receptor(p.receptor);
     if (p.gaps) (*this)(std::string_view("gaps"), p.gaps->sources, p.gaps->targets);
     if (p.varying_probability) (*this)(std::string_view("p"), p.varying_probability->whole().digest);
+    if (p.space && p.space->digest != 0) (*this)(std::string_view("space"), p.space->digest);
   }
   void add(const Stimulus& s) {
     constexpr StimulusParameter rate = PoissonGenerator::rate;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/model/positions.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/values.hpp"
 #include "simulator/numerics/distribution.hpp"
@@ -27,9 +28,13 @@ double read_number(const Field& field, const NeuronParameter& parameter, double 
   return value;
 }
 
-Distribution read_drawn(const Field& field, Form form, std::uint32_t neurons) {
-  Distribution distribution = read_distribution(field);
-  if (form == Form::any) return distribution;
+NeuronValue read_drawn(const Field& field, const NeuronParameter& parameter, const Population& population,
+                       std::uint64_t seed) {
+  Distribution distribution = read_distribution(field, position_inputs(population));
+  if (distribution.expression && distribution.expression->has_inputs())
+    return values_by_position(distribution, population, seed, parameter.key);
+  if (parameter.form == Form::any) return distribution;
+  const std::uint32_t neurons = population.neurons.size;
   const double share = share_below(distribution, 0);
   if (share * neurons >= std::min<double>(hopeless_draws, neurons)) {
     field.refuse(fmt::format("{} must not be negative, but {:.2g}% of its draws would be; give it a min",
@@ -38,17 +43,15 @@ Distribution read_drawn(const Field& field, Form form, std::uint32_t neurons) {
   return distribution;
 }
 
-NeuronValue read_value(const Field& field, const NeuronParameter& parameter, std::uint32_t neurons,
-                       double step_ms) {
+NeuronValue read_value(const Field& field, const NeuronParameter& parameter, const Population& population,
+                       const Model& model) {
   if ((field.node().is_table() || field.node().is_string()) && parameter.form != Form::flag)
-    return read_drawn(field, parameter.form, neurons);
-  if (!field.node().is_array()) return Distribution::constant(read_number(field, parameter, step_ms));
+    return read_drawn(field, parameter, population, model.seed);
+  if (!field.node().is_array()) return Distribution::constant(read_number(field, parameter, model.step_ms));
   std::vector<double> values;
-  for (const Field& element : field.elements()) values.push_back(read_number(element, parameter, step_ms));
-  if (values.size() != neurons) {
-    field.refuse(fmt::format("{} has {} values, but the population has {} neurons", field.key(),
-                             values.size(), neurons));
-  }
+  for (const Field& element : field.elements())
+    values.push_back(read_number(element, parameter, model.step_ms));
+  require_one_for_each(field, values.size(), population.neurons.size);
   return values;
 }
 
@@ -78,7 +81,7 @@ void check_condition(const Table& params, const Population& population, const Be
 }
 
 /// The first list gives the number of ports. One that is left out has its default for each.
-void read_port_parameters(const std::optional<Table>& params, Population& population, double step_ms) {
+void read_port_parameters(const std::optional<Table>& params, Population& population, const Model& model) {
   for (const NeuronParameter& parameter : population.model->each_port.parameters) {
     const bool is_first = population.port_parameters.empty();
     std::vector<NeuronValue>& values = population.port_parameters[parameter.key];
@@ -95,13 +98,12 @@ void read_port_parameters(const std::optional<Table>& params, Population& popula
           "{} has {} entries, but must have one for each of {} ports", parameter.name, entries.size(),
           is_first ? fmt::format("1 to {}", most_ports) : fmt::to_string(population.ports)));
     }
-    for (const Field& entry : entries)
-      values.push_back(read_value(entry, parameter, population.neurons.size, step_ms));
+    for (const Field& entry : entries) values.push_back(read_value(entry, parameter, population, model));
   }
 }
 
 /// The lists that do not go by the ports. One that is left out keeps its default length.
-void read_short_lists(const Table& params, Population& population, double step_ms) {
+void read_short_lists(const Table& params, Population& population, const Model& model) {
   const NeuronParameter* first_list = nullptr;
   std::size_t length = 0;
   for (const NeuronParameter& head : population.model->parameters) {
@@ -121,9 +123,8 @@ void read_short_lists(const Table& params, Population& population, double step_m
                               length, head.name, own_length));
     }
     for (std::size_t i = 0; field && i < most_entries; ++i) {
-      population.parameters[list[i].key] =
-          i < length ? read_value(entries[i], list[i], population.neurons.size, step_ms)
-                     : Distribution::constant(list.back().default_value);
+      population.parameters[list[i].key] = i < length ? read_value(entries[i], list[i], population, model)
+                                                      : Distribution::constant(list.back().default_value);
     }
   }
 }
@@ -134,7 +135,7 @@ const NeuronModel* read_neuron_model(const Field& field) {
   return field.choice("neuron model", models);
 }
 
-void read_parameters(const Table& table, Population& population, double step_ms) {
+void read_parameters(const Table& table, Population& population, const Model& model) {
   Names names;
   for (const NeuronParameter& parameter : population.model->parameters) {
     if (parameter.list_position == 0) names.push_back(parameter.name);
@@ -142,16 +143,16 @@ void read_parameters(const Table& table, Population& population, double step_ms)
   }
   for (const NeuronParameter& parameter : population.model->each_port.parameters)
     names.push_back(parameter.name);
-  if (!table.find("params")) return read_port_parameters({}, population, step_ms);
+  if (!table.find("params")) return read_port_parameters({}, population, model);
   const Table params = table.get("params").table();
   params.allow_only(names, "parameter of " + table.get("model").text());
   for (const NeuronParameter& parameter : population.model->parameters) {
     if (const auto field = params.find(parameter.name); field && parameter.list_length == 0) {
-      population.parameters[parameter.key] = read_value(*field, parameter, population.neurons.size, step_ms);
+      population.parameters[parameter.key] = read_value(*field, parameter, population, model);
     }
   }
-  read_short_lists(params, population, step_ms);
-  read_port_parameters(params, population, step_ms);
+  read_short_lists(params, population, model);
+  read_port_parameters(params, population, model);
   for (const Below& condition : population.model->conditions) check_condition(params, population, condition);
 }
 
@@ -188,8 +189,8 @@ std::uint32_t read_skipped_ids(const Table& table, NeuronRange neurons, const Mo
 void read_populations(const Table& document, ModelDraft& draft) {
   StreamNumbers streams;
   for (const Table& table : document.tables("population")) {
-    table.allow_only(
-        {"name", "size", "first_id", "model", "record", "params", "stream", "tau_minus_at_spikes"});
+    table.allow_only({"name", "size", "first_id", "model", "record", "params", "stream",
+                      "tau_minus_at_spikes", "positions"});
     draft.populations.declare(table.get("name"));
     Population population;
     population.name = table.get("name").text();
@@ -199,10 +200,11 @@ void read_populations(const Table& document, ModelDraft& draft) {
     population.skipped_ids = read_skipped_ids(table, population.neurons, draft.model);
     population.model = read_neuron_model(table.get("model"));
     population.recorded = read_recorded(table.find("record"), population.neurons.size);
-    read_parameters(table, population, draft.model.step_ms);
+    if (const auto positions = table.find("positions"))
+      population.layer = read_positions(positions->table(), population, draft.model);
+    read_parameters(table, population, draft.model);
     if (const auto tau = table.find("tau_minus_at_spikes")) {
-      population.tau_minus_at_spikes =
-          read_value(*tau, CommonParameters::tau_minus, population.neurons.size, draft.model.step_ms);
+      population.tau_minus_at_spikes = read_value(*tau, CommonParameters::tau_minus, population, draft.model);
     }
     draft.model.populations.push_back(std::move(population));
   }

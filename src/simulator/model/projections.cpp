@@ -8,9 +8,9 @@
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/neuron_set.hpp"
-#include "simulator/model/pair_inputs.hpp"
 #include "simulator/model/receptors.hpp"
 #include "simulator/model/sections.hpp"
+#include "simulator/model/space_reader.hpp"
 #include "simulator/model/values.hpp"
 #include "simulator/numerics/distribution.hpp"
 
@@ -21,12 +21,29 @@ constexpr Named<Rule> rules[] = {{"fixed_indegree", Rule::fixed_indegree},
                                  {"fixed_outdegree", Rule::fixed_outdegree},
                                  {"fixed_total_number", Rule::fixed_total_number},
                                  {"pairwise_bernoulli", Rule::pairwise_bernoulli},
+                                 {"pairwise_poisson", Rule::pairwise_poisson},
                                  {"one_to_one", Rule::one_to_one},
                                  {"all_to_all", Rule::all_to_all},
                                  {"from_file", Rule::from_file}};
-constexpr Named<Rule> rule_keys[] = {{"indegree", Rule::fixed_indegree}, {"outdegree", Rule::fixed_outdegree},
-                                     {"N", Rule::fixed_total_number},    {"p", Rule::pairwise_bernoulli},
-                                     {"file", Rule::from_file},          {"part", Rule::from_file}};
+
+template <class... Rules>
+constexpr unsigned set_of(Rules... members) {
+  return ((1U << static_cast<unsigned>(members)) | ...);
+}
+
+constexpr unsigned rules_with_p =
+    set_of(Rule::pairwise_bernoulli, Rule::fixed_indegree, Rule::fixed_outdegree);
+constexpr unsigned rules_with_mask = rules_with_p | set_of(Rule::pairwise_poisson);
+constexpr Named<unsigned> rule_keys[] = {{"indegree", set_of(Rule::fixed_indegree)},
+                                         {"outdegree", set_of(Rule::fixed_outdegree)},
+                                         {"N", set_of(Rule::fixed_total_number)},
+                                         {"p", rules_with_p},
+                                         {"pairwise_avg_num_conns", set_of(Rule::pairwise_poisson)},
+                                         {"mask", rules_with_mask},
+                                         {"allow_oversized_mask", rules_with_mask},
+                                         {"use_on_source", set_of(Rule::pairwise_bernoulli)},
+                                         {"file", set_of(Rule::from_file)},
+                                         {"part", set_of(Rule::from_file)}};
 constexpr std::string_view keys_of_drawn_rules[] = {"source", "target", "weight", "delay", "draws"};
 
 constexpr std::uint64_t max_indegree = (std::uint64_t{1} << 31) - 1;
@@ -46,8 +63,8 @@ Rule read_rule(const Table& table) {
       field->refuse(fmt::format("the rule {} takes no {}", table.get("rule").text(), key));
     }
   };
-  for (const auto& [key, its_rule] : rule_keys) {
-    if (its_rule != rule) refuse_if_given(key);
+  for (const auto& [key, its_rules] : rule_keys) {
+    if ((its_rules & set_of(rule)) == 0) refuse_if_given(key);
   }
   if (rule == Rule::from_file) {
     for (const std::string_view key : keys_of_drawn_rules) refuse_if_given(key);
@@ -92,31 +109,54 @@ std::uint64_t read_count(const Field& field, const Projection& projection, std::
   return count;
 }
 
-/// As in NEST, an expression's values outside 0 ... 1 count as the nearer of the two.
-void read_probability(const Field& field, Projection& projection) {
-  const auto expression =
-      field.node().is_string() ? read_expression(field, pair_inputs(projection)) : nullptr;
+/// As in NEST, an expression's values outside 0 ... `most` count as the nearer of the two.
+void read_kernel(const Field& field, Inputs inputs, double most, Projection& projection) {
+  const auto expression = field.node().is_string() ? read_expression(field, inputs) : nullptr;
   projection.probability = expression ? expression->whole().values.range().high : field.number();
   if (expression && !expression->whole().values.is_one_number()) {
-    projection.probability = std::clamp(projection.probability, 0.0, 1.0);
+    projection.probability = std::clamp(projection.probability, 0.0, most);
     projection.varying_probability = expression;
   }
-  if (projection.probability < 0 || projection.probability > 1) field.must_be("from 0 to 1");
+  if (projection.probability < 0 || projection.probability > most)
+    field.must_be(most == 1 ? "from 0 to 1" : "at least 0");
 }
 
-void read_rule_parameters(const Table& table, Projection& projection) {
+void read_mean_count(const Table& table, Inputs inputs, Projection& projection) {
+  const Field field = table.get("pairwise_avg_num_conns");
+  read_kernel(field, inputs, infinity, projection);
+  if (!projection.allow_multapses) table.get("allow_multapses").must_be("true for pairwise_poisson");
+  if (projection.probability * source_count(projection) > max_indegree) {
+    field.refuse(fmt::format("{} may be {:.6g}, which gives a target more than the limit of {} connections",
+                             field.key(), projection.probability, max_indegree));
+  }
+}
+
+/// Of a rule that has read its degree.
+void read_relative_chance(const Table& table, Inputs inputs, Projection& projection) {
+  if (const auto field = table.find("p")) {
+    read_kernel(*field, inputs, infinity, projection);
+    if (projection.probability == 0 && projection.count > 0) field->must_be("above 0 for some pairs");
+  }
+}
+
+void read_rule_parameters(const Table& table, Inputs inputs, Projection& projection) {
   const std::uint64_t sources = source_count(projection);
   const std::uint64_t targets = target_count(projection);
+  if (table.find("mask")) projection.probability = 1;
   if (projection.rule == Rule::fixed_indegree) {
     projection.count = read_count(table.get("indegree"), projection, 1, sources, max_indegree);
+    read_relative_chance(table, inputs, projection);
   } else if (projection.rule == Rule::fixed_outdegree) {
     const std::uint64_t most = std::min(max_indegree * targets, max_total_number) / sources;
     projection.count =
         read_count(table.get("outdegree"), projection, 1, targets, std::min(most, max_indegree));
+    read_relative_chance(table, inputs, projection);
   } else if (projection.rule == Rule::fixed_total_number) {
     projection.count = read_count(table.get("N"), projection, targets, sources, max_total_number);
   } else if (projection.rule == Rule::pairwise_bernoulli) {
-    read_probability(table.get("p"), projection);
+    if (table.find("p") || !table.find("mask")) read_kernel(table.get("p"), inputs, 1, projection);
+  } else if (projection.rule == Rule::pairwise_poisson) {
+    read_mean_count(table, inputs, projection);
   } else if (projection.rule == Rule::one_to_one && sources != targets) {
     table.get("rule").refuse(
         fmt::format("one_to_one needs populations of equal size, but the source has {} and the target {}",
@@ -124,13 +164,15 @@ void read_rule_parameters(const Table& table, Projection& projection) {
   }
 }
 
-void read_drawn(const Table& table, const ModelDraft& draft, Projection& projection) {
+void read_drawn(const Table& table, const ModelDraft& draft, SharedPools& pools, Projection& projection) {
   const double step_ms = draft.model.step_ms;
   read_ends(table, draft, projection);
   projection.draws = read_draws(table);
-  read_rule_parameters(table, projection);
+  SpaceReader space(table, draft.model, projection, pools);
+  read_rule_parameters(table, space.kernel_inputs(projection), projection);
   check_receptors(table, draft.model, projection);
-  const std::vector<ExpressionInput> inputs = pair_inputs(projection);
+  const std::vector<ExpressionInput> inputs = space.value_inputs(projection);
+  projection.space = space.finish(projection);
   if (const auto weight = table.find("weight")) projection.weight_before_gain = read_weight(*weight, inputs);
   apply_gain(draft.model, projection);
   for (const double weight : {range_of(projection.weight).low, range_of(projection.weight).high}) {
@@ -157,7 +199,7 @@ ByteRange read_part(const Table& table) {
   return {table.get("offset").whole_number(0, most_bytes), table.get("bytes").whole_number(1, most_bytes)};
 }
 
-Projection read_projection(const Table& table, const ModelDraft& draft) {
+Projection read_projection(const Table& table, const ModelDraft& draft, SharedPools& pools) {
   Projection projection;
   projection.origin = table.origin();
   projection.rule = read_rule(table);
@@ -175,7 +217,7 @@ Projection read_projection(const Table& table, const ModelDraft& draft) {
     projection.file.path = find_edge_file(table.get("file"), draft.folder);
     if (const auto part = table.find("part")) projection.file.part = read_part(part->table());
   } else {
-    read_drawn(table, draft, projection);
+    read_drawn(table, draft, pools, projection);
     const ValueRange weights = range_of(projection.weight);
     check_sign(draft.model.synapse_types[projection.type], projection.origin,
                weights.low / 2 + weights.high / 2);
@@ -211,9 +253,10 @@ void read_projections(const Table& document, std::span<const Projection> surveye
   Model& model = draft.model;
   NameIndex names("projection");
   StreamNumbers streams;
+  SharedPools pools;
   const std::vector<Table> tables = document.tables("projection");
   for (const Table& table : tables) {
-    model.projections.push_back(read_projection(table, draft));
+    model.projections.push_back(read_projection(table, draft, pools));
     model.projections.back().stream = streams.read(table);
     if (const auto name = table.find("name")) names.declare(*name);
   }

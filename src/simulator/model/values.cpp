@@ -195,6 +195,12 @@ Distribution read_delay(const Field& field, double step_ms, Inputs inputs) {
   return d;
 }
 
+void require_one_for_each(const Field& field, std::size_t values, std::uint32_t neurons) {
+  if (values == neurons) return;
+  field.refuse(
+      fmt::format("{} has {} values, but the population has {} neurons", field.key(), values, neurons));
+}
+
 Gain read_gain(const Field& field) {
   if (!field.node().is_table()) return read_factor(field);
   field.table().allow_only({"from", "to", "steps", "exact"});

@@ -15,6 +15,8 @@ Distribution read_weight(const Field& field, Inputs inputs = {});
 Distribution read_delay(const Field& field, double step_ms, Inputs inputs = {});
 /// Of a field that is text.
 std::shared_ptr<const Expression> read_expression(const Field& field, Inputs inputs);
+/// Of an array that has so many `values`.
+void require_one_for_each(const Field& field, std::size_t values, std::uint32_t neurons);
 /// A number, or a table with `from` and `to`.
 Gain read_gain(const Field& field);
 Rescaling read_rescaling(const Field& field, double step_ms);

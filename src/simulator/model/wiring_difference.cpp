@@ -4,6 +4,7 @@
 
 #include "simulator/model/gain.hpp"
 #include "simulator/model/names.hpp"
+#include "simulator/model/projection_space.hpp"
 #include "simulator/model/sections.hpp"
 
 namespace spikemux::sim {
@@ -59,6 +60,8 @@ void compare(const Population& before, const Population& now, Differences& diffe
   differences.compare("the model", before.model->name, now.model->name);
   differences.compare("a number of ports of", before.ports, now.ports);
   differences.compare("stream", before.stream, now.stream);
+  const auto positions_of = [](const Population& each) { return each.layer ? each.layer->digest() : 0; };
+  differences.require_same("positions", positions_of(before) == positions_of(now));
   if (now.recorded >= before.recorded) return;
   differences.note(
       fmt::format("records {} neurons, but the record so far has {}", now.recorded, before.recorded));
@@ -75,7 +78,10 @@ void compare(const Projection& before, const Projection& now, Differences& diffe
                       : now.rule == Rule::fixed_outdegree ? "outdegree"
                                                           : "N",
                       before.count, now.count);
-  differences.compare("p", before.probability, now.probability);
+  const auto space_of = [](const Projection& each) { return each.space ? each.space->digest : 0; };
+  differences.require_same("mask or use_on_source", space_of(before) == space_of(now));
+  differences.compare(now.rule == Rule::pairwise_poisson ? "pairwise_avg_num_conns" : "p", before.probability,
+                      now.probability);
   differences.compare("allow_autapses", before.allow_autapses, now.allow_autapses);
   differences.compare("allow_multapses", before.allow_multapses, now.allow_multapses);
   differences.require_same("weight", agree_in(&Projection::weight, before, now));

@@ -48,7 +48,11 @@ class Evaluator {
       std::fill_n(values.begin(), size + max_lanes, term.number);
     } else if (term.operation == Operation::input) {
       const Column<double>& input = inputs_[static_cast<std::size_t>(term.number)];
-      for (std::size_t i = 0; i < size; ++i) values[i] = input[at.position_in_all(i)];
+      if (at.among == nullptr) {
+        std::copy_n(input.begin(), size, values.begin());
+      } else {
+        for (std::size_t i = 0; i < size; ++i) values[i] = input[at.position_in_all(i)];
+      }
       pad(size, values);
     } else if (is_random(term.operation)) {
       draw_deviates(term.operation, term.number, derived(key, term.stream), at.sites, values);
@@ -146,6 +150,20 @@ void draw_input(const ExpressionInput& input, const RandomKey& key, const Sites&
   operate(Operation::add, sites.size, values, input.range.low);
 }
 
+PossibleValues values_within(const Expression& expression, const Term& term,
+                             std::span<const ExpressionInput> inputs) {
+  if (term.operation == Operation::input) {
+    const ValueRange range = inputs[static_cast<std::size_t>(term.number)].range;
+    return {{{range.low, range.high}}};
+  }
+  std::vector<PossibleValues> operands(term.operands.size());
+  for (std::size_t i = 0; i < operands.size(); ++i)
+    operands[i] = values_within(expression, expression.term(term.operands[i]), inputs);
+  PossibleValues values = possible_values(term.operation, operands, term.number);
+  if (values.parts.empty() || values.may_be_nan) return term.values;
+  return values;
+}
+
 }  // namespace
 
 Expression::TermId Expression::add(Operation operation, std::vector<TermId> operands, double number) {
@@ -190,6 +208,10 @@ void Expression::finish() {
       sample_.largest = std::max(sample_.largest, std::abs(value));
     }
   }
+}
+
+ValueRange Expression::range_within(std::span<const ExpressionInput> inputs) const {
+  return values_within(*this, whole(), inputs).range();
 }
 
 void Expression::evaluate(const RandomKey& key, const Sites& sites, std::span<const Column<double>> inputs,

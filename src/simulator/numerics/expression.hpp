@@ -17,6 +17,7 @@ struct ExpressionInput {
   std::string_view name;
   ValueRange range;
   bool is_whole = false;
+  std::string_view unmet_need = {};  ///< If not empty, it cannot be used here.
 };
 
 class Expression {
@@ -55,6 +56,9 @@ class Expression {
   const Sample& sample() const { return sample_; }
   bool has_inputs() const { return read_inputs_ != 0; }
   bool reads(std::size_t input) const { return (read_inputs_ >> input & 1) != 0; }
+
+  /// No value lies outside it while the inputs keep within these narrower ranges.
+  ValueRange range_within(std::span<const ExpressionInput> inputs) const;
 
   /// `inputs` has a column beside the sites for each input, of which those that it reads() are filled.
   /// Throws InputError if a redraw misses a million times.

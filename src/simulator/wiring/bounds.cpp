@@ -1,3 +1,4 @@
+#include "simulator/model/projection_space.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/expression.hpp"
@@ -34,7 +35,9 @@ double expected_connections(const Projection& projection) {
     case Rule::fixed_total_number:
       return static_cast<double>(projection.count);
     case Rule::pairwise_bernoulli:
-      return pairs * mean_probability(projection);
+    case Rule::pairwise_poisson:
+      return search_of(projection) != nullptr ? projection.space->kernel_sum
+                                              : pairs * mean_probability(projection);
     case Rule::one_to_one:
       return allowed_pairs(projection);
     case Rule::all_to_all:

@@ -27,16 +27,19 @@ std::uint32_t gaps_to_draw(std::uint32_t sources, double probability) {
 
 }  // namespace
 
-void RuleDrawer::draw(std::uint32_t projection_index, const OutdegreeTable* table, const TargetSlice& slice) {
+void RuleDrawer::draw(std::uint32_t projection_index, const OutdegreeTable* table, SourceChoices* choices,
+                      const TargetSlice& slice) {
   projection_ = &model_.projections[projection_index];
   choose_targets(slice);
   const Rule rule = projection_->rule;
-  if (rule == Rule::one_to_one) {
+  if (const Search* search = search_of(*projection_)) {
+    draw_found(SearchedSources(model_, *projection_, *search, choices));
+  } else if (rule == Rule::one_to_one) {
     draw_one_to_one();
   } else if (rule == Rule::fixed_indegree || rule == Rule::fixed_total_number) {
     draw_sampled();
   } else if (rule == Rule::fixed_outdegree) {
-    draw_outdegree(*table);
+    draw_found(OutdegreeSources(model_, *projection_, *table));
   } else if (rule == Rule::all_to_all || projection_->probability >= 1) {
     draw_all_to_all();
   } else if (projection_->probability > 0) {
@@ -73,9 +76,9 @@ void RuleDrawer::draw_all_to_all() {
     add({position_of(i), targets_[i], 0, pool_size(*projection_, targets_[i]), 0});
 }
 
-void RuleDrawer::draw_outdegree(const OutdegreeTable& table) {
+template <class Finder>
+void RuleDrawer::draw_found(Finder finder) {
   ranks_from_ = Ranks::found;
-  OutdegreeSources finder(model_, *projection_, table);
   for (std::uint32_t i = 0; i < targets_.size(); ++i) {
     const std::span<const SourceId> sources = finder.of(targets_[i]);
     for (std::size_t done = 0; done < sources.size();) {
@@ -144,7 +147,7 @@ void RuleDrawer::write_queue() {
       pick_ranks(sites_.size, words(), ranks_);
     if (ranks_from_ == Ranks::distinct) make_ranks_distinct();
     write_sources(room.sources);
-    if (projection_->varying_probability) thin_out(room);
+    if (projection_->varying_probability && ranks_from_ != Ranks::found) thin_out(room);
     if (room.weights != nullptr) write_weights(room);
     if (room.delays != nullptr) write_delays(room);
   }
@@ -268,7 +271,10 @@ void RuleDrawer::write_delays(const BatchWriter::Room& room) {
 void RuleDrawer::draw_values(const Distribution& distribution, Purpose purpose, std::size_t word,
                              const SourceId* sources) {
   const Expression* expression = distribution.expression.get();
-  if (expression != nullptr) fill_pair_inputs(*projection_, *expression, sources, sites_, inputs_);
+  if (expression != nullptr) {
+    fill_pair_inputs(*projection_, projection_->space ? &projection_->space->geometry : nullptr, *expression,
+                     {{sources, sites_.size}, {sites_.neurons.data(), sites_.size}}, inputs_);
+  }
   const bool takes_words =
       distribution.kind != Distribution::Kind::constant && !distribution.draws && expression == nullptr;
   try {

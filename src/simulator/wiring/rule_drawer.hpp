@@ -7,10 +7,11 @@
 
 #include <vector>
 
+#include "simulator/numerics/rank_set.hpp"
 #include "simulator/wiring/batch_writer.hpp"
 #include "simulator/wiring/kernels.hpp"
 #include "simulator/wiring/outdegree.hpp"
-#include "simulator/wiring/rank_set.hpp"
+#include "simulator/wiring/searched.hpp"
 
 namespace spikemux::sim {
 
@@ -19,8 +20,9 @@ class RuleDrawer {
  public:
   RuleDrawer(const Model& model, BatchWriter& out) : model_(model), out_(out) {}
 
-  /// Only fixed_outdegree needs a `table`.
-  void draw(std::uint32_t projection_index, const OutdegreeTable* table, const TargetSlice& slice);
+  /// Only fixed_outdegree needs a `table`, or with a search its `choices`.
+  void draw(std::uint32_t projection_index, const OutdegreeTable* table, SourceChoices* choices,
+            const TargetSlice& slice);
 
  private:
   /// Where the connections' ranks come from. `found` ones are the sources themselves.
@@ -36,7 +38,8 @@ class RuleDrawer {
   void draw_all_to_all();
   void draw_sampled();
   void draw_bernoulli();
-  void draw_outdegree(const OutdegreeTable& table);
+  template <class Finder>
+  void draw_found(Finder finder);
 
   /// Queues a target's connections, and writes the queue whenever it is full.
   void add(const TargetRun& run);

@@ -27,9 +27,13 @@ class Wiring::Impl {
       const bool from_file = projection.rule == Rule::from_file;
       entries_.push_back({projection.targets,
                           from_file ? std::make_unique<KeptEdges>(model, projection, wanted) : nullptr,
-                          projection.rule == Rule::fixed_outdegree
-                              ? std::make_unique<OutdegreeTable>(model, projection, wanted)
-                              : nullptr});
+                          nullptr, nullptr});
+      if (projection.rule != Rule::fixed_outdegree) continue;
+      if (const Search* search = search_of(projection)) {
+        entries_.back().choices = std::make_unique<SourceChoices>(model, projection, *search, wanted);
+      } else {
+        entries_.back().outdegree = std::make_unique<OutdegreeTable>(model, projection, wanted);
+      }
     }
   }
 
@@ -44,7 +48,7 @@ class Wiring::Impl {
       if (entry.edges) {
         entry.edges->write(slice, out);
       } else {
-        drawer.draw(index, entry.outdegree.get(), slice);
+        drawer.draw(index, entry.outdegree.get(), entry.choices.get(), slice);
       }
     }
   }
@@ -55,6 +59,7 @@ class Wiring::Impl {
     NeuronRange targets;
     std::unique_ptr<const KeptEdges> edges;
     std::unique_ptr<const OutdegreeTable> outdegree;
+    std::unique_ptr<SourceChoices> choices;
   };
 
   const Model& model_;

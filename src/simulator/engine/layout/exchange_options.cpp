@@ -5,6 +5,7 @@
 
 #include "simulator/engine/layout/input_geometry.hpp"
 #include "simulator/engine/layout/share.hpp"
+#include "simulator/model/projection_space.hpp"
 #include "simulator/numerics/expression.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -57,7 +58,7 @@ Step delay_reached(const Model& model, double processes) {
     const bool is_lognormal = delay.kind == Distribution::Kind::lognormal;
     // So many synapses for each process leave none without one.
     const double enough = 10 * processes;
-    if (projection.targets.size < processes || projection.gaps || projection.varying_probability ||
+    if (projection.targets.size < processes || projection.gaps || is_uneven(projection) ||
         bounds.expected_connections < enough)
       continue;
     double steps =

@@ -1,0 +1,32 @@
+// What a projection knows of its neurons' positions, and how it finds pairs by a mask or a kernel.
+#pragma once
+
+#include "simulator/model/model.hpp"
+#include "simulator/space/partner_finder.hpp"
+
+namespace spikemux::sim {
+
+struct ProjectionSpace {
+  Geometry geometry;             ///< As weights and delays see it.
+  std::optional<Search> search;  ///< None if the rule chooses pairs as it would without positions.
+  double kernel_sum = 0;  ///< Over all pairs that a search without a degree may find, by a fixed sample.
+  Digest digest = 0;      ///< Of the keys about space. 0 if it has none.
+};
+
+/// Null if the projection has none.
+inline const Search* search_of(const Projection& projection) {
+  if (!projection.space) return nullptr;
+  const std::optional<Search>& search = projection.space->search;
+  return search ? &*search : nullptr;
+}
+
+/// Whether a mask or a kernel makes some pairs likelier than others.
+inline bool is_uneven(const Projection& projection) {
+  return projection.varying_probability || search_of(projection) != nullptr;
+}
+
+/// Keeps the projection and its search by reference. The key's purpose does not count.
+std::unique_ptr<PartnerFinder> make_partner_finder(const Projection& projection, const Search& search,
+                                                   const RandomKey& key);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,1 @@
+spikemux_add_library(space PUBLIC spikemux::base PRIVATE spikemux::numerics)

@@ -1,0 +1,64 @@
+// The cells around one seeker, laid out on a line on which each neuron is as long as its rate.
+#pragma once
+
+#include "simulator/space/search.hpp"
+
+namespace spikemux::sim {
+
+/// A neuron of the pool, as one seeker sees it.
+struct Candidate {
+  std::uint32_t slot;
+  std::uint16_t image;  ///< Of the seeker. A mask that is wider than the torus may hold a neuron twice.
+  bool is_far;          ///< Then it was drawn from the whole pool, and counts only if its cell is far.
+  const Search::Bound* bound;
+
+  bool operator==(const Candidate&) const = default;
+};
+
+class Surroundings {
+ public:
+  /// Consecutive slots with one bound.
+  struct Stretch {
+    Candidate first;
+    std::uint32_t count;
+  };
+
+  /// Keeps `search` by reference, until the next call.
+  void look_around(const Search& search, SourceId seeker);
+
+  /// On a torus, a mask that crosses an edge is laid around a second image of the seeker.
+  const Point& image(std::size_t nth) const { return images_[nth]; }
+  bool is_far(SourceId neuron) const;
+
+  /// Those with an infinite rate, which are not on the line ...
+  std::span<const Stretch> certain() const { return certain_; }
+  /// ... and the others.
+  std::span<const Stretch> on_line() const { return {stretches_.data(), size_}; }
+  double line_length() const { return starts_[size_]; }
+  /// Who lies at each of at most column_capacity `points`. The line must have a length.
+  void locate(std::span<const double> points, Candidate* found) const;
+
+ private:
+  struct NearColumn {
+    std::uint32_t cell_offset;
+    std::uint32_t bound_offset;
+  };
+
+  std::size_t place_images(const Box& mask);
+  void list_columns(std::size_t axis, ValueRange coordinates);
+  void add_near_cells(std::uint16_t image);
+  void make_room(std::size_t stretches);
+  /// Takes and gives the state of the line, so that loops can keep it in registers.
+  void add(const Stretch& stretch, std::size_t& size, double& length);
+
+  const Search* search_ = nullptr;
+  Point position_ = {};
+  std::array<Point, 1 << most_axes> images_ = {};
+  std::array<std::vector<NearColumn>, most_axes> columns_;
+  std::vector<Stretch> certain_;
+  std::vector<Stretch> stretches_;
+  std::vector<double> starts_ = {0};  ///< Of each of those on the line, and the end of the last.
+  std::size_t size_ = 0;
+};
+
+}  // namespace spikemux::sim
