@@ -93,6 +93,7 @@ class Generator {
     int size;
     std::string model;
     int ports = 0;  ///< That are numbered.
+    int axes = 0;   ///< Of its positions.
     bool parrot() const { return model == "parrot_neuron"; }
     /// A weight that moves the potential noticeably.
     double unit() const {
@@ -110,11 +111,13 @@ class Generator {
                 "iaf_cond_exp_sfa_rr", "aeif_cond_exp", "aeif_cond_alpha", "glif_psc"})};
     if (group.model.ends_with("multisynapse") || group.model == "glif_psc")
       group.ports = one_of({1, 2, 3, 11});
+    group.axes = one_of({0, 2, 2, 3});
     const std::size_t name = groups_.size();
     groups_.push_back(group);
     std::string text =
         fmt::format("[[population]]\nname = \"p{}\"\nsize = {}\nmodel = \"{}\"\nrecord = {}\n", name,
                     group.size, group.model, one_of({"true", "true", "true", "1", "false"}));
+    if (group.axes > 0) text += positions(group);
     if (!group.parrot()) {
       text += "params = { " + own_parameters(group) +
               R"(V_m = { distribution = "uniform", min = -70.0, max = -54.0 }, )"
@@ -132,6 +135,27 @@ class Generator {
                "delay = {{ distribution = \"uniform\", min = 0.1, max = 12 }}\n{6}",
                name, one_of({0, 30, 200}), group.unit(), 10 * group.unit(), receptor(group), receptor(group),
                receptor(group));
+  }
+
+  std::string positions(const Group& group) {
+    const bool is_flat = group.axes == 2;
+    const int columns = 2 - group.size % 2;
+    const std::string points = between(0, 2) == 0 ? fmt::format("shape = [{}, {}{}]", columns,
+                                                                group.size / columns, is_flat ? "" : ", 1")
+                               : is_flat ? "x = 'uniform()', y = 'uniform() ** 3', extent = [1.1, 1.5]"
+                                         : "x = 'uniform()', y = 0, z = 'uniform()', extent = [2, 1, 2]";
+    return fmt::format("positions = {{ {}, edge_wrap = {} }}\n", points, one_of({true, false}));
+  }
+
+  /// A rule with its weight and delay.
+  std::string by_distance(double unit) {
+    std::string text =
+        one_of({"rule = 'pairwise_bernoulli'\np = 'exp(-distance / 0.2)'",
+                "rule = 'pairwise_poisson'\npairwise_avg_num_conns = 'uniform() * (distance_x < 0.3)'",
+                "rule = 'fixed_indegree'\nindegree = 20\np = 'exp(-9 * distance ** 2)'",
+                "rule = 'fixed_outdegree'\noutdegree = 25\np = '1 / (0.1 + distance)'"});
+    return text + fmt::format("\nweight = '{:e} * exp(-distance)'\ndelay = '{} + {} * distance'\n", unit,
+                              shortest_ms_, one_of({1, 20}));
   }
 
   /// One that changes in every step, or with every spike.
@@ -213,6 +237,13 @@ class Generator {
     const double unit = to.unit() * (may_inhibit               ? one_of({1.0, 1.0, -2.0, odd_factor})
                                      : type == "bounded_below" ? -1.0
                                                                : 1.0);
+    if (to.axes > 0 && to.axes == groups_[source].axes && !to.parrot() && between(0, 2) == 0) {
+      std::string keys = by_distance(unit);
+      if (keys.find("pairwise") != std::string::npos && between(0, 1) == 0)
+        keys += to.axes == 2 ? "mask.circular.radius = 0.4\n" : "mask.spherical.radius = 0.5\n";
+      return fmt::format("[[projection]]\nsource = 'p{}'\ntarget = 'p{}'\nsynapse_type = '{}'\n{}{}", source,
+                         target, type, keys, receptor(to));
+    }
     const std::string keys = rule(groups_[source], to);
     const bool has_gaps = !to.parrot() && keys.find("one_to_one") == std::string::npos && between(0, 2) == 0;
     return fmt::format("[[projection]]\nsource = {}\ntarget = {}\nsynapse_type = \"{}\"\n{}\n{}\n{}\n{}",

@@ -103,8 +103,9 @@ Mask read_mask(const Table& table, const Layer& layer, bool may_be_oversized) {
     form.read(own, mask);
     if (const auto center = own.find("anchor")) mask.center = read_point(*center, mask.axes);
     if (anchor) mask.anchor = read_point(*anchor, mask.axes);
-    fits = std::ranges::equal(mask.box(), layer.extent,
-                              [](ValueRange side, double extent) { return side.high - side.low <= extent; });
+    fits = std::ranges::equal(mask.box(), layer.extent, [](ValueRange side, double extent) {
+      return extent == 0 || side.high - side.low <= extent;
+    });
   }
   if (!fits && layer.edge_wrap && !may_be_oversized) {
     table.refuse(

@@ -125,11 +125,6 @@ std::shared_ptr<const Layer> read_positions(const Table& table, const Population
   Layer layer = table.find("shape") ? read_grid(table, population.neurons.size)
                                     : read_free(table, population, model.seed);
   if (const auto wraps = table.find("edge_wrap")) layer.edge_wrap = wraps->flag();
-  for (std::size_t axis = 0; layer.edge_wrap && axis < layer.points.axes(); ++axis) {
-    if (layer.extent[axis] == 0)
-      table.refuse(
-          fmt::format("all neurons have the same {}, so edge_wrap needs an extent", axis_names[axis]));
-  }
   return std::make_shared<const Layer>(std::move(layer));
 }
 

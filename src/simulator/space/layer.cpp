@@ -83,6 +83,7 @@ Points wrapped(const Points& points, const Torus& torus) {
   std::vector<double> coordinates = points.coordinates();
   for (std::size_t axis = 0; axis < points.axes(); ++axis) {
     const double low = torus.lower_left[axis], period = torus.period[axis];
+    if (period == 0) continue;
     for (std::size_t i = axis; i < coordinates.size(); i += points.axes()) {
       const double moved = low + remainder_of(coordinates[i] - low, period);
       coordinates[i] = moved < low ? moved + period : moved;

@@ -38,12 +38,12 @@ class Points {
   Box box_ = {};
 };
 
-/// Space repeats with `period` from `lower_left` on, unless that is 0.
+/// Space repeats with `period` from `lower_left` on, along each axis where that is not 0.
 struct Torus {
   Point lower_left = {};
   Point period = {};
 
-  bool repeats() const { return period[0] != 0; }
+  bool repeats() const { return period != Point{}; }
 };
 
 struct Layer {

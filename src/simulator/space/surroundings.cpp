@@ -46,8 +46,9 @@ std::size_t Surroundings::place_images(const Box& mask) {
   images_[0] = position_;
   std::size_t images = 1;
   const Torus& torus = search_->torus;
-  for (std::size_t axis = 0; torus.repeats() && axis < search_->geometry.axes(); ++axis) {
+  for (std::size_t axis = 0; axis < most_axes; ++axis) {
     const double low = torus.lower_left[axis], period = torus.period[axis];
+    if (period == 0) continue;
     const double corner = remainder_of(position_[axis] + mask[axis].low - low, period);
     const double own = (corner < 0 ? corner + period : corner) - mask[axis].low + low;
     for (std::size_t i = 0; i < images; ++i) {
