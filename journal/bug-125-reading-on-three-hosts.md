@@ -1,5 +1,7 @@
 # Bug 125: with three hosts, reading `V_m` or learned weights ended the script
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested PyNEST scripts on 0.4.0 independently, beside NEST 3.10.
 
 **How it showed.** The third host held no record, and none held all parts of a checkpoint.

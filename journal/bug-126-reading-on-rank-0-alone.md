@@ -1,5 +1,7 @@
 # Bug 126: reading `V_m` on rank 0 alone waited out the timeout
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested PyNEST scripts on 0.4.0 independently, beside NEST 3.10.
 
 **How it showed.** The other host had ended, and host 0 exited with 3.

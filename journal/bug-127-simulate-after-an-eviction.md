@@ -1,5 +1,7 @@
 # Bug 127: after an eviction, the next `Simulate` with a change waited for the dead host
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested PyNEST scripts on 0.4.0 independently, beside NEST 3.10.
 
 **How it showed.** It failed with status 3 after `--timeout`, and the warm-up was removed.

@@ -1,5 +1,7 @@
 # Bug 204: one reset connection ended a script on several hosts
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the fixes of scripts and files.
 
 **How it showed.** All exited with 3 at the next `Simulate`. No release had it.

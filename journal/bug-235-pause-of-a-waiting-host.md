@@ -1,5 +1,7 @@
 # Bug 235: a pause of a host that waited for a `Simulate` ended the script
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the later fixes of scripts.
 
 **How it showed.** After a pause of 15 s, all exited with 3, whatever `--timeout` was. No release had it.

@@ -1,5 +1,7 @@
 # Bug 236: a host that died while it waited for a `Simulate` was not evicted
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the later fixes of scripts.
 
 **How it showed.** Despite `--evict-after`, the others exited with 3 after `--timeout`.

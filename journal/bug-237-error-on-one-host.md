@@ -1,5 +1,7 @@
 # Bug 237: an error in one host's script ended all, despite `--evict-after`
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the later fixes of scripts.
 
 **How it showed.** The others exited with 3, and said that the scripts had parted. No release had it.

@@ -1,5 +1,7 @@
 # Bug 246: an evicted host 0's successor refused its `ascii` file, and removed the finished run
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the later fixes of scripts.
 
 **How it showed.** With a shared folder, the successor exited with 2 after the run, and the record was nowhere.

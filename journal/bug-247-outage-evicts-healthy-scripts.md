@@ -1,5 +1,7 @@
 # Bug 247: the end of an outage between two `Simulate`s evicted healthy hosts
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the later fixes of scripts.
 
 **How it showed.** One or two of five exited with 3.

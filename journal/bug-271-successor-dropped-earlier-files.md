@@ -1,5 +1,7 @@
 # Bug 271: host 0's successor dropped the `ascii` files of earlier `Simulate`s
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested what a modeller gets from 0.5.0.
 
 **How it showed.** With a new `label` for each `Simulate`, it wrote only the last file, removed its run and exited with

@@ -1,5 +1,7 @@
 # Bug 272: after two evictions, reading `V_m` ended a script with status 2
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested what a modeller gets from 0.5.0.
 
 **How it showed.** Two neighbours among five hosts were lost in different `Simulate`s. The reading found no intact state

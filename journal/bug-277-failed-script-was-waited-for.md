@@ -1,5 +1,7 @@
 # Bug 277: the other hosts waited out the timeout for a script that had failed
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the fixes of scripts, as a lead.
 
 **How it showed.** It did so if the script failed before host 0 listened, or before a `ResetKernel`.

@@ -1,5 +1,7 @@
 # Bug 29: if host 0 was evicted, the others removed the results and exited with 0
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested PyNEST scripts on 0.4.0 independently, beside NEST 3.10.
 
 **How it showed.** Two of three hosts finished the run, reported no events, and removed their folders.

@@ -1,5 +1,7 @@
 # Bug 300: a network that came back for a moment had healthy hosts of a script evicted
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested what a modeller gets from 0.5.0.
 
 **How it showed.** Between two outages, two of four hosts answered the roll call. The other two were then evicted.

@@ -1,5 +1,7 @@
 # Bug 319: a script ended with status 2 if the second neighbour died while a run started
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the fix of bug 272.
 
 **How it showed.** One of five hosts had been evicted, and its neighbour died while a reading's run built the network. The

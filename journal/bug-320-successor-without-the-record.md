@@ -1,5 +1,7 @@
 # Bug 320: after a reading of weights had lost hosts 1 and 0, the successor had no record
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the fixes of bugs 271 and 272.
 
 **How it showed.** The weights were right, but reading `n_events` then ended the script with status 2, and no file was written.

@@ -1,5 +1,7 @@
 # Bug 322: a host that died as a run started could still end a script
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tried to break the fix of bug 236.
 
 **How it showed.** In 12 of 30 scripts with such a kill, all exited with 3.

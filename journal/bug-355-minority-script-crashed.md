@@ -1,5 +1,7 @@
 # Bug 355: a script that was cut off as a run started crashed, and removed its run
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested scripts on several hosts, after the fix of [bug 236](bug-236-host-dies-while-it-waits.md).
 
 **How it showed.** With host 0 out of reach and no majority, it ended with a `KeyError` and status 1, and did not keep the last copy of the record. No release had the crash.

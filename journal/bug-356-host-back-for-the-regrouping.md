@@ -1,5 +1,7 @@
 # Bug 356: a host that came back just after a failed start ended all scripts
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested scripts on several hosts, after the fix of [bug 236](bug-236-host-dies-while-it-waits.md).
 
 **How it showed.** After an outage a little longer than `--timeout`, all hosts met again and exited with 3.

@@ -1,5 +1,7 @@
 # Bug 357: a long `--evict-after` ended a script whose host 0 died as a run started
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested scripts on several hosts, after the fix of [bug 236](bug-236-host-dies-while-it-waits.md).
 
 **How it showed.** With `--evict-after` above three times `--timeout`, the others exited with 3 in place of going on.

@@ -1,5 +1,7 @@
 # Bug 364: a frozen host that was evicted ended a script with a shared `--out`
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by** a model that tested scripts on several hosts. Release 0.5.0 has it too.
 
 **How it showed.** The others evicted the host and finished that `Simulate`. At the next they exited with 2: the run's folder "is in use".

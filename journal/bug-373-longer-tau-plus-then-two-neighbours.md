@@ -1,5 +1,7 @@
 # Bug 373: a script that had lengthened `tau_plus` ended with 2 when two neighbours were evicted
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested scripts on several hosts.
 
 **How it showed.** The repetition from step 0 was refused, for another `longest_tau_plus` than its origin's.

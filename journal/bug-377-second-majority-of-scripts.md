@@ -1,5 +1,7 @@
 # Bug 377: hosts that a run had evicted in turn formed a second majority
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** It was a lead of a model that tested scripts on several hosts.
 
 **How it showed.** Of five hosts, 3 and 4 were frozen while the network was built, and after their eviction 2. Hosts 0 and 1 finished. The three woke and finished too, so two scripts had rank 0.

@@ -1,5 +1,7 @@
 # Bug 431: an evicted host 0 woke as rank 0, and emptied or doubled its successor's files
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that paused the hosts of PyNEST scripts at random.
 
 **How it showed.** Host 0 was paused as its run ended. The others evicted it, and host 1 wrote the `ascii` files in the shared working folder. Host 0 woke, and appended every spike again, or began the files anew for its next `Simulate`.

@@ -1,5 +1,7 @@
 # Bug 432: one host's killed Python ended the script on all hosts
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that killed the hosts of PyNEST scripts.
 
 **How it showed.** With `--evict-after`, a SIGKILL of one host's Python in a `Simulate` made the healthy majority exit with 3. The loss of that whole machine was survived.

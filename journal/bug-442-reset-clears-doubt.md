@@ -1,5 +1,7 @@
 # Bug 442: an evicted host 0 whose script went on to `ResetKernel` still emptied its successor's files
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that tested the fix of bug 431.
 
 **How it showed.** A sweep caught the error of the trial in which host 0 was evicted. Its next trial began anew the file that the other hosts had finished.

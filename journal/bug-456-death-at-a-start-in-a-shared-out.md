@@ -1,5 +1,7 @@
 # Bug 456: with a shared `--out`, a script's host that died as a run started made all others exit with 2
 
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
+
 **Found by.** A model that killed the hosts of PyNEST scripts at random. Release 0.5.0 has it too.
 
 **How it showed.** With `--evict-after`, the healthy majority said that the next run's folder "already holds a run", and the script was over.

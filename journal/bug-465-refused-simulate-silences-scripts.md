@@ -1,4 +1,6 @@
-# Bug 465: after a refused first `Simulate`, no host's script shows that it lives (open)
+# Bug 465: after a refused first `Simulate`, no host's script shows that it lives
+
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
 
 **Found by.** A model that tested the last fixes of 0.5.1. Release 0.5.0 has it too.
 

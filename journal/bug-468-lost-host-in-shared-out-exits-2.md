@@ -1,4 +1,6 @@
-# Bug 468: a script's host that is lost in a shared `--out` makes the others exit with 2 (open)
+# Bug 468: a script's host that is lost in a shared `--out` makes the others exit with 2
+
+**Gone in 0.7.0,** with the code and tests named here: [a script now runs on one machine](one-script-many-machines.md).
 
 **Found by.** A model that tested the last fixes of 0.5.1. It is a remainder of bug 456.
 

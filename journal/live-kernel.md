@@ -6,7 +6,7 @@ call, where NEST takes a few milliseconds. Reading 20 neurons' learned weights l
 
 **Choice.** A run is its first model and a log of entries: advance, edit, set weights. The first rank takes the next entry from the log if there is one, and otherwise from the
 script. So a live call, a recovery and a `resume` are one path of code, and the reference reads the same log. The other ranks only get entries from the first.
-They need neither the log nor the script, so other machines could serve in the same way.
+They do not need the script, so [other machines serve](one-script-many-machines.md) in the same way.
 
 Unless a table says otherwise, only the chosen option was built.
 

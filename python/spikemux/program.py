@@ -13,8 +13,6 @@ import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from contextvars import ContextVar
-from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 from typing import IO, Any
@@ -32,7 +30,6 @@ PathLike = str | os.PathLike[str]
 POLL_S = 0.5
 KEPT_LINES = 20
 MOST_COMMAND_BYTES = 100_000  # Linux takes 128 kB in one argument.
-DIES_WITH_PARENT = "SPIKEMUX_DIES_WITH_PARENT"
 
 
 def program_path(more_packages: Iterable[Path] = ()) -> str:
@@ -145,31 +142,9 @@ def at_a_prompt() -> dict[str, str]:
     return {"SPIKEMUX_PROMPT": str(int(hasattr(sys, "ps1")))}
 
 
-@dataclass(frozen=True)
-class Bond:
-    """What becomes of a simulation if this process is killed."""
-
-    dies_too: bool = False  # Otherwise it saves and stops, on all its machines.
-    held: tuple[int, ...] = ()  # Descriptors that it keeps open until its end.
-
-
-_bond: ContextVar[Bond | None] = ContextVar("bond", default=None)
-
-
-@contextmanager
-def bound_by(bond: Bond) -> Iterator[None]:
-    """For the simulations that this thread starts within the block."""
-    token = _bond.set(bond)
-    try:
-        yield
-    finally:
-        _bond.reset(token)
-
-
 @keeping_exit_statuses()
 def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | None) -> None:
     """For a simulation. Any exception here, such as KeyboardInterrupt, first makes it save and stop."""
-    bond = _bond.get() or Bond()
     last_lines: deque[str] = deque(maxlen=KEPT_LINES)
     relayed = threading.Event()  # A Ctrl-C in `Thread.join` makes Python take the thread for ended.
 
@@ -194,8 +169,7 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
             encoding="utf-8",
             errors="replace",
             process_group=0 if is_main_thread() else None,
-            env=os.environ | _about_this_process() | ({DIES_WITH_PARENT: "1"} if bond.dies_too else {}),
-            pass_fds=bond.held,
+            env=os.environ | _about_this_process(),
         )
     with sigterm_passed_on_to(process.terminate), process:
         threading.Thread(target=relay, args=[process.stdout], daemon=True).start()

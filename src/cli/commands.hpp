@@ -1,6 +1,7 @@
 // The commands, each as a function from its parsed arguments to the exit status.
 #pragma once
 
+#include "launch/crew/crew.hpp"
 #include "launch/launch.hpp"
 #include "simulator/output/output.hpp"
 
@@ -9,6 +10,7 @@ namespace spikemux::cli {
 /// The arguments of all commands. Each command uses its own.
 struct Arguments {
   launch::Request request;
+  launch::CrewOptions crew;
   Path second_folder;
   Path output;
   sim::SpikeFormat format = sim::SpikeFormat::text;
@@ -47,6 +49,5 @@ int models(const Arguments& arguments);
 int positions(const Arguments& arguments);
 int census(const Arguments& arguments);
 int bounds(const Arguments& arguments);
-int terms(const Arguments& arguments);
 
 }  // namespace spikemux::cli

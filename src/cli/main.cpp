@@ -14,7 +14,6 @@
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
-#include "launch/system/secret.hpp"
 #include "launch/system/signals.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 
@@ -58,6 +57,8 @@ void add_choice(CLI::App& app, const std::string& name, Choice& choice,
   });
 }
 
+int simulate(const Arguments& arguments) { return launch::simulate(arguments.request); }
+
 class CommandLine {
  public:
   CommandLine() {
@@ -65,6 +66,7 @@ class CommandLine {
     app_.require_subcommand(0, 1);
     app_.footer("Exit status: 0 finished, 2 bad input, 3 stopped and resumable, 1 anything else.");
     add_simulating_commands();
+    add_scripts_commands();
     add_reading_commands();
     add_stats();
     add_verify();
@@ -80,14 +82,11 @@ class CommandLine {
         .group("");
     const Command check_files = [](const Arguments& arguments) {
       launch::refuse_run_file(arguments.output);
-      if (const Path& secret = arguments.request.host_options.secret_file; !secret.empty())
-        launch::read_secret(secret);
       return launch::exit_finished;
     };
     CLI::App& checking =
         *add_command("check-files", "For the Python package: refuse as others would", check_files).group("");
     add_path(checking, "--output", "FILE", arguments_.output, "That is to be written");
-    add_path(checking, "--secret-file", "FILE", request_.host_options.secret_file, "That is to be used");
     CLI::App& counting =
         *add_command("census", "For the Python package: count the connections", census).group("");
     add_model(counting);
@@ -96,8 +95,6 @@ class CommandLine {
     add_command("bounds", "For the Python package: the range of an expression", bounds)
         .group("")
         ->add_option("--expression", arguments_.expression);
-    add_options(*add_command("terms", "For the Python package: how long runs wait", terms).group(""),
-                {"timeout", "evict-after"});
   }
 
   int run(int count, char** words) {
@@ -115,7 +112,6 @@ class CommandLine {
 
  private:
   void add_simulating_commands() {
-    const Command simulate = [](const Arguments& arguments) { return launch::simulate(arguments.request); };
     CLI::App& run = add_command("run", "Simulate a model", simulate);
     add_model(run);
     add_out(run);
@@ -130,6 +126,7 @@ class CommandLine {
     add_folder(resume);
     add_options(resume);
     add_hosts(resume);
+    resume.add_option("--script-run", request_.script_run)->group("");
 
     CLI::App& branch = add_command(
         "branch", "Start a new run from another's last saved step, with other stimuli or parameters",
@@ -164,15 +161,6 @@ class CommandLine {
                      "Recompute saved steps that only machines which have left can supply");
     }
 
-    CLI::App& serve =
-        *add_command("serve", "For the Python package: a run that a script drives", simulate).group("");
-    add_model(serve);
-    add_out(serve);
-    add_options(serve);
-    serve.add_option("--slice", request_.slice_steps, "The script's min_delay, in steps")
-        ->required()
-        ->check(CLI::Range(Step{1}, sim::max_delay_steps));
-
     CLI::App& reference =
         add_command("reference", "Simulate a model uncompressed, on one process and one thread",
                     [](const Arguments& arguments) { return launch::simulate_reference(arguments.request); });
@@ -182,6 +170,28 @@ class CommandLine {
     add_text(reference, "--changes", "FILE",
              "The model/changes.log of a script's run, whose model/model.toml is MODEL",
              [this](const std::string& text) { request_.changes = text; });
+  }
+
+  void add_scripts_commands() {
+    CLI::App& serve =
+        *add_command("serve", "For the Python package: a run that a script drives", simulate).group("");
+    add_model(serve);
+    add_out(serve);
+    add_options(serve);
+    add_hosts(serve);
+    serve.add_option("--script-run", request_.script_run);
+    serve.add_option("--slice", request_.slice_steps, "The script's min_delay, in steps")
+        ->required()
+        ->check(CLI::Range(Step{1}, sim::max_delay_steps));
+
+    const Command join = [](const Arguments& given) { return launch::join_crew(given.request, given.crew); };
+    CLI::App& crew =
+        *add_command("crew", "For the Python package: one of a script's machines", join).group("");
+    add_path(crew, "--out", "DIR", request_.folder, "For the runs of a machine that only serves");
+    add_options(crew);
+    add_hosts(crew);
+    crew.add_flag("--keep", arguments_.crew.keeps_runs);
+    crew.add_flag("--progress", arguments_.crew.shows_progress);
   }
 
   void add_reading_commands() {

@@ -9,7 +9,7 @@ From the script to the program:
 - description (wiring, stimuli, meters): the same as a model.
 - live (edits, messages, server, transcript): simulates that model. model_writer (stages): saves it.
 - recorders (arrivals, recording), learned, listing: bring spikes, samples and weights back.
-- runner (stages, readings, record), hosts (round, host_link): take the place of `live` on several machines.
+- crew: brings other machines into the runs of `live`.
 """
 
 import sys

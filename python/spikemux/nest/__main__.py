@@ -16,6 +16,7 @@ from typing import NoReturn
 from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from ..program import call
 from .boundary import noting_refusals
+from .crew import Crew, machines_of_tasks, serve_first_machine
 from .errors import PACKAGE, ResultsNeeded, say
 from .kernel import current, start
 from .options import Options
@@ -65,8 +66,13 @@ def parse_arguments() -> tuple[Options, list[str]]:
     if not command or not Path(command[0]).is_file():
         parser.error(f"there is no script {command[0]}" if command else "name a script")
     # An interactive shell or a batch script may only have inherited them, which the program can tell.
-    if any(name in os.environ for name in TASK_COUNTS) and int(call("tasks")) > 1:
-        parser.error("start it once, not by mpirun or srun: use --processes, --hosts or --write-model")
+    if any(name in os.environ for name in TASK_COUNTS) and (tasks := int(call("tasks"))) > 1:
+        if given["write_model"]:
+            parser.error("start it once with --write-model, not by mpirun or srun")
+        try:
+            given |= {} if given["hosts"] else machines_of_tasks(tasks)
+        except InputError as error:
+            parser.error(str(error))
     paths = {key: given[key] and Path(given[key]).absolute() for key in ("out", "write_model", "secret_file")}
     given |= paths  # The script may change the working folder.
     out, model, progress, any_order = map(
@@ -121,22 +127,12 @@ def write_model(command: list[str]) -> None:
 
 
 def simulate(command: list[str]) -> None:
-    hosts = current().options.hosts
-    hosts.start()
-    try:
-        try:
-            run_script(command)
-        except SystemExit as end:
-            if end.code:
-                raise
-        if hosts.are_several:
-            current().close()
-        hosts.check_results()
-    except BaseException:
-        hosts.leave(has_failed=True)
-        current().keep_lost_results()
-        raise
-    hosts.leave(has_failed=False)
+    options = current().options
+    if options.has_several_machines:
+        if (options.run_options["host_index"] or "").strip("0"):
+            serve_first_machine(options.run_options, options.out, options.progress)
+        options.crew = Crew(options.run_options, keeps_runs=options.out is not None)
+    run_script(command)
 
 
 def carry_out(options: Options, command: list[str]) -> tuple[int, str]:
@@ -172,11 +168,13 @@ def main() -> int:
     def judge(status: int, last_words: str = "") -> int:
         noting.close()
         refusals.pop(last_words, None)
-        if not refusals:
-            return status
-        lines = "".join(f"\n  {line}: {message}" for message, line in refusals.items())
-        say(f"the script went on after these refusals, so its results may not be NEST's:{lines}")
-        return 3 if status == 3 else 2
+        if refusals:
+            lines = "".join(f"\n  {line}: {message}" for message, line in refusals.items())
+            say(f"the script went on after these refusals, so its results may not be NEST's:{lines}")
+            status = 3 if status == 3 else 2
+        if options.crew:
+            options.crew.end(status % 256)
+        return status
 
     process, leave = os.getpid(), os._exit
 
@@ -185,8 +183,7 @@ def main() -> int:
     def finish_run() -> None:
         """Only now, since the script's threads and exit handlers may still use it."""
         try:
-            if not options.hosts.are_several:
-                current().close()
+            current().close()
         except SpikemuxError as error:
             say(str(error))
             failures.append(error)

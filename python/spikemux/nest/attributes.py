@@ -40,7 +40,7 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
     "network_size": lambda kernel: kernel.nodes.size,
     "num_connections": lambda kernel: sum(map(kernel.listing.count, kernel.connector.links)),
     "num_processes": lambda _: 1,  # However many simulate, one script sees all nodes and all spikes.
-    "mpi_rank": lambda kernel: kernel.options.hosts.rank(),
+    "mpi_rank": lambda _: 0,
     "total_num_virtual_procs": lambda kernel: kernel.settings.values["local_num_threads"],
     "node_models": lambda kernel: kernel.catalog.names(of_synapses=False),
     "synapse_models": lambda kernel: kernel.catalog.names(of_synapses=True),
@@ -55,7 +55,7 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
 
 
 def all_attributes(kernel: Kernel) -> Status:
-    """The spikes are counted only if the script asks for them, since that may repeat a simulation."""
+    """The spikes are counted only if the script asks for them, since that may be refused."""
     step = kernel.settings.step
 
     def other(key: str) -> Any:

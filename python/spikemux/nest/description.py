@@ -30,7 +30,6 @@ class Description:
     def __init__(self, nodes: Nodes, connector: Connector, settings: Settings, is_live: bool) -> None:
         self.wiring: Wiring | None = None
         self.meters = (LiveMeters if is_live else Meters)(settings)
-        self.records_all = False  # Once the script has asked for the number of all spikes.
         self._stimuli = Stimuli(settings)
         self._connected: dict[Link, int] = {}  # The step at which each multimeter's link was made.
         self._tau_plus: dict[str, float] = {}  # By synapse type, in the last model.
@@ -105,9 +104,7 @@ class Description:
             yield population, part, neurons[part] + np.int32(population.first_id - population.first_node)
 
     def _populations(self) -> list[Table]:
-        recorded = self._memo.get(
-            "recorded", [self.records_all, self._links("neuron", "spike_recorder")], self._recorded
-        )
+        recorded = self._memo.get("recorded", [self._links("neuron", "spike_recorder")], self._recorded)
         return [
             self._memo.get(each, [recorded], partial(_population, each, recorded[each]))
             for each in self._nodes.populations
@@ -116,7 +113,6 @@ class Description:
     def _recorded(self) -> dict[Neurons, int]:
         """A population records its first so many neurons."""
         recorded: dict[Neurons, int] = defaultdict(int)
-        recorded |= {each: each.size for each in self._nodes.populations if self.records_all}
         for link in self._links("neuron", "spike_recorder"):
             for population, _, ids in self._by_population(link.sources):
                 recorded[population] = max(recorded[population], int(ids.max()) - population.first_id + 1)

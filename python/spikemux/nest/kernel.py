@@ -8,14 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
+from .arrivals import Arrivals
 from .catalog import Catalog
 from .connect import Connector
 from .delays import SHORTEST, DelayRange
 from .description import Description
-from .errors import NESTError, ResultsNeeded, say, unsupported
-from .hosts import END
+from .errors import NESTError, ResultsNeeded, unsupported
 from .learned import LearnedWeights
-from .links import Link
 from .listing import Listing
 from .live import LiveRun
 from .model_writer import ModelWriter
@@ -24,10 +23,7 @@ from .nodes import Nodes
 from .options import Options
 from .parameters import Parameter
 from .preparation import Preparation
-from .readings import Readings
-from .recorders import Harvest, Recorders, files_of
-from .recording import Events
-from .runner import Runner
+from .recorders import Recorders
 from .settings import Settings
 from .stages import Stage
 from .windows import Window
@@ -49,7 +45,7 @@ class Kernel:
         self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
         self.preparation: Preparation | None = None  # Between Prepare and Cleanup.
         self.simulate_s = 0.0
-        is_live = self.writer is None and not options.hosts.are_several
+        is_live = self.writer is None
         self._description = Description(self.nodes, self.connector, self.settings, is_live)
         self._live = LiveRun(options, self.settings) if is_live else None
         self.learned = (
@@ -57,28 +53,13 @@ class Kernel:
             if self._live
             else None
         )
-        self._runner = Runner(options, self.settings)
         self._simulating_process: int | None = None
         self._slice_steps = 1
-        self._hosts = options.hosts
-        self._readings = Readings(
-            self._runner, self._hosts, self.nodes, self._description, self.listing, lambda: self.passed_step
-        )
-        self._owed: list[Harvest] = []  # A host that is not the first keeps them, in case it becomes that.
 
     def prepare(self) -> None:
         if self.preparation:
             raise NESTError("Prepare was called twice without Cleanup")
-        self._hosts.confirm_first()  # The script may be going on after a run that raised.
-        self._catch_up()
-        for recording in self.recorders.of_node.values():
-            recording.prepare(self._hosts.is_first)
-        if self.writer is None and self._hosts.is_first:
-            for files in files_of(self.recorders.outlets()):
-                files.check()
-                files.begin()
-        elif self.writer is None and files_of(self.recorders.outlets()):  # Also if no step follows.
-            self._owed.append(Harvest(Window(0, 0), Window(0, 0), 1, 0, {}, self.recorders.outlets()))
+        self.recorders.prepare(writes_files=self.writer is None)
         self.preparation = Preparation(self.settings)
 
     def note_addition(self, call: str) -> None:
@@ -98,39 +79,23 @@ class Kernel:
         harvest = self.recorders.harvest(
             steps, Window(self.passed_step, self._passed_at(steps.stop)), self._slice_steps
         )
-        owed = [harvest] if steps and (self.nodes.populations or harvest.has_taps) else []
-        if owed and self.nodes.populations:
-            self._advance(steps.stop)
-        fetched = self._fetch(owed)
+        arrivals = self._advance(steps.stop) if steps and self.nodes.populations else None
+        sections = self._description.meters.sections
+        events = self.recorders.fetch(harvest, arrivals, sections) if steps and self._live else {}
         with uninterrupted():  # Up to here, a Ctrl-C leaves the script as it was before the call.
-            if steps and self._live and self.nodes.populations:
+            if self._live and arrivals:
                 self._live.note_run()
             if steps:
                 settings.step = steps.stop
                 self.new_state.clear()
-                self._readings.note_run(steps)
             self.simulate_s += time.monotonic() - began
-            self._owed += owed
-            self._hand_out(fetched)
+            self.recorders.hand_out(events, self._slice_steps)
 
     def close(self) -> None:
-        """With several hosts, one stays until all are done, since the others may still read."""
-        if self._simulating_process != os.getpid():  # A forked child leaves its parent's runs alone.
-            return
-        if self._live:
+        if (
+            self._live and self._simulating_process == os.getpid()
+        ):  # A forked child leaves its parent's alone.
             self._live.close()
-            return
-        if self.settings.step > 0:
-            with self._hosts.meeting(END, self._readings):
-                pass
-        if not self._hosts.may_hold_lost_results:
-            self._catch_up()
-        self.keep_lost_results()
-        self._runner.close()
-
-    def keep_lost_results(self) -> None:
-        if self._hosts.may_hold_lost_results and (folder := self._runner.keep()):
-            say(f"the first host is gone, so this one keeps its run {folder}")
 
     @property
     def slice_steps(self) -> int:
@@ -140,12 +105,6 @@ class Kernel:
     @property
     def passed_step(self) -> int:
         return self._passed_at(self.settings.step)
-
-    def require_events(self) -> None:
-        self.require_results()
-        if any(each.spikes for each in self._owed):
-            self._hosts.note_reading("events")
-            self._catch_up()
 
     def require_results(self) -> None:
         if self.writer is not None and self.settings.step > 0:
@@ -158,14 +117,8 @@ class Kernel:
     def state(self, population: Neurons, key: str, offsets: NDArray[Any]) -> NDArray[Any]:
         """After a Simulate."""
         self.require_results()
-        if self._live:
-            return self._live.state(offsets + population.first_id, key)
-        return np.array(self._readings.state(population)[key][offsets])
-
-    def learned_weights(self, link: Link) -> NDArray[Any]:
-        """Without `learned`: all of them at the `passed_step`, which is above 0."""
-        self.require_results()
-        return self._readings.learned(link)
+        assert self._live is not None
+        return self._live.state(offsets + population.first_id, key)
 
     def spikes_of_last_run(self) -> int:
         """Of all neurons, also the unrecorded ones."""
@@ -175,8 +128,8 @@ class Kernel:
             )
         self.require_results()
         return (
-            (self._live or self._readings).spike_count()
-            if self.settings.step > 0 and self.nodes.populations
+            self._live.spike_count()
+            if self._live and self.settings.step > 0 and self.nodes.populations
             else 0
         )
 
@@ -184,46 +137,21 @@ class Kernel:
         """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""
         return max(step - 1, 0) // self._slice_steps * self._slice_steps
 
-    def _advance(self, last_step: int) -> None:
+    def _advance(self, last_step: int) -> Arrivals | None:
         if self._simulating_process not in (None, os.getpid()):
             raise unsupported("going on with a simulation in a forked process")
         if not self.options.may_simulate:
-            raise unsupported("simulating in a spawned worker, with --hosts or --write-model")
+            raise unsupported("simulating in a spawned worker, on several machines or with --write-model")
         self._simulating_process = os.getpid()
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
         document = self._description.document_for(first_step, last_step, self.passed_step)
         restarted = sorted((each.name, key) for each, key in self.new_state)
         if self._live:
-            self._live.advance(document, restarted, last_step, self._slice_steps)
-            return
+            return self._live.advance(document, restarted, last_step, self._slice_steps)
+        assert self.writer is not None
         restarts = [f"population.{name}.params.{key}" for name, key in restarted]
-        with self._hosts.meeting(["simulate", self.settings.step, last_step], self._readings):
-            (self.writer or self._runner).advance(Stage(document, restarts, last_step), self.passed_step)
-
-    def _catch_up(self) -> None:
-        """On a host that has taken the first's place since its last Run."""
-        if self._owed:
-            fetched = self._fetch([])
-            with uninterrupted():
-                self._hand_out(fetched)
-
-    def _fetch(self, more: list[Harvest]) -> list[tuple[Harvest, dict[int, Events]]]:
-        if not self._hosts.is_first or self.writer:
-            return []
-        record = (self._live or self._runner).record()
-        if record is None and (
-            self.nodes.populations or not any(each.has_taps for each in self._owed + more)
-        ):
-            return []
-        self._hosts.confirm_first()
-        self._hosts.check_events()
-        sections = self._description.meters.sections
-        return [(each, self.recorders.fetch(each, record, sections)) for each in self._owed + more]
-
-    def _hand_out(self, fetched: list[tuple[Harvest, dict[int, Events]]]) -> None:
-        del self._owed[: len(fetched)]
-        for harvest, events in fetched:
-            self.recorders.hand_out(harvest, events)
+        self.writer.advance(Stage(document, restarts, last_step), self.passed_step)
+        return None
 
 
 _current: Kernel | None = None

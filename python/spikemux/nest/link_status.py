@@ -15,7 +15,7 @@ from .learned import whole_of
 from .links import Link, Scaling
 from .nodes import Ids
 from .parameters import Parameter
-from .ratio import Ratio, ratio_between
+from .ratio import ratio_between
 
 Rows = NDArray[Any] | None  # Positions in the link's list. None stands for all, and may spare the listing.
 
@@ -140,7 +140,7 @@ def _has_learned(kernel: Kernel, link: Link) -> bool:
 
 def _unscaled_weights(kernel: Kernel, link: Link) -> NDArray[Any]:
     if _has_learned(kernel, link):
-        return kernel.learned_weights(link)
+        kernel.require_results()
     return kernel.listing.listed(link).column("weight")
 
 
@@ -188,6 +188,3 @@ def _scale(kernel: Kernel, link: Link, rows: Rows, value: Any) -> None:
     link.scaling = Scaling(ratio, kernel.passed_step, None if np.array_equal(ratio.times(old), new) else new)
     if not _has_learned(kernel, link):
         link.gain = ratio
-    elif new.any() and (initial := np.abs(kernel.listing.listed(link).column("weight")).max()) > 0:
-        # The gain then only says how large the weights are, so that their sums have room.
-        link.gain = Ratio(max(1.0, float(np.abs(new).max() / initial)))

@@ -1,11 +1,9 @@
-"""Lists the connections of a link, as the program draws them and as they have learned."""
+"""Lists the connections of a link, as the program draws them."""
 
 import json
 from dataclasses import dataclass, replace
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ..interrupts import temporary_folder
 from ..model import Model
@@ -19,7 +17,7 @@ from .nodes import Nodes
 from .pairs import expected_count
 from .parameters import Parameter
 from .settings import Settings
-from .wiring import Part, projection_of
+from .wiring import projection_of
 
 
 @dataclass(frozen=True)
@@ -66,16 +64,6 @@ class Listing:
         if not link.rule["allow_autapses"] and name == "one_to_one":
             expected -= np.count_nonzero(link.sources == link.targets)
         return round(expected)
-
-    def learned(self, rows: NDArray[Any], parts: list[Part]) -> list[NDArray[Any]]:
-        """Deals a synapse type's weights out to its parts. The program has a pair's in the parts' order."""
-        links = [self.listed(part.link) for part in parts]
-        sources = np.concatenate([link.sources[part.rows] for link, part in zip(links, parts, strict=True)])
-        targets = np.concatenate([link.targets[part.rows] for link, part in zip(links, parts, strict=True)])
-        weights = np.empty(len(rows))
-        weights[np.lexsort([targets, sources])] = rows["weight"][np.lexsort([rows["target"], rows["source"]])]
-        sizes = [len(link.sources[part.rows]) for link, part in zip(links, parts, strict=True)]
-        return np.split(weights, np.cumsum(sizes)[:-1])
 
     def _draw_values(self, link: Link) -> Link:
         """Of generators, whose targets ascend."""

@@ -1,7 +1,8 @@
-"""Carries out a script's Simulates on one machine, with one program that lives until ResetKernel.
+"""Carries out a script's Simulates with one program that lives until ResetKernel.
 
 The model of the first Simulate and the transcript give every result. So wherever the program is not at the
-script's clock, as after a Ctrl-C or in a forked child, another is started and taken there.
+script's clock, as after a Ctrl-C, in a forked child or after the loss of too many machines, another is
+started and taken there.
 """
 
 from collections import deque
@@ -13,7 +14,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ..errors import InputError, SpikemuxError
+from ..errors import InputError, RunStopped, SpikemuxError
 from ..interrupts import uninterrupted
 from ..model import Model, Table
 from ..program import as_options
@@ -31,6 +32,7 @@ from .settings import Settings
 from .transcript import Transcript
 from .windows import MOST_STEPS
 
+MOST_RETRIES = 2  # Of one call, on the same machines.
 EDIT_NAME = "the change"  # In the program's messages.
 
 
@@ -53,7 +55,7 @@ class LiveRun:
 
     def advance(
         self, document: Table, restarts: list[tuple[str, str]], last_step: int, slice_steps: int
-    ) -> None:
+    ) -> Arrivals:
         if last_step >= MOST_STEPS:
             raise unsupported(f"simulating {MOST_STEPS:,} steps or more")
         now, requests = self._settings.step, []
@@ -68,9 +70,7 @@ class LiveRun:
             replies = self._send(requests)
         earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
         self._ahead = document, requests, Arrivals(replies, document["recorder"], earlier)
-
-    def record(self) -> Arrivals | None:
-        return self._ahead[2] if self._ahead else self._arrivals
+        return self._ahead[2]
 
     def note_run(self) -> None:
         """The script's clock follows the last advance."""
@@ -123,12 +123,20 @@ class LiveRun:
 
     def _send(self, requests: list[Request]) -> list[bytearray]:
         """Returns the replies to the last."""
-        try:
-            return self._catch_up_and_send(requests)
-        except BaseException:
-            if not self._is_in_step:  # It must not go on computing for nobody.
-                self._dismiss()
-            raise
+        failures: list[int] = []  # Each as the number of its run's machines.
+        while True:
+            try:
+                return self._catch_up_and_send(requests)
+            except BaseException as error:
+                crew, server = self._options.crew, self._server
+                has_ended = server and not server.is_open
+                if not self._is_in_step:  # It must not go on computing for nobody.
+                    self._dismiss()
+                if not (crew and server and isinstance(error, RunStopped)):
+                    raise
+                if (has_ended and crew.was_stopped) or failures.count(crew.machines) == MOST_RETRIES:
+                    raise
+                failures.append(crew.machines)
 
     def _catch_up_and_send(self, requests: list[Request]) -> list[bytearray]:
         is_behind = not (self._is_in_step and self._server and self._server.is_open)
@@ -143,7 +151,7 @@ class LiveRun:
             try:
                 replies = list(server.ask(requests[0]))
             except InputError:  # A refusal changes nothing.
-                self._is_in_step = server.is_open
+                self._is_in_step = server.is_open and not server.awaits_machines
                 raise
             for request in requests[1:]:
                 replies = list(server.ask(request))
@@ -156,14 +164,18 @@ class LiveRun:
         model = Model()
         model.document = self._first
         self._model_file: Path = ModelFiles().save(model, scratch.path / "model.toml")
-        kept = None if is_child else self._options.next_kept_folder()
-        options = self._options.on_one_machine() | {
-            "slice": self._slice_steps,
-            "out": kept or scratch.path / "run",
-        }
+        number, kept = (1, None) if is_child else (self._options.next_run_number(), self._options.out)
+        self._folder: Path = (kept or scratch.path) / f"run-{number}"
+        options = self._options.run_options | {"slice": self._slice_steps, "out": self._folder}
+        if crew := self._options.crew:
+            options |= crew.begin_run(number)
         with self._options.holding_kept_runs() as held, uninterrupted():
             self._is_kept = kept is not None
-            self._server = Server([self._model_file, *as_options(options)], scratch.holders + held)
+            self._server = Server(
+                [self._model_file, *as_options(options)],
+                scratch.holders + held,
+                crew.check_start if crew else None,
+            )
             self._at_exit = Finalize(None, self.close, exitpriority=0)
         return self._server
 
@@ -178,6 +190,8 @@ class LiveRun:
             if server:
                 server.kill()
         self._server = None
+        if server and self._options.crew:
+            self._options.crew.dismiss_run(self._folder)
         if self._at_exit:
             self._at_exit.cancel()
         if self._scratch and self._scratch.is_own:

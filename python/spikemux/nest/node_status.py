@@ -104,7 +104,7 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
         return None
     recordings = [kernel.recorders.of_node[node] for node in ids.tolist()]
     if key in ("events", "n_events", "filenames"):
-        kernel.require_events()
+        kernel.require_results()
     if key == "events":
         if any(each.values["record_to"] != "memory" for each in recordings):
             raise NESTError("only a recorder whose record_to is 'memory' has events")

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from .hosts import Hosts
+from .crew import Crew
 from .transcript import nameless_file
 
 FOR_SEVERAL_MACHINES = ("hosts", "host_index", "secret_file", "interface", "evict_after")
@@ -30,21 +30,20 @@ class Options:
         self.progress = progress
         self.accepts_any_order = accepts_any_order  # Of connections that a script sets by position.
         given = run_options or {}  # The keywords of `spikemux.run`.
-        self.hosts = Hosts({} if write_model else given)
-        self.avoids_checkpoints = given.get("checkpoint_every") == "never"
+        self.has_several_machines = not write_model and "," in (given.get("hosts") or "")
+        unused = () if self.has_several_machines else FOR_SEVERAL_MACHINES
+        self.run_options = {key: value for key, value in given.items() if key not in unused}
+        self.crew: Crew | None = None  # On the first of several machines.
         self.may_simulate = True
-        self._run_options = given
         self._tally = nameless_file() if out else None  # A byte for each, also the workers'.
 
-    def next_kept_folder(self) -> Path | None:
-        if self.out is None:
-            return None
+    def next_run_number(self) -> int:
+        """Runs that are not kept have a folder of their own."""
+        if self._tally is None:
+            return 1
         with open(f"/proc/self/fd/{self._tally}", "ab", buffering=0) as tally:
             tally.write(b".")
-            return self.out / f"run-{tally.tell()}"
-
-    def on_one_machine(self) -> dict[str, Any]:
-        return {key: value for key, value in self._run_options.items() if key not in FOR_SEVERAL_MACHINES}
+            return tally.tell()
 
     @contextmanager
     def holding_kept_runs(self) -> Iterator[tuple[int, ...]]:
@@ -63,9 +62,9 @@ class Options:
             fcntl.flock(self._tally, fcntl.LOCK_UN)
 
     def for_workers(self) -> str:
-        is_plain = not (self.write_model or self.hosts.are_several)
+        is_plain = not (self.write_model or self.has_several_machines)
         tally = self.out and f"/proc/{os.getpid()}/fd/{self._tally}"
-        given = {"out": self.out, "progress": self.progress, "run_options": self._run_options, "tally": tally}
+        given = {"out": self.out, "progress": self.progress, "run_options": self.run_options, "tally": tally}
         return json.dumps([self.accepts_any_order, given if is_plain else None], default=str)
 
     @classmethod

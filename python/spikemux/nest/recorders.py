@@ -7,7 +7,7 @@ in the order of their connection.
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from itertools import chain
 from typing import Any
@@ -18,13 +18,11 @@ from numpy.typing import NDArray
 from ..nest_rules.sections import multimeter_keys, window
 from .arrivals import Arrivals
 from .devices import Devices
-from .event_files import EventFiles
 from .links import Link
 from .memo import Memo
 from .meters import MeterSection
 from .nodes import Ids, Nodes
-from .record import Record
-from .recording import Events, Outlet, Recording
+from .recording import Events, Recording
 from .settings import Settings
 from .taps import Tap, samples_of, spikes_of, taps_of
 from .windows import Window, window_of
@@ -32,20 +30,13 @@ from .windows import Window, window_of
 
 @dataclass(frozen=True)
 class Harvest:
-    """What one Run owes the recorders, as they were then."""
+    """What one Run owes the recorders."""
 
     spikes: Window
     samples: Window
     slice_steps: int
-    links: int  # The first so many.
     windows: dict[int, Window]  # By node.
-    outlets: dict[int, Outlet]
-    spike_taps: list[Tap] = field(default_factory=list)
-    sample_taps: list[tuple[Window, Tap]] = field(default_factory=list)  # Each with the steps of its Run.
-
-    @property
-    def has_taps(self) -> bool:
-        return bool(self.spike_taps or self.sample_taps)
+    spike_taps: list[Tap]
 
 
 class Observed:
@@ -78,7 +69,9 @@ class Recorders:
         self._links = links
         self._settings = settings
         self._memo = Memo()
-        self._sample_taps: list[tuple[Window, Tap]] = []  # Samples are handed on late, maybe in a later Run.
+        self._sample_taps: list[
+            tuple[Window, Tap]
+        ] = []  # With their Runs' steps. Samples are handed on late.
 
     def add(self, devices: Devices) -> None:
         for node in range(devices.first_node, devices.first_node + devices.size):
@@ -100,26 +93,18 @@ class Recorders:
             ),
             *((spikes, tap) for tap in sample_taps),
         ]
-        return Harvest(
-            spikes,
-            samples,
-            slice_steps,
-            len(self._links),
-            windows,
-            self.outlets(),
-            spike_taps,
-            self._sample_taps,
-        )
+        return Harvest(spikes, samples, slice_steps, windows, spike_taps)
 
-    def outlets(self) -> dict[int, Outlet]:
-        return {node: each.outlet() for node, each in self.of_node.items()}
+    def prepare(self, writes_files: bool) -> None:
+        """If any file exists that must not be replaced, none is begun."""
+        files = [each.new_files() if writes_files else None for each in self.of_node.values()]
+        for recording, own in zip(self.of_node.values(), files, strict=True):
+            recording.prepare(own)
 
     def fetch(
-        self, harvest: Harvest, record: Record | Arrivals | None, sections: list[MeterSection]
+        self, harvest: Harvest, record: Arrivals | None, sections: list[MeterSection]
     ) -> dict[int, Events]:
         """By node. It changes nothing, so it may be interrupted."""
-        for files in files_of(harvest.outlets):
-            files.check()
         parts = defaultdict(list)
         for node, events in chain(
             self._neurons_spikes(harvest, record) if record else (), self._generators_spikes(harvest)
@@ -129,17 +114,15 @@ class Recorders:
         ordered = {node: _in_slices(own, own["senders"], harvest.slice_steps) for node, own in spikes.items()}
         return ordered | dict(self._samples(harvest, record, sections))
 
-    def hand_out(self, harvest: Harvest, events: dict[int, Events]) -> None:
+    def hand_out(self, events: dict[int, Events], slice_steps: int) -> None:
         lines: list[str] = []
         keys = []
-        for files in files_of(harvest.outlets):
-            files.begin()
         for node, own in events.items():
-            recording, outlet = self.of_node[node], harvest.outlets[node]
-            recording.add(own, harvest.spikes.stop, outlet)
-            if outlet.values["record_to"] == "screen":
-                lines += recording.lines(own, outlet)
-                keys.append(self._screen_order(node, own, harvest.slice_steps))
+            recording = self.of_node[node]
+            recording.add(own)
+            if recording.values["record_to"] == "screen":
+                lines += recording.lines(own)
+                keys.append(self._screen_order(node, own, slice_steps))
         if lines:
             sys.stdout.writelines(lines[at] for at in np.lexsort(np.concatenate(keys, axis=1)))
 
@@ -150,14 +133,13 @@ class Recorders:
             return np.array([events["links"], events["steps"], events["senders"], slices])
         return np.array(np.broadcast_arrays(0, 0, node, slices + 1))
 
-    def _connected(self, harvest: Harvest, role: str, *observed: str) -> dict[int, Observed]:
+    def _connected(self, role: str, *observed: str) -> dict[int, Observed]:
         """By such a recorder's node."""
-        last_link = self._links[max(harvest.links - 1, 0) : harvest.links]
-        return self._memo.get(role, last_link, partial(self._find_connected, harvest.links, role, observed))
+        return self._memo.get(role, self._links[-1:], partial(self._find_connected, role, observed))
 
-    def _find_connected(self, links: int, role: str, observed: tuple[str, ...]) -> dict[int, Observed]:
+    def _find_connected(self, role: str, observed: tuple[str, ...]) -> dict[int, Observed]:
         parts = defaultdict(list)
-        for position, link in enumerate(self._links[:links]):
+        for position, link in enumerate(self._links):
             if role in link.roles and any(each in link.roles for each in observed):
                 recorders, neurons = (link.sources, link.targets)[:: 1 if link.roles[0] == role else -1]
                 for node in np.unique(recorders).tolist():
@@ -169,8 +151,8 @@ class Recorders:
             for node, own in parts.items()
         }
 
-    def _neurons_spikes(self, harvest: Harvest, record: Record | Arrivals) -> Iterator[tuple[int, Events]]:
-        if not (connected := self._connected(harvest, "spike_recorder", "neuron")):
+    def _neurons_spikes(self, harvest: Harvest, record: Arrivals) -> Iterator[tuple[int, Events]]:
+        if not (connected := self._connected("spike_recorder", "neuron")):
             return
         steps, ids = record.spikes(harvest.spikes.start + 1, harvest.spikes.stop)
         order = np.argsort(ids, kind="stable")
@@ -178,7 +160,7 @@ class Recorders:
         for node, observed in connected.items():
             rows, places = observed.match(senders)
             events = {"senders": senders[rows], "steps": steps[rows]}
-            if harvest.outlets[node].values["record_to"] == "screen":
+            if self.of_node[node].values["record_to"] == "screen":
                 events["links"] = observed.links[places]
             yield node, events
 
@@ -189,15 +171,15 @@ class Recorders:
             nodes, firsts = np.unique(tap.recorders[positions[order]], return_index=True)
             for node, own in zip(nodes.tolist(), np.split(order, firsts[1:]), strict=False):
                 events = {"senders": tap.generators[positions[own]].astype(int), "steps": steps[own]}
-                if harvest.outlets[node].values["record_to"] == "screen":
+                if self.of_node[node].values["record_to"] == "screen":
                     events["links"] = np.full(len(own), tap.position, np.int32)
                 yield node, events
 
     def _generators_samples(self, harvest: Harvest) -> Iterator[tuple[int, Events]]:
         settings = self._settings
-        for run, tap in harvest.sample_taps:
+        for run, tap in self._sample_taps:
             for node in np.unique(tap.recorders).tolist():
-                keys = multimeter_keys(harvest.outlets[node].values, settings.file_ms(1))
+                keys = multimeter_keys(self.of_node[node].values, settings.file_ms(1))
                 interval = settings.steps_in(keys["interval"], "interval")
                 due = (
                     harvest.windows[node]
@@ -213,7 +195,7 @@ class Recorders:
                 yield node, events | dict.fromkeys(keys["record_from"], values)
 
     def _samples(
-        self, harvest: Harvest, record: Record | Arrivals | None, sections: list[MeterSection]
+        self, harvest: Harvest, record: Arrivals | None, sections: list[MeterSection]
     ) -> Iterator[tuple[int, Events]]:
         parts = defaultdict(list)
         for section in sections:
@@ -226,15 +208,11 @@ class Recorders:
                 )
         for node, events in self._generators_samples(harvest):
             parts[node].append(events)
-        connected = self._connected(harvest, "multimeter", "neuron", "generator") if parts else {}
+        connected = self._connected("multimeter", "neuron", "generator") if parts else {}
         for node, own in parts.items():
             events = _joined(own)
             turns = connected[node].turns[connected[node].nodes.searchsorted(events["senders"])]
             yield node, _in_slices(events, turns, harvest.slice_steps)
-
-
-def files_of(outlets: dict[int, Outlet]) -> list[EventFiles]:
-    return [each.files for each in outlets.values() if each.files]
 
 
 def _joined(parts: list[Events]) -> Events:

@@ -1,7 +1,6 @@
 """One recorder's events, in memory, in files or on the screen, in NEST's forms."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -19,14 +18,6 @@ Events = dict[str, NDArray[Any]]  # senders, steps, and a multimeter's names.
 ROWS_PER_WRITE = 1 << 16
 
 
-@dataclass(frozen=True)
-class Outlet:
-    """Where one Run's events go, and in which form. A host that takes the first's place gets them later."""
-
-    values: Table
-    files: EventFiles | None
-
-
 class Recording:
     """NEST has a copy of a recorder on each thread, and deals the neurons out to the threads in turn."""
 
@@ -38,8 +29,6 @@ class Recording:
         self._settings = settings
         self._kept: list[Events] = []
         self._files: EventFiles | None = None  # Of the last Prepare.
-        self._cleared_step = 0
-        self._forgotten_step = 0  # The last at which the memory was cleared or left.
         self._id_digits = 0
         self._has_names = False  # NEST's events get a multimeter's names with the next Prepare.
         self.note_backend(max(node - 1, 1))
@@ -51,13 +40,12 @@ class Recording:
     def clear(self) -> None:
         self.count = 0
         self._kept = []
-        self._cleared_step = self._forgotten_step = self._settings.step
 
     def note_backend(self, nodes: int) -> None:
         """A backend that is left forgets its events. A file's id is padded for the nodes of that time."""
         self._id_digits = (self._id_digits or len(str(nodes))) if self.values["record_to"] == "ascii" else 0
         if self.values["record_to"] != "memory":
-            self._kept, self._has_names, self._forgotten_step = [], False, self._settings.step
+            self._kept, self._has_names = [], False
 
     def events(self) -> Table:
         names = self.values.get("record_from", [])
@@ -68,7 +56,7 @@ class Recording:
             key: np.concatenate([none, *(part[key] for part in self._kept)]) for key, none in empty.items()
         }
         order = np.argsort(self._thread_of(events["senders"]), kind="stable")
-        columns = self._columns({key: values[order] for key, values in events.items()}, self.values)
+        columns = self._columns({key: values[order] for key, values in events.items()})
         return {key: columns[key] for key in sorted(columns) if self._has_names or key not in names}
 
     def filenames(self) -> list[str]:
@@ -81,31 +69,29 @@ class Recording:
             f"{stem}-{thread:0{len(str(threads))}}.{values['file_extension']}" for thread in range(threads)
         ]
 
-    def prepare(self, is_first_host: bool) -> None:
-        backend, may_overwrite = self.values["record_to"], self._settings.values["overwrite_files"]
-        self._has_names = backend == "memory"
-        self._files = None
-        if backend == "ascii":
-            self._files = EventFiles(self.filenames(), self._head(), may_overwrite, is_first_host)
+    def new_files(self) -> EventFiles | None:
+        if self.values["record_to"] != "ascii":
+            return None
+        return EventFiles(self.filenames(), self._head(), self._settings.values["overwrite_files"])
 
-    def outlet(self) -> Outlet:
-        return Outlet(self.values, self._files)
+    def prepare(self, files: EventFiles | None) -> None:
+        self._has_names, self._files = self.values["record_to"] == "memory", files
+        if files:
+            files.begin()
 
     def _head(self) -> str:
         times = ["time_step", "time_offset"] if self.values["time_in_steps"] else ["time_ms"]
         titles = "\t".join(["sender", *times, *self.values.get("record_from", [])])
         return f"# NEST version: {NEST_VERSION}\n# RecordingBackendASCII version: 2\n{titles}\n"
 
-    def add(self, events: Events, last_step: int, outlet: Outlet) -> None:
-        """Those of the Run that ended with this step."""
-        if last_step > self._cleared_step:
-            self.count += len(events["senders"])
-        if outlet.values["record_to"] == "memory" and last_step > self._forgotten_step:
+    def add(self, events: Events) -> None:
+        self.count += len(events["senders"])
+        if self.values["record_to"] == "memory":
             self._kept.append(events)
-        if outlet.files:
+        if self._files:
             threads = self._thread_of(events["senders"])
-            outlet.files.append(
-                self.lines({key: values[threads == thread] for key, values in events.items()}, outlet)
+            self._files.append(
+                self.lines({key: values[threads == thread] for key, values in events.items()})
                 for thread in range(self._settings.values["local_num_threads"])
             )
 
@@ -118,8 +104,8 @@ class Recording:
             senders = np.where(self._nodes.are_on_every_thread(senders), self._node, senders)
         return np.asarray(senders % self._settings.values["local_num_threads"])
 
-    def _columns(self, events: Events, values: Table) -> Events:
-        steps = events["steps"]
+    def _columns(self, events: Events) -> Events:
+        steps, values = events["steps"], self.values
         times = {"times": self._settings.nest_ms(steps)}
         if values["time_in_steps"]:
             times = {"times": steps, "offsets": np.zeros(len(steps))}
@@ -129,9 +115,9 @@ class Recording:
             **{key: events[key] for key in values.get("record_from", [])},
         }
 
-    def lines(self, events: Events, outlet: Outlet) -> Iterator[str]:
-        columns = self._columns(events, outlet.values).values()
-        real = f"%.{outlet.values['precision']}f"
+    def lines(self, events: Events) -> Iterator[str]:
+        columns = self._columns(events).values()
+        real = f"%.{self.values['precision']}f"
         row = "\t".join("%d" if column.dtype.kind == "i" else real for column in columns) + "\n"
         for first in range(0, len(events["steps"]), ROWS_PER_WRITE):
             rows = zip(*(column[first : first + ROWS_PER_WRITE].tolist() for column in columns), strict=True)

@@ -42,18 +42,10 @@ class Scratch:
         return () if self._janitor.closed else (self._janitor.fileno(),)
 
     @uninterrupted()
-    def discard(self, folder: Path) -> None:
-        """Of a run. Those that the user keeps elsewhere stay."""
-        if folder.parent == self.path:
-            shutil.rmtree(folder, ignore_errors=True)
-
-    @uninterrupted()
     def remove(self) -> None:
-        if self.is_own:
-            shutil.rmtree(self.path, ignore_errors=True)
-            self.keep()
-
-    def keep(self) -> None:
+        if not self.is_own:
+            return
+        shutil.rmtree(self.path, ignore_errors=True)
         self._at_exit.cancel()
         before_sigterm.discard(self.remove)
         with suppress(ValueError, BrokenPipeError), self._janitor:  # It may have been dismissed before.

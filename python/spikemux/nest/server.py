@@ -5,32 +5,27 @@ import select
 import signal
 import socket
 import struct
-import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
-from weakref import WeakSet
 
-from ..cores import on_all_cores
 from ..errors import InputError, RunStopped, error_for
 from ..forks import no_fork
-from ..program import KEPT_LINES, POLL_S, PathLike, at_a_prompt, program_path
+from ..program import KEPT_LINES, POLL_S, PathLike
+from .detached import exit_status_in, has_news, start_detached
 from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in
 
-# It goes into the background of a shell that ends at once, since a script may wait for all its children. So
-# its exit status comes as the last packet.
-DETACHED = '{ trap : TERM; "$@" <&1 >&2; echo $?; } &'
 REQUEST_HEAD, REPLY_HEAD = struct.Struct("<IIQQ"), struct.Struct("<QQ")
-
-_servers: "WeakSet[Server]" = WeakSet()
 
 
 class Server:
     """It finishes its run when this process ends, in whatever way."""
 
-    def __init__(self, arguments: list[PathLike], held: tuple[int, ...]) -> None:
-        """It keeps the descriptors that are `held` open until its end."""
+    def __init__(
+        self, arguments: list[PathLike], held: tuple[int, ...], check_start: Callable[[], None] | None
+    ) -> None:
+        """`check_start` is called again and again until its ranks have met."""
         self.step = 0  # Up to which its events have come.
         self.echoes = False
         self._entries = 0
@@ -38,27 +33,17 @@ class Server:
         self._stream: socket.socket | None = None
         self._lines = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
         self._echoed = 0
-        with on_all_cores(), no_fork:
-            self._control, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            self._control.settimeout(None)
-            _servers.add(self)
-            with theirs:
-                shell = subprocess.Popen(
-                    ["/bin/sh", "-c", DETACHED, "sh", program_path(), "serve", *arguments],
-                    stdin=subprocess.DEVNULL,
-                    stdout=theirs.fileno(),
-                    stderr=self._lines,
-                    env=os.environ | at_a_prompt(),
-                    pass_fds=held,
-                    start_new_session=True,
-                )
-        shell.wait()
-        self._group = shell.pid
+        self._check_start = check_start
+        self._control, self._group = start_detached(["serve", *arguments], self._lines, held)
 
     @property
     def is_open(self) -> bool:
         """Not in a forked child."""
-        return not self._lines.closed
+        return self._control.fileno() >= 0
+
+    @property
+    def awaits_machines(self) -> bool:
+        return self._check_start is not None
 
     def ask(self, request: Request) -> Iterator[bytearray]:
         """Gives the replies. Any exception but the InputError of a refusal leaves the server of no use."""
@@ -108,14 +93,16 @@ class Server:
                     self._stream = socket.socket(fileno=descriptors[0])
                     self._stream.set_inheritable(False)
                     self._stream.settimeout(None)
+                    self._check_start = None
                     return True
-            status = int(packet or 128 + signal.SIGKILL)
-            self._status = status if status < 128 else 128 - status
+            self._status = exit_status_in(packet)
         return False
 
     def _await(self, source: socket.socket) -> None:
-        while not _has_news(source, POLL_S):
+        while not has_news(source, POLL_S):
             self._echo()
+            if self._check_start:
+                self._check_start()
 
     def _echo(self) -> None:
         size = os.fstat(self._lines.fileno()).st_size
@@ -142,41 +129,24 @@ class Server:
 
     def _signal(self, number: signal.Signals) -> None:
         """Once all of its processes have ended, their group's number may be another's."""
-        if self.is_open and not _has_news(self._control, 0, select.POLLHUP):
+        if self.is_open and not has_news(self._control, 0, select.POLLHUP):
             with suppress(ProcessLookupError):
                 os.killpg(self._group, number)
 
     def _wait(self) -> str:
         if not self.is_open:
             return ""
+        self._check_start = None
         self._hang_up()
         while self._connect():
             self._hang_up()
         self._echo()
         lines = self._text(max(self._echoed - (1 << 16), 0), self._echoed).splitlines()
-        self._let_go()
+        self._lines.close()
+        self._control.close()
         return "\n".join(lines[-KEPT_LINES:])
 
     def _hang_up(self) -> None:
         stream, self._stream = self._stream, None
         if stream is not None:
             stream.close()
-
-    def _let_go(self) -> None:
-        self._lines.close()
-        self._hang_up()
-        self._control.close()
-
-
-def _has_news(source: socket.socket, patience_s: float, events: int = select.POLLIN) -> bool:
-    watch = select.poll()
-    watch.register(source, events)
-    return bool(watch.poll(patience_s * 1000))
-
-
-def _leave_to_parent() -> None:
-    for server in list(_servers):
-        server._let_go()
-
-
-os.register_at_fork(after_in_child=_leave_to_parent)

@@ -1,4 +1,4 @@
-"""The stretches of a script's time that each have one model, and the changes that reach back into them.
+"""The stretches of a script's time that each get a written model, and the changes that reach back into them.
 
 NEST passes a slice's spikes through their synapses, and its samples to their multimeters, only when the
 next slice begins. So some changes also hold for the steps after the `passed_step`.
@@ -38,32 +38,12 @@ def keeping_spikes_like(new: Table, old: Stage) -> Stage:
     return Stage(old.document | {"simulation": simulation}, old.restarts, old.last_step)
 
 
-def recording_all(old: Stage) -> Stage:
-    populations = [each | {"record": True} for each in old.document["population"]]
-    return Stage(old.document | {"population": populations}, old.restarts, old.last_step)
-
-
 def carried_back(new: Table, old: Table) -> Table:
     """The document for those last steps."""
     document = old | {kind: new[kind] for kind in (*SYNAPSES, "recorder")}
     if learns(new):
         document["population"] = list(map(_with_tau_minus, old["population"], new["population"]))
     return document
-
-
-def reaches_back(new: Table, old: Table, now_ms: float) -> bool:
-    """Whether those steps have to be simulated again."""
-    sampled = {each["name"] for each in old["recorder"]}
-    lacks_samples = any(
-        each["name"] not in sampled and (each["start"] or 0) < now_ms for each in new["recorder"]
-    )
-    patched = carried_back(new, old)
-    changed = [
-        each
-        for each, before in zip(patched["population"], old["population"], strict=True)
-        if each is not before
-    ]
-    return lacks_samples or bool(changed) or differ(patched, old, SYNAPSES)
 
 
 def _with_tau_minus(old: Table, new: Table) -> Table:

@@ -37,6 +37,7 @@ Eviction::Eviction(const MemberState& own, const Limits& limits, AreOnOwnDisk ar
     : own_(own),
       evict_after_(std::max(limits.evict_after.value(), shortest_evict_after)),
       timeout_(limits.timeout),
+      needs_first_(limits.needs_first),
       are_on_own_disk_(std::move(are_on_own_disk)) {}
 
 std::optional<History> Eviction::on_tick(const Roll& roll) {
@@ -100,6 +101,7 @@ Eviction::Suspects Eviction::among_silent(MachineSet silent) {
 
 // A generation that has not yet run may have left out a machine that is back, and is needed now.
 std::optional<History> Eviction::propose_without(const MachineSet& left_out, const States& present) const {
+  if (needs_first_ && contains(left_out, 0)) return {};
   const History& history = own_.history;
   Generation next{.number = history.latest().number + 1, .machines = {}};
   bool had_other_disks = false;

@@ -12,6 +12,7 @@ struct Limits {
   std::optional<Duration> evict_after = {};
   Duration timeout = Duration::max();
   Duration progress_timeout = Duration::max();
+  bool needs_first = false;  ///< The first machine has the run's script, so it is never evicted.
 };
 
 using States = std::map<Machine, const MemberState*>;
@@ -55,6 +56,7 @@ class Eviction {
   const MemberState& own_;
   Duration evict_after_;
   Duration timeout_;
+  bool needs_first_;
   AreOnOwnDisk are_on_own_disk_;
   std::map<Machine, Times> times_;
   Duration cut_for_{};

@@ -11,11 +11,6 @@
 namespace spikemux::launch {
 namespace {
 
-void extend(Manifest& manifest, Step last_step, double step_ms) {
-  if (std::llround(settings_from(manifest.options).duration_ms.value_or(0) / step_ms) >= last_step) return;
-  manifest.options = changed(manifest.options, normalised({{"duration", number_text(last_step * step_ms)}}));
-}
-
 void require_written(std::ofstream& stream, const Path& file) {
   if (!stream.flush()) throw DiskError(fmt::format("cannot write {}: {}", file.string(), errno_text()));
 }
@@ -35,19 +30,28 @@ Step require_change_log(const Path& folder, const Manifest& manifest) {
                   log.string(), reached));
 }
 
-void extend_to_end_of_log(const Path& folder, Manifest& manifest) {
-  const Path copy = model_folder(folder);
-  extend(manifest, sim::end_of_log(sim::best_log_in(copy)).last_step,
-         sim::load_populations(copy / model_name).step_ms);
+void lengthen(Manifest& manifest, Step last_step, double step_ms) {
+  if (std::llround(settings_from(manifest.options).duration_ms.value_or(0) / step_ms) >= last_step) return;
+  manifest.options = changed(manifest.options, normalised({{"duration", number_text(last_step * step_ms)}}));
 }
 
-ChangeFile::ChangeFile(Path folder, Manifest manifest, double step_ms)
-    : folder_(std::move(folder)),
-      manifest_(std::move(manifest)),
-      step_ms_(step_ms),
-      path_(model_folder(folder_) / sim::change_log_name),
-      spare_(sim::spare_log_in(model_folder(folder_))) {
-  require_change_log(folder_, manifest_);
+void store_duration(const Path& folder, const Manifest& manifest) {
+  const std::optional<Manifest> stored = readable_manifest(folder);
+  if (stored && settings_from(stored->options).duration_ms >= settings_from(manifest.options).duration_ms)
+    return;
+  write_manifest(folder, manifest);
+  write_spare_manifest(folder, manifest);
+}
+
+void extend_to_end_of_log(const Path& folder, Manifest& manifest) {
+  const Path copy = model_folder(folder);
+  lengthen(manifest, sim::end_of_log(sim::best_log_in(copy)).last_step,
+           sim::load_populations(copy / model_name).step_ms);
+}
+
+ChangeFile::ChangeFile(const Path& folder, const Manifest& manifest)
+    : path_(model_folder(folder) / sim::change_log_name), spare_(sim::spare_log_in(model_folder(folder))) {
+  require_change_log(folder, manifest);
   try {
     spare_bytes_ = sim::end_of_log(spare_).bytes;
     if (spare_bytes_ > sim::end_of_log(path_).bytes)
@@ -59,13 +63,7 @@ ChangeFile::ChangeFile(Path folder, Manifest manifest, double step_ms)
     throw DiskError(error.what());
   }
   stream_.open(path_, std::ios::binary | std::ios::app);
-  if (end_.bytes == 0) write(end_.begin(manifest_.model));
-}
-
-Manifest ChangeFile::manifest() const {
-  Manifest extended = manifest_;
-  extend(extended, end_.last_step, step_ms_);
-  return extended;
+  if (end_.bytes == 0) write(end_.begin(manifest.model));
 }
 
 void ChangeFile::append(const sim::LogEntry& entry) { write(end_.add(entry)); }
@@ -88,11 +86,6 @@ void ChangeFile::secure() {
   }
   sync_file(spare_);
   make_system_disk()->sync_folder(path_.parent_path());
-  if (const Manifest extended = manifest(); extended != manifest_) {
-    manifest_ = extended;
-    write_manifest(folder_, manifest_);
-    write_spare_manifest(folder_, manifest_);
-  }
   is_secure_ = true;
 }
 

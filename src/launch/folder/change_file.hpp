@@ -12,29 +12,28 @@ namespace spikemux::launch {
 /// The last step that is saved or recorded. Throws InputError if the log has lost a change before it.
 Step require_change_log(const Path& folder, const Manifest& manifest);
 
+/// Unless the duration already reaches that step.
+void lengthen(Manifest& manifest, Step last_step, double step_ms);
+/// Writes the manifest, unless the folder's is at least as long.
+void store_duration(const Path& folder, const Manifest& manifest);
 /// A run whose script was killed goes on at least to where that wanted it.
 void extend_to_end_of_log(const Path& folder, Manifest& manifest);
 
 class ChangeFile {
  public:
   /// Makes the log, or mends it from its spare and drops an entry that was half written.
-  ChangeFile(Path folder, Manifest manifest, double step_ms);
+  ChangeFile(const Path& folder, const Manifest& manifest);
 
   const Path& path() const { return path_; }
   const sim::LogPlace& end() const { return end_; }
-  /// With the duration so far.
-  Manifest manifest() const;
   /// It then outlives this process, but not yet the machine.
   void append(const sim::LogEntry& entry);
-  /// Syncs the log and its spare, and stores manifest().
+  /// Syncs the log and its spare.
   void secure();
 
  private:
   void write(ByteView bytes);
 
-  Path folder_;
-  Manifest manifest_;
-  double step_ms_;
   Path path_;
   Path spare_;
   std::ofstream stream_;

@@ -53,6 +53,20 @@ bool has_another_list(const Path& folder, const HostOptions& own) {
 
 }  // namespace
 
+void require_whole(const HostOptions& host_options, Machine count) {
+  if (host_options.index >= count) {
+    throw InputError(
+        fmt::format("--host-index counts from 0, so it must be less than {}, the number of --hosts", count));
+  }
+  if (count == 1) return;
+  if (!host_options.index)
+    throw InputError("--hosts needs --host-index: this machine's position in the list, from 0");
+  if (host_options.secret_file.empty()) {
+    throw InputError(
+        "--hosts needs --secret-file: a private file with the same random text on every machine");
+  }
+}
+
 HostOptions recall_host_options(const Path& folder, HostOptions given) {
   if (!given.hosts.empty() && given.index && !given.secret_file.empty()) return given;
   const std::vector<Path> files = machine_files(folder);

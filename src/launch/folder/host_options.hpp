@@ -18,6 +18,9 @@ struct HostOptions {
   Path secret_file;
 };
 
+/// Throws InputError unless they have all that a list of `count` machines needs.
+void require_whole(const HostOptions& host_options, Machine count);
+
 /// `given`, completed with what the folder remembers. If nothing is given, a folder that several machines
 /// wrote goes on alone.
 HostOptions recall_host_options(const Path& folder, HostOptions given);

@@ -51,7 +51,8 @@ SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, Workers
       communicator_(communicator),
       monitor_(monitor),
       balanced_(job_, communicator, workers, monitor),
-      outbound_(communicator, workers.size()) {
+      outbound_(communicator, workers.size()),
+      log_copies_(communicator, job.folder, monitor.disk_watch()) {
   model() = changeable(first_, job.manifest.slice_steps);
 }
 
@@ -62,10 +63,10 @@ void SteeredEngine::adjust(RunOptions& options) const {
 }
 
 Digest SteeredEngine::connect() {
-  if (communicator_.rank() == 0 && !director_) {
-    job_.check_folder();
+  job_.check_folder();
+  log_copies_.settle();
+  if (communicator_.rank() == 0 && !director_)
     director_.emplace(job_.folder, job_.manifest, first_, job_.is_served);
-  }
   if (director_) director_->connect();
   model().origin = nullptr;
   balanced_.connect();  // Its digest follows the gains.
@@ -116,7 +117,15 @@ void SteeredEngine::go_to(Step step) {
 }
 
 Order SteeredEngine::next_order() {
-  return share(communicator_, director_ ? director_->next(monitor_.user_wants_stop()) : Order());
+  Order order = share(communicator_, director_ ? director_->next(monitor_.user_wants_stop()) : Order());
+  if (order.verb == Verb::idle) share_stop();
+  return order;
+}
+
+/// While the script rests, no ballot takes a signal from another machine to the first.
+void SteeredEngine::share_stop() {
+  const unsigned own = monitor_.user_wants_stop() ? 1 : 0;
+  if (all_reduce(communicator_, Channel::main, {own}, Reduction::max)[0] != 0) monitor_.keep_stopping();
 }
 
 void SteeredEngine::aim_at(const Order& order) {
@@ -273,9 +282,16 @@ void SteeredEngine::close() {
 }
 
 void SteeredEngine::secure_log() {
-  if (!director_) return;
   job_.check_folder();
-  director_->secure();
+  const auto store = [&](std::uint64_t last_step) {
+    lengthen(job_.manifest, static_cast<Step>(last_step), first_.step_ms);
+    if (log_copies_.keeps_one()) store_duration(job_.folder, job_.manifest);
+  };
+  const sim::LogPlace own = director_ ? director_->secure() : sim::LogPlace();
+  if (director_) store(own.last_step);  // first, so that those who share its folder find nothing to write
+  const auto end = all_reduce(communicator_, Channel::main, {own.bytes, own.last_step}, Reduction::max);
+  log_copies_.extend(end[0]);
+  if (!director_) store(end[1]);
 }
 
 Totals SteeredEngine::totals() const {

@@ -8,6 +8,7 @@
 
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/serving/director.hpp"
+#include "launch/serving/log_copies.hpp"
 #include "launch/serving/outbound.hpp"
 #include "simulator/changes/edit.hpp"
 
@@ -22,8 +23,8 @@ class SteeredEngine final : public Simulation {
   /// Gives them the intervals and the end that this run needs.
   void adjust(RunOptions& options) const;
 
-  /// On the first rank they have the duration so far.
-  Options options() const { return director_ ? director_->options() : job_.manifest.options; }
+  /// With the duration that the log had at the last save.
+  Options options() const { return job_.manifest.options; }
 
   Digest connect() override;
   std::optional<Placement> placement() const override { return balanced_.placement(); }
@@ -60,6 +61,7 @@ class SteeredEngine final : public Simulation {
   void hold_piece(Interval steps, std::vector<Spike>& record);
   Ballot pass_piece(Interval steps, Ballot ballot);
   void send_events();
+  void share_stop();
   void secure_log();
 
   const sim::Model& first_;
@@ -69,6 +71,7 @@ class SteeredEngine final : public Simulation {
   BalancedEngine balanced_;
   std::optional<Director> director_;  // on the first rank
   Outbound outbound_;
+  LogCopies log_copies_;
 
   Step step_ = 0;    // of the neurons
   Step passed_ = 0;  // of the synapses

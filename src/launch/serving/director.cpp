@@ -11,7 +11,7 @@ constexpr std::chrono::milliseconds idle_period(100);
 }  // namespace
 
 Director::Director(const Path& folder, const Manifest& manifest, const sim::Model& model, bool is_served)
-    : file_(folder, manifest, model.step_ms), slice_steps_(manifest.slice_steps) {
+    : file_(folder, manifest), slice_steps_(manifest.slice_steps) {
   if (is_served) {
     client_.emplace();
     if (file_.end().entries == 0) file_.append(advance_to(model.last_step).entry());

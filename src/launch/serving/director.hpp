@@ -26,10 +26,12 @@ class Director {
   bool refuse(const std::string& why);
   void answer(Reply kind, ByteView body) { client_.value().send(kind, body); }
 
-  Options options() const { return file_.manifest().options; }
   bool is_deserted() const { return client_ && client_->is_gone(); }
-  /// Before anything is saved that depends on the log.
-  void secure() { file_.secure(); }
+  /// Before anything is saved that depends on the log. Returns its end.
+  sim::LogPlace secure() {
+    file_.secure();
+    return file_.end();
+  }
 
  private:
   sim::Advance advance_to(Step last) const { return {last, (last - 1) / slice_steps_ * slice_steps_}; }

@@ -6,6 +6,11 @@
 
 namespace spikemux::launch {
 
+Bytes broadcast(Communicator& communicator, Bytes own) {
+  return communicator.all_reduce(Channel::main, std::move(own),
+                                 [](Bytes& total, ByteView part) { ByteWriter(total).raw(part); });
+}
+
 Order share(Communicator& communicator, Order own) {
   if (communicator.size() == 1) return own;
   Bytes bytes;
@@ -15,8 +20,7 @@ Order share(Communicator& communicator, Order own) {
     out.put(own.events_after);
     out.array(own.body);
   }
-  bytes = communicator.all_reduce(Channel::main, std::move(bytes),
-                                  [](Bytes& total, ByteView part) { ByteWriter(total).raw(part); });
+  bytes = broadcast(communicator, std::move(bytes));
   ByteReader in(bytes);
   return {in.get<Verb>(), in.get<Step>(), 0, in.array<std::byte>()};
 }

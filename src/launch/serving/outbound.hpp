@@ -6,6 +6,8 @@
 
 namespace spikemux::launch {
 
+/// Collective. All ranks but one must give nothing.
+Bytes broadcast(Communicator& communicator, Bytes own);
 /// Collective. Gives the first rank's order.
 Order share(Communicator& communicator, Order own);
 

@@ -27,18 +27,8 @@ HostOptions checked_host_options(const Request& request) {
       goes_on ? recall_host_options(starts_branch ? *request.origin : request.folder, request.host_options)
               : request.host_options;
   const Machine count = MachineList(host_options.hosts).count();
-  if (host_options.index >= count) {
-    throw InputError(
-        fmt::format("--host-index counts from 0, so it must be less than {}, the number of --hosts", count));
-  }
-  if (count == 1) return {};
-  if (!host_options.index)
-    throw InputError("--hosts needs --host-index: this machine's position in the list, from 0");
-  if (host_options.secret_file.empty()) {
-    throw InputError(
-        "--hosts needs --secret-file: a private file with the same random text on every machine");
-  }
-  return host_options;
+  require_whole(host_options, count);
+  return count == 1 ? HostOptions() : host_options;
 }
 
 std::string resume_command(const Request& request, const Options& options = {}) {
@@ -158,7 +148,7 @@ class Launcher {
                                .machines = list_.machines(list_.count()),
                                .endpoints = list_.launcher_endpoints(),
                                .secret = secret_,
-                               .run = list_.count(),
+                               .run = list_.count() + request_.script_run,
                                .shared_memory = false,
                                .spin = false,
                                .on_refusal = mention,

@@ -50,6 +50,15 @@ MachineList MachineList::only(std::span<const Machine> positions) const {
   return MachineList(fmt::to_string(fmt::join(names, ",")));
 }
 
+MachineList MachineList::on_next_ports() const {
+  std::vector<std::string> names;
+  for (const auto& [host, port] : launchers_) {
+    const bool is_ipv6 = host.find(':') != std::string::npos;
+    names.push_back(fmt::format("{}:{}", is_ipv6 ? "[" + host + "]" : host, port + 1));
+  }
+  return MachineList(fmt::to_string(fmt::join(names, ",")));
+}
+
 std::string MachineList::text() const { return fmt::to_string(fmt::join(names_, ",")); }
 
 Machines MachineList::machines(Rank processes) const {
@@ -60,12 +69,12 @@ Machines MachineList::machines(Rank processes) const {
   return Machines::in_blocks(names_, processes);
 }
 
-std::vector<Endpoint> MachineList::rank_endpoints(const Machines& machines) const {
+std::vector<Endpoint> MachineList::rank_endpoints(const Machines& machines, unsigned further) const {
   std::map<std::pair<std::string, unsigned>, Machine> users;
   std::vector<Endpoint> endpoints;
   for (Machine machine = 0; machine < count(); ++machine) {
     const Endpoint& launcher = launchers_[machine];
-    const unsigned last = launcher.port + machines.ranks_on(machine).size();
+    const unsigned last = launcher.port + machines.ranks_on(machine).size() + further;
     const auto needs = [&] {
       return fmt::format("--hosts: {} needs ports {} to {}", names_[machine], launcher.port, last);
     };
@@ -75,7 +84,8 @@ std::vector<Endpoint> MachineList::rank_endpoints(const Machines& machines) cons
       const auto [user, is_free] = users.emplace(std::pair(launcher.host, port), machine);
       if (!is_free)
         throw InputError(fmt::format("{}, but {} needs {} too", needs(), names_[user->second], port));
-      if (port > launcher.port) endpoints.push_back({launcher.host, static_cast<std::uint16_t>(port)});
+      if (port > launcher.port + further)
+        endpoints.push_back({launcher.host, static_cast<std::uint16_t>(port)});
     }
   }
   return endpoints;

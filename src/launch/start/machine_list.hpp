@@ -17,14 +17,16 @@ class MachineList {
 
   /// The machines at these positions.
   MachineList only(std::span<const Machine> positions) const;
+  /// Each with the port after its own.
+  MachineList on_next_ports() const;
 
   /// As --hosts takes it.
   std::string text() const;
   Machine count() const { return static_cast<Machine>(names_.size()); }
   const std::vector<Endpoint>& launcher_endpoints() const { return launchers_; }
   Machines machines(Rank processes) const;
-  /// Throws InputError if ports overlap or run out.
-  std::vector<Endpoint> rank_endpoints(const Machines& machines) const;
+  /// Throws InputError if ports overlap or run out, also among `further` ones for each machine.
+  std::vector<Endpoint> rank_endpoints(const Machines& machines, unsigned further = 0) const;
   /// The ranks that share cores with those of `own`: several entries of the list may name one computer.
   CoreSharers sharers(Machine own, Rank processes) const;
 

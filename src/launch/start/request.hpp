@@ -7,9 +7,6 @@
 
 namespace spikemux::launch {
 
-/// In the refusal of a new run. A script's hosts know it by them.
-inline constexpr const char* taken_folder_words = "already holds a run; choose another --out";
-
 enum class TransportChoice { automatic, tcp, mpi };
 
 struct Request {
@@ -20,6 +17,7 @@ struct Request {
   std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
   std::optional<Step> from_step;   ///< The origin's last saved step, where its files leave that open.
   Step slice_steps = 0;            ///< Only for `serve`: its script's min_delay.
+  std::uint64_t script_run = 0;    ///< The id that a script on several machines has given its run.
   std::optional<Path> changes;     ///< Only for `reference`: a script's log.
   bool resume_if_started = false;
   bool allows_no_effect = false;  ///< Of a branch's changes.
@@ -29,6 +27,9 @@ struct Request {
   HostOptions host_options;
   TransportChoice transport = TransportChoice::automatic;
   std::string interface;  ///< The network interface for TCP between ranks of mpirun or srun, if one is named.
+
+  /// Whether a script drives the run, from this machine or another.
+  bool is_served() const { return slice_steps > 0 || script_run != 0; }
 };
 
 /// The command that goes on with the request's run, without any options for several machines.

@@ -105,8 +105,8 @@ void Session::refuse_if_taken(bool alone) const {
     if (const std::string mend = has_manifest(folder) ? "" : how_to_mend(folder); !mend.empty())
       throw InputError(
           fmt::format("{} already holds a run, which has lost its run.json{}", folder.string(), mend));
-    throw InputError(
-        fmt::format("{} {}, or go on with: {}", folder.string(), taken_folder_words, group_.resume_command));
+    throw InputError(fmt::format("{} already holds a run; choose another --out, or go on with: {}",
+                                 folder.string(), group_.resume_command));
   }
 }
 
@@ -237,7 +237,7 @@ std::string Session::describe_saved() const try {
 void Session::tell(const Outcome& outcome, const std::string& further_advice) const {
   say(outcome.message);
   if (outcome.exit_status == exit_finished || outcome.exit_status == exit_bad_input || reference_) return;
-  if (!lock_->holds_folder()) return;
+  if (!lock_->holds_folder() || (request_.is_served() && group_.member != 0)) return;
   say(describe_saved());
   if (!further_advice.empty()) say(further_advice);
   say("to go on: " + group_.resume_command);

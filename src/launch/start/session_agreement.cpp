@@ -178,7 +178,7 @@ Manifest Session::decide(Manifest newest) const {
   }
   if (common_part(options) != common_part(newest.options)) ++newest.revision;
   newest.options = std::move(options);
-  if (newest.run == 0) newest.run = random_id();
+  if (newest.run == 0) newest.run = request_.script_run != 0 ? request_.script_run : random_id();
   return newest;
 }
 
@@ -268,13 +268,13 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   has_model_ = true;
   if (speaks()) mention_earlier_results(job_.folder, agreed);
   job_.manifest = agreed;
-  job_.is_served = request_.slice_steps > 0;
+  job_.is_served = request_.is_served();
   job_.note_epochs =
       std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_);
   const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});
-  if (saved > job_.model.last_step) {
+  if (saved > job_.model.last_step && !job_.is_served) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }

@@ -43,12 +43,11 @@ void hold_signals() {
 void stop_with_parent() {
   const char* parent = std::getenv("SPIKEMUX_PARENT");
   if (parent == nullptr) return;
-  const int number = std::getenv("SPIKEMUX_DIES_WITH_PARENT") == nullptr ? SIGTERM : SIGKILL;
-  prctl(PR_SET_PDEATHSIG, number);
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
   const int pid = std::atoi(parent);
   const bool has_ended_already =
       (kill(pid, 0) != 0 && errno == ESRCH) || state_of(fmt::format("/proc/{}", pid)) == 'Z';
-  if (has_ended_already) raise(number);
+  if (has_ended_already) raise(SIGTERM);
 }
 
 bool is_stop_pending() {

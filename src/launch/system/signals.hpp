@@ -13,7 +13,7 @@ namespace spikemux::launch {
 void hold_signals();
 
 /// If SPIKEMUX_PARENT holds the pid of the process that started this one, has SIGTERM sent when that one
-/// ends. With SPIKEMUX_DIES_WITH_PARENT it is SIGKILL, so that other machines evict this one and go on.
+/// ends.
 void stop_with_parent();
 
 /// Whether one of the signals that hold_signals() keeps is waiting to be taken.

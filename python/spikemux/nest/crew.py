@@ -1,0 +1,106 @@
+"""A script on several machines. The first runs it, and the others serve; see src/launch/crew/crew.hpp."""
+
+import json
+import os
+import socket
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from ..errors import InputError, RunStopped, error_for
+from ..model import Table
+from ..program import as_options, program_path
+from .detached import start_detached
+from .errors import unsupported
+from .scratch import Scratch
+
+MOST_PACKET_BYTES = 1 << 18
+# Two jobs on one node need different ports. These lie below those that Linux hands out.
+FIRST_SLURM_PORT, SLURM_PORTS_APART, SLURM_PORT_RANGES = 10_000, 100, 200
+
+
+class Crew:
+    """The script's link to the chief, which tells the other machines of each run."""
+
+    def __init__(self, run_options: Table, keeps_runs: bool) -> None:
+        self.machines = 0  # Of the latest run.
+        self.was_stopped = False  # Whether that has ended on request.
+        self._questions = 0
+        self._socket, _ = start_detached(["crew", *as_options(run_options | {"keep": keeps_runs})])
+        self._answer()
+
+    def begin_run(self, number: int) -> Table:
+        """Waits for the other machines. Gives the options with which this one must start the run."""
+        answer = self._ask({"begin": number})
+        self.machines, self.was_stopped = answer["machines"], False
+        return dict(answer["options"])
+
+    def check_start(self) -> None:
+        """Raises if the run waits for a machine that will not come."""
+        self._ask({})
+
+    def dismiss_run(self, folder: Path) -> None:
+        """Once it has ended on this machine."""
+        if self._is_own:
+            self.was_stopped = self._ask({"dismiss": list(os.fsencode(folder))})["was_stopped"]
+
+    def end(self, exit_status: int) -> None:
+        if self._is_own:
+            with self._socket, suppress(ConnectionError):
+                self._send({"end": exit_status})
+                while self._socket.recv(MOST_PACKET_BYTES):
+                    continue
+
+    @property
+    def _is_own(self) -> bool:
+        return self._socket.fileno() >= 0
+
+    def _ask(self, question: Table) -> Table:
+        if not self._is_own:
+            raise unsupported("simulating, or reading state or weights, in a worker on several machines")
+        self._questions += 1
+        with suppress(ConnectionError):
+            self._send(question | {"number": self._questions})
+        return self._answer()
+
+    def _send(self, packet: Table) -> None:
+        self._socket.send(json.dumps(packet).encode(), socket.MSG_NOSIGNAL)
+
+    def _answer(self) -> Table:
+        """To the last question. A Ctrl-C may have left earlier ones unread."""
+        with suppress(ConnectionError):
+            while (packet := self._socket.recv(MOST_PACKET_BYTES)).startswith(b"{"):
+                answer: Table = json.loads(packet)
+                if answer.get("number", self._questions) != self._questions:
+                    continue
+                if "error" in answer:
+                    raise error_for(answer["status"], answer["error"])
+                return answer
+        raise RunStopped("the process that links the script to the other machines was killed")
+
+
+def serve_first_machine(run_options: Table, out: Path | None, progress: bool) -> NoReturn:
+    """The program takes this process's place."""
+    options = run_options | {"out": out, "keep": out is not None, "progress": progress}
+    if out is None:
+        scratch = Scratch()
+        options["out"] = scratch.path
+        for descriptor in scratch.holders:
+            os.set_inheritable(descriptor, True)
+    os.execv(program_path(), [program_path(), "crew", *as_options(options)])
+
+
+def machines_of_tasks(tasks: int) -> Table:
+    """The options that make a machine of each task of this step of Slurm's."""
+    variable = os.environ.get
+    if not variable("SLURM_STEP_NUM_NODES") == variable("SLURM_STEP_NUM_TASKS") == str(tasks):
+        raise InputError(
+            "start a script once on each machine, with srun --ntasks-per-node=1 or with --hosts; "
+            "--processes gives it more processes"
+        )
+    expand = ["scontrol", "show", "hostnames", os.environ["SLURM_STEP_NODELIST"]]
+    nodes = subprocess.run(expand, stdout=subprocess.PIPE, text=True, check=True).stdout.split()
+    step = int(os.environ["SLURM_JOB_ID"]) + 101 * int(os.environ["SLURM_STEP_ID"])
+    port = FIRST_SLURM_PORT + SLURM_PORTS_APART * (step % SLURM_PORT_RANGES)
+    return {"hosts": ",".join(f"{node}:{port}" for node in nodes), "host_index": os.environ["SLURM_NODEID"]}

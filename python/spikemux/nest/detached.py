@@ -1,0 +1,64 @@
+"""Starts a command of the program that lives beside the script, and talks to it through a packet socket."""
+
+import os
+import select
+import signal
+import socket
+import subprocess
+from typing import IO
+from weakref import WeakSet
+
+from ..cores import on_all_cores
+from ..forks import no_fork
+from ..program import PathLike, at_a_prompt, program_path
+
+# It goes into the background of a shell that ends at once, since a script may wait for all its children. So
+# its exit status comes as the last packet.
+DETACHED = '{ trap : TERM USR1; "$@" <&1 >&2; echo $?; } &'
+
+_sockets: "WeakSet[socket.socket]" = WeakSet()
+
+
+def start_detached(
+    arguments: list[PathLike], messages: IO[bytes] | None = None, held: tuple[int, ...] = ()
+) -> tuple[socket.socket, int]:
+    """Gives the socket, which is closed in a forked child, and the command's process group.
+
+    The command keeps the descriptors that are `held` open until its end.
+    """
+    with on_all_cores(), no_fork:
+        own, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        own.settimeout(None)
+        _sockets.add(own)
+        with theirs:
+            shell = subprocess.Popen(
+                ["/bin/sh", "-c", DETACHED, "sh", program_path(), *arguments],
+                stdin=subprocess.DEVNULL,
+                stdout=theirs.fileno(),
+                stderr=messages,
+                env=os.environ | at_a_prompt(),
+                pass_fds=held,
+                start_new_session=True,
+            )
+    shell.wait()
+    return own, shell.pid
+
+
+def exit_status_in(last_packet: bytes) -> int:
+    """Negative for a signal."""
+    status = int(last_packet or 128 + signal.SIGKILL)
+    return status if status < 128 else 128 - status
+
+
+def has_news(source: socket.socket, patience_s: float, events: int = select.POLLIN) -> bool:
+    watch = select.poll()
+    watch.register(source, events)
+    return bool(watch.poll(patience_s * 1000))
+
+
+def _leave_to_parent() -> None:
+    for each in list(_sockets):
+        each.close()
+
+
+os.register_at_fork(after_in_child=_leave_to_parent)

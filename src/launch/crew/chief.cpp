@@ -1,0 +1,266 @@
+#include "launch/crew/chief.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <nlohmann/json.hpp>
+
+#include "launch/agreement/member_state.hpp"
+#include "launch/crew/crew_link.hpp"
+#include "launch/serving/client.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/outcome.hpp"
+#include "launch/status/run_status.hpp"
+#include "launch/system/secret.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Packet = nlohmann::json;
+
+constexpr Duration look_period = 10ms;
+/// A script that has failed waits no longer for silent machines to hear of that.
+constexpr Duration patience_after_failure = 10s;
+
+/// The script has asked something else, as after a Ctrl-C.
+struct Superseded {};
+
+bool has_question() {
+  char first = 0;
+  return recv(STDIN_FILENO, &first, 1, MSG_PEEK | MSG_DONTWAIT) >= 0 || errno != EAGAIN;
+}
+
+/// A script that is gone has ended by a failure.
+Packet take_question() {
+  std::string text(1 << 16, '\0');
+  const ssize_t size = recv(STDIN_FILENO, text.data(), text.size(), 0);
+  return size > 0 ? Packet::parse(text.substr(0, size)) : Packet{{"end", exit_other}};
+}
+
+void tell_script(const Packet& answer) {
+  const std::string text = answer.dump(-1, ' ', false, Packet::error_handler_t::replace);
+  send(STDIN_FILENO, text.data(), text.size(), MSG_NOSIGNAL);
+}
+
+Packet failure(const std::exception& error) {
+  const Outcome outcome = outcome_of(error);
+  return {{"error", outcome.message}, {"status", outcome.exit_status}};
+}
+
+class Chief {
+ public:
+  Chief(const Request& request, const CrewOptions& options)
+      : link_(request),
+        settings_(settings_from(changed({{"processes", std::to_string(count())}}, request.options))),
+        runs_list_(link_.list().on_next_ports()),
+        layout_(runs_list_.machines(settings_.processes)),
+        order_{.script = random_id(), .machines = all_machines(count()), .keeps_runs = options.keeps_runs},
+        members_(count()) {
+    link_.list().rank_endpoints(layout_, 1);
+  }
+
+  void serve() {
+    tell_script(Packet::object());
+    for (;;) {
+      while (!has_question()) turn();
+      const Packet question = take_question();
+      if (question.contains("end")) return end(question["end"]);
+      try {
+        Packet answer = answer_to(question);
+        answer["number"] = question.at("number");
+        tell_script(answer);
+      } catch (const Superseded&) {
+        continue;
+      }
+    }
+  }
+
+ private:
+  struct Member {
+    CrewReport report;
+    std::optional<Duration> heard;
+    unsigned failed_starts = 0;
+    std::uint64_t told_of_end = 0;  ///< Which of the machine's processes was.
+  };
+
+  Packet answer_to(const Packet& question) try {
+    if (question.contains("begin")) return begin_run(question["begin"]);
+    if (question.contains("dismiss")) {
+      const std::vector<unsigned char> folder = question["dismiss"];
+      return dismiss_run(std::string(folder.begin(), folder.end()));
+    }
+    check_start();
+    return Packet::object();
+  } catch (const Error& error) {
+    return failure(error);
+  }
+
+  Packet begin_run(std::uint64_t run_number) {
+    call_roll();
+    order_.run_number = run_number;
+    order_run(random_id());
+    std::size_t processes = 0;
+    for (const Machine machine : order_.machines) processes += layout_.ranks_on(machine).size();
+    return {{"machines", order_.machines.size()},
+            {"options",
+             {{"hosts", runs_list_.only(order_.machines).text()},
+              {"processes", processes},
+              {"script_run", order_.run}}}};
+  }
+
+  /// Waits until all members are free for a run. With --evict-after, a majority leaves silent ones out.
+  void call_roll() {
+    order_run(0);
+    Reminder reminder(5s);
+    for (const Duration began = link_.clock();; turn()) {
+      const MachineSet awaited = others([&](const Member& each) { return !is_free(each); });
+      if (awaited.empty()) return;
+      if (has_question()) throw Superseded();
+      if (awaited == silent() && may_leave_out(awaited)) return leave_out(awaited);
+      const Duration waited = link_.clock() - began;
+      const auto is_overdue = [&](Machine each) { return silence(members_[each]) > settings_.timeout; };
+      if (waited > settings_.timeout || std::ranges::all_of(awaited, is_overdue))
+        throw Fault(fmt::format("no word from {} for {}", link_.name(awaited), time_text(settings_.timeout)));
+      if (reminder.due(waited))
+        mention(fmt::format("waiting for {}, {} so far", link_.name(awaited), time_text(waited)));
+    }
+  }
+
+  /// A run would wait out its timeout for a machine that has left before it began.
+  void check_start() {
+    const MachineSet failed =
+        others([&](const Member& each) { return has_order(each) && each.report.exit_status > 0; });
+    for (const Machine machine : failed) {
+      const CrewReport& report = members_[machine].report;
+      if (report.exit_status == exit_bad_input) throw InputError(last_words_of(machine));
+    }
+    if (failed.empty()) {
+      if (const MachineSet lost = silent(); may_leave_out(lost))
+        throw Fault(fmt::format("no word from {} as the run started", link_.name(lost)));
+      return;
+    }
+    const std::string why = last_words_of(failed.front());
+    // One failure may be chance. After two, the machine's disk or ports are of no use.
+    const MachineSet unfit =
+        those_of(failed, [&](Machine each) { return ++members_[each].failed_starts > 1; });
+    if (may_leave_out(unfit)) {
+      mention(why);
+      leave_out(unfit);
+    }
+    throw Fault(why);
+  }
+
+  Packet dismiss_run(const Path& folder) {
+    order_run(0);
+    if (!has_manifest(folder)) return {{"was_stopped", false}};
+    const RunStatus status = read_run_status(folder);
+    MachineSet evicted;
+    if (readable_manifest(folder).value_or(Manifest()).run == last_run_.run) {
+      for (const Machine position : status.evicted) evicted.push_back(last_run_.machines.at(position));
+    }
+    if (!evicted.empty()) leave_out(evicted);
+    return {{"was_stopped", status.state == State::stopped || status.state == State::finished}};
+  }
+
+  void end(int exit_status) {
+    order_.exit_status = exit_status;
+    order_run(order_.run);  // A killed script has not dismissed its run, which then ends by itself.
+    Reminder reminder(5s);
+    const Duration patience = exit_status == exit_finished ? settings_.timeout : patience_after_failure;
+    for (const Duration began = link_.clock(); link_.clock() - began < patience; turn()) {
+      const MachineSet awaited = without(
+          others([&](const Member& each) { return !has_order(each) && !each.report.is_leaving; }), silent());
+      if (awaited.empty()) return;
+      if (reminder.due(link_.clock() - began))
+        mention(fmt::format("waiting to tell {} that the script has ended", link_.name(awaited)));
+    }
+  }
+
+  void turn() {
+    for (const auto& [from, bytes] : link_.receive(look_period)) {
+      Member& member = members_[from];
+      CrewReport report = CrewReport::from(bytes);
+      // A machine that has heard of the end may already have been given the next script's command.
+      if (member.told_of_end != 0 && member.told_of_end != report.member) continue;
+      member.report = std::move(report);
+      member.heard = link_.clock();
+      tell(from);
+    }
+  }
+
+  void tell(Machine machine) {
+    Member& member = members_[machine];
+    if (order_.exit_status != has_not_ended) member.told_of_end = member.report.member;
+    link_.send(machine, order_.encode());
+  }
+
+  void order_run(std::uint64_t run) {
+    order_.run = run;
+    ++order_.number;
+    if (run != 0) last_run_ = order_;
+    announce(order_.machines);
+  }
+
+  /// Silent ones get the order with the answer to their next report.
+  void announce(const MachineSet& machines) {
+    for (const Machine machine : machines) {
+      if (members_[machine].heard && silence(members_[machine]) < 1s) tell(machine);
+    }
+  }
+
+  bool may_leave_out(const MachineSet& machines) const {
+    return settings_.evict_after && !machines.empty() && 2 * machines.size() < order_.machines.size();
+  }
+
+  void leave_out(const MachineSet& machines) {
+    order_.machines = without(order_.machines, machines);
+    announce(machines);
+    mention(fmt::format("the script has lost {}", link_.name(machines)));
+  }
+
+  Machine count() const { return link_.list().count(); }
+  Duration silence(const Member& member) const { return link_.clock() - member.heard.value_or(Duration()); }
+  bool is_free(const Member& member) const {
+    return has_order(member) && !member.report.has_launcher && !member.report.is_leaving;
+  }
+  bool has_order(const Member& member) const {
+    return member.report.script == order_.script && member.report.number == order_.number;
+  }
+  std::string last_words_of(Machine machine) const {
+    return fmt::format("on {}: {}", link_.name({machine}), members_[machine].report.last_words);
+  }
+  MachineSet others(const std::function<bool(const Member&)>& holds) const {
+    return those_of(order_.machines, [&](Machine each) { return each != 0 && holds(members_[each]); });
+  }
+
+  /// The machines may start as far apart as a run's.
+  MachineSet silent() const {
+    return others([&](const Member& each) {
+      return silence(each) > (each.heard ? settings_.evict_after : std::nullopt).value_or(settings_.timeout);
+    });
+  }
+
+  CrewLink link_;
+  Settings settings_;
+  MachineList runs_list_;
+  Machines layout_;  // Each machine keeps its number of processes.
+  CrewOrder order_;
+  CrewOrder last_run_;
+  std::vector<Member> members_;  // by machine
+};
+
+}  // namespace
+
+int be_chief(const Request& request, const CrewOptions& options) {
+  Client::require_socket();
+  try {
+    Chief(request, options).serve();
+    return exit_finished;
+  } catch (const std::exception& error) {
+    tell_script(failure(error));
+    return outcome_of(error).exit_status;
+  }
+}
+
+}  // namespace spikemux::launch

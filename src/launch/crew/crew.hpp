@@ -1,0 +1,21 @@
+// The machines of a script on a cluster. Each has one `spikemux crew`, which lives as long as the script.
+//
+// The first machine runs the script, and its crew process is the *chief*. The others are *members*: they ask
+// the chief again and again what to do, and start a launcher for each of the script's runs. Only the chief
+// decides, so there is nothing to agree on. Within a run, faults are the launchers' business, as in any run.
+// See journal/one-script-many-machines.md.
+#pragma once
+
+#include "launch/start/request.hpp"
+
+namespace spikemux::launch {
+
+struct CrewOptions {
+  bool keeps_runs = false;  ///< Otherwise a member removes each of its runs, and at the end their folder.
+  bool shows_progress = false;
+};
+
+/// A member's runs are in the request's folder. Returns the exit status.
+int join_crew(const Request& request, const CrewOptions& options);
+
+}  // namespace spikemux::launch

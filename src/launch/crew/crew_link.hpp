@@ -1,0 +1,70 @@
+// What the chief and the members say to each other. Each message has all of its sender's state, so any may be
+// lost. They travel like a run's, signed with its secret.
+#pragma once
+
+#include "launch/agreement/generation.hpp"
+#include "launch/start/machine_list.hpp"
+#include "launch/start/request.hpp"
+
+namespace spikemux::launch {
+
+inline constexpr int has_not_ended = -1;
+
+/// The chief's answer to every report.
+struct CrewOrder {
+  std::uint64_t script = 0;      ///< Random.
+  std::uint64_t number = 0;      ///< Raised whenever the members must answer anew.
+  MachineSet machines;           ///< Those that are left.
+  std::uint64_t run = 0;         ///< The id of the one to take part in, or 0 between two.
+  std::uint64_t run_number = 0;  ///< Names its folder.
+  bool keeps_runs = false;
+  int exit_status = has_not_ended;  ///< The script's.
+
+  Bytes encode() const;
+  static CrewOrder from(ByteView message, Machine machine_count);
+};
+
+struct CrewReport {
+  std::uint64_t member = 0;  ///< Random.
+  std::uint64_t script = 0;  ///< This and `number` are of the last order that it has got.
+  std::uint64_t number = 0;
+  bool has_launcher = false;
+  bool is_leaving = false;
+  int exit_status = has_not_ended;  ///< Of its launcher for that order's run.
+  std::string last_words = {};
+
+  Bytes encode() const;
+  static CrewReport from(ByteView message);
+};
+
+/// It listens on the machine's port in --hosts, and the runs on those that follow.
+class CrewLink final : private Receiver {
+ public:
+  struct Message {
+    Machine from;
+    Bytes bytes;
+  };
+
+  explicit CrewLink(const Request& request);
+
+  const MachineList& list() const { return list_; }
+  std::string name(const MachineSet& machines) const;
+  /// For how long it has listened. A pause of this process does not count.
+  Duration clock() const { return clock_; }
+
+  void send(Machine to, const Bytes& message);
+  /// Waits for messages, but not beyond `limit`.
+  std::vector<Message> receive(Duration limit);
+
+ private:
+  void on_message(Rank from, ByteView message) override;
+  void on_link(Rank /*peer*/) override {}
+
+  MachineList list_;
+  std::unique_ptr<Transport> transport_;
+  std::vector<Message> inbox_;
+  TimePoint looked_ = std::chrono::steady_clock::now();
+  Duration clock_{};
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,134 @@
+#include "launch/crew/member.hpp"
+
+#include <fmt/format.h>
+
+#include "launch/agreement/member_state.hpp"
+#include "launch/crew/crew_link.hpp"
+#include "launch/crew/served_run.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/outcome.hpp"
+#include "launch/system/secret.hpp"
+#include "launch/system/signals.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// While a launcher ends, the next run waits for it.
+constexpr Duration quick_look = 5ms;
+
+class Member {
+ public:
+  Member(const Request& request, const CrewOptions& options)
+      : request_(request),
+        options_(options),
+        link_(request),
+        timeout_(settings_from(request.options).timeout) {}
+
+  /// Returns why it has left early, if it has.
+  std::string serve() {
+    while (run_ || !is_done()) {
+      if (link_.clock() >= next_report_) report();
+      for (const auto& [from, bytes] : link_.receive(run_ && !is_wanted() ? quick_look : tick)) {
+        if (from == 0) take(CrewOrder::from(bytes, link_.list().count()));
+      }
+      mind_silence();
+      if (signals_.wait(0s)) stop();
+      tend_run();
+    }
+    report();
+    return farewell_;
+  }
+
+ private:
+  bool is_done() const { return !farewell_.empty() || order_.exit_status != has_not_ended; }
+  bool is_wanted() const { return order_.run != 0 && order_.run == run_id_ && (!is_done() || stops_); }
+
+  void leave(const std::string& why) {
+    if (farewell_.empty()) farewell_ = why;
+  }
+
+  void stop() {
+    if (run_) run_->stop(stops_);
+    leave("stopped on request");
+    stops_ = true;
+  }
+
+  void take(CrewOrder order) {
+    if (order_.script != 0 && order.script != order_.script)
+      return leave(fmt::format("another script has been started on {}", link_.name({0})));
+    heard_ = link_.clock();
+    if (order.script != order_.script || order.number > order_.number) next_report_ = {};
+    if (order.number >= order_.number) order_ = std::move(order);
+    if (!contains(order_.machines, request_.host_options.index.value_or(0)))
+      leave("this machine was evicted, and the script has gone on without it");
+    if (order_.exit_status > exit_finished)
+      leave(fmt::format("the script on {} has failed", link_.name({0})));
+  }
+
+  void mind_silence() {
+    const Duration silence = link_.clock() - heard_;
+    if (silence < 2 * tick) reminder_.reset();
+    const auto script = [&] { return "the script on " + link_.name({0}); };
+    if (silence > timeout_)
+      return leave(fmt::format("no word from {} for {}", script(), time_text(timeout_)));
+    if (reminder_.due(silence))
+      mention(fmt::format("waiting for {}, {} so far", script(), time_text(silence)));
+  }
+
+  void tend_run() {
+    if (run_ && !is_wanted()) run_->dismiss(link_.clock(), options_.keeps_runs || order_.run == run_id_);
+    if (const std::optional<Outcome> outcome = run_ ? run_->outcome() : std::nullopt) {
+      ending_ = outcome;
+      run_.reset();
+      next_report_ = {};
+    }
+    if (run_ || order_.run == run_id_ || is_done()) return;
+    run_id_ = order_.run;
+    ending_.reset();
+    try {
+      if (run_id_ != 0) run_.emplace(request_, options_, link_.list(), order_);
+    } catch (const Error& error) {
+      ending_ = outcome_of(error);
+      mention(error.what());
+    }
+  }
+
+  void report() {
+    CrewReport report{id_, order_.script, order_.number, run_.has_value(), !farewell_.empty()};
+    if (ending_ && run_id_ == order_.run) {
+      report.exit_status = ending_->exit_status;
+      report.last_words = ending_->message;
+    }
+    link_.send(0, report.encode());
+    next_report_ = link_.clock() + tick;
+  }
+
+  const Request& request_;
+  const CrewOptions& options_;
+  CrewLink link_;
+  SignalQueue signals_;
+  Duration timeout_;
+  std::uint64_t id_ = random_id();
+  CrewOrder order_;
+  Duration heard_{};
+  Duration next_report_{};
+  Reminder reminder_{5s};
+  std::uint64_t run_id_ = 0;  // of `run_` or `ending_`
+  std::optional<ServedRun> run_;
+  std::optional<Outcome> ending_;
+  std::string farewell_;
+  bool stops_ = false;
+};
+
+}  // namespace
+
+int be_member(const Request& request, const CrewOptions& options) {
+  const std::string farewell = Member(request, options).serve();
+  if (!options.keeps_runs) make_system_disk()->remove(request.folder);
+  if (!farewell.empty()) throw Fault(farewell);
+  return exit_finished;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,194 @@
+"""Faults of a script's machines cost time, and change no result."""
+
+import os
+import signal
+import socket
+import time
+
+import pytest
+import spikemux
+from script_machines import (
+    EVICTING,
+    FAILED,
+    KILLED,
+    NETWORK,
+    SERVED,
+    Machines,
+    alone,
+    held_in_a_long_simulate,
+    wait_until,
+)
+from test_nest_live import assert_equals_reference
+
+AGAIN = "nest.ResetKernel()\nbuild()\ntrial()\ntrial()\n"
+RESTING = NETWORK + "trial()\ntrial()\nrest()\ntrial()\ntrial()\n"
+LONG = NETWORK + "trial()\ntrial(20000)\ntrial()\n"
+SAVING = ("--checkpoint-every", "10")
+
+
+def test_the_script_goes_on_without_a_machine_that_is_lost_in_a_simulate(tmp_path):
+    with held_in_a_long_simulate(tmp_path, LONG + AGAIN, 3, *EVICTING) as (machines, release):
+        machines.lose(2)
+        release()
+        assert machines.ends() == [alone(LONG + AGAIN, tmp_path), SERVED, KILLED]
+
+
+def test_a_machine_whose_command_is_killed_in_a_simulate_leaves_nothing_behind(tmp_path):
+    with held_in_a_long_simulate(tmp_path, LONG, 3, *EVICTING) as (machines, release):
+        machines.commands[1].kill()
+        release()
+        assert machines.ends() == [alone(LONG, tmp_path), KILLED, SERVED]
+        assert not list(tmp_path.glob("*/spikemux-*"))
+
+
+@pytest.mark.parametrize("saving", ["10", "never"])
+@pytest.mark.parametrize("out", ["kept", "../kept"])
+def test_the_same_run_goes_on_without_a_machine_that_is_lost_between_two_calls(out, saving, tmp_path):
+    with Machines(tmp_path, RESTING, 3, *EVICTING, "--out", out, "--checkpoint-every", saving) as machines:
+        with machines.resting():
+            machines.lose(1)
+        assert machines.ends() == [alone(RESTING, tmp_path), KILLED, SERVED]
+    [run] = (machines.folders[0] / out).iterdir()
+    assert_equals_reference(run)
+
+
+@pytest.mark.parametrize("victims", [[(1,), (2,)], [(1,), (3,)], [(1, 3)], [(2, 4)]], ids=str)
+def test_the_script_goes_on_without_two_machines_of_five(victims, tmp_path):
+    """At once, they may take both files of a part with them."""
+    text = NETWORK + "trial()\n" + "trial()\nrest()\nprint(neurons.V_m)\n" * len(victims) + "trial()"
+    with Machines(tmp_path, text, 5, *EVICTING, *SAVING) as machines:
+        for together in victims:
+            with machines.resting():
+                for index in together:
+                    machines.lose(index)
+        first, *others = machines.ends()
+        assert (first, sorted(others)) == (alone(text, tmp_path), [KILLED, KILLED, SERVED, SERVED])
+
+
+AT_THE_START = """
+rests = [rest]
+def rest_once(event, given):
+    if event == "subprocess.Popen" and "serve" in given[1] and rests:
+        rests.pop()()
+sys.addaudithook(rest_once)
+"""
+
+
+@pytest.mark.parametrize("out", [(), ("--out", "../kept")], ids=["own", "shared"])
+@pytest.mark.parametrize("moment", ["rest()\n", AT_THE_START], ids=["between two runs", "as a run starts"])
+def test_the_script_goes_on_without_a_machine_that_is_lost_outside_a_run(moment, out, tmp_path):
+    text = f"{NETWORK}trial()\nnest.ResetKernel()\n{moment}{AGAIN}"
+    with Machines(tmp_path, text, 3, *EVICTING, *out) as machines:
+        with machines.resting():
+            wait_until(lambda: moment != AT_THE_START or machines.processes(2, "resume"))
+            machines.lose(2)
+        assert machines.ends() == [alone(text, tmp_path), SERVED, KILLED]
+
+
+def test_the_script_goes_on_without_a_machine_that_can_start_no_run(tmp_path):
+    text = NETWORK + "rest()\ntrial()"
+    with Machines(tmp_path, text, 3, *EVICTING) as machines:
+        with machines.resting():
+            port = int(machines.hosts[1].partition(":")[2]) + 1
+            machines.enter_context(socket.create_server(("127.0.0.1", port)))
+        assert machines.ends() == [alone(text, tmp_path), FAILED, SERVED]
+        assert "cannot listen" in machines.errors(0)
+
+
+@pytest.mark.parametrize("index", [0, 1])
+@pytest.mark.parametrize("victim", ["rank", "all of the run"])
+def test_killed_processes_are_started_again(victim, index, tmp_path):
+    with Machines(tmp_path, RESTING, 2, *SAVING) as machines:
+        with machines.resting():
+            if victim == "rank":
+                os.kill(machines.runs(index)[0].status().pids[0], signal.SIGKILL)
+            else:
+                machines.signal(index, signal.SIGKILL, ["serve", "resume"][index])
+        assert machines.ends() == [alone(RESTING, tmp_path), SERVED]
+
+
+@pytest.mark.parametrize("count", [2, 3])
+@pytest.mark.parametrize("out", [(), ("--out", "kept"), ("--out", "../kept")], ids=["new", "own", "shared"])
+def test_a_lost_machine_rejoins_by_the_same_command(out, count, tmp_path):
+    with Machines(tmp_path, RESTING, count, *SAVING, *out) as machines:
+        with machines.resting():
+            machines.lose(1)
+        machines.start(1)
+        assert machines.ends() == [alone(RESTING, tmp_path), *[SERVED] * (count - 1)]
+    if out:
+        [run] = (machines.folders[0] / out[1]).iterdir()
+        assert_equals_reference(run)
+
+
+@pytest.mark.parametrize(("index", "options"), [(0, EVICTING), (1, ())])
+def test_a_pause_costs_only_time_and_never_evicts_the_scripts_machine(index, options, tmp_path):
+    with Machines(tmp_path, RESTING, 3, "--out", "kept", *options) as machines:
+        with machines.resting():
+            machines.signal(index, signal.SIGSTOP)
+        time.sleep(12)
+        machines.signal(index, signal.SIGCONT)
+        assert machines.ends() == [alone(RESTING, tmp_path), SERVED, SERVED]
+    assert {each.name for each in tmp_path.glob("*/kept/*")} == {"run-1"}
+
+
+def test_a_frozen_machine_is_evicted_from_a_shared_folder_and_disturbs_no_later_run(tmp_path):
+    text = RESTING + AGAIN + "rest()\ntrial()"
+    with Machines(tmp_path, text, 3, *EVICTING, *SAVING, "--out", "../kept") as machines:
+        with machines.resting():
+            machines.signal(1, signal.SIGSTOP)
+        with machines.resting():
+            machines.signal(1, signal.SIGCONT)
+            assert machines.end(1) == FAILED and "evicted" in machines.errors(1)
+        assert machines.ends() == [alone(text, tmp_path), FAILED, SERVED]
+    for name in ("run-1", "run-2"):
+        assert_equals_reference(tmp_path / "kept" / name)
+
+
+@pytest.mark.parametrize(
+    ("lost", "options"), [([2], ()), ([1, 2], EVICTING)], ids=["no evictions", "no majority"]
+)
+def test_machines_that_stay_away_are_named(lost, options, tmp_path):
+    with Machines(tmp_path, RESTING, 3, "--timeout", "30", *options) as machines:
+        with machines.resting():
+            for index in lost:
+                machines.lose(index)
+        assert [status for status, _ in machines.ends()] == [-9 if index in lost else 3 for index in range(3)]
+        assert "no word from " + ", ".join(machines.hosts[index] for index in lost) in machines.errors(0)
+
+
+def test_the_others_give_up_after_the_loss_of_the_scripts_machine(tmp_path):
+    with Machines(tmp_path, RESTING, 3, "--timeout", "30", *EVICTING) as machines:
+        with machines.resting():
+            machines.lose(0)
+        assert machines.ends()[1:] == [FAILED, FAILED]
+        assert f"no word from the script on {machines.hosts[0]}" in machines.errors(1)
+        assert not machines.runs(1) + machines.runs(2)
+
+
+@pytest.mark.parametrize(
+    ("end", "status"), [("1 / 0", 1), ("os._exit(9)", 9), ("os.kill(os.getpid(), 9)", -9)]
+)
+def test_the_others_hear_at_once_that_the_script_has_failed(end, status, tmp_path):
+    with Machines(tmp_path, f"{NETWORK}nest.Simulate(5)\n{end}", 3) as machines:
+        assert machines.ends() == [(status, ""), FAILED, FAILED]
+        assert f"the script on {machines.hosts[0]} has failed" in machines.errors(2)
+        assert not list(tmp_path.glob("*/spikemux-*"))
+
+
+@pytest.mark.parametrize("index", [0, 2])
+def test_a_sigterm_of_one_command_in_a_simulate_makes_all_save_and_stop(index, tmp_path):
+    with Machines(tmp_path, NETWORK + "trial(1e8)", 3, "--evict-after", "60", "--out", "kept") as machines:
+        runs = [spikemux.Run(own / "kept/run-1") for own in machines.folders]
+        wait_until(lambda: all(run.status().done_step > 1000 for run in runs))
+        machines.commands[index].terminate()
+        assert machines.ends() == [FAILED if index else (-signal.SIGTERM, ""), FAILED, FAILED]
+        assert all(run.status().state == "stopped" and run.status().last_saved_step > 1000 for run in runs)
+
+
+def test_a_sigterm_of_a_serving_machine_ends_the_run_of_a_resting_script(tmp_path):
+    with Machines(tmp_path, RESTING, 2, "--out", "kept") as machines:
+        with machines.resting():
+            machines.commands[1].terminate()
+            assert machines.end(1) == FAILED
+        assert machines.ends()[0][0] == 3
+    assert_equals_reference(machines.folders[0] / "kept/run-1")

@@ -1,0 +1,216 @@
+"""A PyNEST script runs on the first of several machines, and the others serve it."""
+
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pytest
+import spikemux
+from ports import reserve_ports
+from script_machines import FAILED, NETWORK, SERVED, Machines, alone, wait_until
+from spikemux.nest import crew
+from spikemux.program import attempt
+from test_nest_live import assert_equals_reference
+from test_nest_scripts import run_text
+
+TRIALS = NETWORK + "trial()\ntrial()\ntrial()\n"
+
+
+def resume(machines, indices, duration):
+    """Their kept runs, with them alone and in this order."""
+    hosts = ",".join(machines.hosts[index] for index in indices)
+
+    def on(index):
+        own = machines.folders[index]
+        words = f"--hosts {hosts} --host-index {indices.index(index)} --duration {duration}".split()
+        return attempt("resume", own / "kept/run-1", "--secret-file", own / "../secret", *words)
+
+    with ThreadPoolExecutor(len(indices)) as threads:
+        return list(threads.map(on, indices))
+
+
+def test_the_script_runs_once_and_reads_and_changes_all_machines_neurons(tmp_path):
+    text = TRIALS + 'nest.SetDefaults("stdp_pl_synapse_hom", {"tau_plus": 30.0})\ntrial()\n'
+    text += "nest.ResetKernel()\nbuild()\ntrial()\ntrial()\n"
+    with Machines(tmp_path, text, 3) as machines:
+        assert machines.ends() == [alone(text, tmp_path), SERVED, SERVED]
+        assert not list(tmp_path.glob("*/spikemux-*"))
+
+
+def test_a_change_starts_no_process_on_any_machine(tmp_path):
+    with Machines(tmp_path, NETWORK + "trial()\nrest()\ntrial()\ntrial()\nrest()", 2) as machines:
+        with machines.resting():
+            before = machines.processes(0, "serve"), machines.processes(1, "resume")
+        with machines.resting():
+            assert (machines.processes(0, "serve"), machines.processes(1, "resume")) == before
+        assert list(map(len, before)) == [4, 3]  # A launcher, the process that answers for it, and the ranks.
+
+
+@pytest.mark.parametrize("out", ["kept", "../kept"])
+def test_each_kept_run_is_finished_and_equals_the_reference(out, tmp_path):
+    text = TRIALS + "nest.ResetKernel()\nbuild()\ntrial()\ntrial()"
+    with Machines(tmp_path, text, 3, "--out", out) as machines:
+        assert machines.ends() == [alone(text, tmp_path), SERVED, SERVED]
+    for name in ("run-1", "run-2"):
+        assert {spikemux.Run(own / out / name).status().state for own in machines.folders} == {"finished"}
+        assert_equals_reference(machines.folders[0] / out / name)
+
+
+def test_a_kept_run_outlives_the_disk_of_its_scripts_machine(tmp_path):
+    with Machines(tmp_path, TRIALS, 3, "--out", "kept") as machines:
+        machines.ends()
+        shutil.rmtree(machines.folders[0] / "kept")
+        assert [each.returncode for each in resume(machines, [0, 1, 2], 150)] == [0] * 3
+    assert_equals_reference(machines.folders[0] / "kept/run-1", "--duration", "150")
+
+
+def test_a_log_that_the_run_has_gone_on_without_is_refused(tmp_path):
+    text = TRIALS + "nest.Simulate(20)\nneurons.I_e = 0.0\nnest.Simulate(5)\nrest()"
+    with Machines(tmp_path, text, 3, "--out", "kept", "--checkpoint-every", "100") as machines:
+        runs = [spikemux.Run(own / "kept/run-1") for own in machines.folders]
+        with machines.resting():
+            wait_until(lambda: all(run.status().last_saved_step == 1000 for run in runs))
+            for index in (2, 1, 0):
+                machines.lose(index)
+        assert [each.returncode for each in resume(machines, [1, 2], 150)] == [0] * 2
+        refusals = resume(machines, [0, 1, 2], 200)
+        assert [each.returncode for each in refusals] == [2] * 3
+        assert any("differs between the machines" in each.stderr for each in refusals)
+        for log in runs[0].folder.glob("model/changes.log*"):
+            log.unlink()
+        assert [each.returncode for each in resume(machines, [0, 1, 2], 200)] == [0] * 3
+    assert_equals_reference(runs[0].folder, "--duration", "200")
+
+
+def test_the_others_wait_beyond_the_timeout_for_a_script_that_lives(tmp_path):
+    text = NETWORK + "time.sleep(10)\ntrial()\ntime.sleep(10)\ntrial()"
+    with Machines(tmp_path, text, 2, late=[1]) as machines:
+        wait_until(lambda: machines.processes(0, "crew"))
+        machines.start(1, "--timeout", "9")
+        assert machines.ends() == [alone(text.replace("sleep(10)", "sleep(0)"), tmp_path), SERVED]
+
+
+@pytest.mark.parametrize("late", [0, 1])
+@pytest.mark.parametrize("text", ["import nest", TRIALS], ids=["idle", "simulating"])
+def test_the_machines_may_start_in_any_order(text, late, tmp_path):
+    with Machines(tmp_path, text, 2, late=[late]) as machines:
+        wait_until(lambda: "waiting" in machines.errors(1 - late))
+        machines.start(late)
+        assert machines.ends() == [alone(text, tmp_path), SERVED]
+
+
+def test_a_machine_with_another_secret_neither_drives_nor_serves(tmp_path):
+    (tmp_path / "other").touch(0o600)
+    (tmp_path / "other").write_text("the secret of another script")
+    with Machines(tmp_path, TRIALS, 2, late=[0]) as machines:
+        machines.start(0, "--secret-file", "../other")
+        wait_until(lambda: all("waiting for" in machines.errors(index) for index in (0, 1)))
+        wait_until(lambda: "secret" in machines.errors(0) + machines.errors(1))
+        assert not machines.runs(0) + machines.runs(1) + machines.processes(1, "resume")
+        machines.lose(0)
+        machines.start(0)
+        assert machines.ends() == [alone(TRIALS, tmp_path), SERVED]
+
+
+@pytest.mark.parametrize("out", [(), ("--out", "kept"), ("--out", "../kept")], ids=["none", "own", "shared"])
+def test_the_script_goes_on_after_a_refused_model(out, tmp_path):
+    text = f"""{NETWORK}
+neurons.V_reset = 0.0
+try:
+    nest.Simulate(5)
+except ValueError as error:
+    assert "V_reset" in str(error)
+neurons.V_reset = -70.0
+trial()
+"""
+    with Machines(tmp_path, text, 3, *out) as machines:
+        assert machines.ends() == [(2, alone(NETWORK + "trial()", tmp_path)[1]), FAILED, FAILED]
+    assert not list(tmp_path.glob("**/run-1"))
+
+
+@pytest.mark.parametrize("taken", ["machine-0/kept", "machine-2/kept", "kept"])
+def test_an_earlier_scripts_run_is_refused_and_stays_as_it_is(taken, tmp_path):
+    assert run_text(TRIALS, "--threads", "1", "--out", taken, folder=tmp_path).returncode == 0
+
+    def files():
+        return {each: each.read_bytes() for each in (tmp_path / taken).rglob("*") if each.is_file()}
+
+    before, out = files(), "../kept" if taken == "kept" else "kept"
+    with Machines(tmp_path, TRIALS, 3, "--evict-after", "60", "--out", out) as machines:
+        assert machines.ends() == [(2, ""), FAILED, FAILED]
+        assert "already holds a run" in machines.errors(0)
+    assert files() == before
+
+
+def test_a_run_is_kept_on_all_machines_or_on_none(tmp_path):
+    with Machines(tmp_path, TRIALS, 2, late=[0]) as machines:
+        machines.start(0, "--out", "kept")
+        assert machines.ends() == [(2, ""), FAILED]
+        assert f"on {machines.hosts[1]}: give --out on all machines" in machines.errors(0)
+
+
+def test_the_script_goes_on_after_a_ctrl_c(tmp_path):
+    text = f"""{TRIALS}
+import signal
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    nest.Simulate(1e8)
+except KeyboardInterrupt:
+    trial()
+"""
+    with Machines(tmp_path, text, 2) as machines:
+        wait_until(lambda: any(run.status().done_step > 2000 for run in machines.runs(0)))
+        machines.commands[0].send_signal(signal.SIGINT)
+        assert machines.ends() == [alone(TRIALS + "trial()", tmp_path), SERVED]
+
+
+def test_a_forked_worker_cannot_take_the_machines_from_its_script(tmp_path):
+    text = f"""{TRIALS}
+if os.fork() == 0:
+    try:
+        neurons.V_m
+    finally:
+        os._exit(0)
+os.wait()
+trial()
+"""
+    with Machines(tmp_path, text, 2) as machines:
+        assert machines.ends() == [(2, alone(TRIALS + "trial()", tmp_path)[1]), FAILED]
+        assert "in a worker on several machines" in machines.errors(0)
+
+
+@pytest.mark.parametrize(
+    ("options", "words"),
+    [
+        ("--host-index 0", "needs --secret-file"),
+        ("--secret-file secret", "needs --host-index"),
+        ("--secret-file secret --host-index 2", "less than 2"),
+        ("--secret-file secret --host-index 0 --processes 1", "without one"),
+        ("--secret-file secret --host-index 0", "needs ports"),
+    ],
+)
+def test_bad_options_are_refused_before_the_script_begins(options, words, tmp_path):
+    (tmp_path / "secret").touch(0o600)
+    (tmp_path / "secret").write_text("the secret of this test")
+    with ExitStack() as ports:
+        first = reserve_ports(3, ports)
+        hosts = f"127.0.0.1:{first},127.0.0.1:{first + 2}"
+        result = run_text("print('begun')", "--hosts", hosts, *options.split(), folder=tmp_path)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert words in result.stderr
+
+
+def test_the_tasks_of_a_step_of_slurm_are_its_machines(tmp_path, monkeypatch):
+    scontrol = tmp_path / "scontrol"
+    scontrol.write_text('#!/bin/sh\n[ "$*" = "show hostnames cn[1-2]" ] && printf "cn1\\ncn2\\n"')
+    scontrol.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    step = {"STEP_NUM_NODES": 2, "STEP_NUM_TASKS": 2, "STEP_NODELIST": "cn[1-2]", "PROCID": 1, "NODEID": 1}
+    for name, value in (step | {"JOB_ID": 407, "STEP_ID": 0}).items():
+        monkeypatch.setenv(f"SLURM_{name}", str(value))
+    assert crew.machines_of_tasks(2) == {"hosts": "cn1:10700,cn2:10700", "host_index": "1"}
+    assert "needs --secret-file" in run_text("", folder=tmp_path).stderr
+    monkeypatch.setenv("SLURM_STEP_NUM_TASKS", "4")
+    assert "--ntasks-per-node=1" in run_text("", folder=tmp_path).stderr
