@@ -149,6 +149,20 @@ class SharedQueues : public detail::QueueChunks {
       for (; first < items.size(); ++first) append(queues[first], items[first]);
       queues_.publish(worker_);
     }
+    /// Appends many to one queue. write(at, first, end) is called for one part of them after another, and may
+    /// write a cache line of any bytes after it.
+    template <class Write>
+    void append_all(std::uint32_t queue, std::size_t items, Write write) const {
+      Lane& lane = lanes_[queue];
+      for (std::size_t first = 0; first < items;) {
+        std::byte* at = lane.next != lane.end ? lane.next : queues_.extend(worker_, queue);
+        const std::size_t some = std::min<std::size_t>(items - first, (lane.end - at) / item_bytes);
+        lane.next = at + some * item_bytes;
+        write(at, first, first + some);
+        first += some;
+      }
+      queues_.publish(worker_);
+    }
 
     /// Room for one or more items in a row, and for a cache line of any bytes after them. Null if the lane's
     /// chunk has too little: then append() them.

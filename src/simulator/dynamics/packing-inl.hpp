@@ -16,13 +16,13 @@
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-/// For each set of lanes, the permutation that moves them to the front.
+/// For each set of lanes, the permutation that moves them to the front, and the others to the back.
 template <std::size_t lanes>
 alignas(64) inline constexpr auto permutations = [] {
   std::array<std::array<std::uint32_t, lanes>, 1 << lanes> table{};
   for (unsigned bits = 0; bits < table.size(); ++bits) {
-    for (unsigned left = bits, front = 0; left != 0; left &= left - 1)
-      table[bits][front++] = std::countr_zero(left);
+    for (unsigned left = bits | ~bits << lanes, front = 0; front < lanes; left &= left - 1)
+      table[bits][front++] = std::countr_zero(left) % lanes;
   }
   return table;
 }();
@@ -43,6 +43,16 @@ class ChosenInts {
         hn::TableLookupLanes(values, hn::SetTableIndices(D(), permutations<hn::MaxLanes(D())>[bits_].data()));
 #endif
     hn::StoreU(values, D(), to);
+  }
+  /// Writes the others of the first `used` lanes, which include all chosen ones, so that they end at `end`.
+  /// It may overwrite the rest of a whole vector from `end - used` on.
+  HWY_INLINE void store_others(hn::Vec<D> values, std::size_t used, hn::TFromD<D>* end) const {
+#if HWY_TARGET <= HWY_AVX3
+    values.raw = _mm512_mask_compress_epi32(values.raw, hn::Not(mask_).raw, values.raw);
+    hn::BlendedStore(values, hn::FirstN(D(), used - count()), D(), end - (used - count()));
+#else
+    store(values, end - used);
+#endif
   }
 
  private:

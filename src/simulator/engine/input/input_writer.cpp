@@ -3,6 +3,7 @@
 #include <array>
 
 #include "simulator/engine/input/double_weights.hpp"
+#include "simulator/engine/input/window_splitter.hpp"
 #include "simulator/engine/rows/row_batches.hpp"
 #include "simulator/engine/rows/short_rows.hpp"
 
@@ -10,7 +11,7 @@
 #define HWY_TARGET_INCLUDE "simulator/engine/input/input_writer.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/engine/input/cells-inl.hpp"
+#include "simulator/engine/input/item_packer-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
@@ -78,41 +79,6 @@ class Direct {
   bool prefetches_ = true;
   alignas(64) std::array<Cell, most_staged + most_lanes> cells_;
   alignas(64) std::array<Amount, most_staged + most_lanes> amounts_;
-};
-
-/// Copies deliveries without their unused bytes, and writes up to 16 bytes more.
-class ItemPacker {
- public:
-  template <std::size_t count>
-  HWY_INLINE void copy(const QueuedDelivery* items, std::byte* out) const {
-#if HWY_TARGET == HWY_SCALAR
-    for (std::size_t i = 0; i < count; ++i)
-      std::memcpy(out + i * QueuedDelivery::bytes, items + i, sizeof *items);
-#else
-    for (std::size_t i = 0; i < count; i += hn::Lanes(words) / 2) {
-      const auto wide = hn::LoadU(bytes, reinterpret_cast<const std::uint8_t*>(items + i));
-      const auto packed =
-          hn::TableLookupLanes(hn::BitCast(words, hn::TableLookupBytes(wide, in_pairs_)), of_pairs_);
-      hn::StoreU(hn::BitCast(bytes, packed), bytes,
-                 reinterpret_cast<std::uint8_t*>(out + i * QueuedDelivery::bytes));
-    }
-#endif
-  }
-
-#if HWY_TARGET != HWY_SCALAR
-  HWY_INLINE ItemPacker()
-      : in_pairs_(hn::LoadDup128(bytes, byte_order)), of_pairs_(hn::SetTableIndices(words, word_order)) {}
-
- private:
-  static constexpr hn::Repartition<std::uint8_t, Words> bytes{};
-  // Bytes can be shuffled only within 16, so first each pair is packed, and then the pairs' words.
-  alignas(16) static constexpr std::uint8_t byte_order[16] = {0, 1, 2, 3, 4, 5, 8, 9, 10, 11, 12, 13};
-  static constexpr std::uint32_t word_order[most_lanes] = {
-      0,  1,  2, 4 % hn::MaxLanes(words), 5, 6, 8 % hn::MaxLanes(words), 9 % hn::MaxLanes(words), 10,
-      12, 13, 14};
-  hn::Vec<decltype(bytes)> in_pairs_;
-  decltype(hn::SetTableIndices(words, word_order)) of_pairs_;
-#endif
 };
 
 class Queued {
@@ -342,7 +308,7 @@ void queue_kept_rows(PendingInput& input, Worker worker, std::uint32_t tile) {
 
 void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
   if (HWY_DYNAMIC_DISPATCH(add_batch_to_ring)(input, worker, batch)) return;
-  deliver_as_floats(batch, [&] { HWY_DYNAMIC_DISPATCH(queue_batch)(input, worker, batch); });
+  deliver_as_floats(batch, [&] { if (!queue_by_window(input, worker, batch)) HWY_DYNAMIC_DISPATCH(queue_batch)(input, worker, batch); });
   if (batch.doubles.empty() || !input.grid().has_tiny_planes()) return;
   for (std::size_t i = 0; i < batch.size; ++i) {
     if (batch.doubles[i] != 0)
