@@ -10,6 +10,7 @@
 
 #include "drawn_spikes.hpp"
 #include "simulator/model/model_file.hpp"
+#include "simulator/numerics/vector_targets.hpp"
 #include "simulator/replay/row_replayer.hpp"
 
 namespace spikemux::sim {
@@ -41,6 +42,7 @@ Model model_of(std::uint32_t neurons) {
 }
 
 void time_replay(const Shape& shape) {
+  use_vector_target_from_environment();
   std::mt19937_64 random(1);
   const std::uint32_t neurons = std::max(shape.targets, shape.rows);
   const Model model = model_of(neurons);
@@ -50,6 +52,7 @@ void time_replay(const Shape& shape) {
   const ReplaySources sources(model);
   ReplayTargets targets(model, ids, 1);
   targets.take(0, {}, spikes);
+  targets.tabulate_decays();
 
   std::vector<std::uint32_t> positions(std::size_t{shape.rows} * shape.row);
   for (std::uint32_t& position : positions) position = random() % shape.targets;

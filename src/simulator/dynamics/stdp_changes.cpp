@@ -21,27 +21,6 @@ HWY_INLINE V load_as_doubles(const std::int32_t* numbers) {
   return hn::PromoteTo(d, hn::Load(hn::Rebind<std::int32_t, Doubles>(), numbers));
 }
 
-/// Sets the vector at each position below `size` to value(position). A power is a long chain of operations,
-/// so several values come before their stores, and the compiler interleaves them. It calls done(position) a
-/// little later: single loads and stores are then free, since the arithmetic leaves their units idle.
-template <class Value, class Done>
-HWY_INLINE void fill_vectors(double* out, std::size_t size, Value value, Done done) {
-  constexpr std::size_t side_by_side = 4;
-  std::size_t at = 0, finished = 0;
-  for (; at + side_by_side * lanes <= size; at += side_by_side * lanes) {
-    V values[side_by_side];
-#pragma GCC unroll 8
-    for (std::size_t i = 0; i < side_by_side; ++i) values[i] = value(at + i * lanes);
-#pragma GCC unroll 8
-    for (std::size_t i = 0; i < side_by_side; ++i) hn::Store(values[i], d, out + at + i * lanes);
-    if (at == 0) continue;
-#pragma GCC unroll 8
-    for (std::size_t i = 0; i < side_by_side; ++i, finished += lanes) done(finished);
-  }
-  for (; at < size; at += lanes) hn::Store(value(at), d, out + at);
-  for (; finished < size; finished += lanes) done(finished);
-}
-
 /// The logarithms have a loop of their own, since both polynomials' coefficients would not fit the registers.
 template <class Synapse>
 HWY_NOINLINE void potentiate(StdpWork& work, const Synapse& synapse, Round& round) {
@@ -57,15 +36,12 @@ HWY_NOINLINE void potentiate(StdpWork& work, const Synapse& synapse, Round& roun
     const SynapseKey* keys = &round.keys[first];
     const std::int32_t* ages = &round.ages[first];
     work.fetch_some();
-    fill_vectors(
-        log_scales.data(), size,
-        [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-          const V weight =
-              load_scattered(d, [&](std::size_t lane) { return &work.weights[synapse_of(keys[at + lane])]; });
-          hn::Store(weight, d, &weights[at]);
-          return rule.log_scale(weight);
-        },
-        [](std::size_t) {});
+    fill_vectors(log_scales.data(), size, [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      const V weight =
+          load_scattered(d, [&](std::size_t lane) { return &work.weights[synapse_of(keys[at + lane])]; });
+      hn::Store(weight, d, &weights[at]);
+      return rule.log_scale(weight);
+    });
     work.fetch_some();
     fill_vectors(
         weights.data(), size,

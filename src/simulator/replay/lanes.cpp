@@ -1,207 +1,233 @@
-#include "simulator/replay/lanes.hpp"
-
-#include <utility>
-
+#include "simulator/dynamics/interleave_chains.hpp"
+//
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/replay/lanes.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/replay/lanes.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/lanes-inl.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
+#include "simulator/dynamics/stdp_vectors-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 namespace {
 
-using Doubles = hn::CappedTag<double, 8>;
-constexpr Doubles d;
-constexpr hn::RebindToSigned<Doubles> di;
-using V = hn::Vec<Doubles>;
-using Numbers = hn::Vec<decltype(di)>;
-constexpr std::size_t width = hn::MaxLanes(d);
-constexpr std::size_t vectors = Lanes::size / width;
+using stdp::d;
+using stdp::fill_vectors;
+using stdp::V;
+constexpr std::size_t width = stdp::lanes;
+constexpr hn::Rebind<std::int32_t, stdp::Doubles> as_many_ints;
 
-struct Gaps {
-  V end;
-  V trace;
-};
-
-#if HWY_TARGET == HWY_SCALAR
-HWY_INLINE Gaps load_gaps(const Gap* const* gaps, std::ptrdiff_t offset) {
-  return {hn::Set(d, gaps[0][offset].end), hn::Set(d, gaps[0][offset].trace)};
-}
-#else
-/// Every second one of `gaps`, side by side.
-template <class D>
-HWY_INLINE hn::Vec<D> load_alternate(D whole, const Gap* const* gaps, std::ptrdiff_t offset) {
-  if constexpr (hn::MaxLanes(D()) <= 2) {
-    return hn::Load(whole, &gaps[0][offset].end);
-  } else {
-    const hn::Half<D> half;
-    return hn::Combine(whole, load_alternate(half, gaps + hn::MaxLanes(half), offset),
-                       load_alternate(half, gaps, offset));
-  }
+/// Moves the chosen lanes on to their next gaps, whose ends and traces are still to be read.
+HWY_INLINE void move_on(hn::Mask<stdp::Doubles> chosen, Lanes::Gaps& gaps, std::size_t i) {
+  constexpr hn::RebindToUnsigned<stdp::Doubles> du;
+  hn::Store(hn::IfThenElse(chosen, hn::Load(d, &gaps.ends[i]), hn::Load(d, &gaps.starts[i])), d,
+            &gaps.starts[i]);
+  auto* addresses = reinterpret_cast<std::uint64_t*>(&gaps.addresses[i]);
+  const V stride = hn::IfThenElseZero(chosen, hn::BitCast(d, hn::Set(du, sizeof(Gap))));
+  hn::Store(hn::Load(du, addresses) + hn::BitCast(du, stride), du, addresses);
 }
 
-/// A load for each lane and two shuffles take a third of the time of two gathers.
-HWY_INLINE Gaps load_gaps(const Gap* const* gaps, std::ptrdiff_t offset) {
-  const V even = load_alternate(d, gaps, offset);
-  const V odd = load_alternate(d, gaps + 1, offset);
-  return {hn::InterleaveLower(d, even, odd), hn::InterleaveUpper(d, even, odd)};
+HWY_INLINE void read_gaps(const Lanes::Gaps& gaps, std::size_t i, V& end, V& trace) {
+  load_scattered_pairs(
+      d, [&](std::size_t lane) { return gaps.addresses[i + lane]; }, end, trace);
 }
-#endif
 
-/// The gap that one of the neurons is in, for each lane. A target's steps are those at which the synapse sees
-/// them.
-struct CurrentGaps {
-  HWY_INLINE CurrentGaps() = default;
-  HWY_INLINE CurrentGaps(const Gap* const* gaps, V delay) : start(load_gaps(gaps, -1).end + delay) {
-    const Gaps present = load_gaps(gaps, 0);
-    end = present.end + delay;
-    trace = present.trace;
-    hwy::CopyBytes<sizeof addresses>(gaps, &addresses);
-  }
+HWY_INLINE hn::Mask<stdp::Doubles> is_targets_turn(const Lanes& lanes, std::size_t i) {
+  return hn::Le(hn::Load(d, &lanes.targets.ends[i]), hn::Load(d, &lanes.sources.ends[i]));
+}
 
-  V start;
-  V end;
-  V trace;
-  Numbers addresses;
-};
+template <class Synapse>
+HWY_NOINLINE void potentiate(const Synapse& synapse, double step_ms, Lanes& lanes) {
+  const WeightRule<Synapse, stdp::Doubles> rule(synapse);
+  const V source_exponent = hn::Set(d, trace_exponent(step_ms, synapse.tau_plus));
+  const V horizon = hn::Set(d, stdp_horizon(synapse.tau_plus, step_ms));
+  alignas(line_bytes) Lanes::Array<double> log_scales;
+  fill_vectors(log_scales.data(), lanes.size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    return rule.log_scale(hn::Load(d, &lanes.weights[i]));
+  });
+  fill_vectors(lanes.weights.data(), lanes.size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    const V age = hn::Load(d, &lanes.targets.ends[i]) - hn::Load(d, &lanes.sources.starts[i]);
+    const V gain = hn::IfThenElseZero(hn::Le(age, horizon), hn::Load(d, &lanes.sources.traces[i]));
+    const V term = decayed(d, gain, hn::Load(d, &log_scales[i]) + age * source_exponent);
+    const V weight = hn::Load(d, &lanes.weights[i]);
+    return hn::IfThenElse(is_targets_turn(lanes, i), rule.raised(weight, term), weight);
+  });
+}
 
-struct Constants {
-  V source_exponent;
-  V horizon;
-};
-
-/// What one turn does to a vector of weights, apart from the weights themselves.
-struct Turn {
-  V exponent;
-  V factor;  ///< Of 2^exponent: the gain of a potentiation, or the target's trace.
-  hn::Mask<Doubles> depresses;
-  hn::Mask<Doubles> is_idle;  ///< The source has no further spike.
-};
-
-struct alignas(64) Ties {
-  std::array<double, width> exponents;
-  std::array<double, width> factors;
-  std::array<double, width> steps;  ///< 0 in the other lanes.
-  std::array<const Gap*, width> gaps;
-};
-
-/// For each lane, its last tie and the gap behind that. Two parrots may have millions of spikes in one.
-struct KnownTies {
-  std::array<double, width> steps{};
-  std::array<const Gap*, width> gaps{};
-};
+/// The steps from each target's last spike to its source's next, from 0 up to some oldest.
+struct alignas(line_bytes) Ages : Lanes::Array<std::int32_t> {};
 
 /// A target's spike that the synapse sees at the very step of its source's has potentiated, but does not yet
-/// count in the trace that depresses. So those lanes look further back.
-HWY_NOINLINE void look_behind_ties(const double* target_exponents, Ties& lanes, KnownTies& known) {
-  for (std::size_t i = 0; i < width; ++i) {
-    const double now = lanes.steps[i];
-    if (now == 0) continue;
-    const Gap*& gap = known.gaps[i];
-    if (std::exchange(known.steps[i], now) != now) gap = lanes.gaps[i];
-    while (gap[-1].end == now) --gap;
-    lanes.exponents[i] = (now - gap[-1].end) * target_exponents[i];
-    lanes.factors[i] = gap->trace;
+/// count in the trace that depresses.
+HWY_NOINLINE void look_behind_ties(const ReplayTargets& targets, std::size_t first, Lanes& lanes,
+                                   Ages& ages) {
+  for (std::size_t i = first; i < std::min(first + width, lanes.size); ++i) {
+    if (ages[i] == 0)
+      lanes.targets.traces[i] = targets.trace_before(lanes.positions[i], lanes.targets.addresses[i]);
   }
 }
 
-HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t first, CurrentGaps& source,
-                          CurrentGaps& target, KnownTies& known) {
-  const V delay = hn::Load(d, &lanes.delays[first]);
-  const auto by_source = hn::Gt(target.end, source.end);
-  const V now = hn::Min(target.end, source.end);
-  const V age = now - hn::IfThenElse(by_source, target.start, source.start);
-  Turn turn{
-      age * hn::IfThenElse(by_source, hn::Load(d, &lanes.target_exponents[first]), rule.source_exponent),
-      hn::IfThenElse(by_source, target.trace, hn::IfThenElseZero(hn::Le(age, rule.horizon), source.trace)),
-      by_source, hn::Eq(source.end, hn::Set(d, Gap::source_done))};
-  if (HWY_UNLIKELY(!hn::AllFalse(d, hn::Eq(source.end, target.start)))) {
-    Ties tied;
-    hn::Store(turn.exponent, d, tied.exponents.data());
-    hn::Store(turn.factor, d, tied.factors.data());
-    hn::Store(hn::IfThenElseZero(hn::And(by_source, hn::Eq(now, target.start)), now - delay), d,
-              tied.steps.data());
-    hwy::CopyBytes<sizeof tied.gaps>(&target.addresses, &tied.gaps);
-    look_behind_ties(&lanes.target_exponents[first], tied, known);
-    turn.exponent = hn::Load(d, tied.exponents.data());
-    turn.factor = hn::Load(d, tied.factors.data());
+HWY_NOINLINE void move_targets_on(const ReplayTargets& targets, double oldest, Lanes& lanes, Ages& ages) {
+  const std::size_t size = lanes.size;
+  for (std::size_t i = 0; i < size; i += width) move_on(is_targets_turn(lanes, i), lanes.targets, i);
+  for (std::size_t i = 0; i < size; i += width) {
+    V end, trace;
+    read_gaps(lanes.targets, i, end, trace);
+    hn::Store(end + hn::Load(d, &lanes.delays[i]), d, &lanes.targets.ends[i]);
+    hn::Store(trace, d, &lanes.targets.traces[i]);
+    const V age = hn::Load(d, &lanes.sources.ends[i]) - hn::Load(d, &lanes.targets.starts[i]);
+    // Only the gap before a target's first spike, whose trace is 0, may start later.
+    hn::Store(hn::DemoteTo(as_many_ints, hn::Min(hn::Abs(age), hn::Set(d, oldest))), as_many_ints, &ages[i]);
+    if (HWY_UNLIKELY(!hn::AllFalse(d, hn::Eq(age, hn::Zero(d))))) look_behind_ties(targets, i, lanes, ages);
   }
-
-  // Addresses pass through the same choices as doubles, so that no mask has to change its type.
-  const auto choose = [&](Numbers of_source, Numbers of_target) SPIKEMUX_INLINE_LAMBDA {
-    return hn::BitCast(di, hn::IfThenElse(by_source, hn::BitCast(d, of_source), hn::BitCast(d, of_target)));
-  };
-  const V stride =
-      hn::IfThenElseZero(hn::Lt(now, hn::Set(d, Gap::target_done)), hn::BitCast(d, hn::Set(di, sizeof(Gap))));
-  const Numbers addresses = choose(source.addresses, target.addresses) + hn::BitCast(di, stride);
-  alignas(64) std::array<const Gap*, width> gaps;
-  hwy::CopyBytes<sizeof gaps>(&addresses, &gaps);
-  asm("" : "+m"(gaps));  // Reading them back is quicker than taking each out of the vector.
-  const Gaps next = load_gaps(gaps.data(), 0);
-  source.start = hn::IfThenElse(by_source, now, source.start);
-  source.end = hn::IfThenElse(by_source, next.end, source.end);
-  source.trace = hn::IfThenElse(by_source, next.trace, source.trace);
-  source.addresses = choose(addresses, source.addresses);
-  target.start = hn::IfThenElse(by_source, target.start, now);
-  target.end = hn::IfThenElse(by_source, target.end, next.end + delay);
-  target.trace = hn::IfThenElse(by_source, target.trace, next.trace);
-  target.addresses = choose(target.addresses, addresses);
-  return turn;
 }
 
-// These two raise or lower, with one exponential for both.
-
-template <class Rule>
-HWY_INLINE V whole_exponent(const Rule& rule, const Turn& turn, V weight) {
-  return hn::IfThenElse(turn.depresses, turn.exponent, rule.log_scale(weight) + turn.exponent);
+/// decay(i) gives the factor by which the targets' traces have fallen, from the i-th lane on.
+template <class Synapse, class Decay>
+HWY_NOINLINE void depress(const Synapse& synapse, Lanes& lanes, Decay decay) {
+  const WeightRule<Synapse, stdp::Doubles> rule(synapse);
+  for (std::size_t i = 0, size = lanes.size; i < size; i += width) {
+    const auto is_due = hn::Lt(hn::Load(d, &lanes.sources.ends[i]), hn::Load(d, &lanes.targets.ends[i]));
+    const V weight = hn::Load(d, &lanes.weights[i]);
+    const V lowered = rule.lowered(weight, hn::Load(d, &lanes.targets.traces[i]) * decay(i));
+    hn::Store(hn::IfThenElse(is_due, lowered, weight), d, &lanes.weights[i]);
+    move_on(is_due, lanes.sources, i);
+  }
 }
 
+/// Reads the sources' gaps, and lets the synapses leave that have passed their last spike.
+HWY_NOINLINE void end_turn(Lanes& lanes) {
+  const std::size_t size = lanes.size;
+  std::size_t vacancies = 0;
+  for (std::size_t i = 0; i < size; i += width) {
+    V end, trace;
+    read_gaps(lanes.sources, i, end, trace);
+    hn::Store(end, d, &lanes.sources.ends[i]);
+    hn::Store(trace, d, &lanes.sources.traces[i]);
+    const std::uint32_t done = bits_of(d, hn::Eq(end, hn::Set(d, Gap::never)), width);
+    const auto* which = reinterpret_cast<const std::int32_t*>(permutations<width>[done].data());
+    hn::StoreU(hn::Load(as_many_ints, which) + hn::Set(as_many_ints, i), as_many_ints,
+               &lanes.vacant[vacancies]);
+    vacancies += hwy::PopCount(done);
+  }
+  while (vacancies > 0 && lanes.vacant[vacancies - 1] >= static_cast<std::int32_t>(size)) --vacancies;
+  for (const std::int32_t i : std::span(lanes.vacant).first(vacancies))
+    lanes.homes[i]->value = lanes.weights[i];
+  lanes.vacancies = vacancies;
+}
+
+void copy_lane(Lanes& lanes, std::size_t from, std::size_t to) {
+  const auto copy = [=](auto&... arrays) { ((arrays[to] = arrays[from]), ...); };
+  copy(lanes.weights, lanes.delays, lanes.homes, lanes.positions);
+  for (Lanes::Gaps* gaps : {&lanes.sources, &lanes.targets})
+    copy(gaps->addresses, gaps->starts, gaps->ends, gaps->traces);
+}
+
+/// No lane is vacant.
 template <class Synapse>
-HWY_INLINE V after_turn(const WeightRule<Synapse, Doubles>& rule, const Turn& turn, V weight) {
-  const V term = decayed(d, turn.factor, turn.exponent);
-  const V changed = hn::IfThenElse(turn.depresses, rule.lowered(weight, term), rule.raised(weight, term));
-  return Synapse::is_bounded ? hn::IfThenElse(turn.is_idle, weight, changed) : changed;
+void take_turn_by(const Synapse& synapse, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+  for (std::size_t i = lanes.size; i % width != 0; ++i) copy_lane(lanes, 0, i);
+  potentiate(synapse, step_ms, lanes);
+  const std::span<const double> decays = targets.decays();
+  Ages ages;
+  move_targets_on(targets, decays.empty() ? INT32_MAX : static_cast<double>(decays.size() - 1), lanes, ages);
+  if (!decays.empty()) {
+    depress(synapse, lanes, [&ages, table = decays.data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+      return load_scattered(d, [&](std::size_t lane) { return table + ages[i + lane]; });
+    });
+  } else {
+    depress(synapse, lanes,
+            [&, exponents = targets.exponents().data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+              const V exponent =
+                  load_scattered(d, [&](std::size_t lane) { return exponents + lanes.positions[i + lane]; });
+              return short_exp2(d, hn::PromoteTo(d, hn::Load(as_many_ints, &ages[i])) * exponent);
+            });
+  }
+  end_turn(lanes);
 }
 
-template <class Synapse>
-void take_turns_by(const Synapse& synapse, double step_ms, std::size_t turns, Lanes& lanes) {
-  const WeightRule<Synapse, Doubles> rule(synapse);
-  const Constants constants{hn::Set(d, trace_exponent(step_ms, synapse.tau_plus)),
-                            hn::Set(d, stdp_horizon(synapse.tau_plus, step_ms))};
-  CurrentGaps sources[vectors];
-  CurrentGaps targets[vectors];
-  KnownTies known[vectors];
-  for (std::size_t i = 0; i < vectors; ++i) {
-    sources[i] = {&lanes.sources[i * width], hn::Zero(d)};
-    targets[i] = {&lanes.targets[i * width], hn::Load(d, &lanes.delays[i * width])};
+HWY_NOINLINE void take_turn(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
+                            Lanes& lanes) {
+  visit_learning(type, [&](const auto& synapse) { take_turn_by(synapse, step_ms, targets, lanes); });
+}
+
+/// The target's gap in which the synapse saw its source's last spike. The later ones have yet to potentiate.
+HWY_INLINE const Gap* first_gap(const ReplayTargets::TargetGaps& target, const WaitingSynapse& synapse) {
+  // The first gap starts at 0, so the search ends there.
+  const auto seen = std::max(
+      0, static_cast<std::int32_t>(synapse.source[-1].end) - static_cast<std::int32_t>(synapse.delay));
+  constexpr hn::CappedTag<std::int32_t, sizeof target / sizeof seen> some;
+  std::size_t later = 0;
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < target.before.size(); i += hn::Lanes(some)) {
+    const auto is_later = hn::Gt(hn::Load(some, &target.before[i]), hn::Set(some, seen));
+    later += hwy::PopCount(bits_of(some, is_later, std::min(hn::Lanes(some), target.before.size() - i)));
   }
-  // A turn is one long chain of operations. The processor overlaps several only if each loop has a short
-  // piece of it.
-  for (Turn next[vectors]; turns > 0; --turns) {
-#pragma GCC unroll 1
-    for (std::size_t i = 0; i < vectors; ++i)
-      next[i] = next_turn(constants, lanes, i * width, sources[i], targets[i], known[i]);
-#pragma GCC unroll 1
-    for (std::size_t i = 0; i < vectors; ++i) {
-      next[i].exponent = whole_exponent(rule, next[i], hn::Load(d, &lanes.weights[i * width]));
-    }
-#pragma GCC unroll 1
-    for (std::size_t i = 0; i < vectors; ++i) {
-      hn::Store(after_turn(rule, next[i], hn::Load(d, &lanes.weights[i * width])), d,
-                &lanes.weights[i * width]);
-    }
+  const Gap* gap = target.present - later;
+  if (later == target.before.size()) [[unlikely]] {
+    while (gap[-1].end > seen) --gap;
   }
+  return gap;
+}
+
+/// A target's gaps are asked for so many synapses ahead.
+constexpr std::size_t lead = 24;
+
+void fetch_gaps(const Gap* first) {
+#pragma GCC unroll 4
+  for (std::size_t line = 0; line < 3; ++line) prefetch(first - 1 + line * line_bytes / sizeof(Gap));
 }
 
 }  // namespace
 
-void take_turns(const SynapseTypeSpec& type, double step_ms, std::size_t turns, Lanes& lanes) {
-  visit_learning(type, [&](const auto& synapse) { take_turns_by(synapse, step_ms, turns, lanes); });
+void admit(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
+           std::span<const WaitingSynapse> waiting, Lanes& lanes) {
+  std::array<const Gap*, Lanes::most_waiting + lead> found;
+  const ReplayTargets::TargetGaps* all = targets.gaps().data();
+  for (std::size_t nth = 0; nth < waiting.size(); ++nth)
+    found[nth] = first_gap(all[waiting[nth].target], waiting[nth]);
+  std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
+  std::for_each_n(found.begin(), lead, fetch_gaps);
+  std::size_t vacancies = lanes.vacancies;
+  for (std::size_t nth = 0; nth < waiting.size(); ++nth) {
+    while (HWY_UNLIKELY(vacancies == 0)) {
+      if (lanes.size < Lanes::capacity) {
+        lanes.vacant[vacancies++] = static_cast<std::int32_t>(lanes.size++);
+      } else {
+        take_turn(type, step_ms, targets, lanes);
+        vacancies = lanes.vacancies;
+      }
+    }
+    WeightInRecord* weight = waiting[nth].weight;
+    const Gap* source = waiting[nth].source;
+    const double delay = static_cast<std::int32_t>(waiting[nth].delay);
+    const Gap* target = found[nth];
+    const std::size_t i = lanes.vacant[--vacancies];
+    lanes.sources.addresses[i] = source;
+    lanes.sources.starts[i] = source[-1].end;
+    lanes.sources.ends[i] = source->end;
+    lanes.sources.traces[i] = source->trace;
+    lanes.targets.addresses[i] = target;
+    lanes.targets.starts[i] = target[-1].end + delay;
+    lanes.targets.ends[i] = target->end + delay;
+    lanes.weights[i] = weight->value;
+    lanes.delays[i] = delay;
+    lanes.homes[i] = weight;
+    lanes.positions[i] = waiting[nth].target;
+    fetch_gaps(found[nth + lead]);
+  }
+  lanes.vacancies = vacancies;
+}
+
+void empty_lanes(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+  for (;;) {
+    while (lanes.vacancies > 0) copy_lane(lanes, --lanes.size, lanes.vacant[--lanes.vacancies]);
+    if (lanes.size == 0) return;
+    take_turn(type, step_ms, targets, lanes);
+  }
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -210,10 +236,16 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace spikemux::sim {
 
-HWY_EXPORT(take_turns);
+HWY_EXPORT(admit);
+HWY_EXPORT(empty_lanes);
 
-void take_turns(const SynapseTypeSpec& type, double step_ms, std::size_t turns, Lanes& lanes) {
-  HWY_DYNAMIC_DISPATCH(take_turns)(type, step_ms, turns, lanes);
+void admit(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
+           std::span<const WaitingSynapse> waiting, Lanes& lanes) {
+  if (!waiting.empty()) HWY_DYNAMIC_DISPATCH(admit)(type, step_ms, targets, waiting, lanes);
+}
+
+void empty_lanes(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+  HWY_DYNAMIC_DISPATCH(empty_lanes)(type, step_ms, targets, lanes);
 }
 
 }  // namespace spikemux::sim

@@ -1,41 +1,52 @@
 // Takes STDP synapses through all spikes of their two neurons, one synapse in each lane of a vector.
+//
+// In a *turn*, a lane passes its target's next spike if that is due, and then its source's if that is. A
+// synapse leaves with its source's last spike, and the next takes its lane.
 #pragma once
 
-#include <array>
-
-#include "simulator/synapses/list.hpp"
+#include "simulator/dynamics/learned_weight.hpp"
+#include "simulator/replay/replay_targets.hpp"
 
 namespace spikemux::sim {
 
-/// The time up to one of a neuron's spikes. A neuron's gaps lie side by side, so each starts where the one
-/// before ends; before the first stands one that only has that end. Steps are doubles here, in which they are
-/// exact.
-struct alignas(16) Gap {
-  /// The ends after a neuron's last spike. No delay makes up for their difference, so a target runs out
-  /// first.
-  static constexpr double target_done = 0x1p40;
-  static constexpr double source_done = 0x1p41;
-
-  double end = 0;
-  /// At its start: a target's trace, which is 0 only before its first spike, or lambda times a source's. The
-  /// latter is 0 after the last spike, since only a later one makes potentiations count.
-  double trace = 0;
+struct WaitingSynapse {
+  WeightInRecord* weight;
+  const Gap* source;  ///< The gap that starts with the last spike that has passed. A further spike ends it.
+  std::uint32_t target;
+  Step delay;
 };
 
-/// Synapses of one type that need about equally many turns. Each turn passes one spike of either neuron.
-struct alignas(64) Lanes {
-  static constexpr std::size_t size = 64;
+/// Synapses of one type. A target's steps are those at which the synapse sees them.
+struct alignas(line_bytes) Lanes {
+  static constexpr std::size_t capacity = 128;
+  static constexpr std::size_t most_waiting = 512;
+  /// The further line keeps one lane's numbers in different sets of the cache.
+  template <class T>
+  using Array = std::array<T, capacity + line_bytes / sizeof(T)>;
+  /// The gap that one of the two neurons is in.
+  struct Gaps {
+    Array<const Gap*> addresses;
+    Array<double> starts;
+    Array<double> ends;
+    Array<double> traces;
+  };
 
-  std::array<double, size> weights;
-  std::array<double, size> target_exponents;  ///< trace_exponent() of tau_minus.
-  std::array<double, size> delays;
-  /// The source's gap that starts with the last spike that has passed, and the target's in which the synapse
-  /// saw it.
-  std::array<const Gap*, size> sources;
-  std::array<const Gap*, size> targets;
+  Gaps sources;
+  Gaps targets;
+  Array<double> weights;
+  Array<double> delays;
+  Array<WeightInRecord*> homes;
+  Array<std::uint32_t> positions;
+  /// Whole vectors are written past their end.
+  Array<std::int32_t> vacant;
+  std::size_t vacancies = 0;
+  std::size_t size = 0;  ///< With the vacant ones.
 };
 
-/// Further turns than a lane needs leave its weight as it is.
-void take_turns(const SynapseTypeSpec& type, double step_ms, std::size_t turns, Lanes& lanes);
+/// Takes turns until all of `waiting` have a lane.
+void admit(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
+           std::span<const WaitingSynapse> waiting, Lanes& lanes);
+/// Takes turns until all have left.
+void empty_lanes(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets, Lanes& lanes);
 
 }  // namespace spikemux::sim

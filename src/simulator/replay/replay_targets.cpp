@@ -1,11 +1,20 @@
 #include "simulator/replay/replay_targets.hpp"
 
 #include "simulator/dynamics/spike_history.hpp"
+#include "simulator/dynamics/stdp_equations-inl.hpp"
 
 namespace spikemux::sim {
 
 ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neurons, std::size_t parts)
-    : neurons_(neurons), history_(model, neurons), targets_(neurons.size()), gaps_(parts) {}
+    : neurons_(neurons),
+      history_(model, neurons),
+      targets_(neurons.size()),
+      gaps_(parts),
+      traces_before_(parts),
+      present_traces_before_(neurons.size()) {}
+
+void ReplayTargets::tabulate_decays() { decays_ = history_.impl().decays(); }
+std::span<const double> ReplayTargets::exponents() const { return history_.impl().exponents; }
 
 void ReplayTargets::load(std::uint32_t position, ByteView history) {
   ByteReader in(history);
@@ -22,19 +31,22 @@ void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, con
     spikes.read(neurons_[position], steps);
     size += history_.impl().past[position].steps.size() + steps.size() + 2;
   }
-  if (gaps_[part].size() < size) gaps_[part] = LargeArray<Gap>(size + size / 8);
+  if (gaps_[part].size() < size) {
+    gaps_[part] = LargeArray<Gap>(size + size / 8);
+    traces_before_[part] = LargeArray<double>(size + size / 8);
+  }
   Gap* next = gaps_[part].data();
   const auto add_spike = [&](Step step, double trace) {
     next[-1].end = step;
-    *next++ = {Gap::target_done, trace};
+    *next++ = {Gap::never, trace};
   };
 
   for (std::uint32_t position = first; position < end; ++position) {
     const PastSpikes& past = history_.impl().past[position];
     TargetGaps& target = targets_[position];
-    target.exponent = history_.impl().exponents[position];
+    const Gap* oldest = next + 1;
     *next++ = {0, 0};
-    *next++ = {Gap::target_done, 0};
+    *next++ = {Gap::never, 0};
     target.before.fill(0);
     std::copy_n(past.steps.rbegin(), std::min(past.steps.size(), target.before.size()),
                 target.before.begin());
@@ -49,7 +61,14 @@ void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, con
       history_.add(position, step);
       add_spike(step, past.traces.back());
     }
-    target.spikes = static_cast<std::uint32_t>(steps.size());
+
+    double* before = &traces_before_[part][oldest - gaps_[part].data()];
+    present_traces_before_[position] = before + (target.present - oldest);
+    *before = 0;
+    for (const Gap* gap = oldest; gap + 1 != next; ++gap, ++before) {
+      const double length = gap->end - gap[-1].end;
+      before[1] = length == 0 ? *before : HWY_NAMESPACE::decayed(gap->trace, length * exponents()[position]);
+    }
   }
 }
 

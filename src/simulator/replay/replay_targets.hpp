@@ -1,25 +1,35 @@
 // What a replay knows of the targets of learning synapses.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "simulator/dynamics/synapses.hpp"
-#include "simulator/replay/lanes.hpp"
 #include "spikemux/large_array.hpp"
 #include "spikemux/replay.hpp"
 
 namespace spikemux::sim {
+
+/// The time up to one of a neuron's spikes. A neuron's gaps lie side by side, so each starts where the one
+/// before ends; before the first stands one that only has that end. Steps are doubles here, in which they are
+/// exact.
+struct alignas(16) Gap {
+  /// The end after a neuron's last spike.
+  static constexpr double never = 0x1p40;
+
+  double end = 0;
+  /// At its start: a target's trace, which is 0 only before its first spike, or lambda times a source's.
+  double trace = 0;
+};
 
 /// Some neurons, by position. They come in parts, which different workers may change at the same time.
 class ReplayTargets {
  public:
   /// Leads to one neuron's gaps, which begin with the oldest spike that a synapse may ask about.
   struct alignas(32) TargetGaps {
+    /// The spikes before `present`, newest first, and then zeros. So most searches end here.
+    std::array<std::int32_t, 6> before{};
     const Gap* present = nullptr;  ///< The one in which the spikes that were taken last begin.
-    double exponent = 0;
-    std::uint32_t spikes = 0;  ///< Of those.
-    std::array<Step, 3>
-        before{};  ///< The spikes before them, newest first, and then zeros. So most searches end here.
   };
 
   /// At step 0. Keeps `neurons`.
@@ -30,14 +40,28 @@ class ReplayTargets {
   /// Forgets the earlier spikes outside `needed`, and takes the next.
   void take(std::size_t part, std::span<const Interval> needed, const SpikeTrains& spikes);
 
-  const TargetGaps& operator[](std::uint32_t position) const { return targets_[position]; }
+  /// Makes a table of decays if the targets allow one, which pays from about a million deliveries.
+  void tabulate_decays();
+
+  /// Both by position.
+  std::span<const TargetGaps> gaps() const { return targets_; }
+  std::span<const double> exponents() const;
+  /// See SpikeHistory::Impl::decays().
+  std::span<const double> decays() const { return decays_; }
+  /// At the start of one of that target's gaps, without the spikes of that very step.
+  double trace_before(std::uint32_t position, const Gap* gap) const {
+    return present_traces_before_[position][gap - targets_[position].present];
+  }
 
  private:
   std::span<const SourceId> neurons_;
   SpikeHistory history_;
   // Synapses read both at random, so small pages would cost a page walk for each.
   LargeArray<TargetGaps> targets_;
-  std::vector<LargeArray<Gap>> gaps_;  // by part
+  std::vector<LargeArray<Gap>> gaps_;              // by part
+  std::vector<LargeArray<double>> traces_before_;  // by part and gap
+  std::vector<const double*> present_traces_before_;
+  std::span<const double> decays_;
 };
 
 }  // namespace spikemux::sim

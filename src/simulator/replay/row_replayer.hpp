@@ -4,9 +4,8 @@
 // synapse through many spikes: its weight is fetched once, and nothing is delivered.
 #pragma once
 
-#include "simulator/dynamics/learned_weight.hpp"
+#include "simulator/replay/lanes.hpp"
 #include "simulator/replay/replay_sources.hpp"
-#include "simulator/replay/replay_targets.hpp"
 
 namespace spikemux::sim {
 
@@ -36,27 +35,16 @@ class RowReplayer {
   void finish();
 
  private:
-  /// Synapses that wait for others with about as many turns.
-  struct WaitingSynapses {
-    Lanes lanes{};
-    std::array<WeightInRecord*, Lanes::size> weights{};
-    std::uint32_t size = 0;
-    std::uint32_t turns = 0;
-  };
-
   /// A source's spikes, as they lie in source_gaps_.
   struct KnownSource {
     SourceId source = ~SourceId{0};
-    Step last_passed = 0;
-    std::uint32_t spikes = 0;
-    std::uint32_t first_gap = 0;
+    std::uint32_t first_gap = 0;  ///< 0 if it has none.
   };
 
   KnownSource know(SynapseType type, SourceId source);
   /// Of the spikes in steps_.
   void add_source_gaps(SourceTrace trace);
-  WaitingSynapses& group_for(std::uint32_t turns);
-  void run(WaitingSynapses& group) const;
+  void admit_waiting();
 
   const Model& model_;
   const ReplaySources& sources_;
@@ -65,7 +53,9 @@ class RowReplayer {
 
   SynapseType type_ = 0;  // of all that wait
   std::optional<StdpTraceRule> rule_;
-  std::vector<WaitingSynapses> groups_;
+  Lanes lanes_{};
+  std::array<WaitingSynapse, Lanes::most_waiting> waiting_{};
+  std::size_t waiting_count_ = 0;
   std::vector<Gap> source_gaps_;  // It grows only while no synapse waits.
   std::vector<KnownSource> known_ = std::vector<KnownSource>(window);
   std::vector<Step> steps_;

@@ -308,7 +308,9 @@ void queue_kept_rows(PendingInput& input, Worker worker, std::uint32_t tile) {
 
 void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
   if (HWY_DYNAMIC_DISPATCH(add_batch_to_ring)(input, worker, batch)) return;
-  deliver_as_floats(batch, [&] { if (!queue_by_window(input, worker, batch)) HWY_DYNAMIC_DISPATCH(queue_batch)(input, worker, batch); });
+  deliver_as_floats(batch, [&] {
+    if (!queue_by_window(input, worker, batch)) HWY_DYNAMIC_DISPATCH(queue_batch)(input, worker, batch);
+  });
   if (batch.doubles.empty() || !input.grid().has_tiny_planes()) return;
   for (std::size_t i = 0; i < batch.size; ++i) {
     if (batch.doubles[i] != 0)

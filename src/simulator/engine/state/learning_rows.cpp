@@ -1,5 +1,6 @@
 #include "simulator/engine/state/learning_rows.hpp"
 
+#include "simulator/engine/rows/packed_record.hpp"
 #include "simulator/replay/slices.hpp"
 
 namespace spikemux::sim {
@@ -72,14 +73,21 @@ void LearningRows::visit_rows(Worker worker, SynapseType type, std::span<const R
                               DeliveryBatch& batch, const Visit& visit) {
   SynapseStore& store = network_.stores()[type];
   const SynapseType model_type = network_.row_types().model_type(type);
-  network_.unpack(worker, type, rows, batch);
-  for (std::size_t at = 0; const RowSpike& row : rows) {
-    visit({model_type,
-           row.source,
-           {&batch.positions[at], row.count},
-           {&batch.delays[at], row.count},
-           store.learned(row.first)});
-    at += row.count;
+  const AddressFormat format = store.format();
+  const std::uint32_t first_target = network_.first_target(worker, type, rows);
+  const std::size_t stride = store.record_bytes();
+  for (const RowSpike row : rows) {
+    if (row.count > batch.size) batch.resize(row.count);
+    const std::span positions(batch.positions.data(), row.count);
+    const std::span delays(batch.delays.data(), row.count);
+    const std::byte* record = store.record(row.first);
+    for (std::size_t i = 0; i < row.count; ++i, record += stride) {
+      prefetch(record + page_bytes);
+      const auto address = load_unaligned<std::uint32_t>(record);
+      positions[i] = first_target + format.target_of(address);
+      delays[i] = format.delay_of(address);
+    }
+    visit({model_type, row.source, positions, delays, store.learned(row.first)});
   }
 }
 

@@ -111,6 +111,7 @@ void replay_weights(Network& network, Communicator& communicator, Workers& worke
   LearningRows rows(network, past.needed);
   std::vector<Interval> needed;
   while (const SpikeTrains* spikes = past.next_spikes()) {
+    targets.tabulate_decays();
     workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
     workers.run([&](Worker worker) {
       RowReplayer replayer(model, sources, targets, *spikes);
