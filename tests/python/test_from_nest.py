@@ -441,3 +441,16 @@ def test_a_generators_one_train_reaches_all_populations(tmp_path):
     trains = [[step for step, own in spikes if own == node] for node in (first + others).tolist()]
     assert len(trains[0]) > 20
     assert trains[0] == trains[1] != trains[2]
+
+
+def test_a_named_layer_keeps_its_positions_and_gives_the_spikes_of_nest(tmp_path):
+    positions = nest.spatial.free(nest.random.uniform(-1, 1), extent=[2, 2], edge_wrap=True)
+    layer = nest.Create("iaf_psc_delta", 40, {"I_e": 400 + 90 * nest.spatial.pos.x}, positions)
+    rule = {"rule": "pairwise_bernoulli", "p": 0.5, "mask": {"circular": {"radius": 0.7}}}
+    nest.Connect(layer, layer, rule, {"delay": 1 + nest.spatial.distance})
+    nest.Connect(layer, recorder := nest.Create("spike_recorder"))
+    model = spikemux.from_nest(duration_ms=60, populations={"layer": layer})
+    kept = model.document["population"][0]["positions"]
+    assert np.transpose([kept["x"], kept["y"]]).tolist() == nest.GetPosition(layer)
+    assert (kept["extent"], kept["edge_wrap"]) == ([2, 2], True)
+    assert own_spikes(model, tmp_path / "run") == nest_spikes(recorder, 60) != []

@@ -4,8 +4,10 @@ From the script to the program:
 
 - boundary: every call of a script passes it. conversion: takes the values of that call.
 - functions, collection, synapse_collection, random, math, logic: what a script calls.
+- spatial, spatial_distributions, spatial_functions, spatial_plots, masks: the same, about positions.
 - kernel: holds all that follows. attributes, node_status and link_status get and set its values.
 - settings, catalog, nodes (neurons, devices), connect (conn_spec, links, pieces, pairs): what was asked for.
+- layers (layer_spec, places), sketch: ask the program for positions, and about a Connect that uses them.
 - description (wiring, stimuli, meters): the same as a model.
 - live (edits, messages, server, transcript): simulates that model. model_writer (stages): saves it.
 - recorders (arrivals, recording), learned, listing: bring spikes, samples and weights back.
@@ -16,7 +18,7 @@ import sys
 from types import ModuleType
 from typing import Any
 
-from . import errors, logic, math, random, raster_plot, voltage_trace
+from . import errors, logic, math, random, raster_plot, spatial, spatial_distributions, voltage_trace
 from .boundary import entries
 from .collection import NodeCollection
 from .conversion import serialize_data, to_json
@@ -54,13 +56,50 @@ from .functions import (
     message,
     set_verbosity,
 )
+from .masks import Mask
 from .other_names import made_module, open_to_scripts
 from .parameters import Parameter
 from .settings import NEST_VERSION, VerbosityLevel
+from .spatial_functions import (
+    CreateMask,
+    Displacement,
+    Distance,
+    DumpLayerConnections,
+    DumpLayerNodes,
+    FindCenterElement,
+    FindNearestElement,
+    GetPosition,
+    GetSourceNodes,
+    GetSourcePositions,
+    GetTargetNodes,
+    GetTargetPositions,
+    SelectNodesByMask,
+)
+from .spatial_plots import PlotLayer, PlotProbabilityParameter, PlotSources, PlotTargets
 from .synapse_collection import SynapseCollection
 
 __version__ = NEST_VERSION
 __all__ = [
+    "CreateMask",
+    "Displacement",
+    "Distance",
+    "DumpLayerConnections",
+    "DumpLayerNodes",
+    "FindCenterElement",
+    "FindNearestElement",
+    "GetPosition",
+    "GetSourceNodes",
+    "GetSourcePositions",
+    "GetTargetNodes",
+    "GetTargetPositions",
+    "SelectNodesByMask",
+    "PlotLayer",
+    "PlotProbabilityParameter",
+    "PlotSources",
+    "PlotTargets",
+    "Mask",
+    "spatial",
+    "spatial_distributions",
     "Cleanup",
     "CollocatedSynapses",
     "Connect",
@@ -141,4 +180,6 @@ class _NestModule(ModuleType):
 
 
 sys.modules[__name__].__class__ = _NestModule
-open_to_scripts(sys.modules[__name__], logic, math, random, raster_plot, voltage_trace)
+open_to_scripts(
+    sys.modules[__name__], logic, math, random, raster_plot, spatial, spatial_distributions, voltage_trace
+)

@@ -13,8 +13,10 @@ from .boundary import entries
 from .conversion import key_list, to_json
 from .errors import Mistake, NESTError, WrongIndex, WrongType, missing_name, unsupported
 from .kernel import Kernel, current
+from .layers import Layer
 from .node_status import get_values, keys_of, set_values, status_of
 from .nodes import Ids
+from .parameters import Parameter
 
 OUTPUTS = ("json", "pandas")
 
@@ -25,12 +27,13 @@ class NodeCollection:
 
     _ids: Ids
     _kernel: Kernel
+    _layer: Layer | None  # As in NEST, only a Create's nodes and their slices know their positions.
 
     def __init__(self, data: Any = None) -> None:
         ids = existing_ids([] if data is None else data)
         if (ids[1:] <= ids[:-1]).any():
             raise NESTError("the ids of a NodeCollection must be distinct and ascend")
-        self.__dict__.update(_ids=ids, _kernel=current())
+        self.__dict__.update(_ids=ids, _kernel=current(), _layer=None)
 
     def __len__(self) -> int:
         return len(self._ids)
@@ -53,7 +56,7 @@ class NodeCollection:
             raise WrongIndex(f"the index does not fit a NodeCollection of {size} nodes")
         if not is_mask and len(chosen) > 1 and len(np.unique(chosen)) < len(chosen):
             raise Mistake("All node IDs in a NodeCollection have to be unique")  # PyNN looks for these words.
-        return NodeCollection(self._ids[chosen])
+        return self._of(self._ids[chosen]) if isinstance(key, Integral) else NodeCollection(self._ids[chosen])
 
     def _sliced(self, key: slice) -> NodeCollection:
         size, step = len(self), 1 if key.step is None else key.step
@@ -70,6 +73,10 @@ class NodeCollection:
             return self
         if not isinstance(other, NodeCollection):
             raise WrongType(f"a {type(other).__name__} cannot be added to a NodeCollection")
+        if self._layer or other._layer:
+            if len(self) > 0 and len(other) > 0:
+                raise NESTError("nodes with positions cannot be added to others; add their lists of ids")
+            return self or other
         return NodeCollection(np.sort(np.concatenate([ids_of(self), ids_of(other)]), kind="stable"))
 
     __radd__ = __add__
@@ -79,6 +86,8 @@ class NodeCollection:
 
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, NodeCollection) or not np.array_equal(self._ids, other._ids):
+            return False
+        if self._layer is not other._layer:
             return False
         models = [
             [own.model.name for own, _ in each._kernel.nodes.split(each._ids)] for each in (self, other)
@@ -94,12 +103,13 @@ class NodeCollection:
             ids = self._ids[part]
             last = f", last={ids[-1]}" if len(ids) > 1 else ""
             parts.append(f"model={creation.model.name}, size={len(ids)}, first={ids[0]}{last}")
-        return f"NodeCollection(metadata=None, {'; '.join(parts)})" if parts else "NodeCollection(<empty>)"
+        kind = "spatial" if self._layer else None
+        return f"NodeCollection(metadata={kind}, {'; '.join(parts)})" if parts else "NodeCollection(<empty>)"
 
     def __getattr__(self, key: str) -> Any:
         if key.startswith("_") or len(self) == 0:
             raise missing_name(f"{key} of these nodes", is_in_nest=key in ("_datum", "_to_array"))
-        return None if key == "spatial" else self.get(key)
+        return (self._layer and self._layer.status(self._ids)) if key == "spatial" else self.get(key)
 
     def __setattr__(self, key: str, value: Any) -> None:
         self.set({key: value})
@@ -148,13 +158,13 @@ class NodeCollection:
             set_values(self._kernel, ids_of(nodes), values)
 
     def _of(self, ids: Ids) -> NodeCollection:
-        return collection_of(ids, self._kernel)
+        return collection_of(ids, self._kernel, self._layer)
 
 
-def collection_of(ids: Ids, kernel: Kernel) -> NodeCollection:
+def collection_of(ids: Ids, kernel: Kernel, layer: Layer | None = None) -> NodeCollection:
     """For ids that need no check."""
     nodes = NodeCollection.__new__(NodeCollection)
-    nodes.__dict__.update(_ids=ids, _kernel=kernel)
+    nodes.__dict__.update(_ids=ids, _kernel=kernel, _layer=layer)
     return nodes
 
 
@@ -162,6 +172,17 @@ def ids_of(nodes: NodeCollection) -> Ids:
     if nodes._kernel is not current() and len(nodes) > 0:
         raise NESTError("this NodeCollection is from before ResetKernel")
     return nodes._ids
+
+
+def layer_of(nodes: Any, lack: type[Mistake] = NESTError) -> Layer:
+    if not isinstance(nodes, NodeCollection):
+        raise WrongType(f"this takes a NodeCollection with positions, not a {type(nodes).__name__}")
+    if nodes._layer is None:
+        raise lack("this takes the nodes of a Create with positions, or a slice of them")
+    return nodes._layer
+
+
+Parameter._nodes_of = lambda nodes: (nodes._layer, ids_of(nodes))
 
 
 def one_of(params: Any, keywords: Mapping[str, Any]) -> Mapping[str, Any] | list[Mapping[str, Any]]:

@@ -1,6 +1,6 @@
 """Makes links of each `Connect`: a rule that the program draws, or a list of connections."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import product
 from typing import Any
@@ -14,26 +14,30 @@ from ..nest_rules.sections import rounds_of
 from ..nest_rules.synapses import connection_obstacle, synapse_rules
 from . import ports
 from .catalog import Catalog, NestModel
-from .conn_spec import check_sizes, connects_nothing
+from .conn_spec import DEGREES, check_sizes, check_spatial_synapse, connects_nothing
 from .conversion import without_labels
 from .devices import Devices, recordables
 from .errors import NESTError, WrongType, script_line, unaccessed, unsupported
 from .laws import Law, expression_law
+from .layers import Layer
 from .links import Link, Piece
 from .neurons import MOST_DRAWN_AT_ONCE, Neurons
 from .nodes import Ids, Nodes
-from .pairs import RULES, as_total_number, draw_pairs, expected_count, pairing_of, shape_of
+from .pairs import RULES, as_total_number, draw_pairs, pairing_of, shape_of
 from .parameters import Parameter
-from .pieces import cut_rule
+from .pieces import Span, cut_rule
+from .places import Places
 from .receptors import check_receptors, note_connected
 from .settings import Settings
+from .sketch import Sketch
 
 MOST_LISTED = 20_000_000  # Connections of one link. Each is a line of an edge file.
 MOST_DELAY_STEPS = 65535
 # A list is cheaper than many projections with few connections each.
 FEW_PIECES = 4
 CONNECTIONS_PER_PIECE = 100
-MOST_TRIED_DELAYS = 1_000_000
+MOST_TRIED = 1_000_000  # Connections, to find at Connect what NEST would reject there.
+NEURONS = ("neuron", "neuron")
 
 
 class Connector:
@@ -46,26 +50,78 @@ class Connector:
         self._nodes = nodes
         self._settings = settings
 
-    def connect(self, sources: Ids, targets: Ids, rule: Table, syn_specs: Iterable[Any]) -> None:
-        """The ids ascend, but for one_to_one."""
+    def connect(
+        self,
+        sources: Ids,
+        targets: Ids,
+        rule: Table,
+        syn_specs: Sequence[Any],
+        layers: tuple[Layer, Layer] | None,
+    ) -> None:
+        """The ids ascend, but for one_to_one. There are `layers` if the call uses positions."""
         self._calls += 1
-        for syn_spec in syn_specs:
-            self._connect(sources, targets, dict(rule), syn_spec)
+        for ids, own in self._by_degree(sources, targets, rule):
+            check_sizes(own, *map(len, ids))
+            reaches_devices = layers and (own.get("use_on_source") or own["rule"] == "pairwise_poisson")
+            if RULES[own["rule"]] and not reaches_devices and list(self._by_role(targets)) != ["neuron"]:
+                raise NESTError(f"the targets of {own['rule']} must be neurons")
+            if layers:
+                self._connect_in_space(layers, ids, own, syn_specs)
+                continue
+            for syn_spec in syn_specs:
+                self._connect(*ids, dict(own), syn_spec)
+
+    def _by_degree(self, sources: Ids, targets: Ids, rule: Table) -> Iterator[tuple[tuple[Ids, Ids], Table]]:
+        """Where each node draws its degree, those with the same one share a rule."""
+        key = str(RULES[rule["rule"]])
+        if key not in DEGREES or not isinstance(rule[key], Parameter):
+            yield (sources, targets), rule
+            return
+        nodes = targets if key == "indegree" else sources
+        degrees = np.floor(self._nodes.draw(rule[key], nodes, self._settings.rng) + 0.5)
+        for degree in np.unique(degrees[degrees > 0]):
+            own = nodes[degrees == degree]
+            yield (sources, own) if key == "indegree" else (own, targets), rule | {key: int(degree)}
 
     def _connect(self, sources: Ids, targets: Ids, rule: Table, syn_spec: Any) -> None:
-        check_sizes(rule, len(sources), len(targets))
         synapse, values = self._read_synapse(syn_spec)
-        if RULES[rule["rule"]] and list(self._by_role(targets)) != ["neuron"]:
-            raise NESTError(f"the targets of {rule['rule']} must be neurons")
         if connects_nothing(rule, sources, targets):  # Its delay must not shorten the interval.
             return
         if self._is_large_drive_of_many(sources, targets, rule, values):
             for nth in range(len(sources)):  # One generator's connections need no list.
                 self._connect(sources[nth : nth + 1], targets, rule, syn_spec)
             return
-        roles, line = ("neuron", "neuron"), script_line()
-        link = Link(roles, sources, targets, synapse, values, line, self._calls, pairing_of(rule), rule)
-        links = [link] if self._cut_into_projections(link) else list(self._listed(link))
+        link = Link(
+            NEURONS, sources, targets, synapse, values, script_line(), self._calls, pairing_of(rule), rule
+        )
+        self._add([link] if self._cut_into_projections(link) else list(self._listed(link)))
+
+    def _connect_in_space(
+        self, layers: tuple[Layer, Layer], ids: tuple[Ids, Ids], rule: Table, syn_specs: Sequence[Any]
+    ) -> None:
+        """Collocated synapses share the draws of their pairs, and so need others for their values."""
+        settings, line = self._settings, script_line()
+        simulation = {"step_ms": settings.file_ms(1), "seed": settings.model_seed()}
+        sketch = Sketch(layers, ids, rule, settings.draws("wiring", 1), simulation)
+        is_tried = sketch.expected <= (MOST_TRIED if RULES[rule["rule"]] in DEGREES else 0)
+        is_empty = is_tried and sketch.count() == 0
+        for syn_spec in syn_specs:
+            check_spatial_synapse(syn_spec)
+            synapse, values = self._read_synapse(syn_spec)
+            if is_empty:
+                continue
+            link = Link(NEURONS, *ids, synapse, values, line, self._calls, "random", sketch.rule, sketch)
+            if (laws := self._laws(link)) is None:
+                self._add(list(self._listed(link)))
+                continue
+            if len(syn_specs) > 1:
+                laws = {key: law.with_draws(settings.draws("value", 1)) for key, law in laws.items()}
+            sources, targets = self._spans(link)
+            link.values |= laws
+            link.pieces = [Piece(sources, targets, replace(sketch.draws, first_id=targets[0]), is_whole=True)]
+            self._add([link])
+
+    def _add(self, links: list[Link]) -> None:
         for each in links:
             self._check(each)
         self._note_driving([each for each in links if each.roles[0] == "generator"])
@@ -86,16 +142,39 @@ class Connector:
         """The Parameter as the program is to draw it for a rule's weight or delay, or else None."""
         if key not in ("weight", "delay"):
             return None
-        law, count = value.law, _expected(link)
+        if value.is_spatial():
+            return self._as_spatial_law(key, value, link)
+        law, count = value.law, link.expected
         if law and key == "weight" and not law.survives_float32() and self._nodes.take_jumps(link.targets):
             law = None  # An expression keeps such weights as doubles.
         if law and key == "delay":
             law = law.as_delay() if self._allows_delays(law) else None
-        if law is None and count > MOST_DRAWN_AT_ONCE:
+        if law is None and (count > MOST_DRAWN_AT_ONCE or link.sketch):
             law = expression_law(value.text)
             if key == "delay" and not (law and self._allows_delays(law)):
                 law = self._allowed_delays(value, count)
         return value.with_law(law) if law else None
+
+    def _as_spatial_law(self, key: str, value: Parameter, link: Link) -> Parameter | None:
+        """Its bounds follow from the layers and the mask."""
+        sketch = link.sketch
+        if sketch is None:
+            return None
+        law, outline = Law("expression", text=value.text), sketch.outline(**{key: value.text})
+        if key == "weight":
+            needs_doubles = link.expected <= MOST_DRAWN_AT_ONCE and self._nodes.take_jumps(link.targets)
+            return value.with_law(law) if outline and not needs_doubles else None
+        least, most = self._delay_limits()
+        steps = (outline or {}).get("delay_steps", (0, 0))
+        if not least <= steps[0] <= steps[1] <= most:  # NEST fails only if it meets such a delay.
+            tried = value.draw_at(np.random.default_rng(0), sketch.sample(MOST_TRIED))
+            if len(tried) > 0:
+                self.check_delays(tried.min(), tried.max())
+            steps = least, most
+            low, high = map(self._settings.file_ms, steps)
+            law = replace(law, text=f"min(max({value.text}, {low}), {high})")
+        low, high = map(self._settings.file_ms, steps)
+        return value.with_law(replace(law, low=low, high=high))
 
     def _allows_delays(self, law: Law) -> bool:
         least, most = self._delay_limits()
@@ -104,7 +183,7 @@ class Connector:
 
     def _allowed_delays(self, value: Parameter, count: float) -> Law | None:
         """NEST fails if it draws a delay outside its limits. Whenever it does not, its delays are these."""
-        tried = value.draw(np.random.default_rng(0), min(int(count), MOST_TRIED_DELAYS))
+        tried = value.draw(np.random.default_rng(0), min(int(count) or 1, MOST_TRIED))
         self.check_delays(tried.min(), tried.max())
         least, most = self._delay_limits()
         reach = 0.5 - 1e-9  # Steps, of rounding.
@@ -142,32 +221,39 @@ class Connector:
             key: values[key] for key in values if key not in synapse.rules.fixed and key not in common
         }
 
-    def _cut_into_projections(self, link: Link) -> bool:
-        assert link.rule is not None
+    def _laws(self, link: Link) -> Table | None:
+        """The link's Parameters as the program is to draw them. None if it cannot draw the link."""
         sides = (link.sources, link.targets)
-        if any(not _ascends(ids) or list(self._by_role(ids)) != ["neuron"] for ids in sides):
-            return False
-        if _arrays(link.values):
-            return False
+        if _arrays(link.values) or any(
+            not _ascends(ids) or list(self._by_role(ids)) != ["neuron"] for ids in sides
+        ):
+            return None
         laws: Table = {
             key: self.as_law(key, value, link)
             for key, value in link.values.items()
             if isinstance(value, Parameter)
         }
-        probability = link.rule.get("p")
-        if not all(laws.values()) or (
-            isinstance(probability, Parameter) and not expression_law(probability.text)
-        ):
+        return laws if all(laws.values()) else None
+
+    def _spans(self, link: Link) -> tuple[Span, Span]:
+        sources, targets = (
+            self._nodes.model_ids(ids[[0, -1]]).tolist() for ids in (link.sources, link.targets)
+        )
+        return (sources[0], sources[1]), (targets[0], targets[1])
+
+    def _cut_into_projections(self, link: Link) -> bool:
+        assert link.rule is not None
+        laws, probability = self._laws(link), link.rule.get("p")
+        if laws is None or (isinstance(probability, Parameter) and not expression_law(probability.text)):
             return False
-        spans = cut_rule(link.rule["rule"], link.sources, link.targets, self._nodes) or []
-        is_whole = not 0 < len(spans) <= FEW_PIECES + _expected(link) / CONNECTIONS_PER_PIECE
-        if is_whole:
-            if _expected(link) <= MOST_DRAWN_AT_ONCE or link.rule["rule"] == "one_to_one":
+        most = FEW_PIECES + link.expected / CONNECTIONS_PER_PIECE
+        spans = cut_rule(link.rule["rule"], link.sources, link.targets, self._nodes, most) or []
+        if is_whole := not spans:
+            if link.expected <= MOST_DRAWN_AT_ONCE or link.rule["rule"] == "one_to_one":
                 return False
-            sources, targets = (self._nodes.model_ids(ids[[0, -1]]).tolist() for ids in sides)
-            spans = [((sources[0], sources[1]), (targets[0], targets[1]))]
+            spans = [self._spans(link)]
         if link.rule["rule"] == "pairwise_poisson":
-            link.rule = as_total_number(link.rule, *sides, self._settings.rng)
+            link.rule = as_total_number(link.rule, link.sources, link.targets, self._settings.rng)
         link.values |= laws
         is_random = bool(laws) or RULES[link.rule["rule"]] is not None
         link.pieces = [
@@ -183,19 +269,22 @@ class Connector:
         rule, sides, rng = link.rule, (link.sources, link.targets), self._settings.rng
         assert rule is not None
         sizes = [len(ids) for ids in sides]
-        if _expected(link) > max(MOST_LISTED, *sizes, *(np.size(each) for each in _arrays(link.values))):
+        if link.expected > max(MOST_LISTED, *sizes, *(np.size(each) for each in _arrays(link.values))):
             raise unsupported(
                 f"more than {MOST_LISTED:,} connections by this {rule['rule']}: each would have to be "
                 "listed, because it joins devices, draws a synapse's own parameter, or has an expression "
                 "that may give no finite number, which nest.math.redraw can bound"
             )
-        sources, targets = draw_pairs(rule, *sides, rng)
+        sources, targets = link.sketch.pairs if link.sketch else draw_pairs(rule, *sides, rng)
         values = dict(link.values)
         is_large_drive = len(sources) > MOST_DRAWN_AT_ONCE and list(self._by_role(sides[0])) == ["generator"]
         for key, value in values.items():
             if isinstance(value, Parameter):
-                law = is_large_drive and self.as_law(key, value, link)
-                values[key] = law or value.draw(rng, len(sources))
+                sketch = link.sketch if value.is_spatial() else None
+                law = is_large_drive and not sketch and self.as_law(key, value, link)
+                values[key] = law or value.draw_at(
+                    rng, sketch.places(sources, targets) if sketch else Places(len(sources))
+                )
             elif isinstance(value, np.ndarray):
                 if value.shape != shape_of(rule, *sizes):
                     wanted = f"the shape {shape}" if (shape := shape_of(rule, *sizes)) else "no array"
@@ -226,6 +315,11 @@ class Connector:
 
     def _by_role(self, ids: Ids) -> dict[str, Any]:
         """A mask for each role among the nodes, or True if they have only one."""
+        if (
+            len(ids) > 0
+            and (first := self._nodes.creation_of(int(ids.min()))).size > ids.max() - first.first_node
+        ):
+            return {first.model.rules.role: True}
         distinct = ids if _ascends(ids) else self._nodes.present(ids)
         roles = dict.fromkeys(creation.model.rules.role for creation, _ in self._nodes.split(distinct))
         if len(roles) <= 1:
@@ -289,12 +383,6 @@ class Connector:
             if len(pairs) < len(link.targets) or not self._metered.isdisjoint(pairs):
                 raise NESTError("a multimeter can be connected to a neuron only once")
             self._metered |= pairs
-
-
-def _expected(link: Link) -> float:
-    """The connections of a rule."""
-    assert link.rule is not None
-    return expected_count(link.rule, len(link.sources), len(link.targets))
 
 
 def _arrays(values: Table) -> list[NDArray[Any]]:

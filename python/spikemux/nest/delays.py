@@ -9,7 +9,6 @@ from .errors import unsupported
 from .links import Link
 from .listing import Listing
 from .nodes import Nodes
-from .pairs import expected_count
 from .parameters import Parameter
 from .settings import Settings
 
@@ -62,9 +61,7 @@ class DelayRange:
         sign = 1 if end == SHORTEST else -1
         found = [sign * steps for steps in self.former]
         bounds = {link: sign * self._bound(link, end) for link in self._connector.links}
-        for link in sorted(
-            bounds, key=lambda link: (bounds[link], isinstance(link.values["delay"], Parameter))
-        ):
+        for link in sorted(bounds, key=lambda link: (bounds[link], _cost_of_looking(link))):
             if found and bounds[link] >= min(found):
                 break
             if not self._is_empty(link):
@@ -72,7 +69,7 @@ class DelayRange:
         return sign * min(found, default=sign)
 
     def _is_empty(self, link: Link) -> bool:
-        if link.rule is None or expected_count(link.rule, len(link.sources), len(link.targets)) > SURE_COUNT:
+        if link.rule is None or link.expected > SURE_COUNT:
             return False
         return self._listing.count(link) == 0
 
@@ -80,15 +77,23 @@ class DelayRange:
         return int(self._settings.delay_steps(link.delay_extremes()[end]))
 
     def _reached(self, link: Link, end: int) -> int:
-        bound, size = self._bound(link, end), len(link.targets)
-        if not isinstance(link.values["delay"], Parameter):
+        bound, delay = self._bound(link, end), link.values["delay"]
+        if not isinstance(delay, Parameter):
             return bound
-        count = size if link.rule is None else expected_count(link.rule, len(link.sources), size)
-        tried = link.values["delay"].draw(np.random.default_rng(0), min(int(count) // 100, MOST_TRIED))
-        if np.count_nonzero(self._settings.delay_steps(tried) == bound) >= SURE_HITS:
-            return bound
+        if not delay.is_spatial():
+            tried = delay.draw(np.random.default_rng(0), min(int(link.expected) // 100, MOST_TRIED))
+            if np.count_nonzero(self._settings.delay_steps(tried) == bound) >= SURE_HITS:
+                return bound
         if link.rule is None:
             return self._bound(self._listing.listed(link), end)
         drawn = self._listing.census(link).delay_steps
         assert drawn is not None
         return drawn[end]
+
+
+def _cost_of_looking(link: Link) -> float:
+    """A number costs nothing, and a trial little. Delays by distance need all connections drawn."""
+    delay = link.values["delay"]
+    if not isinstance(delay, Parameter):
+        return 0
+    return 1 + (link.expected if delay.is_spatial() else 0)

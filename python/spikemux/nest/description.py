@@ -174,5 +174,6 @@ def _population(neurons: Neurons, recorded: int) -> Table:
         "size": neurons.size,
         "model": neurons.model.original,
         "record": {0: False, neurons.size: True}.get(recorded, recorded),
+        "positions": neurons.layer and neurons.layer.keys,
         "params": neurons.params() or None,
     }

@@ -13,6 +13,7 @@ from ..nest_rules.sections import stimulus_keys
 from .catalog import NestModel
 from .conversion import is_sequence
 from .errors import NESTError, script_line, unsupported
+from .layers import Layer
 from .ou_clock import OU_NOISE, next_draw
 from .parameters import Parameter
 from .settings import Settings, in_tics
@@ -31,6 +32,7 @@ class Devices:
         self.model = model
         self.first_node = first_node
         self.size = size
+        self.layer: Layer | None = None
         values = model.defaults | {"line": script_line()}
         for times in SCHEDULES.keys() & values.keys():  # Its defaults' times may be past by now.
             values |= _schedule({times: [], SCHEDULES[times]: []}, values, times, settings)

@@ -2,7 +2,10 @@
 
 import inspect
 import os
+import re
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from ..errors import InputError, UnsupportedError
@@ -79,6 +82,20 @@ def missing_module(what: str, is_in_nest: bool) -> UnsupportedImport:
 def unaccessed(what: str) -> UnaccessedDictionaryEntry:
     """For a key that NEST does not take either. Libraries look for the first word in NEST's message."""
     return UnaccessedDictionaryEntry(f"Unaccessed key: neither NEST nor spikemux.nest supports {what}")
+
+
+def without_place(error: InputError) -> str:
+    """The program's message about a model file that the user never sees."""
+    return re.sub(r"^spikemux: (.*model\.toml(:\d+)*: )?", "", str(error))
+
+
+@contextmanager
+def as_mistakes() -> Iterator[None]:
+    """For layers and masks, of which the program rejects what NEST does."""
+    try:
+        yield
+    except InputError as error:
+        raise NESTError(without_place(error)) from None
 
 
 def say(text: str) -> None:

@@ -3,7 +3,7 @@
 import copy
 import os
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from inspect import signature
 from typing import Any, NoReturn
@@ -11,13 +11,12 @@ from typing import Any, NoReturn
 import numpy as np
 
 from ..model import Table
-from ..nest_rules.names import SPATIAL_PARAMETERS
 from ..nest_rules.nodes import PORT_LIST
-from . import random
+from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
 from .catalog import NestModel
-from .collection import NodeCollection, collection_of, existing_ids, ids_of
-from .conn_spec import read_rule
+from .collection import NodeCollection, collection_of, existing_ids, ids_of, layer_of
+from .conn_spec import read_rule, uses_positions
 from .conversion import is_sequence, key_list, single, to_json
 from .devices import Devices, changed
 from .errors import (
@@ -31,6 +30,7 @@ from .errors import (
     unsupported,
 )
 from .kernel import current, start
+from .layer_spec import read_layer
 from .node_status import facts_of, get_values
 from .nodes import Ids
 from .parameters import Parameter, as_parameter
@@ -156,11 +156,9 @@ def ConnectionRules() -> tuple[str, ...]:
 
 def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) -> NodeCollection:
     if isinstance(n, Mapping):
-        if params is not None:
-            raise Mistake("Create takes its params only once")
+        if params is not None or positions is not None:
+            raise Mistake("with further arguments, Create takes its params only by that name or after n")
         n, params = 1, n
-    if positions is not None:
-        raise unsupported("positions")
     if int(n) != n:
         raise WrongType(f"n must be a whole number, not {n}")
     if not (params is None or isinstance(params, Mapping) or (is_sequence(params) and len(params) == n)):
@@ -172,7 +170,11 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
     if found.rules.role == "neuron" and kernel.settings.step > 0:
         raise unsupported("new neurons after Simulate")
     kernel.note_addition("Create")
-    nodes = collection_of(kernel.nodes.create(found, int(n), kernel.settings), kernel)
+    layer = (
+        None if positions is None else read_layer(positions, int(n), kernel.nodes.size + 1, kernel.settings)
+    )
+    ids = kernel.nodes.create(found, layer.size if layer else int(n), layer, kernel.settings)
+    nodes = collection_of(ids, kernel, layer)
     if isinstance(creation := kernel.nodes.creations[-1], Devices) and found.rules.role != "generator":
         kernel.recorders.add(creation)
     if params is not None and len(params) > 0:
@@ -182,12 +184,16 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
 
 def CreateParameter(parametertype: str, specs: Mapping[str, float]) -> Parameter:
     makers: dict[str, Callable[..., Parameter]] = {name: getattr(random, name) for name in random.__all__}
+    ends = spatial.pos, spatial.source_pos, spatial.target_pos
     makers |= {
         "constant": lambda value: as_parameter(value),
         "uniform_int": lambda max=1: random.uniform_int(max),
+        "distance": lambda dimension=0: spatial.distance.n(dimension),
+        "position": lambda dimension, synaptic_endpoint=0: ends[synaptic_endpoint].n(dimension),
+        "exp_distribution": spatial_distributions.exponential,
+        "gaussian2d": spatial_distributions.gaussian2D,
+        **{name: getattr(spatial_distributions, name) for name in ("gabor", "gamma", "gaussian")},
     }
-    if parametertype in SPATIAL_PARAMETERS:
-        raise unsupported(f"a Parameter of the type {parametertype}")
     if parametertype not in makers:
         raise NESTError(f"there is no Parameter of the type {parametertype}")
     for key in specs.keys() - signature(makers[parametertype]).parameters.keys():
@@ -243,7 +249,9 @@ def SetStatus(nodes_or_conns: Any, params: Any, val: Any = None) -> None:
 def Connect(
     pre: Any, post: Any, conn_spec: Any = None, syn_spec: Any = None, return_synapsecollection: bool = False
 ) -> SynapseCollection | None:
-    rule = read_rule(conn_spec)
+    is_spatial = uses_positions(conn_spec, _syn_specs(syn_spec))
+    layers = (layer_of(pre, WrongType), layer_of(post, WrongType)) if is_spatial else None
+    rule = read_rule(conn_spec, is_spatial)
     are_arrays = rule["rule"] == "one_to_one" and not all(
         isinstance(each, NodeCollection) for each in (pre, post)
     )
@@ -260,12 +268,16 @@ def Connect(
         raise unsupported("allow_autapses=False for arrays of ids, which NEST ignores; leave those pairs out")
     if are_arrays and isinstance(syn_spec, Mapping) and "receptor_type" in syn_spec:
         syn_spec = {**syn_spec, "receptor_type": whole_as_integers(syn_spec["receptor_type"])}
-    syn_specs = syn_spec.syn_specs if isinstance(syn_spec, CollocatedSynapses) else [syn_spec]
-    if len(syn_specs) > 1 and rule["rule"] not in ("all_to_all", "one_to_one"):
+    syn_specs = _syn_specs(syn_spec)
+    if len(syn_specs) > 1 and not is_spatial and rule["rule"] not in ("all_to_all", "one_to_one"):
         raise unsupported(f"CollocatedSynapses with the rule {rule['rule']}")
     current().note_addition("Connect")
-    current().connector.connect(sources, targets, rule, syn_specs)
+    current().connector.connect(sources, targets, rule, syn_specs, layers)
     return find_connections(current(), sources, targets, None, None) if return_synapsecollection else None
+
+
+def _syn_specs(syn_spec: Any) -> Sequence[Any]:
+    return syn_spec.syn_specs if isinstance(syn_spec, CollocatedSynapses) else [syn_spec]
 
 
 def GetConnections(

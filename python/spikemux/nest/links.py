@@ -10,9 +10,11 @@ from ..model import Table
 from ..nest_rules.synapses import SynapseRules, synapse_rules
 from .catalog import NestModel
 from .nodes import Ids
+from .pairs import expected_count
 from .parameters import Parameter
 from .ratio import Ratio
 from .seeding import Draws
+from .sketch import Sketch
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,7 @@ class Link:
     call: int  # Which Connect made it.
     pairing: str  # "all_to_all", "one_to_one" or "random", also once it is listed.
     rule: Table | None = None  # The keys of a projection.
+    sketch: Sketch | None = None  # If the rule uses positions.
     pieces: list[Piece] = field(default_factory=list)
     gain: Ratio = field(default_factory=Ratio)
     scaling: Scaling | None = None  # The latest.
@@ -58,6 +61,14 @@ class Link:
     @property
     def is_listed(self) -> bool:
         return self.rule is None and not any(isinstance(value, Parameter) for value in self.values.values())
+
+    @property
+    def expected(self) -> float:
+        """The number of its connections, or their mean if that is random."""
+        if self.rule is None:
+            return len(self.sources)
+        sizes = len(self.sources), len(self.targets)
+        return self.sketch.expected if self.sketch else expected_count(self.rule, *sizes)
 
     @property
     def learns(self) -> bool:

@@ -14,7 +14,6 @@ from .drawn_values import drawn_values
 from .errors import unsupported
 from .links import Link
 from .nodes import Nodes
-from .pairs import expected_count
 from .parameters import Parameter
 from .settings import Settings
 from .wiring import projection_of
@@ -56,8 +55,8 @@ class Listing:
         link = self._drawn.get(link, link)
         if link.rule is None:
             return len(link.sources)
-        name, expected = link.rule["rule"], expected_count(link.rule, len(link.sources), len(link.targets))
-        if name == "pairwise_bernoulli":
+        name, expected = link.rule["rule"], link.expected
+        if name in ("pairwise_bernoulli", "pairwise_poisson"):
             return self.census(link).connections
         if not link.rule["allow_autapses"] and name == "all_to_all":
             expected -= len(np.intersect1d(link.sources, link.targets))
@@ -78,8 +77,10 @@ class Listing:
     def _model_of(self, link: Link) -> Model:
         """Each piece names its draws, so the link can be drawn alone."""
         model = Model(0, step_ms=self._settings.file_ms(1), seed=self._settings.model_seed())
-        for population in self._nodes.populations:
-            model.add_population(population.name, population.size, population.model.original)
+        ends = [self._nodes.creation_of(int(ids[0])) for ids in (link.sources, link.targets) if link.sketch]
+        for each in self._nodes.populations:
+            positions = each.layer.keys if each.layer and each in ends else None
+            model.add_population(each.name, each.size, each.model.original, positions=positions)
         receptor = {"receptor_type": min(link.receptors, 1)}  # These populations have the default ports.
         model.document["projection"] = [
             projection_of(link, piece, self._nodes) | receptor for piece in range(len(link.pieces))
@@ -87,8 +88,7 @@ class Listing:
         return model
 
     def _draw(self, link: Link) -> Link:
-        assert link.rule is not None
-        if expected_count(link.rule, len(link.sources), len(link.targets)) > MOST_LISTED:
+        if link.expected > MOST_LISTED:
             raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
         with temporary_folder() as folder:
             rows = run(self._model_of(link), folder / "run", progress=False).weights("static_synapse")
@@ -96,4 +96,9 @@ class Listing:
         values = {
             key: rows[key] if isinstance(value, Parameter) else value for key, value in link.values.items()
         }
+        weight = link.values.get("weight")
+        if (
+            link.sketch and isinstance(weight, Parameter) and not weight.is_random
+        ):  # With all digits, like a number.
+            values["weight"] = weight.draw_at(self._settings.rng, link.sketch.places(sources, targets))
         return replace(link, sources=sources, targets=targets, values=values, rule=None, pieces=[])

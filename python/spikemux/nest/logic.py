@@ -12,7 +12,7 @@ __all__ = ["conditional"]
 def conditional(condition: Parameter, param_if_true: Any, param_if_false: Any) -> Parameter:
     test, yes, no = require_parameter(condition), as_parameter(param_if_true), as_parameter(param_if_false)
     return Parameter(
-        lambda rng, size: np.where(test.draw(rng, size), yes.draw(rng, size), no.draw(rng, size)),
+        lambda rng, at: np.where(test.draw_at(rng, at), yes.draw_at(rng, at), no.draw_at(rng, at)),
         f"conditional({test.text}, {yes.text}, {no.text})",
         varies=test.varies or yes.varies or no.varies,
     )

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from .errors import NESTError
 from .parameters import Parameter, require_parameter
+from .places import Places
 
 __all__ = ["cos", "exp", "max", "min", "redraw", "sin"]
 
@@ -37,11 +38,11 @@ def redraw(parameter: Parameter, min: float, max: float) -> Parameter:
     if min > max:
         raise NESTError(f"redraw needs min <= max, not {min} and {max}")
 
-    def draw(rng: np.random.Generator, size: int) -> NDArray[Any]:
-        values = np.empty(size)
-        outside = np.arange(size)
+    def draw(rng: np.random.Generator, places: Places) -> NDArray[Any]:
+        values = np.empty(places.size)
+        outside = np.arange(places.size)
         for _ in range(MOST_REDRAWS):
-            values[outside] = drawn = parameter.draw(rng, len(outside))
+            values[outside] = drawn = parameter.draw_at(rng, places.only(outside))
             outside = outside[(drawn < min) | (drawn > max)]
             if len(outside) == 0:
                 return values

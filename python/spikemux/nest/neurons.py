@@ -14,6 +14,7 @@ from .catalog import NestModel
 from .drawn_values import drawn_values
 from .errors import script_line
 from .laws import expression_law
+from .layers import Layer
 from .parameters import Parameter
 from .ports import Ports
 from .settings import Settings
@@ -45,6 +46,7 @@ class Neurons:
         self.size = size
         self.first_id = first_id  # In the model's ids.
         self.name = name
+        self.layer: Layer | None = None
         self.values = dict(model.defaults)
         self.ports = Ports(model, size) if PORT_LIST in self.values else None
         self.lines = {script_line(): None}  # Those that gave it values, in their order.

@@ -18,6 +18,7 @@ from .errors import NESTError, missing_name, script_line, unaccessed, unsupporte
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
+from .parameters import Parameter
 from .status import Later, Status
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
@@ -127,6 +128,9 @@ def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
 def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
     """A list has a value for each node, unless the node's value is itself a list."""
     values = {key: by_position(value) for key, value in values.items()}
+    for key, value in values.items():
+        if isinstance(value, Parameter) and value.is_spatial():
+            values[key] = kernel.nodes.draw(value, ids, kernel.settings.rng)
     for creation, part in kernel.nodes.split(ids):
         own, lists = {}, {}
         for key, value in values.items():

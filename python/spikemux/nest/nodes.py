@@ -13,7 +13,10 @@ from ..nest_rules.nodes import shares_train
 from .catalog import NestModel
 from .devices import Devices
 from .errors import NESTError
+from .layers import Layer
 from .neurons import Neurons
+from .parameters import Parameter
+from .places import Places
 from .settings import Settings
 
 Creation = Neurons | Devices  # The nodes of one Create.
@@ -32,9 +35,11 @@ class Nodes:
         self._uses: Counter[str] = Counter()
         self._first_columns: NDArray[Any] = np.empty((2, 0))
 
-    def create(self, model: NestModel, size: int, settings: Settings) -> Ids:
+    def create(self, model: NestModel, size: int, layer: Layer | None, settings: Settings) -> Ids:
         if not 0 < size <= MOST_NODES - self.size:
             raise NESTError(f"Create needs from 1 to {MOST_NODES - self.size} nodes, not {size}")
+        if layer:
+            layer.points(layer.ids[:1])  # Positions that the program rejects must leave no nodes behind.
         if model.rules.role == "neuron":
             # The name holds no size, so that a small and a large copy of a script agree in it.
             stem = re.sub(r"[^\w-]", "_", model.name)  # It stands in the keys of options.
@@ -46,6 +51,7 @@ class Nodes:
             self.have_ports |= self.populations[-1].ports is not None
         else:
             self.creations.append(Devices(model, self.size + 1, size, settings))
+        self.creations[-1].layer = layer
         self.size += size
         return np.arange(self.size - size + 1, self.size + 1, dtype=np.int32)
 
@@ -72,6 +78,12 @@ class Nodes:
         order = np.argsort(ids, kind="stable")
         for creation, part in self.split(ids[order]):
             yield creation, order[part]
+
+    def draw(self, value: Parameter, ids: Ids, rng: np.random.Generator) -> NDArray[Any]:
+        """For each of some ascending nodes, at its position if it has one."""
+        parts = [(creation.layer, ids[part]) for creation, part in self.split(ids)]
+        places = (layer.at(own) if layer else Places(len(own)) for layer, own in parts)
+        return np.concatenate([value.draw_at(rng, each) for each in places])
 
     def take_jumps(self, ids: Ids) -> bool:
         """Whether some add a weight to their potential as it is, so that its last bit can decide a spike."""

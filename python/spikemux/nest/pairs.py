@@ -1,5 +1,6 @@
 """Draws the connections of a rule with NumPy, where they are few or a model file cannot say the rule."""
 
+import math
 from typing import Any
 
 import numpy as np
@@ -11,6 +12,7 @@ from .nodes import Ids
 from .parameters import Parameter
 
 PROBABILITIES_AT_ONCE = 1 << 14
+FLAGS = ("allow_autapses", "allow_multapses")
 
 # For each rule, the key that says how many connections it makes.
 RULES = {
@@ -22,6 +24,15 @@ RULES = {
     "pairwise_bernoulli": "p",
     "pairwise_poisson": "pairwise_avg_num_conns",
 }
+
+
+def rule_keys(rule: Table) -> Table:
+    """As a model file has them."""
+    return {
+        key: value.text if isinstance(value, Parameter) else value
+        for key, value in rule.items()
+        if not (key in FLAGS and value)  # That is their default.
+    }
 
 
 def pairing_of(rule: Table) -> str:
@@ -45,7 +56,7 @@ def expected_count(rule: Table, sources: int, targets: int) -> float:
     """With any autapses that all_to_all, one_to_one and the pairwise rules leave out."""
     shape = shape_of(rule, sources, targets)
     if shape is not None:
-        return float(np.prod(shape, dtype=float))
+        return float(math.prod(shape))
     per_pair = rule[str(RULES[rule["rule"]])]
     if isinstance(per_pair, Parameter):
         sample = per_pair.draw(np.random.default_rng(0), PROBABILITIES_AT_ONCE)

@@ -1,7 +1,8 @@
-"""NEST's `Parameter`: a recipe for random values."""
+"""NEST's `Parameter`: a recipe for values that are random or depend on positions."""
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable
 from dataclasses import replace
 from numbers import Real
@@ -11,11 +12,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .boundary import entries
-from .errors import WrongType, missing_name, unsupported
+from .errors import Mistake, NESTError, WrongType, missing_name, unsupported
 from .laws import Law
+from .layers import Layer
+from .places import Places
 from .seeding import Draws
 
-Draw = Callable[[np.random.Generator, int], NDArray[Any]]
+Draw = Callable[[np.random.Generator, Places], NDArray[Any]]
+
+# In the text of an expression.
+SPATIAL_INPUT = re.compile(r"distance|(\b|_)[xyz]\b")
+RANDOM_FUNCTION = re.compile("uniform|normal|exponential")
 
 OPERATORS: dict[str, Callable[[Any, Any], Any]] = {
     "+": np.add,
@@ -40,9 +47,10 @@ class Parameter:
 
     __array_ufunc__ = None  # A NumPy number on the left leaves the operator to this class.
     _kernels_rng: ClassVar[Callable[[], np.random.Generator]]  # The kernel, which imports this, gives it.
+    _nodes_of: ClassVar[Callable[[Any], tuple[Layer | None, NDArray[Any]]]]  # So does the NodeCollection.
 
     def __init__(self, draw: Draw, text: str, law: Law | None = None, varies: bool = True) -> None:
-        self.draw = draw
+        self.draw_at = draw
         self._text = text
         self.varies = varies and not (law and law.is_one_value())
         self.law = law if self.varies else None
@@ -55,6 +63,13 @@ class Parameter:
         number = repr(self.only_value())
         return f"({number})" if number.startswith("-") else number
 
+    @property
+    def is_random(self) -> bool:
+        return bool(RANDOM_FUNCTION.search(self.text))
+
+    def draw(self, rng: np.random.Generator, size: int) -> NDArray[Any]:
+        return self.draw_at(rng, Places(size))
+
     def only_value(self) -> float:
         """Of one that does not vary."""
         return float(self.draw(np.random.default_rng(0), 1)[0])
@@ -62,11 +77,11 @@ class Parameter:
     def mapped(self, function: Callable[[NDArray[Any]], Any], form: str, law: Law | None = None) -> Parameter:
         """`form` is the text of the result, with {} for this one's."""
         return Parameter(
-            lambda rng, size: function(self.draw(rng, size)), form.format(self.text), law, self.varies
+            lambda rng, places: function(self.draw_at(rng, places)), form.format(self.text), law, self.varies
         )
 
     def with_law(self, law: Law | None) -> Parameter:
-        return Parameter(self.draw, self._text, law)
+        return Parameter(self.draw_at, self._text, law)
 
     def with_draws(self, draws: Draws) -> Parameter:
         """For one that has a law. Its values are then settled, though the program has yet to draw them."""
@@ -74,14 +89,14 @@ class Parameter:
         return self.with_law(replace(self.law, draws=draws))
 
     def __getattr__(self, name: str) -> Any:
-        raise missing_name(f"Parameter.{name}", is_in_nest=name in ("apply", "_datum"))
+        raise missing_name(f"Parameter.{name}", is_in_nest=name == "_datum")
 
     def _combined(self, sign: str, other: Any, law: Law | None = None) -> Parameter:
         """Both sides are drawn on their own, as in NEST, even if they are the same object."""
         function, second = OPERATORS[sign], as_parameter(other)
 
-        def draw(rng: np.random.Generator, size: int) -> NDArray[Any]:
-            return np.asarray(function(self.draw(rng, size), second.draw(rng, size)), float)
+        def draw(rng: np.random.Generator, places: Places) -> NDArray[Any]:
+            return np.asarray(function(self.draw_at(rng, places), second.draw_at(rng, places)), float)
 
         return Parameter(draw, f"({self.text} {sign} {second.text})", law, self.varies or second.varies)
 
@@ -142,7 +157,21 @@ class Parameter:
         return self._combined("!=", other)
 
     def is_spatial(self) -> bool:
-        return False
+        return self.varies and bool(SPATIAL_INPUT.search(self._text))
+
+    def apply(self, spatial_nc: Any, positions: Any = None) -> tuple[float, ...]:
+        """At each node, or from the only one to each of the positions."""
+        (layer, ids), rng = Parameter._nodes_of(spatial_nc), Parameter._kernels_rng()
+        if positions is None:
+            return tuple(self.draw_at(rng, layer.at(ids) if layer else Places(len(ids))).tolist())
+        if len(ids) != 1:
+            raise Mistake("with positions, apply takes only one node")
+        if not (isinstance(positions, list | tuple) and all(np.ndim(each) == 1 for each in positions)):
+            raise WrongType("apply takes a list of positions, each of which is a list of numbers")
+        if layer is None or any(len(each) != len(layer.frame["extent"]) for each in positions):
+            raise NESTError("the node must have a position with as many dimensions as all the others")
+        sources = layer.points(ids.repeat(len(positions)))
+        return tuple(self.draw_at(rng, layer.between(sources, np.reshape(positions, sources.shape))).tolist())
 
     def GetValue(self) -> float:
         return float(self.draw(Parameter._kernels_rng(), 1)[0])
@@ -153,7 +182,7 @@ def as_parameter(value: Any) -> Parameter:
         return value
     if not isinstance(value, Real):
         raise unsupported(f"arithmetic of a Parameter with {type(value).__name__}")
-    return Parameter(lambda _, size: np.full(size, float(value)), "", varies=False)
+    return Parameter(lambda _, places: np.full(places.size, float(value)), "", varies=False)
 
 
 def require_parameter(value: Any) -> Parameter:

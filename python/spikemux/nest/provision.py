@@ -9,7 +9,16 @@ from .kernel import start
 from .options import Options
 from .workers import ON_PATH, prepare_workers
 
-SUBMODULES = ("ll_api", "logic", "math", "random", "raster_plot", "voltage_trace")
+SUBMODULES = (
+    "ll_api",
+    "logic",
+    "math",
+    "random",
+    "raster_plot",
+    "spatial",
+    "spatial_distributions",
+    "voltage_trace",
+)
 VARIABLE = "SPIKEMUX_SCRIPT_OPTIONS"
 
 

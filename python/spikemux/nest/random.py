@@ -16,7 +16,7 @@ def uniform(min: float = 0.0, max: float = 1.0) -> Parameter:
     if low >= high:
         raise NESTError(f"a uniform Parameter needs min < max, not {min} and {max}")
     return Parameter(
-        lambda rng, size: rng.uniform(low, high, size),
+        lambda rng, places: rng.uniform(low, high, places.size),
         f"uniform({low}, {high})",
         Law("uniform", low=low, high=high),
     )
@@ -26,7 +26,7 @@ def uniform_int(max: int) -> Parameter:
     if not isinstance(max, Integral) or max <= 0:
         raise NESTError(f"a uniform_int Parameter needs an integer max > 0, not {max}")
     return Parameter(
-        lambda rng, size: rng.integers(max, size=size).astype(float),
+        lambda rng, places: rng.integers(max, size=places.size).astype(float),
         f"uniform_int({int(max)})",
         varies=max > 1,
     )
@@ -35,21 +35,25 @@ def uniform_int(max: int) -> Parameter:
 def normal(mean: float = 0.0, std: float = 1.0) -> Parameter:
     law = _law("normal", mean, std)
     return Parameter(
-        lambda rng, size: rng.normal(law.mean, law.std, size), f"normal({law.mean}, {law.std})", law
+        lambda rng, places: rng.normal(law.mean, law.std, places.size), f"normal({law.mean}, {law.std})", law
     )
 
 
 def lognormal(mean: float = 0.0, std: float = 1.0) -> Parameter:
     law = _law("lognormal", mean, std)
     return Parameter(
-        lambda rng, size: rng.lognormal(law.mean, law.std, size), f"lognormal({law.mean}, {law.std})", law
+        lambda rng, places: rng.lognormal(law.mean, law.std, places.size),
+        f"lognormal({law.mean}, {law.std})",
+        law,
     )
 
 
 def exponential(beta: float = 1.0) -> Parameter:
     scale = _number(beta)
     return Parameter(
-        lambda rng, size: scale * rng.exponential(size=size), f"exponential({scale})", varies=scale != 0
+        lambda rng, places: scale * rng.exponential(size=places.size),
+        f"exponential({scale})",
+        varies=scale != 0,
     )
 
 

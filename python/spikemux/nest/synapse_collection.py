@@ -133,7 +133,19 @@ class SynapseCollection:
     def __getattr__(self, key: str) -> Any:
         if key.startswith("_") or key == "disconnect":
             raise missing_name(f"{key} of these connections", is_in_nest=key in ("_datum", "disconnect"))
-        return self.get(key)
+        return self._distances() if key == "distance" else self.get(key)
+
+    def _distances(self) -> list[float]:
+        """In each target's layer. Between nodes without positions it is nan."""
+        nodes, distances = self._kernel.nodes, np.full(len(self), np.nan)
+        sources, targets = (np.array(ids, np.int32) for ids in self._read(["source", "target"]).values())
+        for end, part in nodes.group(targets):
+            onto = np.arange(len(targets))[part]
+            for start, own in nodes.group(sources[onto]):
+                if start.layer and end.layer:
+                    ways = end.layer.displacements(start.layer.points(sources[onto[own]]), targets[onto[own]])
+                    distances[onto[own]] = np.linalg.norm(ways, axis=1)
+        return list(distances.tolist())
 
     def __setattr__(self, key: str, value: Any) -> None:
         if key == "print_full":

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ..model import EdgeArrays, Table
 from ..nest_rules.sections import synapse_type_names
@@ -16,10 +15,9 @@ from .catalog import NestModel
 from .errors import unsupported
 from .links import Link
 from .nodes import Nodes
-from .parameters import Parameter
+from .pairs import rule_keys
+from .pieces import scattered
 from .settings import Settings
-
-SHORTEST_RANGE = 8  # Fewer evenly spaced ids are shorter one by one.
 
 Kind = tuple[NestModel, tuple[tuple[str, float], ...]]  # A NEST model, and its connections' own parameters.
 
@@ -97,38 +95,25 @@ def projection_of(link: Link, number: int, nodes: Nodes) -> Table:
     piece = link.pieces[number]
     sides = {"source": (piece.sources, link.sources), "target": (piece.targets, link.targets)}
     ends = {
-        key: _scattered(nodes.model_ids(ids))
+        key: scattered(nodes.model_ids(ids))
         if piece.is_whole and span[1] - span[0] >= len(ids)
         else _neurons(span, nodes)
         for key, (span, ids) in sides.items()
     }
-    rule = {
-        key: value.text if isinstance(value, Parameter) else value
-        for key, value in link.rule.items()
-        if value is not True  # That is the flags' default.
-    }
     values = {key: link.file_value(key, number) for key in ("weight", "delay")}
-    return {COMMENT: link.line, **ends, **rule, **values, "draws": piece.draws and piece.draws.table()}
+    return {
+        COMMENT: link.line,
+        **ends,
+        **rule_keys(link.rule),
+        **values,
+        "draws": piece.draws and piece.draws.table(),
+    }
 
 
 def _neurons(span: tuple[int, int], nodes: Nodes) -> Any:
     population = nodes.population_of(span[0])
     is_whole = span == (population.first_id, population.first_id + population.size - 1)
     return population.name if is_whole else {"first": span[0], "last": span[1]}
-
-
-def _scattered(ids: NDArray[Any]) -> list[Any]:
-    """Ascending ids as a model file lists them: evenly spaced ones as a range, and the others one by one."""
-    steps = np.diff(ids)
-    turns = np.concatenate([[0], np.flatnonzero(np.diff(steps)) + 1, [len(steps)]])
-    entries: list[Any] = []
-    done = 0
-    for turn in np.flatnonzero(np.diff(turns) >= SHORTEST_RANGE):
-        first, last = max(turns[turn], done), turns[turn + 1]
-        entries += ids[done:first].tolist()
-        entries.append({"first": int(ids[first]), "last": int(ids[last]), "step": int(steps[first])})
-        done = last + 1
-    return [*entries, *ids[done:].tolist()]
 
 
 def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], ...], Any]]:

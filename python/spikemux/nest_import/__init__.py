@@ -35,9 +35,9 @@ def from_nest(
 ) -> NestModel:
     """The kernel's network before its first `Simulate`, which is also saved if `file` is given.
 
-    `populations` names NodeCollections. `ignore_recorders` leaves out all that only observes the network,
-    but for spike recorders. Anything else that a model cannot express is named in an
-    UnsupportedError.
+    `populations` names NodeCollections, which keep their positions. `ignore_recorders` leaves out all that
+    only observes the network, but for spike recorders. Anything else that a model cannot express is named
+    in an UnsupportedError.
     """
     import nest
 
@@ -54,6 +54,7 @@ def from_nest(
     model = NestModel(duration_ms, step_ms=nest.resolution, seed=nest.rng_seed)
     model.nest_ids = np.arange(1, max(nodes.neurons, default=0) + 1, dtype=np.int64)
     _add_populations(model, nodes, connections, _names_by_node(populations or {}))
+    _add_positions(nest, model, populations or {})
     _add_synapses(model, connections)
     if not ignore_recorders:
         _add_multimeters(model, nodes, connections)
@@ -142,6 +143,16 @@ def _add_populations(model: NestModel, nodes: Nodes, connections: Connections, n
                 ):
                     model.add_stimulus(target=name, **keys, **sent)
         next_id = members[-1] + 1
+
+
+def _add_positions(nest: Any, model: NestModel, named: Mapping[str, Any]) -> None:
+    """NEST tells them only to the NodeCollection of a Create, and to its slices."""
+    for population in model.document.get("population", []):
+        members: Any = named.get(population["name"])
+        if layer := getattr(members, "spatial", None):
+            points = np.reshape(nest.GetPosition(members), (len(members), -1))
+            frame = {"extent": list(layer["extent"]), "edge_wrap": layer["edge_wrap"]}
+            population["positions"] = dict(zip("xyz", points.T, strict=False)) | frame
 
 
 def _merged(neurons: list[Table]) -> Table:

@@ -44,7 +44,6 @@ CONNECTION_RULES = _names("""
     all_to_all conngen fixed_indegree fixed_outdegree fixed_total_number one_to_one pairwise_bernoulli
     pairwise_poisson symmetric_pairwise_bernoulli
 """)
-SPATIAL_PARAMETERS = _names("distance exp_distribution gabor gamma gaussian gaussian2d position")
 KERNEL_ATTRIBUTES = _names("""
     T_max T_min adaptive_target_buffers biological_time buffer_size_spike_data buffer_size_target_data
     build_info connection_rules cycle_time_log data_path data_prefix dict_miss_is_error
@@ -64,13 +63,10 @@ KERNEL_ATTRIBUTES = _names("""
 """)
 # Below `nest`, and only those that spikemux.nest lacks.
 OTHER_NAMES = _names("""
-    Compartments CreateMask DisableStructuralPlasticity Disconnect Displacement Distance
-    DumpLayerConnections DumpLayerNodes EnableStructuralPlasticity FindCenterElement FindNearestElement
-    GetPosition GetSourceNodes GetSourcePositions GetTargetNodes GetTargetPositions Mask NestModule
-    PlotLayer PlotProbabilityParameter PlotSources PlotTargets Receptors SelectNodesByMask
+    Compartments DisableStructuralPlasticity Disconnect EnableStructuralPlasticity NestModule Receptors
     SetAcceptableLatency SetMaxBuffered SonataNetwork TripartiteConnect help lib ll_api.init
     ll_api.nestkernel ll_api.set_communicator ll_api.shutdown nestkernel_api server set_communicator
-    spatial spatial_distributions versionchecker visualization
+    versionchecker visualization
 """)
 
 

@@ -1,0 +1,114 @@
+"""Asks the program about a `Connect` that uses positions. Only the program knows masks."""
+
+import json
+from dataclasses import replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from ..errors import InputError
+from ..interrupts import temporary_folder
+from ..model import Model, Table
+from ..program import call
+from ..runs import run
+from .errors import as_mistakes, unsupported, without_place
+from .layers import Layer
+from .math import max as at_least
+from .math import min as at_most
+from .nodes import Ids
+from .pairs import RULES, rule_keys, shape_of
+from .parameters import Parameter
+from .pieces import scattered
+from .places import Places
+from .seeding import Draws
+
+LARGEST_ODDS = 1e30  # For a `p` that only counts beside those of other pairs.
+
+
+class Sketch:
+    """A model of the two layers alone, in which parrots stand for the nodes, also for devices.
+
+    A projection with the same rule and `draws` has the same pairs in any other model.
+    """
+
+    def __init__(
+        self, layers: tuple[Layer, Layer], ids: tuple[Ids, Ids], rule: Table, draws: Draws, simulation: Table
+    ) -> None:
+        self.rule = rule
+        self.draws = draws
+        self._layers = layers
+        self._ids = ids
+        self._simulation = simulation
+        before_targets = 0 if layers[0] is layers[1] else layers[0].size
+        self._shifts = 1 - layers[0].first_node, 1 + before_targets - layers[1].first_node
+        self.expected = self._settle_rule()
+
+    def _settle_rule(self) -> float:
+        """Returns the expected number of connections. A `p` with a pole, such as 1 / distance, is cut off."""
+        if (outline := self.outline()) is None:
+            kernel = "p" if "p" in self.rule else str(RULES[self.rule["rule"]])
+            value = self.rule.get(kernel)
+            with as_mistakes():
+                self._census({kernel: 1} if isinstance(value, Parameter) else {}, "--outline")
+            if kernel == "p":
+                most = 1 if self.rule["rule"] == "pairwise_bernoulli" else LARGEST_ODDS
+                self.rule = self.rule | {"p": at_least(at_most(self.rule["p"], most), 0)}
+            try:
+                outline = self._census({}, "--outline")
+            except InputError as error:
+                raise unsupported(f"this {kernel}: {without_place(error)}") from None
+        shape = shape_of(self.rule, *map(len, self._ids))
+        return float(outline["connections"] if shape is None else np.prod(shape))
+
+    def outline(self, **values: Any) -> Table | None:
+        """Its expected `connections` and the bounds of its `delay_steps`. None if the program refuses it."""
+        known, key = self._layers[0].outlines, (self._layers[1], repr(self._projection(values)))
+        if key not in known:
+            try:
+                known[key] = self._census(values, "--outline")
+            except InputError:
+                known[key] = None
+        return known[key]
+
+    def count(self) -> int:
+        """Only drawing shows whether each node has enough partners within its mask."""
+        with as_mistakes():
+            return int(self._census({})["connections"])
+
+    @cached_property
+    def pairs(self) -> tuple[Ids, Ids]:
+        with as_mistakes(), temporary_folder() as folder:
+            rows = run(self._model({}), folder / "run", progress=False).weights("static_synapse")
+        sources, targets = rows["source"] - self._shifts[0], rows["target"] - self._shifts[1]
+        return sources.astype(np.int32), targets.astype(np.int32)
+
+    def sample(self, connections: int) -> Places:
+        """Of at most about so many. It thins out only the nodes that choose their partners."""
+        every = int(self.expected // connections) + 1
+        sources, targets = self._ids
+        ids = (sources[::every], targets) if "outdegree" in self.rule else (sources, targets[::every])
+        return self.places(*Sketch(self._layers, ids, self.rule, self.draws, self._simulation).pairs)
+
+    def places(self, sources: Ids, targets: Ids) -> Places:
+        """Of some pairs. The edges are those of the layer in which the mask looks for partners."""
+        source, target = self._layers
+        in_targets = self.rule["rule"] in ("pairwise_bernoulli", "fixed_outdegree")
+        pool = target if in_targets and not self.rule.get("use_on_source") else source
+        return pool.between(source.points(sources), target.points(targets))
+
+    def _census(self, keys: Table, *options: str) -> Table:
+        with temporary_folder() as folder:
+            return dict(json.loads(call("census", self._model(keys).save(folder / "model.toml"), *options)))
+
+    def _projection(self, keys: Table) -> Table:
+        sources, targets = (ids + shift for ids, shift in zip(self._ids, self._shifts, strict=True))
+        return {"source": scattered(sources), "target": scattered(targets)} | rule_keys(self.rule) | keys
+
+    def _model(self, keys: Table) -> Model:
+        model = Model(0, **self._simulation)
+        for name, layer in zip(("sources", "targets"), dict.fromkeys(self._layers), strict=False):
+            model.add_population(name, layer.size, "parrot_neuron", positions=layer.keys)
+        draws = replace(self.draws, first_id=int(self._ids[1][0]) + self._shifts[1])
+        model.document["projection"] = [self._projection(keys) | {"draws": draws.table()}]
+        return model
