@@ -69,7 +69,10 @@ def save_edges(lists: Iterable[EdgeArrays], model_file: Path, number: int) -> tu
 
 def _printable(column: NDArray[Any]) -> list[Any]:
     """In their own precision: a float32 delay of 0.35 must not become 0.3499999940."""
-    if column.dtype == np.float64 and len(np.unique(column[:SAMPLED_ROWS])) < SAMPLED_ROWS // 2:
+    if column.strides == (0,) and len(column) > 1:  # One value for all.
+        return [str(*_printable(column[:1]))] * len(column)
+    is_long = len(column) >= SAMPLED_ROWS
+    if column.dtype == np.float64 and is_long and len(np.unique(column[:SAMPLED_ROWS])) < SAMPLED_ROWS // 2:
         # Delays, and often weights, have few values. Each is printed once, since that is the slow part.
         bits, places = np.unique(column.view(np.uint64), return_inverse=True)
         return bits.view(np.float64).astype(str).astype(object)[places].tolist()

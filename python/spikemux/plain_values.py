@@ -8,10 +8,12 @@ from numpy.typing import NDArray
 
 from .errors import InputError
 
+WITHOUT_UNITS = {bool, int, float, str, list, tuple, np.int64, np.float64}  # These need no search for one.
+
 
 def refuse_units(value: Any) -> None:
     """NumPy would drop a unit without a word, and leave the number in whatever unit it was stored."""
-    if _has_unit(value):
+    if type(value) not in WITHOUT_UNITS and _has_unit(value):
         raise InputError(f"give {value!r} as a plain number in ms, mV, pA, pF, nS or Hz")
 
 
