@@ -17,14 +17,18 @@ NETWORKS = {
     "aeif_cond_exp": (6.0, -6.0, 13000.0),
     "aeif_cond_alpha": (2.2, -2.2, 13000.0),
     "glif_psc": (5.0, -30.0, 9500.0),
+    "iaf_psc_alpha_multisynapse": (5.0, -10.0, 14000.0),
+    "iaf_psc_exp_multisynapse": (14.0, -28.0, 13500.0),
+    "izhikevich": (0.5, -1.0, 16000.0),
 }
+WITH_PORTS = ("glif_psc", "iaf_psc_alpha_multisynapse", "iaf_psc_exp_multisynapse")
 
 
 def build(neuron: str, size: int) -> None:
     nest.ResetKernel()
     excitation, inhibition, rate = NETWORKS[neuron]
     cells = nest.Create(neuron, size, {"V_m": nest.random.uniform(-70, -57)})
-    synapse = {"delay": 1.5, "receptor_type": int(neuron == "glif_psc")}
+    synapse = {"delay": 1.5, "receptor_type": int(neuron in WITH_PORTS)}
     for sources, indegree, weight in (
         (cells[: size * 4 // 5], 80, excitation),
         (cells[size * 4 // 5 :], 20, inhibition),
