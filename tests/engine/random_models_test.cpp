@@ -16,7 +16,7 @@ namespace {
 
 class Generator {
  public:
-  explicit Generator(std::uint64_t seed) : seed_(seed), random_(seed) {}
+  Generator(std::uint64_t seed, bool by_source) : seed_(seed), by_source_(by_source), random_(seed) {}
 
   int between(int low, int high) { return low + static_cast<int>(random_() % (high - low + 1)); }
 
@@ -31,14 +31,17 @@ class Generator {
     return {static_cast<Rank>(between(1, workers > 8 ? 2 : 5)),
             threads,
             workers,
-            one_of({Compression::automatic, Compression::on, Compression::off}),
+            by_source_ && between(0, 1) == 0
+                ? Compression::on
+                : one_of({Compression::automatic, Compression::on, Compression::off}),
             one_of({Sharing::automatic, Sharing::by_target, Sharing::by_source}),
             {.ring_bytes = one_of<std::size_t>({0, 16 << 10, 16 << 20}),
              .block_bytes = one_of<std::size_t>({0, 16 << 10, 512 << 10}),
              .shortest_stretch = one_of({0.0, 2.0}),
              .synapses_to_split = one_of({0.0, 0.0, 1e7}),
              .late_rows = one_of<std::size_t>({8, 1 << 16}),
-             .block_neurons = one_of<std::uint32_t>({0, 1, 1, 2, 13, 64, 150}),
+             .block_neurons = by_source_ ? one_of<std::uint32_t>({0, 1, 100, 256, 256, 1024})
+                                         : one_of<std::uint32_t>({0, 1, 1, 2, 13, 64, 150}),
              .piece_deliveries = one_of({0.1, 4096.0}),
              .shortest_part_due = one_of({0.0, 12.0})},
             static_cast<Step>(between(0, 600)),
@@ -85,7 +88,8 @@ class Generator {
     for (int left = between(0, 9); left > 0; --left) text += projection();
     for (int left = between(0, 3); left > 0; --left) text += recorder(left);
     for (int left = between(0, 5); left > 0; --left) text += varying_stimulus();
-    return model_from(text, between(300, one_of({600, 2600})) / 10.0, seed_ >> 1);
+    return model_from((by_source_ ? "wiring = 'by-source'\n" : "") + text,
+                      between(300, one_of({600, 2600})) / 10.0, seed_ >> 1);
   }
 
  private:
@@ -105,7 +109,7 @@ class Generator {
 
   std::string population() {
     Group group{
-        one_of({1, 2, 17, 17, 64, 130}),
+        by_source_ ? one_of({2, 40, 64, 130, 300}) : one_of({1, 2, 17, 17, 64, 130}),
         one_of({"iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "iaf_cond_exp", "parrot_neuron",
                 "iaf_psc_exp_multisynapse", "iaf_psc_alpha_multisynapse", "izhikevich", "iaf_cond_alpha",
                 "iaf_cond_exp_sfa_rr", "aeif_cond_exp", "aeif_cond_alpha", "glif_psc"})};
@@ -245,7 +249,8 @@ class Generator {
                          target, type, keys, receptor(to));
     }
     const std::string keys = rule(groups_[source], to);
-    const bool has_gaps = !to.parrot() && keys.find("one_to_one") == std::string::npos && between(0, 2) == 0;
+    const bool has_gaps = !to.parrot() && keys.find("one_to_one") == std::string::npos &&
+                          !keys.starts_with("allow_") && between(0, 2) == 0;
     return fmt::format("[[projection]]\nsource = {}\ntarget = {}\nsynapse_type = \"{}\"\n{}\n{}\n{}\n{}",
                        members(source, has_gaps), members(target, has_gaps), type, keys,
                        weight(unit, may_inhibit), delay(), receptor(to));
@@ -286,6 +291,13 @@ class Generator {
   }
 
   std::string rule(const Group& from, const Group& to) {
+    if (by_source_ && !to.parrot() && from.size > 30 && between(0, 1) == 0) {
+      const int indegree = between(1, 20);
+      const std::string bans = one_of({"", "allow_autapses = false\n", "allow_multapses = false\n"});
+      return bans + (between(0, 1) == 0
+                         ? fmt::format("rule = 'fixed_indegree'\nindegree = {}", indegree)
+                         : fmt::format("rule = 'fixed_total_number'\nN = {}", indegree * to.size));
+    }
     switch (to.parrot() ? between(0, 1) : between(0, 6)) {
       case 0:
         return from.size == to.size ? "rule = \"one_to_one\"" : "rule = \"fixed_indegree\"\nindegree = 1";
@@ -354,6 +366,7 @@ class Generator {
   }
 
   std::uint64_t seed_;
+  bool by_source_;  // Then populations span tiles, and most layouts and projections allow drawing.
   std::mt19937_64 random_;
   double shortest_ms_ = 0;
   bool only_static_ = false;
@@ -361,17 +374,24 @@ class Generator {
   std::vector<Group> groups_;
 };
 
+/// The parameter says whether the wiring is by source.
+class RandomModels : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, RandomModels, testing::Bool(),
+                         [](const auto& wiring) { return wiring.param ? "BySource" : "ByTarget"; });
+
 void for_random_seeds(const std::function<void(Generator&)>& property) {
   setenv("RC_PARAMS", spikemux::test::is_sanitized ? "seed=2027 max_success=15" : "seed=2027 max_success=64",
          0);
   EXPECT_TRUE(rc::check([&] {
     Generator generator(
-        *rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<std::uint64_t>())));
+        *rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<std::uint64_t>())),
+        RandomModels::GetParam());
     property(generator);
   }));
 }
 
-TEST(RandomModels, EqualTheReferenceOnAnyLayout) {
+TEST_P(RandomModels, EqualTheReferenceOnAnyLayout) {
   for_random_seeds([](Generator& generator) {
     const Model model = generator.model();
     const Layout layout = generator.layout();
@@ -380,7 +400,7 @@ TEST(RandomModels, EqualTheReferenceOnAnyLayout) {
   });
 }
 
-TEST(RandomModels, PassVerificationUnlessASampledSpikeIsMissing) {
+TEST_P(RandomModels, PassVerificationUnlessASampledSpikeIsMissing) {
   for_random_seeds([](Generator& generator) {
     Model model = generator.model();
     for (Population& population : model.populations) population.recorded = population.neurons.size;
@@ -398,7 +418,7 @@ TEST(RandomModels, PassVerificationUnlessASampledSpikeIsMissing) {
 }
 
 // An audit looks up every synapse's target, which a run without one mostly skips.
-TEST(RandomModels, EqualTheReferenceWithoutAnAudit) {
+TEST_P(RandomModels, EqualTheReferenceWithoutAnAudit) {
   for_random_seeds([](Generator& generator) {
     const Model model = generator.model();
     const Layout layout = generator.layout();
@@ -407,7 +427,7 @@ TEST(RandomModels, EqualTheReferenceWithoutAnAudit) {
   });
 }
 
-TEST(RandomModels, EqualTheReferenceIfSpikesAreHeldBack) {
+TEST_P(RandomModels, EqualTheReferenceIfSpikesAreHeldBack) {
   for_random_seeds([](Generator& generator) {
     Model model = generator.model();
     model.is_branch = true;
@@ -421,7 +441,7 @@ TEST(RandomModels, EqualTheReferenceIfSpikesAreHeldBack) {
   });
 }
 
-TEST(RandomModels, EqualTheReferenceAtEveryVectorWidth) {
+TEST_P(RandomModels, EqualTheReferenceAtEveryVectorWidth) {
   for_random_seeds([](Generator& generator) {
     const Model model = generator.model();
     use_vector_target("");
@@ -438,7 +458,7 @@ TEST(RandomModels, EqualTheReferenceAtEveryVectorWidth) {
   use_vector_target("");
 }
 
-TEST(RandomModels, GoOnFromAnyStepOnAnotherLayoutAndAfterARollback) {
+TEST_P(RandomModels, GoOnFromAnyStepOnAnotherLayoutAndAfterARollback) {
   for_random_seeds([](Generator& generator) {
     const Model model = generator.model();
     const Step first_stop = generator.between(1, static_cast<int>(model.last_step) - 2);

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks that another build of the program gives this one's spikes, deliveries and learned weights, for a static
-# and a plastic model, and that it goes on from this one's checkpoint.
+# model, a plastic one and one whose synapses are drawn at each spike, and that it goes on from this one's checkpoint.
 #
 #   tests/portability/same_results.sh THIS_PROGRAM OTHER_PROGRAM
 this=$(realpath "$1") other=$(realpath "$2")
@@ -10,7 +10,7 @@ trap 'rm -rf "$scratch"' EXIT
 
 digests() { jq -c '[.spikes, .record_digest, .delivery_digest]' "$1/report.json"; }
 
-# check MODEL MILLISECONDS [PLASTIC_SYNAPSE_TYPE]
+# check MODEL MILLISECONDS [SYNAPSE_TYPE]
 check() {
   local name folder
   name=$scratch/$(basename "$1" .toml)
@@ -31,3 +31,4 @@ check() {
 
 check models/cortex_small.toml 40
 check tests/cli/plastic.toml 2000 learning
+check tests/cli/by_source.toml 100 static_synapse

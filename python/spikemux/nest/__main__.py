@@ -57,6 +57,11 @@ def parse_arguments() -> tuple[Options, list[str]]:
         action="store_true",
         help="let the script set connections by position where NEST has no one order",
     )
+    parser.add_argument(
+        "--wiring",
+        choices=("by-target", "by-source"),
+        help="by-source draws static synapses at each spike instead of storing them",
+    )
     layout = parser.add_argument_group("as for `spikemux run`")
     for name in RUN_OPTIONS:
         layout.add_argument(f"--{name}", metavar="VALUE")
@@ -75,10 +80,10 @@ def parse_arguments() -> tuple[Options, list[str]]:
             parser.error(str(error))
     paths = {key: given[key] and Path(given[key]).absolute() for key in ("out", "write_model", "secret_file")}
     given |= paths  # The script may change the working folder.
-    out, model, progress, any_order = map(
-        given.pop, ("out", "write_model", "progress", "any_connection_order")
+    out, model, progress, any_order, wiring = map(
+        given.pop, ("out", "write_model", "progress", "any_connection_order", "wiring")
     )
-    return Options(out, model, progress, given, any_order), command
+    return Options(out, model, progress, given, any_order, wiring), command
 
 
 def run_script(command: list[str]) -> None:

@@ -68,6 +68,7 @@ class Description:
                 "step_ms": settings.file_ms(1),
                 "duration_ms": settings.file_ms(last_step),
                 "longest_tau_plus": self._longest_tau_plus,
+                "wiring": settings.wiring,
             },
             "synapse_type": types,
             "population": self._populations(),

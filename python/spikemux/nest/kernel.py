@@ -32,7 +32,7 @@ from .windows import Window
 class Kernel:
     def __init__(self, options: Options) -> None:
         self.options = options
-        self.settings = Settings()
+        self.settings = Settings(options.wiring)
         self.catalog = Catalog()
         self.nodes = Nodes()
         self.connector = Connector(self.catalog, self.nodes, self.settings)

@@ -112,6 +112,8 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
         return
     if key == "delay":
         kernel.delays.keep(link)
+    if rows is None and _might_rewire(kernel, link, key, value):
+        rows = np.arange(len(kernel.listing.listed(link).sources))
     if rows is None and isinstance(value, Parameter) and link.rule is not None:
         if law := kernel.connector.as_law(key, value, link):
             value = law.with_draws(kernel.settings.draws("value", 1, streams=len(link.pieces)))
@@ -132,6 +134,16 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
         kernel.delays.refuse_longer_learning(changed)
     vars(link).update(vars(changed))
     kernel.listing.forget(link)
+
+
+def _might_rewire(kernel: Kernel, link: Link, key: str, value: Any) -> bool:
+    """Whether a rule is drawn by source depends on its random values, and so then do its pairs."""
+    return (
+        kernel.settings.wiring == "by-source"
+        and link.rule is not None
+        and (link.pairing, link.rules.model) == ("random", "static_synapse")
+        and (isinstance(value, Parameter) or isinstance(link.values[key], Parameter))
+    )
 
 
 def _has_learned(kernel: Kernel, link: Link) -> bool:

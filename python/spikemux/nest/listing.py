@@ -77,6 +77,8 @@ class Listing:
     def _model_of(self, link: Link) -> Model:
         """Each piece names its draws, so the link can be drawn alone."""
         model = Model(0, step_ms=self._settings.file_ms(1), seed=self._settings.model_seed())
+        if link.rules.model == "static_synapse":  # Others stand as static ones here, and go by target.
+            model.document["simulation"]["wiring"] = self._settings.wiring
         ends = [self._nodes.creation_of(int(ids[0])) for ids in (link.sources, link.targets) if link.sketch]
         for each in self._nodes.populations:
             positions = each.layer.keys if each.layer and each in ends else None

@@ -24,11 +24,13 @@ class Options:
         progress: bool = False,
         run_options: dict[str, Any] | None = None,
         accepts_any_order: bool = False,
+        wiring: str | None = None,
     ) -> None:
         self.out = out  # Keeps the runs. Without it, they are in a temporary folder.
         self.write_model = write_model  # Then nothing is simulated.
         self.progress = progress
         self.accepts_any_order = accepts_any_order  # Of connections that a script sets by position.
+        self.wiring = wiring  # As in a model file.
         given = run_options or {}  # The keywords of `spikemux.run`.
         self.has_several_machines = not write_model and "," in (given.get("hosts") or "")
         unused = () if self.has_several_machines else FOR_SEVERAL_MACHINES
@@ -65,17 +67,17 @@ class Options:
         is_plain = not (self.write_model or self.has_several_machines)
         tally = self.out and f"/proc/{os.getpid()}/fd/{self._tally}"
         given = {"out": self.out, "progress": self.progress, "run_options": self.run_options, "tally": tally}
-        return json.dumps([self.accepts_any_order, given if is_plain else None], default=str)
+        return json.dumps([self.accepts_any_order, self.wiring, given if is_plain else None], default=str)
 
     @classmethod
     def of_worker(cls, text: str) -> "Options":
-        accepts_any_order, given = json.loads(text)
+        accepts_any_order, wiring, given = json.loads(text)
         if given is None:
-            options = cls(accepts_any_order=accepts_any_order)
+            options = cls(accepts_any_order=accepts_any_order, wiring=wiring)
             options.may_simulate = False
             return options
         out = given["out"] and Path(given["out"])
-        options = cls(out, None, given["progress"], given["run_options"], accepts_any_order)
+        options = cls(out, None, given["progress"], given["run_options"], accepts_any_order, wiring)
         if options._tally is not None:
             os.close(options._tally)
             options._tally = os.open(given["tally"], os.O_WRONLY)

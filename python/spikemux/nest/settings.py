@@ -76,7 +76,8 @@ _ALL = _USED | _HARMLESS | _FIXED
 
 
 class Settings:
-    def __init__(self) -> None:
+    def __init__(self, wiring: str | None) -> None:
+        self.wiring = wiring  # As in a model file.
         self.values: Table = dict(_ALL)
         self.step = 0  # The last one that was simulated.
         self.seeding = Seeding(_USED["rng_seed"])

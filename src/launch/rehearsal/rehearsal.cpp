@@ -104,12 +104,14 @@ bool are_fair_samples(const Placement& placement) {
 
 /// Finds the rates on a rank of a run that deals its neurons out one by one. That rank's memory must not
 /// count as the rehearsed one's.
-Activity settle_on_a_sample(const sim::Model& model, Settings settings, const PartialActivity& known) {
+Activity settle_on_a_sample(sim::Model model, Settings settings, const PartialActivity& known) {
   const SharedArray<PopulationActivity> found(known.size());
   settings.processes = static_cast<Rank>(
       std::clamp<std::uint64_t>(model.neurons() / sampled_neurons, settings.processes, max_processes));
   settings.engine.shares.clear();
   settings.engine.delivery.block_neurons = 1;
+  // The rates are the same by target, and single neurons are then far quicker to wire.
+  for (sim::Projection& projection : model.projections) projection.by_source = false;
   settings.routing = Routing::automatic;
   say("finding the rates");
   run_in_child([&] {

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "launch/status/console.hpp"
 #include "launch/system/cores.hpp"
 #include "launch/system/limits.hpp"
 #include "simulator/engine/plan.hpp"
+#include "simulator/model/by_source.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::launch {
@@ -49,6 +51,22 @@ double largest_peak_rss(const sim::Model& model, const Settings& settings, const
   return sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz).peak_rss;
 }
 
+/// Empty unless the model would fit if its synapses were drawn at each spike.
+std::string advice_to_draw(sim::Model model, Settings settings, const Group& group, double usable) {
+  const sim::EngineOptions usual;
+  const bool stores_all = std::exchange(settings.engine.sharing, usual.sharing) != usual.sharing ||
+                          settings.engine.compression == Compression::off;
+  settings.engine.compression = usual.compression;
+  sim::wire_by_source(model);
+  const double needed = largest_peak_rss(model, settings, group) * load_here(model, settings, group);
+  if (needed > usable || std::ranges::none_of(model.projections, &sim::Projection::by_source)) return {};
+  return fmt::format(
+      ". It would need {} if its static synapses were drawn at each spike, which gives another network for "
+      "the "
+      "same seed: put `wiring = \"by-source\"` under [simulation], or give a script `--wiring by-source`{}",
+      size_text(needed), stores_all ? ", and leave out --sharing and --compression" : "");
+}
+
 }  // namespace
 
 Thread default_threads(const sim::Model& model, Rank processes, const Group& group) {
@@ -67,9 +85,9 @@ std::string find_misfit(const sim::Model& model, const Settings& settings, const
   if (needed <= usable) return {};
   return fmt::format(
       "the model is too large for this machine's memory: its {} neurons and their synapses need about {} in "
-      "{} of {} processes here, and there are {}; `spikemux plan` shows what other layouts need",
+      "{} of {} processes here, and there are {}; `spikemux plan` shows what other layouts need{}",
       model.neurons(), size_text(needed), group.ranks_here(settings.processes), settings.processes,
-      size_text(usable));
+      size_text(usable), advice_to_draw(model, settings, group, usable));
 }
 
 void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,

@@ -5,24 +5,12 @@
 #define HWY_TARGET_INCLUDE "simulator/dynamics/weight_rounding.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/lanes-inl.hpp"
+#include "simulator/dynamics/weight_rounding-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
-
-template <class D>
-HWY_INLINE auto to_grid(D floats, hn::Vec<D> weight, float quantum) {
-  const auto size = hn::Abs(weight);
-  // From `whole` on, every float is a multiple of the quantum. Below it, adding it rounds to one.
-  const auto whole = hn::Set(floats, quantum * 0x1p23F);
-  auto rounded = hn::IfThenElse(hn::Lt(size, whole), (size + whole) - whole, size);
-  rounded = hn::IfThenElse(hn::Eq(rounded, hn::Zero(floats)), hn::Set(floats, quantum), rounded);
-  rounded = hn::IfThenZeroElse(hn::Eq(size, hn::Zero(floats)), hn::CopySignToAbs(rounded, weight));
-  // Past any limit. Besides NaN, this evens out that the scalar DemoteTo saturates and the others do not.
-  return hn::IfThenElse(hn::Lt(size, hn::Set(floats, 0x1p127F)), rounded, hn::Inf(floats));
-}
 
 /// Sets `size` floats, a vector of `d` at a time, to value(first, used).
 template <class D, class Value>

@@ -36,20 +36,26 @@ BlockPlan::BlockPlan(const Model& model, const RowTypes& row_types, const InputG
   for (std::uint64_t nth = 0; nth < sampled; ++nth) {
     const SourceId first =
         placement.source_at(rank, static_cast<std::uint32_t>(nth * blocks / sampled * size));
+    const auto hear = [&](const Feed& feed, bool is_kept) {
+      heard.push_back(feed.sources);
+      const double steps = feed.synapses * (feed.delays.first + feed.delays.last) / 2;
+      delay_steps += steps;
+      queued_share += is_kept || geometry.fits_ring(feed.max_delay) ? 0 : steps;
+    };
+    for (const Projection& projection : model.projections) {
+      if (projection.by_source && overlap(projection.targets, {first, size}) > 0)
+        hear(feed_of(model, projection, {first, size}), false);
+    }
     double counters = 0;
     for (const Feed& feed : feeds_of(model, row_types, {first, size})) {
       const double sources = feed.sources.end - feed.sources.first;
       const bool is_traced = has_trace(model.synapse_types[row_types.model_type(feed.type)]);
       index_bytes += RowIndex::predict_bytes(sources, feed.mean_row()) + sizeof(Feed) + sizeof(RowIndex);
       counters += sources;
-      heard.push_back(feed.sources);
       if (is_traced) traced[feed.type].push_back(feed.sources);
 
-      const bool is_kept = geometry.may_keep_rows() && !is_traced && !options.audit &&
-                           feed.mean_part_due(model.interval_steps) >= options.delivery.shortest_part_due;
-      const double steps = feed.synapses * (feed.delays.first + feed.delays.last) / 2;
-      delay_steps += steps;
-      queued_share += is_kept || geometry.fits_ring(feed.max_delay) ? 0 : steps;
+      hear(feed, geometry.may_keep_rows() && !is_traced && !options.audit &&
+                     feed.mean_part_due(model.interval_steps) >= options.delivery.shortest_part_due);
     }
     counter_bytes = std::max(counter_bytes, counters * sizeof(std::uint32_t));
   }

@@ -4,6 +4,7 @@
 
 #include "simulator/engine/delivery/block_reader.hpp"
 #include "simulator/engine/delivery/deliverer.hpp"
+#include "simulator/engine/drawn/drawn_delivery.hpp"
 #include "simulator/engine/neurons/history_trim.hpp"
 #include "simulator/engine/state/chosen_synapses.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
@@ -45,6 +46,8 @@ class Engine::Impl final : public Replayer {
         times_(workers.size()) {
     if (network_.blocks() != nullptr)
       block_reader_ = std::make_unique<BlockReader>(network_, options.delivery);
+    if (network_.drawn() != nullptr)
+      drawn_ = std::make_unique<DrawnDelivery>(network_, input_, workers, options);
     make_deliverers();
     neurons_.traces().reset_rows(workers);
   }
@@ -76,7 +79,10 @@ class Engine::Impl final : public Replayer {
     neurons_.traces().restore_rows(communicator_, workers_);
     if (!spikes_give_input(model_)) return;
     gather_volleys(communicator_, neurons_.in_flight().list(step), [&](std::span<const Volley> volleys) {
-      workers_.run([&](Worker worker) { deliverers_[worker]->pass_again(volleys); });
+      workers_.run([&](Worker worker) {
+        deliverers_[worker]->pass_again(volleys);
+        if (drawn_) drawn_->pass_again(worker, volleys);
+      });
     });
   }
 
@@ -190,7 +196,7 @@ class Engine::Impl final : public Replayer {
   Totals totals() const {
     Totals totals(total_count);
     totals[total_synaptic_events] = exchange_stats().deliveries - deliveries_at_start_;
-    totals[total_delivery_digest] = earlier_digest_;
+    totals[total_delivery_digest] = earlier_digest_ + (drawn_ ? drawn_->digest() : 0);
     for (const auto& deliverer : deliverers_) totals[total_delivery_digest] += deliverer->digest();
     if (!audit_ && communicator_.rank() == 0) totals[total_unaudited_steps] = input_.now() - first_step_;
     return totals;
@@ -228,7 +234,7 @@ class Engine::Impl final : public Replayer {
   ExchangeStats exchange_stats() const {
     ExchangeStats stats = network_.exchange().stats();
     if (block_reader_) {
-      stats.deliveries += block_reader_->deliveries();
+      stats.deliveries += block_reader_->deliveries() + (drawn_ ? drawn_->deliveries() : 0);
       stats.table_bytes += network_.blocks()->bytes();
     }
     return stats;
@@ -270,6 +276,7 @@ class Engine::Impl final : public Replayer {
     neurons_.in_flight().restart(network_.longest_delay());
     first_step_ = step;
     earlier_digest_ = 0;
+    if (drawn_) drawn_->forget_digest();
     undelivered_ = false;
     deliveries_at_start_ = exchange_stats().deliveries;
   }
@@ -304,7 +311,10 @@ class Engine::Impl final : public Replayer {
     return tally;
   }
 
-  void offer_rows(Worker worker) { block_reader_ ? block_reader_->offer(worker) : late_rows_.offer(worker); }
+  void offer_rows(Worker worker) {
+    block_reader_ ? block_reader_->offer(worker) : late_rows_.offer(worker);
+    if (drawn_) drawn_->offer(worker);
+  }
 
   void update(Worker worker) {
     if (undelivered_) deliver(worker);
@@ -329,6 +339,7 @@ class Engine::Impl final : public Replayer {
     const Duration in_exchange = block_reader_ ? block_reader_->read(worker, *deliverers_[worker])
                                                : network_.exchange().read_rows(worker, *deliverers_[worker]);
     deliverers_[worker]->finish();
+    if (drawn_) drawn_->deliver(worker, block_reader_->pulled(worker));
     times_[worker].deliver += std::chrono::steady_clock::now() - start - in_exchange;
   }
 
@@ -382,6 +393,7 @@ class Engine::Impl final : public Replayer {
   WeightSamplers weight_samplers_;
   LateRows late_rows_;
   std::unique_ptr<BlockReader> block_reader_;           // null unless there are blocks
+  std::unique_ptr<DrawnDelivery> drawn_;                // null unless synapses are drawn
   std::vector<std::unique_ptr<Deliverer>> deliverers_;  // by worker
   std::vector<Times> times_;
   std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(workers_.size());

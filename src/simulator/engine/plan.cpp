@@ -6,6 +6,7 @@
 
 #include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/engine/block_plan.hpp"
+#include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/input/pending_input.hpp"
 #include "simulator/engine/layout/exchange_options.hpp"
@@ -199,12 +200,13 @@ struct Census {
   double synapses = 0;
   double learning = 0;
   double from_files = 0;
+  double bytes_of_drawn = 0;
   double delay_steps = 0;   // summed over synapses
   double queued_items = 0;  // if a spike passes each synapse
   double item_steps = 0;    // their delays' sum
 
   Census(const Model& model, std::span<const double> by_projection, const RowTypes& row_types,
-         const InputGrid& grid)
+         const InputGrid& grid, bool draws)
       : by_port(ports_of(model)) {
     std::map<Group, double> groups;
     for (std::size_t index = 0; index < by_projection.size(); ++index) {
@@ -212,7 +214,13 @@ struct Census {
       const double connections = by_projection[index];
       on_all_processes += bounds_of(model, projection).expected_connections;
       if (connections == 0) continue;
-      groups[{row_types.of(projection), projection.sources.first, projection.sources.size}] += connections;
+      if (draws && projection.by_source) {
+        bytes_of_drawn +=
+            drawn_bytes(projection, connections / bounds_of(model, projection).expected_connections *
+                                        projection.targets.size);
+      } else {
+        groups[{row_types.of(projection), projection.sources.first, projection.sources.size}] += connections;
+      }
       synapses += connections;
       by_port[port_of(projection.receptor)] += connections;
       if (learns(model.synapse_types[projection.type])) learning += connections;
@@ -333,7 +341,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const RowTypes row_types(model, options, false, processes, workers);
   const InputGrid grid(model);
   const Fullest fullest = find_fullest(model, placement, parts);
-  const Census census(model, fullest.synapses, row_types, grid);
+  const Census census(model, fullest.synapses, row_types, grid, placement.block_size() > 1);
   ExchangeOptions settings = exchange_options(model, placement, workers, row_types, options);
   ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
   double burst_exchange_bytes =
@@ -342,10 +350,12 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
 
   const PortCounts ports(model);
   const Step near = near_delay(model);
+  const double ring_allowance = drawn_queue_bytes(model);
   const auto geometry_for = [&](Step longest_delay) {
-    return InputGeometry({Share::largest(most_neurons, placement.block_size(), options.threads, workers),
-                          workers, model.interval_steps, longest_delay, ports, placement.block_size(), near},
-                         exchange.sharing, grid, options.delivery);
+    return InputGeometry(
+        {Share::largest(most_neurons, placement.block_size(), options.threads, workers), workers,
+         model.interval_steps, longest_delay, ports, placement.block_size(), near, ring_allowance},
+        exchange.sharing, grid, options.delivery);
   };
   const InputGeometry geometry = geometry_for(delay_bound(model));
   // A run goes by the delays that it has drawn. If they stay short, it may have rings, which take more than
@@ -383,7 +393,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double traces = SourceTraces::predict_count(model) / parts;
 
   Plan result{.synapses = census.on_all_processes,
-              .synapse_bytes = stores.used,
+              .synapse_bytes = stores.used + census.bytes_of_drawn,
               .table_bytes = exchange.table_bytes,
               .buffer_bytes = exchange.buffer_bytes};
   const double histories = census.learning > 0 ? neurons : 0;
@@ -398,7 +408,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
                                workers * weight_list_bytes(census.learning / workers) +
                                (census.learning > 0 ? workers * learner_bytes : 0) +
                                largest_learning_indegree(model) * saved_list_bytes;
-  const double built = census.from_files * kept_edge_bytes + stores.held + result.table_bytes;
+  const double built =
+      census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
   result.peak_rss =
       process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));

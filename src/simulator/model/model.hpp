@@ -159,6 +159,7 @@ struct Projection {
   std::shared_ptr<const Expression> varying_probability;
   bool allow_autapses = true;
   bool allow_multapses = true;
+  bool by_source = false;  ///< Drawn by source and tile of targets: see model/by_source.hpp.
   Distribution weight =
       Distribution::constant(1);  ///< Times the gain, as are the weights in `file` and `given`.
   Distribution weight_before_gain = Distribution::constant(1);

@@ -97,6 +97,7 @@ class Digester {
     if (p.gain != 1) (*this)(std::string_view("gain"), p.gain, p.weight_before_gain);
     if (p.rescaling) (*this)(std::string_view("rescale"), p.rescaling->step, p.rescaling->by);
     add(p.draws);
+    if (p.by_source) add(std::string_view("by-source"));
     add_receptor(p.receptor);
     if (p.gaps) (*this)(std::string_view("gaps"), p.gaps->sources, p.gaps->targets);
     if (p.varying_probability) (*this)(std::string_view("p"), p.varying_probability->whole().digest);

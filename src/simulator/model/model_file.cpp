@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulator/model/by_source.hpp"
 #include "simulator/model/document.hpp"
 #include "simulator/model/edge_store.hpp"
 #include "simulator/model/sections.hpp"
@@ -25,7 +26,7 @@ double read_step(const Field& field) {
 void read_simulation(const Table& document, Model& model) {
   if (!document.find("simulation")) document.refuse("a model needs [simulation], with its duration_ms");
   const Table table = document.get("simulation").table();
-  table.allow_only({"seed", "step_ms", "duration_ms", "longest_tau_plus"});
+  table.allow_only({"seed", "step_ms", "duration_ms", "longest_tau_plus", "wiring"});
   if (const auto seed = table.find("seed")) model.seed = seed->whole_number(0, INT64_MAX);
   if (const auto step = table.find("step_ms")) model.step_ms = read_step(*step);
   model.last_step = read_time(table.get("duration_ms"), model.step_ms);
@@ -33,6 +34,12 @@ void read_simulation(const Table& document, Model& model) {
     model.longest_tau_plus = longest->number_or(infinity);
     if (model.longest_tau_plus < 0) longest->must_be("at least 0");
   }
+}
+
+bool asks_for_wiring_by_source(const Table& document) {
+  constexpr Named<bool> ways[] = {{"by-target", false}, {"by-source", true}};
+  const auto wiring = document.get("simulation").table().find("wiring");
+  return wiring && wiring->choice("wiring", ways);
 }
 
 Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
@@ -43,11 +50,13 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   draft.folder = file.parent_path();
   draft.model.read_edge_text = overrides.read_edge_text;
   read_simulation(document, draft.model);
+  const bool by_source = asks_for_wiring_by_source(document);
   read_synapse_types(document, draft);
   read_populations(document, draft);
   read_recorders(document, draft);
   read_stimuli(document, draft);
   read_projections(document, surveyed, draft);
+  if (by_source) wire_by_source(draft.model);
   draft.model.file = file;
   draft.model.digest = model_digest(draft.model);
   return std::move(draft.model);

@@ -87,6 +87,7 @@ void compare(const Projection& before, const Projection& now, Differences& diffe
   differences.require_same("weight", agree_in(&Projection::weight, before, now));
   differences.require_same("delay", agree_in(&Projection::delay_ms, before, now));
   differences.compare("stream", before.stream, now.stream);
+  differences.require_same("wiring", before.by_source == now.by_source);
   // The digest has every key that a result depends on, so one that is not named above is still refused.
   differences.require_same("connections", projection_digest(before) == projection_digest(now));
 }

@@ -20,10 +20,11 @@ class BatchWriter {
       : with_weights_(detail == Detail::all), with_delays_(detail != Detail::sources), take_(take) {}
 
   /// For at most column_capacity connections, to be written before the next call.
-  Room append(SynapseType type, Port port, std::size_t count) {
-    if (type != type_ || port != port_ || size_ + count > column_capacity) flush();
+  Room append(SynapseType type, Port port, std::size_t count, bool by_source = false) {
+    if (type != type_ || port != port_ || by_source != by_source_ || size_ + count > column_capacity) flush();
     type_ = type;
     port_ = port;
+    by_source_ = by_source;
     const Room room = {&sources_[size_], &targets_[size_], with_weights_ ? &weights_[size_] : nullptr,
                        with_delays_ ? &delays_[size_] : nullptr};
     size_ += count;
@@ -47,7 +48,8 @@ class BatchWriter {
            {targets_.data(), size_},
            {weights_.data(), with_weights_ ? size_ : 0},
            {delays_.data(), with_delays_ ? size_ : 0},
-           {doubles_.data(), doubles_.empty() ? 0 : size_}});
+           {doubles_.data(), doubles_.empty() ? 0 : size_},
+           by_source_});
     doubles_.clear();
     size_ = 0;
   }
@@ -63,6 +65,7 @@ class BatchWriter {
   const std::function<void(const ConnectionBatch&)>& take_;
   SynapseType type_ = 0;
   Port port_ = 0;
+  bool by_source_ = false;
   std::size_t size_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "simulator/wiring/wiring.hpp"
 
+#include "simulator/wiring/by_source/by_target.hpp"
 #include "simulator/wiring/kept_edges.hpp"
 #include "simulator/wiring/rule_drawer.hpp"
 
@@ -17,10 +18,10 @@ TargetSlice slice_of(std::span<const SourceId> targets, NeuronRange range) {
 class Wiring::Impl {
  public:
   Impl(const Model& model, const std::function<bool(SourceId)>& wanted,
-       const std::function<bool(SynapseType)>& has_type)
+       const std::function<bool(SynapseType)>& has_type, bool with_drawn)
       : model_(model) {
     for (const Projection& projection : model.projections) {
-      if (has_type && !has_type(projection.type)) {
+      if ((has_type && !has_type(projection.type)) || (projection.by_source && !with_drawn)) {
         entries_.emplace_back();  // without targets
         continue;
       }
@@ -28,6 +29,7 @@ class Wiring::Impl {
       entries_.push_back({projection.targets,
                           from_file ? std::make_unique<KeptEdges>(model, projection, wanted) : nullptr,
                           nullptr, nullptr});
+      if (projection.by_source) entries_.back().drawn = std::make_unique<DrawnProjection>(model, projection);
       if (projection.rule != Rule::fixed_outdegree) continue;
       if (const Search* search = search_of(projection)) {
         entries_.back().choices = std::make_unique<SourceChoices>(model, projection, *search, wanted);
@@ -37,7 +39,9 @@ class Wiring::Impl {
     }
   }
 
-  void draw(std::span<const SourceId> targets, BatchWriter& out) const {
+  void draw(std::span<const SourceId> targets, std::optional<std::span<const SourceId>> sources,
+            Detail detail, BatchWriter& out) const {
+    std::unique_ptr<TileDrawer> tile_drawer;
     RuleDrawer drawer(model_, out);
     for (std::uint32_t index = 0; index < entries_.size(); ++index) {
       const Entry& entry = entries_[index];
@@ -47,6 +51,9 @@ class Wiring::Impl {
       if (slice.neurons.empty()) continue;
       if (entry.edges) {
         entry.edges->write(slice, out);
+      } else if (entry.drawn) {
+        if (!tile_drawer) tile_drawer = std::make_unique<TileDrawer>();
+        write_by_target(*entry.drawn, slice, sources, detail, *tile_drawer, out);
       } else {
         drawer.draw(index, entry.outdegree.get(), entry.choices.get(), slice);
       }
@@ -60,6 +67,7 @@ class Wiring::Impl {
     std::unique_ptr<const KeptEdges> edges;
     std::unique_ptr<const OutdegreeTable> outdegree;
     std::unique_ptr<SourceChoices> choices;
+    std::unique_ptr<const DrawnProjection> drawn = {};
   };
 
   const Model& model_;
@@ -67,16 +75,17 @@ class Wiring::Impl {
 };
 
 Wiring::Wiring(const Model& model, const std::function<bool(SourceId)>& wanted,
-               const std::function<bool(SynapseType)>& has_type)
-    : impl_(std::make_unique<Impl>(model, wanted, has_type)) {}
+               const std::function<bool(SynapseType)>& has_type, bool with_drawn)
+    : impl_(std::make_unique<Impl>(model, wanted, has_type, with_drawn)) {}
 
 Wiring::~Wiring() = default;
 
 void Wiring::draw(std::span<const SourceId> targets, Detail detail,
-                  const std::function<void(const ConnectionBatch&)>& take) const {
+                  const std::function<void(const ConnectionBatch&)>& take,
+                  std::optional<std::span<const SourceId>> sources) const {
   if (targets.empty()) return;
   BatchWriter out(detail, take);
-  impl_->draw(targets, out);
+  impl_->draw(targets, sources, detail, out);
   out.flush();
 }
 

@@ -20,6 +20,7 @@ struct ConnectionBatch {
   std::span<const Step> delays;
   /// listed_double() of the weights that stay doubles, and no bit set for the others. Empty if none does.
   std::span<const double> doubles = {};
+  bool by_source = false;  ///< As their projections are.
 
   bool is_double(std::size_t i) const {
     return !doubles.empty() && std::bit_cast<std::uint64_t>(doubles[i]) != 0;
@@ -53,15 +54,18 @@ ProjectionBounds bounds_of(const Model& model, const Projection& projection);
 class Wiring {
  public:
   /// Keeps `model` by reference, and of the connections that it must list only those whose target is
-  /// `wanted`. Given `has_type`, it leaves out the projections of other types.
+  /// `wanted`. Given `has_type`, it leaves out the projections of other types. Unless `with_drawn`, it leaves
+  /// out those that are `by_source`.
   Wiring(const Model& model, const std::function<bool(SourceId)>& wanted,
-         const std::function<bool(SynapseType)>& has_type = {});
+         const std::function<bool(SynapseType)>& has_type = {}, bool with_drawn = true);
   ~Wiring();
 
   /// The connections onto `targets`, which ascend. Each target's come projection by projection, in file
-  /// order. Several threads may call it at once.
+  /// order. Several threads may call it at once. Given `sources`, which ascend, it may leave out those of
+  /// others.
   void draw(std::span<const SourceId> targets, Detail detail,
-            const std::function<void(const ConnectionBatch&)>& take) const;
+            const std::function<void(const ConnectionBatch&)>& take,
+            std::optional<std::span<const SourceId>> sources = {}) const;
 
  private:
   class Impl;

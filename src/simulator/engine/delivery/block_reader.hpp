@@ -22,6 +22,8 @@ class BlockReader {
   }
   /// Called by all workers, after their contributions. Returns the time spent in the exchange.
   Duration read(Worker worker, Deliverer& reader);
+  /// Those of the worker's last read().
+  const PulledSpikes& pulled(Worker worker) const { return workers_[worker].earlier; }
   /// Called by all workers, for the late pieces that would wait for the next exchange.
   void read_late(Worker worker, Deliverer& reader);
   /// Forgets those.

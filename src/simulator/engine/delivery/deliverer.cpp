@@ -6,19 +6,6 @@
 #include "simulator/engine/input/input_writer.hpp"
 
 namespace spikemux::sim {
-namespace {
-
-/// Turns the deliveries that have arrived by step `now` into ones that add nothing.
-void drop_arrived(DeliveryBatch& batch, Step now) {
-  for (std::size_t i = 0; i < batch.size; ++i) {
-    if (batch.sent[i] + batch.delays[i] > now) continue;
-    batch.delays[i] = now + 1 - batch.sent[i];
-    batch.weights[i] = 0;
-    if (!batch.doubles.empty()) batch.doubles[i] = 0;
-  }
-}
-
-}  // namespace
 
 Deliverer::Deliverer(Network& network, Neurons& neurons, PortInputs& input, LateRows& late_rows,
                      Worker worker, bool audit)
@@ -69,7 +56,7 @@ void Deliverer::clear() {
 void Deliverer::pass_again(std::span<const Volley> volleys) {
   if (volleys.empty()) return;
   Transmitter transmitter(network_, worker_, nullptr, false, [&](SynapseType type, DeliveryBatch& batch) {
-    drop_arrived(batch, input_.now());
+    batch.drop_arrived(input_.now());
     add_batch(input_of(type), worker_, batch);
   });
   constexpr std::size_t rows_at_once = 256;

@@ -4,6 +4,7 @@
 // costs are rough core-ns; journal/blocks.md has the measurements.
 #include <cmath>
 
+#include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/layout/exchange_options.hpp"
 #include "simulator/engine/layout/feeds.hpp"
 #include "simulator/engine/layout/input_geometry.hpp"
@@ -122,6 +123,8 @@ class Costs {
 std::uint32_t choose_block_size(const Model& model, Rank processes, const EngineOptions& options) {
   if (options.compression == Compression::off) return 1;
   if (options.delivery.block_neurons > 0) return options.delivery.block_neurons;
+  const auto for_drawing = block_size_for_drawing(model, std::uint64_t{processes} * options.threads);
+  if (for_drawing && options.sharing == Sharing::automatic) return *for_drawing;
   const std::uint32_t size = block_size_for(model, processes, options.threads);
   if (options.always_blocks) return size;
   if (options.sharing != Sharing::automatic || size < smallest_block) return 1;

@@ -54,7 +54,7 @@ Feed feed_of(const Model& model, const Projection& projection, NeuronRange block
 std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, NeuronRange block) {
   std::vector<Feed> all;
   for (const Projection& projection : model.projections) {
-    if (const Feed feed = feed_of(model, projection, block); feed.synapses > 0)
+    if (const Feed feed = feed_of(model, projection, block); feed.synapses > 0 && !projection.by_source)
       all.emplace_back(feed).type = row_types.of(projection);
   }
   std::ranges::stable_sort(all, {},

@@ -24,6 +24,7 @@ struct Feed {
 /// One projection's, without its type. It may have no synapses.
 Feed feed_of(const Model& model, const Projection& projection, NeuronRange block);
 /// By type and then by source. Projections whose sources overlap make one feed, and so do small neighbours.
+/// Those that are `by_source` have no rows, and are left out.
 std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, NeuronRange block);
 
 /// The shortest delay that is a bound for at least half of all synapses.

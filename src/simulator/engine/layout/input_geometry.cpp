@@ -123,7 +123,9 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
   const double bytes = process.ports.most * 2.0 * steps * sign_cells *
                        divide_up(process.neurons_per_worker, tile_size()) *
                        static_cast<double>(cell_bytes(grid) * grid.usual_planes());
-  if (bytes <= static_cast<double>(limits.block_ring_bytes())) ring_steps = steps;
+  if (bytes <= std::max(static_cast<double>(limits.block_ring_bytes()),
+                        process.ring_allowance * process.neurons_per_worker))
+    ring_steps = steps;
 }
 
 InputGeometry InputGeometry::of_ring() const {

@@ -52,6 +52,7 @@ struct InputGeometry {
     PortCounts ports = {};
     std::uint32_t block_neurons = 1;  ///< See Placement::block_size().
     Step near_delay = 0;              ///< Most synapses have no longer one.
+    double ring_allowance = 0;  ///< The bytes for each neuron that blocks' rings may take beyond the caches.
 
     bool ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const;
     /// How many of the process's queues hold deliveries, if delays reach so far.

@@ -56,6 +56,15 @@ void DeliveryBatch::unpack(const SynapseStore& store, std::span<const RowSpike> 
   }
 }
 
+void DeliveryBatch::drop_arrived(Step now) {
+  for (std::size_t i = 0; i < size; ++i) {
+    if (sent[i] + delays[i] > now) continue;
+    delays[i] = now + 1 - sent[i];
+    weights[i] = 0;
+    if (!doubles.empty()) doubles[i] = 0;
+  }
+}
+
 void DeliveryBatch::resize(std::size_t synapses) {
   size = synapses;
   if (size + slack > positions.size()) {

@@ -15,6 +15,8 @@ struct DeliveryBatch {
   /// Fills `positions`, `delays`, `sent` and, unless they learn, `weights`. See InputGeometry::first_target.
   void unpack(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target);
   void resize(std::size_t synapses);
+  /// Turns the deliveries that have arrived by step `now` into ones that add nothing.
+  void drop_arrived(Step now);
 
   std::size_t size = 0;
   std::vector<std::uint32_t> positions;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulator/engine/drawn/drawn_layout.hpp"
+#include "simulator/engine/drawn/drawn_synapses.hpp"
 #include "simulator/engine/layout/exchange_options.hpp"
 #include "simulator/engine/rows/bin_sorter.hpp"
 #include "simulator/engine/rows/connection_digest.hpp"
@@ -17,7 +19,9 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       placement_(options.placement(model, communicator.size())),
       share_(placement_, communicator.rank(), options.threads, workers.size()),
       grid_(model),
-      wiring_(model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }),
+      wiring_(
+          model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }, {},
+          placement_.block_size() == 1),
       row_types_(model, options, communicator.machines().count() > 1 && placement_.block_size() == 1,
                  communicator.size(), workers.size()),
       bounds_(bounds_by_type(model, row_types_)),
@@ -34,10 +38,10 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
 }
 
 void Network::make_stores(Step longest_delay, const EngineOptions& options) {
-  geometry_.emplace(
-      InputGeometry::Process{share_.largest(), share_.workers(), model_.interval_steps, longest_delay,
-                             PortCounts(model_), placement_.block_size(), near_delay(model_)},
-      exchange_.sharing(), grid_, options.delivery);
+  geometry_.emplace(InputGeometry::Process{share_.largest(), share_.workers(), model_.interval_steps,
+                                           longest_delay, PortCounts(model_), placement_.block_size(),
+                                           near_delay(model_), drawn_queue_bytes(model_)},
+                    exchange_.sharing(), grid_, options.delivery);
   for (SynapseType type = 0; type < row_types_.size(); ++type) {
     const SynapseType model_type = row_types_.model_type(type);
     const SynapseTypeSpec& spec = model_.synapse_types[model_type];
@@ -167,7 +171,8 @@ Digest Network::store_synapses(const Targets& targets, const Locate& locate) {
   Digest digest = 0;
   wiring_.draw(targets.neurons, Detail::all, [&](const ConnectionBatch& batch) {
     filer.file(batch, put);
-    digest += digest_of(batch, targets.neurons);
+    // Another layout may never list those that can be drawn.
+    if (!batch.by_source) digest += digest_of(batch, targets.neurons);
   });
   return digest;
 }
@@ -242,7 +247,7 @@ void Network::for_own_rows(Worker worker, SynapseType type,
 }
 
 std::uint64_t Network::synapses() const {
-  std::uint64_t sum = 0;
+  std::uint64_t sum = drawn_ ? drawn_->synapses() : 0;
   for (SynapseType type = 0; type < stores_.size(); ++type) sum += slot_count(type);
   return sum;
 }
@@ -251,11 +256,12 @@ std::vector<double> Network::synapses_by_port() const {
   std::vector<double> sums(ports_of(model_));
   for (SynapseType type = 0; type < stores_.size(); ++type)
     sums[row_types_.port(type)] += static_cast<double>(slot_count(type));
+  if (drawn_) drawn_->count_queued(*geometry_, sums);
   return sums;
 }
 
 std::uint64_t Network::bytes() const {
-  std::uint64_t sum = 0;
+  std::uint64_t sum = drawn_ ? drawn_->bytes() : 0;
   for (const SynapseStore& store : stores_) sum += store.bytes();
   return sum;
 }

@@ -11,6 +11,7 @@
 
 namespace spikemux::sim {
 
+class DrawnSynapses;
 class SourceBins;
 class StretchMeter;
 
@@ -25,11 +26,14 @@ class Network {
   const Placement& placement() const { return placement_; }
   const Share& share() const { return share_; }
   const InputGrid& grid() const { return grid_; }
+  /// Of the synapses that are stored.
   const Wiring& wiring() const { return wiring_; }
   Exchange& exchange() { return exchange_; }
   const Exchange& exchange() const { return exchange_; }
   /// Null unless the placement has blocks. The exchange then has no rows.
   const BlockRows* blocks() const { return blocks_.get(); }
+  /// Null unless some synapses are drawn at each spike.
+  const DrawnSynapses* drawn() const { return drawn_.get(); }
   const InputGeometry& geometry() const { return *geometry_; }
   /// In any process, from connect() on.
   Step longest_delay() const { return longest_delay_; }
@@ -112,6 +116,7 @@ class Network {
   std::vector<TypeBounds> bounds_;
   Exchange exchange_;
   std::unique_ptr<BlockRows> blocks_;
+  std::shared_ptr<const DrawnSynapses> drawn_;
   double shortest_part_due_ = infinity;
   Step longest_delay_ = 0;
   std::optional<InputGeometry> geometry_;

@@ -1,6 +1,8 @@
 // How a Network builds its synapses if its neurons come in blocks. One worker builds each block alone.
 #include <algorithm>
 
+#include "simulator/engine/drawn/drawn_layout.hpp"
+#include "simulator/engine/drawn/drawn_synapses.hpp"
 #include "simulator/engine/layout/exchange_options.hpp"
 #include "simulator/engine/rows/network.hpp"
 #include "simulator/engine/rows/row_sorter.hpp"
@@ -19,8 +21,12 @@ void Network::build_blocks(Workers& workers, const EngineOptions& options,
     for (const Feed& feed : blocks_->feeds(block)) sources.push_back(feed.sources);
   }
   exchange_.subscribe(sources);
+  if (has_drawn_synapses(model_)) {
+    drawn_ = std::make_shared<DrawnSynapses>(model_, share_, workers);
+    exchange_.subscribe(drawn_->sources());
+  }
   exchange_.assign_slots();
-  make_stores(longest_delay, options);
+  make_stores(std::max(longest_delay, drawn_ ? drawn_->longest_delay() : 0), options);
   if (!options.audit && geometry_->may_keep_rows()) shortest_part_due_ = options.delivery.shortest_part_due;
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) {

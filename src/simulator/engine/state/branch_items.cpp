@@ -22,7 +22,9 @@ BranchItems::BranchItems(const Model& model, const Placement& placement, Communi
   const OriginModel& origin = *model.origin;
   if (std::ranges::all_of(origin.scalings, std::ranges::empty) && !types_change_the_grid(origin.model, model))
     return;
-  const auto is_own = [&](SourceId neuron) { return placement.rank_of(neuron) == communicator.rank(); };
+  const auto is_own = [placement, rank = communicator.rank()](SourceId neuron) {
+    return placement.rank_of(neuron) == rank;
+  };
   synapses_.emplace(model, is_own,
                     has_traces_ ? std::vector<Volley>() : gather_spikes_in_flight(placement, communicator));
 }

@@ -1,0 +1,87 @@
+#include "simulator/engine/drawn/drawn_input.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "simulator/engine/drawn/drawn_input.cpp"
+#include <hwy/foreach_target.h>
+
+#include "simulator/dynamics/weight_rounding-inl.hpp"
+#include "simulator/engine/input/cells-inl.hpp"
+#include "simulator/wiring/by_source/words-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+namespace {
+
+using namespace by_source;  // NOLINT(google-build-using-namespace)
+
+HWY_INLINE Lanes whole_parts(const float* values) {
+  return hn::BitCast(du, hn::ConvertTo(di, hn::Load(df, values)));
+}
+
+void add_to_ring(const PendingInput& input, SumBlock& ring, const Candidates& drawn,
+                 std::uint32_t first_position, Step shortest_delay) {
+  const InputGeometry& geometry = input.ring_geometry();
+  const TargetCells target_cells(geometry);
+  const float per_unit = per_unit_of(input.grid()), quantum = static_cast<float>(input.grid().quantum());
+  const Lanes rows = each(geometry.window_steps), row_cells = each(2 * geometry.sign_cells);
+  const Lanes first_row = each(input.now() % geometry.window_steps + shortest_delay - 1);
+  const Lanes age_mask = each(drawn.coding.age_mask());
+  const std::uint32_t* const codes = drawn.codes;
+  const std::size_t size = drawn.synapses;
+  Column<Cell> cells;
+  Column<Amount> amounts;
+  for (std::size_t i = 0, at = 0; at < size; i += lanes) {
+    const Lanes target = hn::Load(du, &drawn.targets[i]);
+    const Reals weight = to_grid(df, hn::Load(df, &drawn.weights[i]), quantum);
+    const Lanes ahead = first_row + whole_parts(&drawn.delays[i]) - (hn::LoadU(du, codes + i) & age_mask);
+    const Lanes row = hn::Min(ahead, ahead - rows);  // the smaller has not wrapped around 0
+    const Selection synapses(hn::Ne(target, each(Candidates::no_target)));
+    synapses.store(row * row_cells + target_cells(target + each(first_position), weight), &cells[at]);
+    synapses.store(amounts_of(weight, per_unit), &amounts[at]);
+    at += synapses.size();
+  }
+  ring.add_all(are_coarse(input.grid(), amounts.data(), size), [&](const auto* /*sums*/, auto add) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < size; ++i) add(cells[i], amounts[i]);
+  });
+}
+
+void list_deliveries(const PendingInput& input, const Candidates& drawn, std::uint32_t first_position,
+                     Step shortest_delay, DeliveryBatch& batch) {
+  batch.resize(drawn.synapses);
+  const auto quantum = static_cast<float>(input.grid().quantum());
+  const Lanes now = each(input.now()), age_mask = each(drawn.coding.age_mask());
+  for (std::size_t i = 0, at = 0, size = batch.size; at < size; i += lanes) {
+    const Lanes target = hn::Load(du, &drawn.targets[i]);
+    const Selection synapses(hn::Ne(target, each(Candidates::no_target)));
+    synapses.store(target + each(first_position), &batch.positions[at]);
+    synapses.store(whole_parts(&drawn.delays[i]) + each(shortest_delay), &batch.delays[at]);
+    synapses.store(now - (hn::LoadU(du, drawn.codes + i) & age_mask), &batch.sent[at]);
+    const Lanes weight = hn::BitCast(du, to_grid(df, hn::Load(df, &drawn.weights[i]), quantum));
+    hn::StoreU(hn::BitCast(df, synapses.pack(weight)), df, &batch.weights[at]);
+    at += synapses.size();
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace spikemux::sim {
+
+HWY_EXPORT(add_to_ring);
+HWY_EXPORT(list_deliveries);
+
+void add_to_ring(const PendingInput& input, SumBlock& ring, const Candidates& drawn,
+                 std::uint32_t first_position, Step shortest_delay) {
+  HWY_DYNAMIC_DISPATCH(add_to_ring)(input, ring, drawn, first_position, shortest_delay);
+}
+
+void list_deliveries(const PendingInput& input, const Candidates& drawn, std::uint32_t first_position,
+                     Step shortest_delay, DeliveryBatch& batch) {
+  HWY_DYNAMIC_DISPATCH(list_deliveries)(input, drawn, first_position, shortest_delay, batch);
+}
+
+}  // namespace spikemux::sim
+#endif
