@@ -65,7 +65,7 @@ void time_rank(const Shape& shape) {
                        .next_spikes = [next = &spikes]() mutable { return std::exchange(next, nullptr); },
                        .needed = some};
     print_cost(fmt::format("  replaying {} spikes of each neuron", mean), share_of(some) * mean,
-               [&] { replay_weights(network, communicator, *workers, past, true); });
+               [&] { WeightReplay().run_stage(network, communicator, *workers, past, true); });
   }
   Digest digest = 0;
   print_cost("core-ns for a synapse's digest", synapses,

@@ -102,7 +102,7 @@ class Engine::Impl final : public Replayer {
     load(step, rest, true);
   }
   void replay(const Past& past) override {
-    replay_weights(network_, communicator_, workers_, past, !std::exchange(changed_, true));
+    weight_replay_.run_stage(network_, communicator_, workers_, past, !std::exchange(changed_, true));
   }
   void make_whole(ItemReader& brief, ItemWriter& whole) override {
     add_weights_to_items(network_, workers_, brief, whole);
@@ -391,6 +391,7 @@ class Engine::Impl final : public Replayer {
   Neurons neurons_;
   NeuronItems items_;
   WeightSamplers weight_samplers_;
+  WeightReplay weight_replay_;
   LateRows late_rows_;
   std::unique_ptr<BlockReader> block_reader_;           // null unless there are blocks
   std::unique_ptr<DrawnDelivery> drawn_;                // null unless synapses are drawn

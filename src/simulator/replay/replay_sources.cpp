@@ -1,5 +1,6 @@
 #include "simulator/replay/replay_sources.hpp"
 
+#include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
 namespace spikemux::sim {
@@ -18,7 +19,7 @@ void ReplaySources::load(SourceId source, ByteReader& in) {
   }
 }
 
-std::vector<Interval> ReplaySources::pass(const SpikeTrains& spikes, Workers& workers) {
+std::vector<Interval> ReplaySources::pass(const SpikeTrains& spikes, Slices slices, Workers& workers) {
   NeededSteps needed(spikes.steps().last + 1, longest_learning_delay(model_));
   std::vector<NeededSteps> parts(workers.size(), needed);
   workers.run([&](Worker worker) {
@@ -26,17 +27,21 @@ std::vector<Interval> ReplaySources::pass(const SpikeTrains& spikes, Workers& wo
     TraceBatch batch(model_.step_ms);
     std::vector<Step> steps;
     for (SynapseType type = 0; type < types_.size(); ++type) {
-      auto& [first_source, traces] = types_[type];
-      if (traces.empty()) continue;
+      OfType& own = types_[type];
       const SynapseTypeSpec& spec = model_.synapse_types[type];
-      const std::size_t first = traces.size() * worker / parts.size();
-      const std::size_t end = traces.size() * (worker + 1) / parts.size();
-      for (std::size_t i = first; i < end; ++i) {
-        spikes.read(static_cast<SourceId>(first_source + i), steps);
-        for (const Step step : steps) batch.add(spec, step, traces[i]);
-        if (i % sources_a_batch == 0 || i + 1 == end) batch.advance_all();
-      }
-      parts[worker].add(std::span(traces).subspan(first, end - first), kept_horizon(model_, spec));
+      const auto start = [&](Worker nth) {
+        return static_cast<SourceId>(own.first + own.traces.size() * nth / parts.size());
+      };
+      for_each_stretch(slices, {start(worker), start(worker + 1)}, [&](SourceRange sources) {
+        const std::span traces =
+            std::span(own.traces).subspan(sources.first - own.first, sources.end - sources.first);
+        for (SourceId source = sources.first; SourceTrace & trace : traces) {
+          spikes.read(source++, steps);
+          for (const Step step : steps) batch.add(spec, step, trace);
+          if (source % sources_a_batch == 0 || source == sources.end) batch.advance_all();
+        }
+        parts[worker].add(traces, kept_horizon(model_, spec));
+      });
     }
   });
   for (const NeededSteps& part : parts) needed.add(part);

@@ -22,9 +22,9 @@ class ReplaySources {
     return types_[type].traces[source - types_[type].first];
   }
 
-  /// Moves on past these spikes. Returns the steps of the targets' spikes that later ones can still ask
-  /// about.
-  std::vector<Interval> pass(const SpikeTrains& spikes, Workers& workers);
+  /// Moves the sources of these slices on past the spikes. Returns the steps of the targets' spikes that
+  /// later ones can still ask about.
+  std::vector<Interval> pass(const SpikeTrains& spikes, Slices slices, Workers& workers);
 
  private:
   struct OfType {

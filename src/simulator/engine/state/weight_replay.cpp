@@ -9,6 +9,7 @@
 #include "simulator/engine/state/learning_rows.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/lineage.hpp"
+#include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
 namespace spikemux::sim {
@@ -44,9 +45,9 @@ std::optional<std::vector<double>> common_first_weights(const Model& model) {
   return weights;
 }
 
-/// Collective. A source's traces are in its own item, and every process needs them.
+/// Collective. A source's traces are in its own item, and every process needs those of `traced`.
 void load_base(const Model& model, Network& network, Communicator& communicator, Workers& workers,
-               const Past& past, ReplaySources& sources, ReplayTargets& targets) {
+               const Past& past, Slices traced, ReplaySources& sources, ReplayTargets& targets) {
   if (spikes_give_input(model)) return;  // No synapse learns, and items hold no traces.
   std::vector<Bytes> buffers(workers.size());
   std::vector<Bytes> traces(workers.size());
@@ -57,11 +58,12 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
     const StoredNeuron stored(model, neuron, buffers[worker]);
     stored.copy_weights(weights);
     targets.load(position, stored.history);
+    if (!is_in(traced, neuron)) return;
     ByteWriter(traces[worker]).put(neuron);
     ByteWriter(traces[worker]).raw(stored.traces);
   };
   write_learned_weights(network, workers, load, past.stored);
-  if (past.base_step == past.step) return;
+  if (traced == 0) return;
   Bytes own;
   for (const Bytes& part : traces) ByteWriter(own).raw(part);
   const std::vector<Bytes> all = communicator.all_gather(Channel::main, std::move(own));
@@ -97,14 +99,23 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
   });
 }
 
-void replay_weights(Network& network, Communicator& communicator, Workers& workers, const Past& past,
-                    bool are_first) {
+void WeightReplay::run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
+                             bool are_first) {
   const auto& origin = network.model().origin;
-  const Model& model = origin && past.step <= origin->step ? origin->model : network.model();
-  ReplaySources sources(model);
+  const auto model_until = [&](Step step) {
+    return origin && step <= origin->step ? &origin->model : &network.model();
+  };
+  const Model& model = *model_until(past.step);
+  Slices traced = past.base_step == past.step ? 0 : past.needed;
+  const bool goes_on =
+      past.base != nullptr && (traced & ~past.stored) != 0 && model_until(past.base_step) == &model;
+  if (goes_on) traced &= past.stored;
+  ReplaySources sources = goes_on ? std::move(sources_.value()) : ReplaySources(model);
+  sources_.reset();
+  const bool is_last = past.needed == all_slices;
   ReplayTargets targets(model, network.share().neurons(), workers.size());
   if (past.base != nullptr) {
-    load_base(model, network, communicator, workers, past, sources, targets);
+    load_base(model, network, communicator, workers, past, traced, sources, targets);
   } else if (!are_first || &model != &network.model()) {
     draw_first_weights(model, network, workers);
   }
@@ -119,8 +130,9 @@ void replay_weights(Network& network, Communicator& communicator, Workers& worke
       replayer.finish();
     });
     rows.rewind();
-    if (spikes->steps().last < past.step) needed = sources.pass(*spikes, workers);
+    if (spikes->steps().last < past.step || !is_last) needed = sources.pass(*spikes, past.needed, workers);
   }
+  if (!is_last) sources_.emplace(std::move(sources));
 }
 
 void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/engine/rows/network.hpp"
+#include "simulator/replay/replay_sources.hpp"
 
 namespace spikemux::sim {
 
@@ -9,9 +10,16 @@ namespace spikemux::sim {
 /// origin's.
 void draw_first_weights(const Model& model, Network& network, Workers& workers);
 
-/// Collective. Changes nothing but the weights. `are_first` if those are as the network was built.
-void replay_weights(Network& network, Communicator& communicator, Workers& workers, const Past& past,
-                    bool are_first);
+/// It keeps the sources' traces from one stage to the next, so that each is sent to all processes only once.
+class WeightReplay {
+ public:
+  /// Collective. Changes nothing but the weights. `are_first` if those are as the network was built.
+  void run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
+                 bool are_first);
+
+ private:
+  std::optional<ReplaySources> sources_;
+};
 
 /// A brief item is a whole one whose list has the weights of only some slices, or none.
 void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole);
