@@ -3,7 +3,8 @@
 import argparse
 import os
 import time
-from collections.abc import Callable
+from functools import cached_property
+from typing import Any
 
 import nest
 import numpy as np
@@ -39,6 +40,7 @@ class Network:
             nest.Connect(generator, targets, syn_spec={"weight": 20.0, "delay": 1.5})
         self.recorder = nest.Create("spike_recorder")
         nest.Connect(neurons, self.recorder)
+        self.rng = np.random.default_rng(1)
 
     def read(self) -> None:
         self.recorder.get("n_events")
@@ -59,11 +61,26 @@ class Network:
         weights = np.array(inputs.weight)
         inputs.weight = (weights * 14 / weights.mean()).tolist()
 
+    def neuron(self) -> None:
+        self.excitatory[self.rng.integers(1000).item()].set(V_m=-60.0, I_e=self.rng.uniform(0, 10))
 
-LOOPS: dict[str, Callable[[Network], None]] = {
-    each.__name__: each
-    for each in (Network.read, Network.closed, Network.trial, Network.weights, Network.normalise)
-}
+    def currents(self) -> None:
+        self.excitatory.I_e = self.rng.uniform(0, 10, len(self.excitatory)).tolist()
+
+    def image(self) -> None:
+        self.pixels.rate = self.rng.uniform(0, 100, len(self.pixels)).tolist()
+
+    def pixel(self) -> None:
+        self.pixels[self.rng.integers(len(self.pixels)).item()].rate = self.rng.uniform(0, 100)
+
+    @cached_property
+    def pixels(self) -> Any:
+        generators = nest.Create("poisson_generator", 784, {"rate": self.rng.uniform(0, 100, 784).tolist()})
+        nest.Connect(generators, self.excitatory[:784], "one_to_one", {"weight": 20.0, "delay": 1.5})
+        return generators
+
+
+LOOPS = ("read", "closed", "trial", "weights", "normalise", "neuron", "currents", "image", "pixel")
 
 
 def main() -> None:
@@ -80,7 +97,7 @@ def main() -> None:
         nest.Simulate(100)
         for _ in range(given.calls):
             began = time.perf_counter()
-            LOOPS[name](network)
+            getattr(network, name)()
             nest.Simulate(given.call_ms)
             times.append(1000 * (time.perf_counter() - began))
         print(f"{name}: {np.mean(times):.3f} ms a call, with a median of {np.median(times):.3f}")
