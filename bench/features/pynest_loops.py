@@ -62,7 +62,7 @@ class Network:
         inputs.weight = (weights * 14 / weights.mean()).tolist()
 
     def neuron(self) -> None:
-        self.excitatory[self.rng.integers(1000).item()].set(V_m=-60.0, I_e=self.rng.uniform(0, 10))
+        self.excitatory[int(self.rng.integers(1000))].set(V_m=-60.0, I_e=self.rng.uniform(0, 10))
 
     def currents(self) -> None:
         self.excitatory.I_e = self.rng.uniform(0, 10, len(self.excitatory)).tolist()
@@ -71,7 +71,7 @@ class Network:
         self.pixels.rate = self.rng.uniform(0, 100, len(self.pixels)).tolist()
 
     def pixel(self) -> None:
-        self.pixels[self.rng.integers(len(self.pixels)).item()].rate = self.rng.uniform(0, 100)
+        self.pixels[int(self.rng.integers(len(self.pixels)))].rate = self.rng.uniform(0, 100)
 
     @cached_property
     def pixels(self) -> Any:

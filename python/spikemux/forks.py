@@ -12,11 +12,11 @@ from typing import Any
 
 # Held while a process is started. A worker that got the writing end of its pipes would keep them from ending.
 no_fork = threading.RLock()
-_replaced: list[tuple[signal.Signals, Any]] = []
+_replaced: list[tuple[int, Any]] = []
 
 
 @contextmanager
-def handling(number: signal.Signals, handler: Callable[..., None]) -> Iterator[None]:
+def handling(number: int, handler: Callable[..., None]) -> Iterator[None]:
     """On the main thread. A worker that is forked within the block has the handler from before it."""
     with no_fork:
         before = signal.signal(number, handler)

@@ -19,6 +19,8 @@ _QUOTER = json.JSONEncoder(ensure_ascii=False)
 def format_value(value: Any) -> str:
     if type(value) in (int, float):
         return repr(value)
+    if type(value) is list and (kinds := set(map(type, value))) in ({int}, {float}, {str}):
+        return _QUOTER.encode(value) if kinds == {str} else repr(value)
     if type(value) not in (str, dict):
         refuse_units(value)
     if hasattr(value, "__array__"):

@@ -68,6 +68,7 @@ class Script:
         nest.Connect(self.some(self.neurons), self.recorder, syn_spec=self.slow)
         nest.Connect(self.meter, self.some(self.first), syn_spec=self.slow)
         self.unsampled = list(self.second)
+        self.banks = {}
         if self.noisy:
             self.spikes = nest.Create("poisson_generator", 2, {"rate": 3000.0})
             self.noise = nest.Create("noise_generator", params={"std": 200.0})
@@ -85,6 +86,24 @@ class Script:
         self.spikes[self.pick(0, 1)].rate = self.pick(0.0, 900.0, 8000.0)
         self.noise.set(std=self.pick(0.0, 400.0), dt=self.pick(0.7, 6.0))
         self.first.V_m = self.nest.random.uniform(-70, -56)
+
+    def set_bank(self):
+        """Generators that each have values of their own."""
+        kinds = [("dc", "amplitude", 90.0), ("spike", "spike_times", 0.0)]
+        kinds += [("poisson", "rate", 900.0), ("noise", "std", 200.0)] * self.noisy
+        kind, key, unit = self.pick(*kinds)
+        if kind not in self.banks:
+            self.banks[kind] = self.nest.Create(f"{kind}_generator", len(self.neurons))
+            weight = 1.0 if kind in ("dc", "noise") else 256 * self.unit
+            self.nest.Connect(self.banks[kind], self.neurons, "one_to_one", self.slow | {"weight": weight})
+        for _ in range(3):
+            some, now = self.pick(self.banks[kind], self.some(self.banks[kind])), self.nest.biological_time
+            counts = [self.pick(0, 1, 2, 3) for _ in some]
+            values = [
+                n * unit if unit else [round(now + 0.1 + at / 2, 1) for at in range(n + 1)] for n in counts
+            ]
+            some.set({key: values} if unit and len(some) > 1 else [{key: each} for each in values])
+            self.nest.Simulate(self.pick(0.2, 1.0, 3.0))
 
     def set_neurons(self):
         values = {"V_m": -58.0, "I_e": 650.0, "E_L": -68.0, "tau_m": 14.0, "t_ref": 1.0, "tau_minus": 9.0}
@@ -137,7 +156,7 @@ class Script:
     def play(self, calls=14, between=lambda: None):
         actions = [self.set_current, self.set_train, self.set_neurons, self.set_neurons, self.set_rule]
         actions += [self.set_window, self.record_more, self.scale_fixed, self.read_learned, self.set_learned]
-        actions += [self.read_state] + [self.set_noise] * self.noisy
+        actions += [self.read_state, self.set_bank] + [self.set_noise] * self.noisy
         for _ in range(calls):
             self.nest.Simulate(self.pick(0.1, 0.2, 1.0, 3.0, 4.7, 12.0, 25.0))
             self.readings += [self.recorder.n_events, self.meter.n_events, self.nest.local_spike_counter]

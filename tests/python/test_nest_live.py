@@ -18,6 +18,7 @@ import pytest
 import spikemux
 import spikemux.nest as nest
 from random_scripts import LEARNING, Script
+from spikemux.forks import handling
 from spikemux.nest import kernel, listing, server
 from spikemux.nest.options import Options
 from spikemux.program import attempt, call
@@ -214,6 +215,97 @@ def test_a_refused_change_names_its_line_and_costs_nothing():
     neuron.V_reset = -70.0
     nest.Simulate(50)
     assert (ranks(), recorder.n_events) == (first, 8)
+
+
+@pytest.mark.parametrize(
+    ("model", "key", "bad"), [("iaf_psc_exp", "V_reset", 0.0), ("poisson_generator", "rate", 1e11)]
+)
+def test_a_refused_value_of_one_node_among_many_names_its_line(model, key, bad):
+    neuron, recorder = driven_neuron()
+    nodes = nest.Create(model, 9)
+    nest.Connect(nodes, neuron)
+    nodes[3].set({key: (good := nodes[3].get(key))})
+    nest.Simulate(50)
+    first = ranks()
+    nodes[3].set({key: bad})
+    with pytest.raises(spikemux.errors.UnsupportedError, match=rf"test_nest_live.py:\d+: {key}"):
+        nest.Simulate(50)
+    nodes[3].set({key: good})
+    nest.Simulate(50)
+    assert (ranks(), recorder.n_events) == (first, 8)
+
+
+def test_a_change_of_few_neurons_or_many_rates_is_brief_and_reaches_a_branch(tmp_path):
+    start(tmp_path, processes=2)
+    neurons, generators = nest.Create("iaf_psc_exp", 3000), nest.Create("poisson_generator", 100)
+    nest.Connect(generators, neurons[:100], "one_to_one", {"weight": 500.0})
+    nest.Connect(neurons[0], neurons[1])
+    nest.Connect(neurons, recorder := nest.Create("spike_recorder"))
+    sizes = []
+    for turn in range(4):
+        generators.rate = np.arange(100.0) * 10 + turn
+        neurons[2000 + turn].set(V_m=-50.0, I_e=600.0)
+        assert neurons[2000 + turn : 2002 + turn].V_m == (-50, -70)
+        nest.GetConnections(neurons[0], neurons[1]).weight = 1.0 + turn // 3
+        nest.Simulate(10)
+        assert recorder.events["times"][recorder.events["senders"] == 2001 + turn][0] == turn * 10 + 0.1
+        sizes.append((tmp_path / "run-1/model/changes.log").stat().st_size)
+    assert max(np.diff(sizes)) < 7000
+    nest.ResetKernel()
+    branch = spikemux.branch(tmp_path / "run-1", tmp_path / "branch", duration=90, progress=False)
+    assert spikemux.compare(branch, spikemux.resume(tmp_path / "run-1", duration=90, progress=False))
+    assert_equals_reference(tmp_path / "run-1", "--duration", "90")
+
+
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGINT])
+def test_a_signal_handler_runs_after_the_call_as_in_nest(number, monkeypatch):
+    neuron, recorder = driven_neuron()
+    seen, receive = [], server.Server._receive
+
+    def signalling(*arguments):
+        monkeypatch.undo()
+        signal.raise_signal(number)
+        return receive(*arguments)
+
+    def handler(*_):
+        seen.append((nest.biological_time, neuron.V_m, recorder.n_events))
+        recorder.n_events = 0
+
+    with handling(number, handler):
+        for act in (lambda: nest.Simulate(100), lambda: neuron.V_m):
+            monkeypatch.setattr(server.Server, "_receive", signalling)
+            act()
+    assert seen == [(100, neuron.V_m, 8), (100, neuron.V_m, 0)]
+
+
+def test_a_recorder_of_one_neuron_may_get_all_others():
+    start()
+    neurons, recorder = nest.Create("iaf_psc_exp", 3, {"I_e": 600.0}), nest.Create("spike_recorder")
+    for some in (neurons[0], neurons[1:]):
+        nest.Connect(some, recorder)
+        nest.Simulate(50)
+    assert np.bincount(recorder.events["senders"]).tolist() == [0, 8, 4, 4]
+
+
+def test_a_second_ctrl_c_does_not_wait_for_the_call(monkeypatch):
+    driven_neuron()
+    monkeypatch.setattr(
+        server.Server, "_receive", lambda *_: list(map(signal.raise_signal, [signal.SIGINT] * 2))
+    )
+    with handling(signal.SIGINT, lambda *_: None), pytest.raises(KeyboardInterrupt):
+        nest.Simulate(1e8)
+    assert nest.biological_time == 0
+
+
+@pytest.mark.parametrize(("bound", "weight"), [(-50.0, 0.0), (-50.0, 5.0), (50.0, -5.0)])
+def test_a_learned_weight_needs_the_sign_of_its_own_wmax(bound, weight):
+    neuron, _ = driven_neuron()
+    nest.Connect(
+        neuron, neuron, syn_spec={"synapse_model": "stdp_synapse", "Wmax": bound, "weight": bound / 5}
+    )
+    nest.Simulate(50)
+    with pytest.raises(nest.NESTError, match="must have the same sign"):
+        nest.GetConnections(neuron, neuron).weight = weight
 
 
 def test_a_failure_comes_at_its_simulate_and_leaves_the_state_before_it():

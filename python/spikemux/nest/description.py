@@ -10,19 +10,18 @@ import numpy as np
 
 from ..interrupts import uninterrupted
 from ..model import Table
-from ..nest_rules.sections import chosen_neurons, multimeter_keys, rounds_of
-from ..nest_rules.synapses import by_receptor
+from ..nest_rules.sections import chosen_neurons, multimeter_keys
 from ..toml_text import COMMENT
 from .connect import Connector
-from .devices import Devices, stimulus_of
-from .generators import equal_generators
+from .devices import Devices
+from .feeds import Feed, LinkFeeds
 from .links import Link
 from .memo import Memo
 from .meters import LiveMeters, Meters, Probe
 from .neurons import Neurons
 from .nodes import Ids, Nodes
 from .settings import Settings
-from .stimuli import Feed, Stimuli
+from .stimuli import Stimuli
 from .wiring import Wiring
 
 
@@ -42,7 +41,7 @@ class Description:
     def document_for(self, first_step: int, last_step: int, passed_step: int) -> Table:
         """For the steps after `first_step`, which is now or earlier. The first Simulate fixes the wiring.
 
-        A section that has not changed is the very object of last time.
+        A section that has not changed is the very object of last time. See also `with_stimulus_tables`.
         """
         settings, links = self._settings, self._connector.links
         if self.wiring is None or settings.step == 0:
@@ -73,7 +72,7 @@ class Description:
             "synapse_type": types,
             "population": self._populations(),
             "projection": memo.get("projections", scalings, self.wiring.projections),
-            "stimulus": self._stimuli.tables(),
+            "stimulus": self._stimuli.sections,
             "recorder": self.meters.tables(),
         }
 
@@ -121,30 +120,8 @@ class Description:
 
     def _feeds(self, link: Link) -> list[Feed]:
         inputs = [link.values, link.synapse.defaults]
-        # By their generators' values, which they keep alive, and their rows.
-        known: dict[tuple[int, bytes], list[Feed]] = self._memo.get((link, "known"), inputs, dict)
-
-        def find() -> list[Feed]:
-            found = {}
-            for generators, values, rows in equal_generators(self._nodes, link.sources):
-                key = id(values), rows.tobytes()
-                found[key] = known.get(key) or list(self._feeds_from(link, generators, values, rows))
-            known.clear()
-            known.update(found)
-            return [feed for feeds in found.values() for feed in feeds]
-
-        return self._memo.get(link, [*inputs, *(each.version for each in self._senders(link))], find)
-
-    def _feeds_from(self, link: Link, generators: Devices, values: Table, rows: Ids) -> Iterator[Feed]:
-        head = {COMMENT: f"{values['line']}, {link.line}", "name": generators.model.name}
-        keys = head | stimulus_of(generators.model, values)
-        receptors = link.receptors[rows] if isinstance(link.receptors, np.ndarray) else link.receptors
-        for receptor, chosen in by_receptor(receptors):
-            yield from self._feeds_of(link, rows[chosen], keys | {"receptor_type": receptor}, values)
-
-    def _feeds_of(self, link: Link, rows: Ids, keys: Table, values: Table) -> Iterator[Feed]:
-        for population, part, ids in self._by_population(link.targets[rows]):
-            yield from (Feed(link, rows[part][own], population, keys, values) for own in rounds_of(ids))
+        feeds = self._memo.get((link, "feeds"), inputs, partial(LinkFeeds, link, self._nodes, self._settings))
+        return self._memo.get(link, [feeds, *(each.version for each in self._senders(link))], feeds.find)
 
     def _probes(self) -> Iterator[tuple[Probe, Table]]:
         sampled = defaultdict(list)

@@ -20,6 +20,7 @@ from .settings import Settings, in_tics
 
 BACKENDS = ("memory", "ascii", "screen")
 LAST_TIME_MS = 2**60 / 1000  # NEST takes any later one for infinite.
+LEVELS = {"rate", "amplitude", "offset", "frequency", "phase", "mean", "std"}
 MOST_UNUSED_TABLES = 100
 GENERATOR_RECORDABLES = {"sinusoidal_poisson_generator": "rate", "ac_generator": "I"}
 SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
@@ -45,6 +46,10 @@ class Devices:
     def values_of(self, node: int) -> Table:
         return self.tables[int(self.table_of[node - self.first_node])]
 
+    def takes_levels(self, values: Table) -> bool:
+        """Whether these have no bearing on a device's other values, so that many can be set at once."""
+        return values.keys() <= LEVELS and self.model.original != OU_NOISE
+
     def set(self, offsets: NDArray[Any], values: Table, settings: Settings) -> None:
         if "individual_spike_trains" in values:
             raise NESTError("individual_spike_trains can only be set by SetDefaults or CopyModel")
@@ -57,13 +62,21 @@ class Devices:
             for key, value in values.items()
             if is_sequence(value) != is_sequence(self.model.defaults[key])
         ]
-        if own:
+        if own and not self.takes_levels(values):
             for i in range(len(offsets)):
                 self.set(offsets[i : i + 1], values | {key: values[key][i].item() for key in own}, settings)
             return
         tables = self.table_of[offsets]
         self.version = object()
-        for table in sorted(set(tables.tolist())):
+        if own:
+            head = values | {"line": script_line()}
+            new = [self.tables[table] | head for table in tables.tolist()]
+            for key in own:
+                for each, level in zip(new, values[key].tolist(), strict=True):
+                    each[key] = level
+            self.tables += new
+            self.table_of[offsets] = np.arange(len(self.tables) - len(new), len(self.tables))
+        for table in () if own else sorted(set(tables.tolist())):
             self.tables.append(
                 changed(self.model, self.tables[table], values, settings) | {"line": script_line()}
             )

@@ -1,27 +1,116 @@
-"""Says how a model differs from the one before, in the form of src/simulator/changes/edit_text.hpp."""
+"""Says how a model differs from the one before, as an edit of docs/formats.md."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import count
+from typing import Any
+
+import numpy as np
 
 from ..model import Table
+from ..nest_rules.nodes import node_rules
 from ..toml_text import COMMENT, format_document
-from .model_files import DEVICES, NETWORK, content
+from .model_files import content
+from .neurons import STATE
+from .settings import Settings
+from .stimuli import Section
+from .windows import Window
 
 NEW = -1
 
 
-def edit_between(old: Table, new: Table, restarts: list[tuple[str, str]]) -> str:
-    """Empty if nothing has changed. `restarts` are populations, each with an initial value to get again."""
-    edit: Table = {"restart": [{"population": population, "name": name} for population, name in restarts]}
+def edit_between(old: Table, new: Table, state: Table, settings: Settings, is_brief: bool) -> str:
+    """Empty if nothing has changed. `state` has the edit's `restart` and `values` for the neurons' state.
+
+    A brief one is far quicker to write and to read, but its refusal does not name the script's lines.
+    """
+    edit: Table = defaultdict(list, restart=state["restart"], values=list(state["values"]))
+    if is_brief:
+        new = new | {
+            "population": [
+                _patched(*each, edit) for each in zip(old["population"], new["population"], strict=True)
+            ]
+        }
     orders = {}
-    for kind in (kind for kind in NETWORK + DEVICES if new[kind] is not old[kind]):
-        order = (
-            _order_of_gains(old[kind], new[kind]) if kind == "projection" else _order(old[kind], new[kind])
-        )
-        if order != list(range(len(old[kind]))):
-            orders[kind] = order
-            edit[kind] = [section for section, at in zip(new[kind], order, strict=True) if at == NEW]
-    edit["projection"] = [
-        {COMMENT: each[COMMENT], "gain": _gain(each)} for each in edit.get("projection", [])
-    ]
-    return format_document(edit | {"order": orders}) if orders or restarts else ""
+    for kind in ("population", "synapse_type", "projection", "recorder"):
+        if new[kind] is not old[kind]:
+            orders[kind] = (_order_of_gains if kind == "projection" else _order)(old[kind], new[kind])
+            edit[kind] = [section for section, at in zip(new[kind], orders[kind], strict=True) if at == NEW]
+    if new["stimulus"] is not old["stimulus"]:
+        orders["stimulus"] = _order_of_stimuli(old["stimulus"], new["stimulus"], edit, settings, is_brief)
+    edit["projection"] = [{COMMENT: each[COMMENT], "gain": _gain(each)} for each in edit["projection"]]
+    edit["order"] = {kind: order for kind, order in orders.items() if order != list(range(len(old[kind])))}
+    return format_document(edit) if any(edit.values()) else ""
+
+
+def _patched(old: Table, new: Table, edit: Table) -> Table:
+    """The old population, if the `values` that this adds to the edit make it the new one."""
+    if new is old or str(new["record"]) != str(old["record"]):  # True is not 1 here.
+        return new
+    before, now, patches = old["params"] or {}, new["params"] or {}, []
+    for key in before | now:
+        pair = [each.get(key, node_rules()[new["model"]].carried[key]) for each in (before, now)]
+        if not all(isinstance(each, float) or getattr(each, "dtype", None) == np.float64 for each in pair):
+            if not _are_alike({key: pair[0]}, {key: pair[1]}):
+                return new
+        elif np.any(differs := pair[0] != pair[1]):
+            places = np.flatnonzero(np.broadcast_to(differs, new["size"]))
+            if key in STATE or 2 * len(places) > new["size"]:
+                return new
+            values = np.broadcast_to(pair[1], new["size"])[places]
+            others = None if np.ndim(pair[0]) else pair[0]
+            patches.append({"name": key, "neurons": places, "values": values, "others": others})
+    edit["values"] += [{"population": new["name"], **each} for each in patches]
+    return old
+
+
+def _order_of_stimuli(
+    old: dict[Section, Window], new: dict[Section, Window], edit: Table, settings: Settings, is_brief: bool
+) -> list[int]:
+    positions = dict(zip(old, range(len(old)), strict=True))
+    by_reach = {section.reach: at for section, at in positions.items()} if is_brief else {}
+    endings, variants = defaultdict(list), defaultdict(list)
+    for section, window in new.items():
+        if section in old:
+            if window is not old[section]:
+                endings[window.stop].append(positions[section])
+        elif section.reach in by_reach:
+            signal = section.signal(window, settings)
+            variants[signal.pop("model"), len(signal)].append((section, signal))
+        else:
+            edit["stimulus"].append(section.table(window, settings))
+    edit["ending"] = [{"of": of, "stop": settings.file_ms(stop)} for stop, of in endings.items()]
+    for alike in variants.values():
+        for sections, columns in _in_columns(alike):
+            positions.update(zip(sections, count(len(positions))))
+            edit["variants"].append({"of": [by_reach[each.reach] for each in sections], **columns})
+    return [positions.get(section, NEW) for section in new]
+
+
+def _in_columns(rows: list[tuple[Section, Table]]) -> Iterator[tuple[list[Section], Table]]:
+    """A column can have no gaps, so the rows that lack a value make a group of their own."""
+    columns: Table = {"all": {}, "each": {}}
+    if (gaps := _fill_columns([table for _, table in rows], columns["all"], columns["each"])) is None:
+        yield [section for section, _ in rows], columns
+        return
+    for side in (True, False):
+        yield from _in_columns([row for row, is_gap in zip(rows, gaps, strict=True) if is_gap == side])
+
+
+def _fill_columns(tables: list[Table], common: Table, columns: Table) -> list[bool] | None:
+    """It stops at the first column with gaps, and gives those."""
+    for key, first in tables[0].items():
+        column: list[Any] = [table[key] for table in tables]
+        if len(kinds := set(map(type, column))) > 1 and type(None) in kinds:
+            return [each is None for each in column]
+        if isinstance(first, dict):
+            if gaps := _fill_columns(column, common.setdefault(key, {}), columns.setdefault(key, {})):
+                return gaps
+        elif isinstance(first, np.ndarray) or column.count(first) < len(column):
+            columns[key] = column
+        else:
+            common[key] = first
+    return None
 
 
 def _order(old: list[Table], new: list[Table]) -> list[int]:
@@ -36,9 +125,7 @@ def _order_of_gains(old: list[Table], new: list[Table]) -> list[int]:
 
 
 def _are_alike(first: Table, second: Table) -> bool:
-    return first is second or (
-        first.get("stop") == second.get("stop") and content([first]) == content([second])
-    )
+    return first is second or content([first]) == content([second])
 
 
 def _gain(projection: Table) -> Table | float:

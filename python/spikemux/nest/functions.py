@@ -10,6 +10,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
+from ..interrupts import handlers_put_off
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST
 from . import random, spatial, spatial_distributions
@@ -299,6 +300,7 @@ def Prepare() -> None:
     current().prepare()
 
 
+@handlers_put_off()
 def Run(t: float) -> None:
     current().run(single("the time to simulate", t, 0.0))
 
@@ -318,6 +320,7 @@ def RunManager() -> Iterator[None]:
         Cleanup()
 
 
+@handlers_put_off()
 def Simulate(t: float) -> None:
     with RunManager():
         Run(t)

@@ -19,6 +19,7 @@ from .listing import Listing
 from .live import LiveRun
 from .model_writer import ModelWriter
 from .neurons import Neurons
+from .new_state import NewState
 from .nodes import Nodes
 from .options import Options
 from .parameters import Parameter
@@ -26,6 +27,7 @@ from .preparation import Preparation
 from .recorders import Recorders
 from .settings import Settings
 from .stages import Stage
+from .stimuli import with_stimulus_tables
 from .windows import Window
 
 
@@ -42,7 +44,7 @@ class Kernel:
         self.writer = (
             ModelWriter(options.write_model, self.nodes, self.settings) if options.write_model else None
         )
-        self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
+        self.new_state = NewState()
         self.preparation: Preparation | None = None  # Between Prepare and Cleanup.
         self.simulate_s = 0.0
         is_live = self.writer is None
@@ -87,7 +89,7 @@ class Kernel:
                 self._live.note_run()
             if steps:
                 settings.step = steps.stop
-                self.new_state.clear()
+                self.new_state = NewState()
             self.simulate_s += time.monotonic() - began
             self.recorders.hand_out(events, self._slice_steps)
 
@@ -110,15 +112,16 @@ class Kernel:
         if self.writer is not None and self.settings.step > 0:
             raise ResultsNeeded
 
-    def note_set(self, population: Neurons, restarted: list[str]) -> None:
+    def note_set(self, population: Neurons) -> None:
         self._description.note_change(population)
-        self.new_state |= {(population, key) for key in restarted}
 
     def state(self, population: Neurons, key: str, offsets: NDArray[Any]) -> NDArray[Any]:
         """After a Simulate."""
         self.require_results()
         assert self._live is not None
-        return self._live.state(offsets + population.first_id, key)
+        return self.new_state.over(
+            self._live.state(offsets + population.first_id, key), population, key, offsets
+        )
 
     def spikes_of_last_run(self) -> int:
         """Of all neurons, also the unrecorded ones."""
@@ -145,11 +148,14 @@ class Kernel:
         self._simulating_process = os.getpid()
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
         document = self._description.document_for(first_step, last_step, self.passed_step)
-        restarted = sorted((each.name, key) for each, key in self.new_state)
+        state = self.new_state.edit()
         if self._live:
-            return self._live.advance(document, restarted, last_step, self._slice_steps)
+            return self._live.advance(document, state, last_step, self._slice_steps)
         assert self.writer is not None
-        restarts = [f"population.{name}.params.{key}" for name, key in restarted]
+        restarts = sorted(
+            "population.{population}.params.{name}".format_map(each) for each in state["restart"]
+        )
+        document = with_stimulus_tables(document, self.settings)
         self.writer.advance(Stage(document, restarts, last_step), self.passed_step)
         return None
 

@@ -97,6 +97,7 @@ class LearnedWeights:
             raise unsupported(f"weights of {link.synapse.name} that are too large for float32")
         if np.any(sizes != weights) and "Wmax" not in link.synapse.rules.carried:
             raise unsupported(f"weights of {link.synapse.name} that are negative")
+        link.check_signs(slice(None) if rows is None else rows, weights)
         if (
             rows is None
             and np.ndim(weights) == 0

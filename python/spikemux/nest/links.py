@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from ..model import Table
 from ..nest_rules.synapses import SynapseRules, synapse_rules
 from .catalog import NestModel
+from .errors import NESTError
 from .nodes import Ids
 from .pairs import expected_count
 from .parameters import Parameter
@@ -87,6 +88,12 @@ class Link:
         """Only with a rescaling, even by 1, may a branch change how far weights of 0 can grow."""
         if self.scaling is None or self.scaling.step < step:
             self.scaling = Scaling(Ratio(), step, None)
+
+    def check_signs(self, rows: Any, weights: Any) -> None:
+        """NEST does so where a connection has its own Wmax, and counts 0 as positive."""
+        bound = self.values.get("Wmax")
+        if bound is not None and np.any((weights >= 0) != ((bound[rows] if np.ndim(bound) else bound) >= 0)):
+            raise NESTError(f"the weight and Wmax of {self.synapse.name} must have the same sign")
 
     def value(self, key: str) -> Any:
         return (self.synapse.defaults if key in self.rules.common else self.values)[key]

@@ -7,6 +7,7 @@ started and taken there.
 
 from collections import deque
 from contextlib import suppress
+from functools import partial
 from multiprocessing.util import Finalize
 from pathlib import Path
 from typing import Any
@@ -15,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import InputError, RunStopped, SpikemuxError
-from ..interrupts import uninterrupted
+from ..interrupts import handlers_put_off, uninterrupted
 from ..model import Model, Table
 from ..program import as_options
 from ..sigterm import sigterm_passed_on_to
@@ -29,6 +30,7 @@ from .options import Options
 from .scratch import Scratch
 from .server import Server
 from .settings import Settings
+from .stimuli import with_stimulus_tables
 from .transcript import Transcript
 from .windows import MOST_STEPS
 
@@ -53,21 +55,26 @@ class LiveRun:
         self._scratch: Scratch | None = None
         self._at_exit: Finalize | None = None
 
-    def advance(
-        self, document: Table, restarts: list[tuple[str, str]], last_step: int, slice_steps: int
-    ) -> Arrivals:
+    def advance(self, document: Table, state: Table, last_step: int, slice_steps: int) -> Arrivals:
         if last_step >= MOST_STEPS:
             raise unsupported(f"simulating {MOST_STEPS:,} steps or more")
-        now, requests = self._settings.step, []
+        now = self._settings.step
         if now == 0:  # An earlier Simulate may have failed.
             self._is_in_step, self._transcript = False, Transcript()
             self._first, self._latest, self._slice_steps = document, document, slice_steps
         self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
-        if text := edit_between(self._latest, document, restarts):
-            requests.append(Request(EDIT, text.encode()))
-        requests.append(advance(last_step))
-        with refusals_at_script_lines(EDIT_NAME, text):
-            replies = self._send(requests)
+
+        def requests_with(text: str) -> list[Request]:
+            return [Request(EDIT, text.encode()), advance(last_step)] if text else [advance(last_step)]
+
+        edit = partial(edit_between, self._latest, document, state, self._settings)
+        try:
+            replies = self._send(requests := requests_with(edit(is_brief=True)))
+        except InputError:
+            if not self._is_in_step:
+                raise
+            with refusals_at_script_lines(EDIT_NAME, text := edit(is_brief=False)):
+                replies = self._send(requests := requests_with(text))
         earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
         self._ahead = document, requests, Arrivals(replies, document["recorder"], earlier)
         return self._ahead[2]
@@ -85,11 +92,13 @@ class LiveRun:
     def state(self, ids: NDArray[Any], key: str) -> NDArray[Any]:
         return np.frombuffer(self.read(read_state(ids, key)))
 
+    @handlers_put_off()
     def read(self, request: Request) -> bytearray:
         [reply] = self._send([request])
         self._is_in_step = True
         return reply
 
+    @handlers_put_off()
     def change(self, requests: list[Request]) -> None:
         self._send(requests)
         with uninterrupted():
@@ -162,7 +171,7 @@ class LiveRun:
         self._dismiss()
         scratch = self._scratch = Scratch()
         model = Model()
-        model.document = self._first
+        model.document = with_stimulus_tables(self._first, self._settings)
         self._model_file: Path = ModelFiles().save(model, scratch.path / "model.toml")
         number, kept = (1, None) if is_child else (self._options.next_run_number(), self._options.out)
         self._folder: Path = (kept or scratch.path) / f"run-{number}"

@@ -52,8 +52,8 @@ class Neurons:
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
 
-    def changed(self, offsets: NDArray[Any], values: Table, state: Table, settings: Settings) -> Table:
-        """The values of all, with these for some. `state` has those that a Simulate has changed."""
+    def changed(self, offsets: NDArray[Any], values: Table, state: list[str], settings: Settings) -> Table:
+        """The values of all, with these for some. Of the `state`, which the program holds, only these."""
         changed = {}
         for key, value in values.items():
             is_whole = len(offsets) == self.size
@@ -66,10 +66,10 @@ class Neurons:
                     value = value.draw(settings.rng, len(offsets))
             changed[key] = value
         if len(offsets) < self.size:  # Nothing is refused from here on, so a column need not be copied.
-            columns = {key: state[key] if key in state else self._listed(key, settings) for key in changed}
+            columns = {key: self._listed(key, settings) for key in changed if key not in state}
             for key, column in columns.items():
                 column[offsets] = changed[key]
-            return columns
+            return changed | columns
         return changed
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:

@@ -122,7 +122,7 @@ def _is_lost(kernel: Kernel, key: str) -> bool:
 
 def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
     """Whether a Simulate has changed this value since the script last set it."""
-    return key in STATE and kernel.settings.step > 0 and (population, key) not in kernel.new_state
+    return key in STATE and kernel.settings.step > 0 and not kernel.new_state.has_all(population, key)
 
 
 def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
@@ -145,13 +145,19 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
                 lists[key] = value[part]
         if isinstance(creation, Neurons):
             _set_neurons(kernel, creation, ids[part], own | lists)
-        elif not lists:
-            _set_devices(kernel, creation, ids[part], own)
+        elif not lists or (creation.takes_levels(own | lists) and _are_numbers(own, lists)):
+            _set_devices(kernel, creation, ids[part], own | lists)
         else:
             for i, node in enumerate(ids[part]):
                 _set_devices(
                     kernel, creation, np.array([node]), own | {key: each[i] for key, each in lists.items()}
                 )
+
+
+def _are_numbers(own: Table, lists: Table) -> bool:
+    return all(np.asarray(each).dtype.kind in "iuf" for each in own.values()) and all(
+        set(map(type, each)) <= {int, float, np.float64} for each in lists.values()
+    )
 
 
 def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -> None:
@@ -174,19 +180,18 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
     if kernel.preparation:
         kernel.preparation.note_set(population, given)
     restarted = [key for key in values if _is_in_run(kernel, population, key)]
-    # The program sets the state of a whole population.
-    others = {
-        key: kernel.state(population, key, np.arange(population.size))
-        for key in restarted
-        if len(ids) < population.size
-    }
-    changed = population.changed(offsets, values, others, kernel.settings)
+    some = restarted if len(ids) < population.size else []
+    if some:
+        kernel.require_results()
+    changed = population.changed(offsets, values, some, kernel.settings)
     with uninterrupted():
+        for key in restarted:
+            kernel.new_state.note(population, key, offsets, changed.pop(key) if key in some else None)
         population.values |= changed
         if population.ports and lists:
             population.ports.set(offsets, lists)
         population.lines[script_line()] = None
-        kernel.note_set(population, restarted)
+        kernel.note_set(population)
 
 
 def _check_backend(kernel: Kernel, before: Table, values: Table) -> None:

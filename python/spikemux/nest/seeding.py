@@ -42,7 +42,7 @@ class Seeding:
         del self._taken[kind]
 
 
-@dataclass(frozen=True)
+@dataclass(unsafe_hash=True, slots=True)  # A frozen one takes three times as long to make.
 class Draws:
     """Names the random numbers that the program is to use."""
 

@@ -5,174 +5,160 @@ So a changed generator's old section stops at the change, and a new one starts t
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Mapping
-from dataclasses import dataclass, replace
-from functools import cached_property
-from typing import Any
+from collections.abc import Hashable, Iterator
+from dataclasses import dataclass
+from operator import attrgetter
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ..model import Table
 from ..nest_rules.nodes import shares_train
-from ..nest_rules.sections import target_keys
-from .connect import MOST_DELAY_STEPS
+from ..toml_text import COMMENT
+from .feeds import Feed, Reach
 from .generators import LAGS
 from .held_noise import HeldNoise, NoiseDraw
-from .links import Link
-from .model_files import content
-from .neurons import Neurons
 from .ou_clock import OU_NOISE
 from .ou_noise import OuNoise
 from .seeding import Draws
 from .settings import Settings
-from .windows import MOST_STEPS, Window, window_of
+from .windows import MOST_STEPS, Window
+
+NOISE = "noise_generator"
+ALWAYS = Window(0)
 
 
-@dataclass(frozen=True, eq=False)
-class Feed:
-    """Connections from equal generators onto distinct, ascending neurons of one population."""
-
-    link: Link
-    rows: NDArray[Any]
-    population: Neurons
-    keys: Table  # What the generators send, and when.
-    values: Table  # As the script has them.
-
-    def ids(self) -> NDArray[Any]:
-        """Of the targets, in the model."""
-        return self.link.targets[self.rows] + np.int32(self.population.first_id - self.population.first_node)
-
-    @cached_property
-    def text(self) -> str:
-        """Equal for those of a link that say the same."""
-        return content([self.table | {"rows": self.rows}])
-
-    @cached_property
-    def table(self) -> Table:
-        weight, delay = (self.link.file_value(key) for key in ("weight", "delay"))
-        targets = target_keys(
-            self.ids(), weight, delay, self.rows, self.population.first_id, self.population.size
-        )
-        return self.keys | {"target": self.population.name, **targets}
-
-
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Section:
     feed: Feed
-    table: Table
+    reach: Reach
+    keys: Table
     window: Window
     draws: Draws | None = None
     draws_start: int = 0
     is_held: bool = False  # It only goes on with a generator's last draw.
     name: str = ""
-    in_model: Table | None = None  # Until its window changes.
+
+    def signal(self, window: Window, settings: Settings) -> Table:
+        """Its keys in a model, but for those of its reach."""
+        if draws := self.draws and self.draws.table():
+            draws["start"] = settings.file_ms(min(self.draws_start, MOST_STEPS)) or None
+        return {"name": self.name, **self.keys, **window.keys(settings), "draws": draws}
+
+    def table(self, window: Window, settings: Settings) -> Table:
+        head = {COMMENT: f"{self.feed.values['line']}, {self.reach.link.line}"}
+        return head | self.signal(window, settings) | self.reach.table
+
+
+def with_stimulus_tables(document: Table, settings: Settings) -> Table:
+    """In place of the `sections` of Stimuli."""
+    return document | {
+        "stimulus": [each.table(window, settings) for each, window in document["stimulus"].items()]
+    }
 
 
 class Stimuli:
     def __init__(self, settings: Settings) -> None:
+        # In the model's order, and replaced at each change. Of a section, only its window's stop changes.
+        self.sections: dict[Section, Window] = {}
         self._settings = settings
-        self._sections: list[Section] = []
-        self._open: dict[tuple[Link, Hashable], list[Section]] = {}  # For each feed, by all that it says.
+        self._open: dict[Hashable, tuple[Feed, list[Section]]] = {}  # By the feed's text.
+        self._seeding = settings.seeding
         self._held = HeldNoise(settings)
         self._ou_noise = OuNoise(settings)
         self._names_given = 0
         # Taking a name again spares a branch the search for the most similar stimulus.
         self._free_names: dict[str, list[str]] = defaultdict(list)
 
-    def tables(self) -> list[Table]:
-        return [section.in_model or self._table_of(section) for section in self._sections]
-
-    def update(self, feeds: Iterable[Feed], first_step: int) -> None:
+    def update(self, feeds: list[Feed], first_step: int) -> None:
         """Makes these the feeds from the next step on. The model is to serve the steps after `first_step`."""
-        wanted: dict[tuple[Link, Hashable], tuple[Feed, Table]] = {}
-        for feed in feeds:
-            table = feed.table
-            seeding = self._settings.seeding if self._first_draw(table, Window(0)) is not None else None
-            wanted[feed.link, (feed.text, seeding)] = feed, table
-        noisy = (feed.link for feed, table in wanted.values() if table["model"] == "noise_generator")
+        wanted = {feed.text: feed for feed in feeds}
+        noisy = [feed.reach.link for feed in feeds if feed.keys["model"] == NOISE]
         redrawn = self._held.rows_to_redraw(list(dict.fromkeys(noisy)))
-        ended = [key for key in self._open if key not in wanted or key[0] in redrawn]
-        for key in ended:
-            for section in self._open.pop(key):
+        is_reseeded, self._seeding = self._seeding is not self._settings.seeding, self._settings.seeding
+        ended = [
+            text
+            for text, (feed, _) in self._open.items()
+            if text not in wanted
+            or feed.reach.link in redrawn
+            or (is_reseeded and self._first_draw(feed.keys, ALWAYS) is not None)
+        ]
+        for text in ended:
+            for section in self._open.pop(text)[1]:
                 self._stop(section)
         for link, rows in redrawn.items():
             self._held.hold(link, rows, None)
-        begun = {key: list(self._begin(*each)) for key, each in wanted.items() if key not in self._open}
+        begun = {text: (feed, self._begin(feed)) for text, feed in wanted.items() if text not in self._open}
         if ended or begun:  # Dropping a section must not itself make a branch necessary.
-            self._drop_past(first_step)
-            self._add([section for sections in begun.values() for section in sections])
+            kept = self._without_past(first_step)
+            new = [section for _, sections in begun.values() for section in sections if section.window]
+            self._give_draws_and_names(new)
+            self.sections = {section: section.window for section in kept + new}
             self._open |= begun
 
-    def _next_step(self, table: Table) -> int:
-        return self._settings.step and self._settings.step + LAGS[table["model"]]
+    def _next_step(self, keys: Table) -> int:
+        return self._settings.step and self._settings.step + LAGS[keys["model"]]
 
     def _stop(self, section: Section) -> None:
-        table, section.in_model = section.table, None
-        window = section.window = section.window.before(self._next_step(table))
-        first = max(window.start, 1)
-        if section.is_held or first >= window.stop:
+        keys, reach = section.keys, section.reach
+        window = section.window = section.window.before(self._next_step(keys))
+        if keys["model"] not in (NOISE, OU_NOISE) or section.is_held or not (sent := window.after(1)):
             return
-        if table["model"] == OU_NOISE:
+        if keys["model"] == OU_NOISE:
             assert section.draws is not None
-            self._ou_noise.note_sent(
-                section.feed.link, section.feed.rows, table, window.after(1), section.draws
-            )
-        elif table["model"] == "noise_generator":
-            dt = self._settings.steps_in(table["dt"], "dt")
-            last = first + (window.stop - 1 - first) // dt * dt
-            values = {key: table[key] for key in ("mean", "std", "dt")}
-            draw = NoiseDraw(values, section.draws, last - section.draws_start, last + dt)
-            self._held.hold(section.feed.link, section.feed.rows, draw)
-
-    def _begin(self, feed: Feed, table: Table) -> Iterator[Section]:
-        window = window_of(table, self._settings).after(self._next_step(table))
-
-        def part(rows: NDArray[Any]) -> tuple[Feed, Table]:
-            own = feed if len(rows) == len(feed.rows) else replace(feed, rows=rows)
-            return own, own.table
-
-        if table["model"] == OU_NOISE:
-            parts = self._ou_noise.sections(feed.link, feed.rows, feed.values, window, int(feed.ids()[0]))
-            for rows, keys, own_window, is_held in parts:
-                own, own_table = part(rows)
-                yield Section(own, own_table | keys, own_window, is_held=is_held)
+            self._ou_noise.note_sent(reach.link, reach.rows, keys, sent, section.draws)
             return
-        for rows, draw in self._held.draws_of(feed.link, feed.rows, window.start):
-            own, own_table = part(rows)
+        dt = self._settings.steps_in(keys["dt"], "dt")
+        last = sent.start + (sent.stop - 1 - sent.start) // dt * dt
+        values = {key: keys[key] for key in ("mean", "std", "dt")}
+        draw = NoiseDraw(values, section.draws, last - section.draws_start, last + dt)
+        self._held.hold(reach.link, reach.rows, draw)
+
+    def _begin(self, feed: Feed) -> list[Section]:
+        window = feed.window.after(self._next_step(feed.keys))
+        if feed.keys["model"] in (NOISE, OU_NOISE):
+            return list(self._begin_noise(feed, window))
+        return [Section(feed, feed.reach, feed.keys, window)]
+
+    def _begin_noise(self, feed: Feed, window: Window) -> Iterator[Section]:
+        reach = feed.reach
+        if feed.keys["model"] == OU_NOISE:
+            parts = self._ou_noise.sections(reach.link, reach.rows, feed.values, window, reach.first_id)
+            for rows, keys, own_window, is_held in parts:
+                yield Section(feed, reach.only(rows), feed.keys | keys, own_window, is_held=is_held)
+            return
+        for rows, draw in self._held.draws_of(reach.link, reach.rows, window.start):
+            own = reach.only(rows)
             if draw is not None:
                 rest = window.before(draw.next_step)
-                yield Section(own, own_table | draw.values, rest, draw.draws, rest.start - draw.counter, True)
-            yield Section(own, own_table, window if draw is None else window.after(draw.next_step))
-
-    def _add(self, sections: list[Section]) -> None:
-        """NEST draws only while a generator sends, so the same seed gives the same noise from there on."""
-        sections = [section for section in sections if section.window]
-        firsts = {each: self._first_draw(each.table, each.window) for each in sections if not each.is_held}
-        drawing = {each: first for each, first in firsts.items() if first is not None}
-        for section in sorted(drawing, key=drawing.__getitem__):
-            feed = section.feed
-            if shares_train(section.table):
-                train = self._settings.train(int(feed.link.sources[feed.rows[0]]))
-                section.draws, section.draws_start = (
-                    self._settings.draws_of(train.stream, 1),
-                    train.first_step,
+                yield Section(
+                    feed, own, feed.keys | draw.values, rest, draw.draws, rest.start - draw.counter, True
                 )
-            else:
-                section.draws = self._settings.draws("noise", int(feed.ids()[0]))
-                section.draws_start = drawing[section]
+            yield Section(feed, own, feed.keys, window if draw is None else window.after(draw.next_step))
+
+    def _give_draws_and_names(self, sections: list[Section]) -> None:
+        """NEST draws only while a generator sends, so the same seed gives the same noise from there on."""
+        settings, drawing = self._settings, []
         for section in sections:
-            free = self._free_names[section.table["name"]]
+            free = self._free_names[section.feed.name]
             self._names_given += not free
-            section.name = free.pop() if free else f"{section.table['name']}_{self._names_given}"
-        self._sections += sections
+            section.name = free.pop() if free else f"{section.feed.name}_{self._names_given}"
+            if not section.is_held and (first := self._first_draw(section.keys, section.window)) is not None:
+                section.draws_start = first
+                drawing.append(section)
+        for section in sorted(drawing, key=attrgetter("draws_start")):
+            reach = section.reach
+            if shares_train(section.keys):
+                train = settings.train(int(reach.link.sources[reach.rows[0]]))
+                section.draws, section.draws_start = settings.draws_of(train.stream, 1), train.first_step
+            else:
+                section.draws = settings.draws("noise", reach.first_id)
 
     def _first_draw(self, table: Table, window: Window) -> int | None:
         """When a section begins to send something random; for Poisson spikes, as the `start` that does it.
 
         So the usual start of 0 stays a multiple of four steps, from which the program draws fastest.
         """
-        if table["model"] == "noise_generator":
+        if table["model"] == NOISE:
             return max(window.start, 1) if table["std"] > 0 else None
         if table["model"] == OU_NOISE:
             return max(window.start, 1)
@@ -186,27 +172,12 @@ class Stimuli:
         sends = (table["rate_values"] > 0) & (np.append(steps, np.inf)[1:] > window.start)
         return max(int(steps[sends][0]), window.start) if sends.any() else None
 
-    def _drop_past(self, first_step: int) -> None:
+    def _without_past(self, first_step: int) -> list[Section]:
         kept = []
-        for section in self._sections:
-            stop = section.window.stop
-            if section.window and (
-                stop >= first_step - 1 or stop + 1 + self._longest_delay(section) > first_step
-            ):
+        for section in self.sections:
+            start, stop = section.window
+            if start < stop and stop + 1 + section.reach.longest_delay > first_step:
                 kept.append(section)
             else:
-                self._free_names[section.table["name"]].append(section.name)
-        self._sections = kept
-
-    def _longest_delay(self, section: Section) -> int:
-        delay = section.table["delay"]
-        return (
-            MOST_DELAY_STEPS if isinstance(delay, Mapping) else int(self._settings.delay_steps(np.max(delay)))
-        )
-
-    def _table_of(self, section: Section) -> Table:
-        start = {"start": self._settings.file_ms(min(section.draws_start, MOST_STEPS)) or None}
-        draws = section.draws and section.draws.table() | start
-        keys = {"name": section.name, **section.window.keys(self._settings), "draws": draws}
-        section.in_model = section.table | keys
-        return section.in_model
+                self._free_names[section.feed.name].append(section.name)
+        return kept

@@ -1,6 +1,6 @@
 """A section's `start` and `stop`, in steps."""
 
-from dataclasses import dataclass
+from typing import NamedTuple
 
 from ..model import Table
 from .settings import Settings
@@ -9,8 +9,7 @@ MOST_STEPS = (1 << 31) - 1
 NEVER = 1 << 62
 
 
-@dataclass(frozen=True)
-class Window:
+class Window(NamedTuple):
     start: int
     stop: int = NEVER
 

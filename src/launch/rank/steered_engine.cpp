@@ -200,6 +200,7 @@ void SteeredEngine::rebuild_for(sim::Edit& edit) {
   model().origin = std::make_shared<sim::OriginModel>(std::move(origin));
   balanced_.load(step_, items);
   model().origin = nullptr;
+  engine().change([] {}, {.neurons = edit.renewal().neurons});  // A branch restarts only whole populations.
 }
 
 Ballot SteeredEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {

@@ -1,9 +1,11 @@
 #include "simulator/changes/changed_model.hpp"
 
+#include <deque>
 #include <sstream>
 
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/edit_text.hpp"
+#include "simulator/changes/variants.hpp"
 #include "simulator/model/document.hpp"
 #include "simulator/model/document_difference.hpp"
 
@@ -25,10 +27,51 @@ bool records_more(toml::table& edit, toml::table& document) {
                              sections_of(edit, "population"), is_alike);
 }
 
+/// An initial value that is no array stays as it is, since a branch takes the state from a checkpoint.
+void apply_values(const Table& values, toml::table& document) {
+  for (toml::table* population : sections_of(document, "population")) {
+    if ((*population)["name"].value<std::string>() != values.get("population").text()) continue;
+    toml::table& params = *population->emplace<toml::table>("params").first->second.as_table();
+    const std::string& name = values.get("name").text();
+    if (const auto others = values.find("others")) {
+      toml::array equal;
+      equal.resize((*population)["size"].value_or(0U), others->node().value_or(0.0));
+      params.insert_or_assign(name, std::move(equal));
+    }
+    toml::array* all = params[name].as_array();
+    if (all == nullptr) return;
+    const std::vector<Field> given = values.get("values").elements();
+    std::size_t nth = 0;
+    for (const Field& neuron : values.get("neurons").elements()) {
+      const auto place = static_cast<std::ptrdiff_t>(neuron.whole_number(0, all->size() - 1));
+      all->replace(all->cbegin() + place, given.at(nth++).node());
+    }
+  }
+}
+
+/// Ends stimuli, and returns the variants.
+std::deque<toml::table> apply_short_forms(const Table& edit, const std::vector<toml::table*>& stimuli) {
+  std::deque<toml::table> variants;
+  for_each_variant(edit, stimuli.size(), [&](std::size_t old, const toml::table& keys) {
+    toml::table& variant = variants.emplace_back(keys);
+    for (const char* key : {"model", "target", "neurons", "weight", "delay", "receptor_type"}) {
+      if (const toml::node* kept = stimuli[old]->get(key)) variant.insert(key, *kept);
+    }
+  });
+  for_each_ending(edit, stimuli.size(), [&](std::size_t at, const Table& ending) {
+    stimuli[at]->insert_or_assign("stop", ending.get("stop").node());
+  });
+  return variants;
+}
+
 void apply(toml::table& edit, toml::table& document) {
   const Table table(edit, edit_name);
+  std::deque<toml::table> variants = apply_short_forms(table, sections_of(document, "stimulus"));
   for (const char* kind : {"synapse_type", "population", "stimulus", "recorder"}) {
-    const auto old = sections_of(document, kind);
+    auto old = sections_of(document, kind);
+    if (kind == std::string_view("stimulus")) {
+      for (toml::table& variant : variants) old.push_back(&variant);
+    }
     const SectionOrder order(table, kind, old.size());
     if (!order.changes()) continue;
     toml::array merged;
@@ -37,6 +80,7 @@ void apply(toml::table& edit, toml::table& document) {
     document.erase(kind);
     if (!merged.empty()) document.insert(kind, std::move(merged));
   }
+  for (const Table& values : table.tables("values")) apply_values(values, document);
   const auto gains = sections_of(edit, "projection");
   if (gains.empty()) return;
   const auto projections = sections_of(document, "projection");

@@ -1,6 +1,7 @@
 #include "simulator/changes/edit.hpp"
 
 #include "simulator/changes/edit_text.hpp"
+#include "simulator/changes/variants.hpp"
 #include "simulator/dynamics/grid_change.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/model/document.hpp"
@@ -60,17 +61,35 @@ void take_gain(const Table& table, const Model& model, Projection& projection) {
   }
 }
 
+std::size_t variable_of(const Population& population, const Field& name) {
+  std::vector<Named<std::size_t>> variables;
+  for (const Recordable& each : population.model->recordables)
+    variables.emplace_back(each.name, each.variable);
+  return name.choice("variable", variables);
+}
+
+std::vector<Stimulus> read_variants(const Table& edit, const Model& model) {
+  std::vector<Stimulus> variants;
+  for_each_variant(edit, model.stimuli.size(), [&](std::size_t old, const toml::table& keys) {
+    read_signal({keys, "variants"}, model, variants.emplace_back(model.stimuli[old]));
+  });
+  return variants;
+}
+
 }  // namespace
 
 struct Edit::Sections {
   Sections(const Model& model, ByteView text)
       : root(parse_document({reinterpret_cast<const char*>(text.data()), text.size()}, edit_name, {})),
-        stimuli(table, "stimulus", model.stimuli.size()),
+        variants(read_variants(table, model)),
+        stimuli(table, "stimulus", model.stimuli.size() + variants.size()),
         recorders(table, "recorder", model.recorders.size()),
         devices(draft_for_devices(model)) {}
 
   toml::table root;
   Table table{root, edit_name};
+  std::vector<std::pair<std::size_t, Step>> endings;
+  std::vector<Stimulus> variants;
   SectionOrder stimuli;
   SectionOrder recorders;
   ModelDraft devices;            ///< Has the new ones.
@@ -79,12 +98,20 @@ struct Edit::Sections {
 
 Edit::Edit(const Model& model, ByteView text) : sections_(std::make_unique<Sections>(model, text)) {
   const Table& table = sections_->table;
-  table.allow_only({"order", "restart", "synapse_type", "population", "projection", "stimulus", "recorder"});
+  table.allow_only({"order", "restart", "synapse_type", "population", "projection", "stimulus", "recorder",
+                    "values", "ending", "variants"});
+  for_each_ending(table, model.stimuli.size(), [&](std::size_t at, const Table& ending) {
+    const Step stop = read_window(ending, model.step_ms).second;
+    if (stop < model.stimuli[at].settings.start) ending.get("stop").must_be("at least start");
+    sections_->endings.emplace_back(at, stop);
+  });
   read_stimuli(table, sections_->devices);
   read_recorders(table, sections_->devices);
-  renewal_.stimuli = sections_->stimuli.changes();
+  renewal_.stimuli = sections_->stimuli.changes() || !sections_->endings.empty();
   renewal_.recorders = sections_->recorders.changes();
-  if (table.find("synapse_type") || table.find("population") || table.find("projection")) read_network(model);
+  if (table.find("synapse_type") || table.find("population") || table.find("projection") ||
+      table.find("values"))
+    read_network(model);
   read_restarts(model);
 }
 
@@ -113,6 +140,7 @@ void Edit::read_network(const Model& model) {
     if (take_values(std::move(*population++), network.populations[at])) renewal_.tau_minus = true;
     renewal_.populations[at];
   }
+  for (const Table& values : table.tables("values")) read_values(values, network);
 
   const std::vector<Table> gains = table.tables("projection");
   reweighted_ = SectionOrder(table, "projection", model.projections.size()).replaced();
@@ -121,18 +149,43 @@ void Edit::read_network(const Model& model) {
   if (needs_build()) static_cast<void>(InputGrid(network));
   check_neurons(network);
   // Later messages must name a place that the user still has.
-  for (const auto& [at, variables] : renewal_.populations)
+  for (std::size_t at = 0; at < model.populations.size(); ++at)
     network.populations[at].origin = model.populations[at].origin;
+}
+
+void Edit::read_values(const Table& table, Model& network) {
+  table.allow_only({"population", "name", "neurons", "values", "others"});
+  Population& population =
+      network.populations[sections_->devices.populations.position_of(table.get("population"))];
+  std::vector<Named<const NeuronParameter*>> parameters;
+  for (const NeuronParameter& each : population.model->parameters) parameters.emplace_back(each.name, &each);
+  const Field name = table.get("name");
+  const NeuronParameter& parameter = *name.choice("parameter", parameters);
+  NeuronValue& all = population.parameters.at(parameter.key);
+  if (const auto others = table.find("others"))
+    all = std::vector(population.neurons.size, read_parameter(*others, parameter, network.step_ms));
+  if (std::holds_alternative<Distribution>(all)) {
+    if (!parameter.is_initial) name.must_be("an initial value, or a parameter that is an array");
+    all = std::vector(population.neurons.size, parameter.default_value);  // The others keep their state.
+  }
+  const std::vector<Field> neurons = table.get("neurons").elements(), values = table.get("values").elements();
+  if (values.size() != neurons.size()) table.get("values").must_be("as many as the neurons");
+  const std::size_t variable = parameter.is_initial ? variable_of(population, name) : 0;
+  for (std::size_t nth = 0; nth < neurons.size(); ++nth) {
+    const std::uint64_t place = neurons[nth].whole_number(0, population.neurons.size - 1);
+    std::get<std::vector<double>>(all)[place] = read_parameter(values[nth], parameter, network.step_ms);
+    std::vector<std::size_t>& restarted = renewal_.neurons[population.neurons.first + place];
+    if (parameter.is_initial) restarted.push_back(variable);
+  }
+  if (parameter.key == CommonParameters::tau_minus.key) renewal_.tau_minus = true;
+  population.origin = table.origin();
 }
 
 void Edit::read_restarts(const Model& model) {
   for (const Table& restart : sections_->table.tables("restart")) {
     restart.allow_only({"population", "name"});
     const std::size_t at = sections_->devices.populations.position_of(restart.get("population"));
-    std::vector<Named<std::size_t>> variables;
-    for (const Recordable& each : model.populations[at].model->recordables)
-      variables.emplace_back(each.name, each.variable);
-    renewal_.populations[at].push_back(restart.get("name").choice("variable", variables));
+    renewal_.populations[at].push_back(variable_of(model.populations[at], restart.get("name")));
     restarts_.insert({"population", at, restart.get("name").text()});
   }
 }
@@ -140,6 +193,11 @@ void Edit::read_restarts(const Model& model) {
 void Edit::apply(Model& model) {
   Model& devices = sections_->devices.model;
   if (renewal_.stimuli) {
+    for (const auto& [at, stop] : sections_->endings) {
+      model.stimuli[at].settings.stop = stop;
+      make_signal(model, model.stimuli[at]);
+    }
+    std::ranges::move(sections_->variants, std::back_inserter(model.stimuli));
     model.stimuli = sections_->stimuli.merge(std::move(model.stimuli), std::move(devices.stimuli));
     for (Stream at = 0; at < model.stimuli.size(); ++at) model.stimuli[at].stream = at;
   }
@@ -148,8 +206,7 @@ void Edit::apply(Model& model) {
   if (!sections_->network) return;
   Model& network = *sections_->network;
   std::ranges::move(network.synapse_types, model.synapse_types.begin());
-  for (const auto& [at, variables] : renewal_.populations)
-    model.populations[at] = std::move(network.populations[at]);
+  std::ranges::move(network.populations, model.populations.begin());
   if (needs_build()) model.projections = std::move(network.projections);
 }
 

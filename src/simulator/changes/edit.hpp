@@ -10,6 +10,8 @@
 
 namespace spikemux::sim {
 
+class Table;
+
 class Edit {
  public:
   /// Throws InputError for all that a run would refuse in the edited model.
@@ -31,6 +33,7 @@ class Edit {
   struct Sections;
 
   void read_network(const Model& model);
+  void read_values(const Table& table, Model& network);
   void read_restarts(const Model& model);
 
   std::unique_ptr<Sections> sections_;

@@ -89,7 +89,9 @@ class NeuronGroup::Impl {
       const auto first = std::ranges::lower_bound(neurons_, range.first);
       return first != neurons_.end() && range.contains(*first);
     };
-    if (!renewal.recorders && std::ranges::none_of(renewal.populations, is_here)) {
+    const auto has = [&](const auto& entry) { return std::ranges::binary_search(neurons_, entry.first); };
+    if (!renewal.recorders && std::ranges::none_of(renewal.populations, is_here) &&
+        std::ranges::none_of(renewal.neurons, has)) {
       if (renewal.stimuli) make_drives();
       return;
     }
@@ -97,13 +99,15 @@ class NeuronGroup::Impl {
     for (std::uint32_t index = 0; index < neurons_.size(); ++index) states[index] = state_of(index);
     reset();
     for (std::uint32_t index = 0; index < neurons_.size(); ++index) {
-      const auto renewed = renewal.populations.find(find_population(model_.populations, neurons_[index]));
-      if (renewed != renewal.populations.end() && !renewed->second.empty()) {
+      const auto restart = [&](const auto& lists, auto key) {
+        const auto own = lists.find(key);
+        if (own == lists.end() || own->second.empty()) return;
         const SavedNeuron initial = state_of(index);
         if (initial.resting) states[index].set_resting(*initial.resting);
-        for (const std::size_t each : renewed->second)
-          states[index].variables[each] = initial.variables[each];
-      }
+        for (const std::size_t each : own->second) states[index].variables[each] = initial.variables[each];
+      };
+      restart(renewal.populations, find_population(model_.populations, neurons_[index]));
+      restart(renewal.neurons, neurons_[index]);
       set_state(index, std::move(states[index]));
     }
   }

@@ -4,6 +4,8 @@
 #include <map>
 #include <vector>
 
+#include "spikemux/types.hpp"
+
 namespace spikemux::sim {
 
 struct Renewal {
@@ -13,6 +15,8 @@ struct Renewal {
   bool recorders = false;
   /// Those with new values, by position. Each has the variables that go back to their initial values.
   std::map<std::size_t, std::vector<std::size_t>> populations = {};
+  /// The same for single neurons.
+  std::map<SourceId, std::vector<std::size_t>> neurons = {};
 };
 
 }  // namespace spikemux::sim

@@ -15,19 +15,6 @@ using Form = NeuronParameter::Form;
 /// When so many draws are expected to break a condition, no seed will do. Rarer ones show when drawn.
 constexpr double hopeless_draws = 20;
 
-double read_number(const Field& field, const NeuronParameter& parameter, double step_ms) {
-  const Form form = parameter.form;
-  if (form == Form::flag) return field.flag() ? 1 : 0;
-  const double value = field.number_or(parameter.allowed_infinity);
-  if (form == Form::positive && value <= 0) field.must_be("above 0");
-  if (form == Form::not_negative && value < 0) field.must_be("at least 0");
-  if (form == Form::fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
-  if (form == Form::duration && (value < 0 || value > max_step * step_ms)) {
-    field.must_be(fmt::format("from 0 to {:.13g} ms", max_step * step_ms));
-  }
-  return value;
-}
-
 NeuronValue read_drawn(const Field& field, const NeuronParameter& parameter, const Population& population,
                        std::uint64_t seed) {
   Distribution distribution = read_distribution(field, position_inputs(population));
@@ -47,10 +34,11 @@ NeuronValue read_value(const Field& field, const NeuronParameter& parameter, con
                        const Model& model) {
   if ((field.node().is_table() || field.node().is_string()) && parameter.form != Form::flag)
     return read_drawn(field, parameter, population, model.seed);
-  if (!field.node().is_array()) return Distribution::constant(read_number(field, parameter, model.step_ms));
+  if (!field.node().is_array())
+    return Distribution::constant(read_parameter(field, parameter, model.step_ms));
   std::vector<double> values;
   for (const Field& element : field.elements())
-    values.push_back(read_number(element, parameter, model.step_ms));
+    values.push_back(read_parameter(element, parameter, model.step_ms));
   require_one_for_each(field, values.size(), population.neurons.size);
   return values;
 }
@@ -185,6 +173,19 @@ std::uint32_t read_skipped_ids(const Table& table, NeuronRange neurons, const Mo
 }
 
 }  // namespace
+
+double read_parameter(const Field& field, const NeuronParameter& parameter, double step_ms) {
+  const Form form = parameter.form;
+  if (form == Form::flag) return field.flag() ? 1 : 0;
+  const double value = field.number_or(parameter.allowed_infinity);
+  if (form == Form::positive && value <= 0) field.must_be("above 0");
+  if (form == Form::not_negative && value < 0) field.must_be("at least 0");
+  if (form == Form::fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
+  if (form == Form::duration && (value < 0 || value > max_step * step_ms)) {
+    field.must_be(fmt::format("from 0 to {:.13g} ms", max_step * step_ms));
+  }
+  return value;
+}
 
 void read_populations(const Table& document, ModelDraft& draft) {
   StreamNumbers streams;

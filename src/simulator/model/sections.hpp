@@ -55,6 +55,12 @@ void read_recorders(const Table& document, ModelDraft& draft);
 void read_stimuli(const Table& document, ModelDraft& draft);
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
 
+/// These two are for a running model's edits. The first reads all of a stimulus but its model and synapses.
+void read_signal(const Table& table, const Model& model, Stimulus& stimulus);
+double read_parameter(const Field& field, const NeuronParameter& parameter, double step_ms);
+/// From its settings.
+void make_signal(const Model& model, Stimulus& stimulus);
+
 Digest model_digest(const Model& model);
 Digest value_digest(const NeuronValue& value);
 Digest projection_digest(const Projection& projection);

@@ -177,19 +177,8 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   stimulus.model = read_model(table);
   const Population& population = draft.model.populations[draft.populations.position_of(table.get("target"))];
   stimulus.targets = read_neuron_set(table.find("neurons"), population);
-  stimulus.settings = read_parameters(table, *stimulus.model, step_ms);
-  if (const auto earlier = table.find("earlier")) {
-    for (const Field& noise : earlier->elements())
-      stimulus.earlier.push_back(read_earlier_noise(noise.table(), *stimulus.model, step_ms));
-  }
+  read_signal(table, draft.model, stimulus);
   read_synapses(table, stimulus, step_ms);
-  std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, step_ms);
-  stimulus.draws = read_draws(table, step_ms);
-
-  stimulus.signal = stimulus.model->signal(stimulus.settings);
-  if (auto* spikes = std::get_if<ListedSpikes>(&stimulus.signal);
-      spikes != nullptr && population.model->counts_spikes)
-    spikes->factors.clear();  // A parrot fires whatever the weight.
   stimulus.receptor = read_receptor(table);
   if (!std::holds_alternative<Current>(stimulus.signal)) {
     check_receptor(table, stimulus.receptor, population);
@@ -203,6 +192,25 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
 }
 
 }  // namespace
+
+void read_signal(const Table& table, const Model& model, Stimulus& stimulus) {
+  stimulus.settings = read_parameters(table, *stimulus.model, model.step_ms);
+  stimulus.earlier.clear();
+  if (const auto earlier = table.find("earlier")) {
+    for (const Field& noise : earlier->elements())
+      stimulus.earlier.push_back(read_earlier_noise(noise.table(), *stimulus.model, model.step_ms));
+  }
+  std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, model.step_ms);
+  stimulus.draws = read_draws(table, model.step_ms);
+  make_signal(model, stimulus);
+}
+
+void make_signal(const Model& model, Stimulus& stimulus) {
+  stimulus.signal = stimulus.model->signal(stimulus.settings);
+  if (auto* spikes = std::get_if<ListedSpikes>(&stimulus.signal);
+      spikes != nullptr && population_of(model, stimulus.targets.range.first).model->counts_spikes)
+    spikes->factors.clear();  // A parrot fires whatever the weight.
+}
 
 void read_stimuli(const Table& document, ModelDraft& draft) {
   NameIndex names("stimulus");

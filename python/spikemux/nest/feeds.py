@@ -1,0 +1,89 @@
+"""Groups a link's connections from generators into feeds, each of which can be one stimulus.
+
+A script may give hundreds of generators new values before each call, so all else is worked out only once.
+"""
+
+from collections.abc import Hashable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from ..model import Table
+from ..nest_rules.sections import rounds_of, target_keys
+from ..nest_rules.synapses import by_receptor
+from .connect import MOST_DELAY_STEPS
+from .devices import stimulus_of
+from .generators import equal_generators
+from .links import Link
+from .model_files import content
+from .neurons import Neurons
+from .nodes import Ids, Nodes
+from .settings import Settings
+from .windows import Window, window_of
+
+
+class Reach:
+    """Some of a link's connections, onto distinct, ascending neurons of one population."""
+
+    def __init__(self, link: Link, rows: Ids, population: Neurons, receptor: Any, settings: Settings) -> None:
+        self.link, self.rows = link, rows
+        self._rest = population, receptor, settings
+        ids = link.targets[rows] + np.int32(population.first_id - population.first_node)
+        weight, delay = (link.file_value(key) for key in ("weight", "delay"))
+        self.first_id = int(ids[0])
+        self.table: Table = {"receptor_type": receptor, "target": population.name}
+        self.table |= target_keys(ids, weight, delay, rows, population.first_id, population.size)
+        self.text = content([self.table | {"rows": rows}])
+        self.longest_delay = (
+            MOST_DELAY_STEPS
+            if isinstance(delay, Mapping)
+            else int(settings.delay_steps(np.max(self.table["delay"])))
+        )
+
+    def only(self, rows: Ids) -> "Reach":
+        return self if len(rows) == len(self.rows) else Reach(self.link, rows, *self._rest)
+
+
+class Feed:
+    """A reach whose generators are equal."""
+
+    __slots__ = ("keys", "name", "reach", "text", "values", "window")
+
+    def __init__(self, reach: Reach, name: str, values: Table, keys: Table, window: Window) -> None:
+        self.reach, self.name, self.window = reach, name, window
+        self.values = values  # As the script has them.
+        self.keys = keys  # What the generators send, and when.
+        sent = [each.tobytes() if type(each) is np.ndarray else each for each in keys.values()]
+        self.text: Hashable = (reach.link, reach.text, name, *sent)  # Equal for those that say the same.
+
+
+class LinkFeeds:
+    """For as long as the link's own values stay."""
+
+    def __init__(self, link: Link, nodes: Nodes, settings: Settings) -> None:
+        self._link, self._nodes, self._settings = link, nodes, settings
+        self._by_rows: dict[bytes, list[Feed]] = {}
+
+    def find(self) -> list[Feed]:
+        found: dict[bytes, list[Feed]] = {}
+        windows: dict[Hashable, Window] = {}
+        for generators, values, rows in equal_generators(self._nodes, self._link.sources):
+            feeds = self._by_rows.get(key := rows.tobytes())
+            if feeds is None or feeds[0].values is not values:
+                keys = stimulus_of(generators.model, values)
+                if (window := windows.get(times := (keys["start"], keys.get("stop")))) is None:
+                    window = windows[times] = window_of(keys, self._settings)
+                reaches = [feed.reach for feed in feeds] if feeds else self._reaches(rows)
+                feeds = [Feed(reach, generators.model.name, values, keys, window) for reach in reaches]
+            found[key] = feeds
+        self._by_rows = found
+        return [feed for feeds in found.values() for feed in feeds]
+
+    def _reaches(self, rows: Ids) -> Iterator[Reach]:
+        link = self._link
+        receptors = link.receptors[rows] if isinstance(link.receptors, np.ndarray) else link.receptors
+        for receptor, chosen in by_receptor(receptors):
+            for population, part in self._nodes.group(targets := link.targets[rows[chosen]]):
+                assert isinstance(population, Neurons)
+                for own in rounds_of(targets[part]):
+                    yield Reach(link, rows[chosen][part][own], population, receptor, self._settings)
