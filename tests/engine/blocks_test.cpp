@@ -6,6 +6,7 @@
 
 #include "engine/harness.hpp"
 #include "simulator/engine/layout/feeds.hpp"
+#include "simulator/engine/layout/pool.hpp"
 #include "simulator/engine/layout/share.hpp"
 #include "simulator/engine/plan.hpp"
 #include "simulator/engine/rows/row_index.hpp"
@@ -88,6 +89,7 @@ TEST(Blocks, EqualTheReferenceOnEveryWayToTheSums) {
   const DeliveryLimits rings = {.block_neurons = 70, .piece_deliveries = 10};
   const DeliveryLimits kept = {.ring_bytes = 0, .block_neurons = 100, .shortest_part_due = 0};
   const DeliveryLimits queued = {.ring_bytes = 0, .block_neurons = 33, .shortest_part_due = 1e9};
+  const DeliveryLimits pooled = {.block_neurons = 20, .piece_deliveries = 10, .own_row_ns = 1e30};
   const std::vector<Cortex> cortices = {
       {},
       {.weight = "4.0", .bursts = true},
@@ -102,13 +104,71 @@ TEST(Blocks, EqualTheReferenceOnEveryWayToTheSums) {
       use_vector_target(width);
       Trial trial(model, false);
       // Each way saves in the middle of the burst's input, and loads what another has saved.
-      for (Step stop = 41; const DeliveryLimits& limits : {kept, rings, queued, kept, rings})
+      for (Step stop = 41;
+           const DeliveryLimits& limits : {kept, rings, queued, kept, rings, pooled, queued, pooled})
         trial.run_to(stop += 23, {.processes = 2, .threads = 3, .workers = 3, .delivery = limits});
       EXPECT_EQ(trial.run_to(model.last_step, {.delivery = kept}).outcome, expected)
           << width << ' ' << cortex.weight;
     }
     use_vector_target("");
   }
+}
+
+TEST(Blocks, PoolTheShortRowsThatSeveralOfThemHave) {
+  const Model model = Cortex{.areas = 8, .size = 125'000, .indegree = 4000}.model();
+  const RowTypes row_types(model, {}, false, Placement::blocks(model.neurons(), 500, 500), 4);
+  std::vector<std::vector<Feed>> feeds;
+  for (const SourceId first : {0, 1000, 2000, 500'000})
+    feeds.push_back(feeds_of(model, row_types, {first, 500}));
+  const std::vector<Feed> pool =
+      pool_feeds(row_types, {500, 4, 15, 140, {}, 500, 45}, InputGrid(model), {}, feeds);
+  ASSERT_EQ(pool.size(), 1U);
+  EXPECT_EQ(pool[0].sources, (SourceRange{125'000, 250'000}));
+  EXPECT_DOUBLE_EQ(pool[0].synapses, 3 * 500 * 1000);
+  EXPECT_EQ(feeds[0].size(), 1U);
+  EXPECT_EQ(feeds[3].size(), 2U);
+}
+
+TEST(Blocks, KeepTheOrderOfLearnedWeightsWherePooledSourcesLieAmongTheirOwn) {
+  // Each area is a block. All hear areas 1 and 4, and only one hears any other.
+  std::string text = "[[synapse_type]]\nname = 'learning'\nmodel = 'stdp_pl_synapse_hom'\n";
+  for (int area = 0; area < 6; ++area) {
+    text += fmt::format(R"(
+      [[population]]
+      name = "A{0}"
+      size = 40
+      model = "iaf_psc_exp"
+      params = {{ I_e = 500.0, V_m = {{ distribution = "uniform", min = -70.0, max = -55.0 }} }}
+      [[recorder]]
+      name = "W{0}"
+      model = "weight_sampler"
+      target = "A{0}"
+      synapse_type = "learning"
+      interval = 20.0
+    )",
+                        area);
+    for (const int source : {4, 5 - area, 1}) {
+      text += fmt::format(R"(
+        [[projection]]
+        source = "A{}"
+        target = "A{}"
+        rule = "fixed_indegree"
+        indegree = 30
+        synapse_type = "learning"
+        weight = {{ distribution = "uniform", min = 1.0, max = 9.0 }}
+        delay = {{ distribution = "uniform", min = 1.5, max = {} }}
+      )",
+                          source, area, 2.5 + source);
+    }
+  }
+  const Model model = model_from(text, 80);
+  const auto in_blocks = [](double own_row_ns) {
+    return Layout{.threads = 3, .workers = 3, .delivery = {.block_neurons = 40, .own_row_ns = own_row_ns}};
+  };
+  Trial trial(model);
+  const auto own_bytes = trial.run_to(210, in_blocks(0)).stats[0].exchange.table_bytes;
+  EXPECT_LT(trial.run_to(530, in_blocks(1e30)).stats[0].exchange.table_bytes, own_bytes / 2);
+  EXPECT_EQ(trial.run_to(model.last_step, {}).outcome, reference_outcome(model));
 }
 
 TEST(Blocks, AProcessHearsOnlyTheAreasOfItsFeedsAsPlanned) {
@@ -126,7 +186,7 @@ TEST(Blocks, AProcessHearsOnlyTheAreasOfItsFeedsAsPlanned) {
 
 TEST(Blocks, OverlappingProjectionsMakeOneFeed) {
   const Model model = Cortex{.size = 5000}.model();
-  const RowTypes row_types(model, {}, false, 1, 1);
+  const RowTypes row_types(model, {}, false, Placement::blocks(model.neurons(), 1, 30), 1);
   const std::vector<Feed> feeds = feeds_of(model, row_types, {4990, 30});
   ASSERT_EQ(feeds.size(), 3U);
   EXPECT_EQ(feeds[1].sources, (SourceRange{5000, 10'000}));

@@ -58,10 +58,11 @@ std::ostream& operator<<(std::ostream& out, const Layout& layout) {
                             static_cast<int>(layout.sharing))
              << fmt::format(
                     ", rings of {} bytes, blocks of {}, split from {}, {} late rows, saves at {}, apart {}, "
-                    "{} neurons a block, pieces of {}",
+                    "{} neurons a block, pieces of {}, own rows cost {}",
                     layout.delivery.ring_bytes, layout.delivery.block_bytes,
                     layout.delivery.synapses_to_split, layout.delivery.late_rows, layout.saves_at,
-                    layout.apart, layout.delivery.block_neurons, layout.delivery.piece_deliveries);
+                    layout.apart, layout.delivery.block_neurons, layout.delivery.piece_deliveries,
+                    layout.delivery.own_row_ns);
 }
 
 std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {

@@ -43,7 +43,8 @@ class Generator {
              .block_neurons = by_source_ ? one_of<std::uint32_t>({0, 1, 100, 256, 256, 1024})
                                          : one_of<std::uint32_t>({0, 1, 1, 2, 13, 64, 150}),
              .piece_deliveries = one_of({0.1, 4096.0}),
-             .shortest_part_due = one_of({0.0, 12.0})},
+             .shortest_part_due = one_of({0.0, 12.0}),
+             .own_row_ns = layouts_++ % 2 == 0 ? 1e30 : 0},
             static_cast<Step>(between(0, 600)),
             between(0, 2) > 0};
   }
@@ -369,6 +370,7 @@ class Generator {
   bool by_source_;  // Then populations span tiles, and most layouts and projections allow drawing.
   std::mt19937_64 random_;
   double shortest_ms_ = 0;
+  int layouts_ = 0;
   bool only_static_ = false;
   bool has_alike_weights_ = false;  // so that their sums are mostly counted in 32 bits
   std::vector<Group> groups_;

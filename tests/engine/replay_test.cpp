@@ -189,6 +189,17 @@ TEST_F(Replaying, TakesThousandsOfSourcesInRunsAndWindows) {
   EXPECT_EQ(exported_digest(), reference_digest(model, 500));
 }
 
+TEST_F(Replaying, TakesUpSlicesOfPooledRows) {
+  model = model_from(learning_model(R"({ distribution = "uniform", min = 0.0, max = 3.0 })"), 1500);
+  period = 500;
+  slices_at_once = 13;
+  for (Step step = 0; const double own_row_ns : {1e30, 0.0, 1e30}) {
+    run_to(step += 1201,
+           {.threads = 3, .workers = 3, .delivery = {.block_neurons = 5, .own_row_ns = own_row_ns}}, 0);
+    EXPECT_EQ(exported_digest(), reference_digest(model, step));
+  }
+}
+
 TEST_F(Replaying, GoesOnFromSlicesToBasesAndBack) {
   slices_at_once = 22;
   for (Step step = 0; const Step base_period : {0, 1000, 0, 1000}) {

@@ -33,6 +33,8 @@ struct DeliveryLimits {
   double piece_deliveries = 4096;
   /// A block's static rows are read as they fall due, if an interval takes at least so many synapses of each.
   double shortest_part_due = 28;
+  /// What it costs a block to find and fetch a short row. The more, the more feeds go to the pool.
+  double own_row_ns = 12;
 
   /// The rings of a worker's blocks may take so much. Beyond that, rows that are read as they fall due are
   /// faster.

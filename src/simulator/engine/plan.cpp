@@ -338,7 +338,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double parts = options.shares.empty() ? processes : static_cast<double>(model.neurons()) / neurons;
   const double spikes_per_step = rate_hz * model.step_ms / 1000;
   const double firing_share = spikes_per_step * model.interval_steps;
-  const RowTypes row_types(model, options, false, processes, workers);
+  const RowTypes row_types(model, options, false, placement, workers);
   const InputGrid grid(model);
   const Fullest fullest = find_fullest(model, placement, parts);
   const Census census(model, fullest.synapses, row_types, grid, placement.block_size() > 1);

@@ -34,6 +34,11 @@ BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
       (piece.is_late ? late_ : early_).pieces[network.share().home_of(block, part)].push_back(piece);
     }
   }
+  const std::vector<Piece> pooled = cut(network.blocks()->pool(), work_per_piece);
+  for (std::size_t nth = 0; nth < pooled.size(); ++nth)
+    (pooled[nth].is_late ? late_ : early_)
+        .pieces[nth * workers_.size() / pooled.size()]
+        .push_back(pooled[nth]);
   for (PerWorker& own : workers_) own.rows.resize(rows_at_once);
 }
 
@@ -134,7 +139,9 @@ void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSp
     while (!rest.empty()) {
       const std::size_t some = std::min<std::size_t>(rest.size(), own.rows.data() + rows_at_once - end);
       end = index.look_up(rest.first(some), own.arrivals.size(), end);
-      if (is_traced) traces_.append(worker, piece.type, spikes, rest.first(some), own.arrivals);
+      if (is_traced)
+        traces_.append(worker, network_.row_types().whole_of(piece.type), spikes, rest.first(some),
+                       own.arrivals);
       rest = rest.subspan(some);
       if (!rest.empty()) pass_on();
     }

@@ -289,9 +289,12 @@ HWY_EXPORT(queue_batch);
 
 void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
               std::uint32_t first_target, Step longest_delay) {
+  const bool has_one_tile = store.format().target_bits <= input.geometry().tile_bits;
   SumBlock* ring =
-      input.ring_for(worker, first_target >> input.geometry().tile_bits,
-                     std::uint64_t{input.now()} + std::min(longest_delay, input.geometry().max_delay));
+      !has_one_tile
+          ? nullptr
+          : input.ring_for(worker, first_target >> input.geometry().tile_bits,
+                           std::uint64_t{input.now()} + std::min(longest_delay, input.geometry().max_delay));
   HWY_DYNAMIC_DISPATCH(write_rows)(input, worker, ring, store, rows, first_target);
 }
 

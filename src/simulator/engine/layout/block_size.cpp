@@ -86,6 +86,7 @@ class Costs {
     const Step near = near_delay(model_);
     const bool has_rings = ring_fits(near, limits_.block_ring_bytes());
     double cost = intervals_ * (threads_ * meeting_cost + neurons_ / size * block_cost);
+    double short_rows = 0, in_short_rows = 0, extra_if_pooled = 0;
     for (const Projection& projection : model_.projections) {
       const Feed feed = feed_of(model_, projection, {projection.targets.first, size});
       if (feed.synapses == 0) continue;
@@ -96,10 +97,22 @@ class Costs {
                           : is_kept                           ? ring_cost + due_part_cost / due
                                                               : queue_cost;
       const double blocks = std::max(1.0, 1.0 * projection.targets.size / size);
-      cost += blocks * (of_rows(feed.sources.end - feed.sources.first, feed.synapses) + feed.synapses * each +
-                        intervals_ * feed_cost);
+      const double rows = blocks * (feed.sources.end - feed.sources.first), synapses = blocks * feed.synapses;
+      cost += synapses * each + blocks * intervals_ * feed_cost;
+      const double extra =
+          synapses * (queue_cost - each + handover_cost +
+                      (learns(model_.synapse_types[projection.type]) ? far_history_cost : 0));
+      if (extra >= rows * limits_.own_row_ns) {
+        cost += of_rows(rows, synapses);
+        continue;
+      }
+      short_rows += rows;
+      in_short_rows += synapses;
+      extra_if_pooled += extra;
     }
-    return cost;
+    const double pooled_rows = neurons_ * processes_;
+    return cost + std::min(of_rows(short_rows, in_short_rows),
+                           of_rows(pooled_rows, in_short_rows) + extra_if_pooled);
   }
 
  private:

@@ -27,21 +27,27 @@ double handover_cost(const InputGeometry::Process& process, double synapses, dou
   constexpr double prohibitive = 1e9;
   // A worker that appends to more queues loses their pages from its TLB.
   constexpr double most_cheap_queues = 2048;
-  const double chunks = process.workers * process.open_queues(2 * mean_delay, grid, limits);
-  if (!process.may_share_rows() || !affords_chunks(chunks, synapses)) return prohibitive;
   // Where no ring fits, every delivery is queued anyway, and only a way to another cache is extra.
   constexpr double workers_per_cache = 8;
   const double of_queued_delivery = 0.4 * std::max(0.0, 1 - workers_per_cache / process.workers);
   const bool is_queued = !process.ring_fits(grid, limits) &&
                          process.open_queues(process.longest_delay, grid, limits) <= most_cheap_queues;
+  return std::min(prohibitive, (is_queued ? of_queued_delivery : 1) +
+                                   lane_cost(process, synapses, mean_delay, grid, limits));
+}
+
+}  // namespace
+
+double lane_cost(const InputGeometry::Process& process, double synapses, double mean_delay,
+                 const InputGrid& grid, const DeliveryLimits& limits) {
+  const double chunks = process.workers * process.open_queues(2 * mean_delay, grid, limits);
+  if (!process.may_share_rows() || !affords_chunks(chunks, synapses)) return infinity;
   // In each interval a tile reads one lane of each worker, however few deliveries that holds.
   constexpr double of_lane = 130;
   const double lanes = process.workers * process.open_queues(1, grid, limits);
   const double deliveries = usual_activity * std::max(1.0, synapses) * process.interval_steps;
-  return std::min(prohibitive, (is_queued ? of_queued_delivery : 1) + of_lane * lanes / deliveries);
+  return of_lane * lanes / deliveries;
 }
-
-}  // namespace
 
 Step delay_bound(const Model& model) {
   Step bound = 0;

@@ -57,14 +57,18 @@ std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, Neuron
     if (const Feed feed = feed_of(model, projection, block); feed.synapses > 0 && !projection.by_source)
       all.emplace_back(feed).type = row_types.of(projection);
   }
-  std::ranges::stable_sort(all, {},
-                           [](const Feed& feed) { return std::pair(feed.type, feed.sources.first); });
-  all = joined(all, [](const Feed& a, const Feed& b) { return b.sources.first < a.sources.end; });
+  all = without_overlaps(std::move(all));
   return joined(all, [late = RowTypes::late_delay(model)](const Feed& a, const Feed& b) {
     const bool are_alike = a.delays == b.delays || std::min(a.delays.first, b.delays.first) >= late;
     return are_alike &&
            b.sources.end - a.sources.end < std::min(few_sources, 2 * (b.sources.end - b.sources.first));
   });
+}
+
+std::vector<Feed> without_overlaps(std::vector<Feed> feeds) {
+  std::ranges::stable_sort(feeds, {},
+                           [](const Feed& feed) { return std::pair(feed.type, feed.sources.first); });
+  return joined(feeds, [](const Feed& a, const Feed& b) { return b.sources.first < a.sources.end; });
 }
 
 Step near_delay(const Model& model) {

@@ -27,6 +27,9 @@ Feed feed_of(const Model& model, const Projection& projection, NeuronRange block
 /// Those that are `by_source` have no rows, and are left out.
 std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, NeuronRange block);
 
+/// By type and then by source. Those whose sources overlap are joined.
+std::vector<Feed> without_overlaps(std::vector<Feed> feeds);
+
 /// The shortest delay that is a bound for at least half of all synapses.
 Step near_delay(const Model& model);
 

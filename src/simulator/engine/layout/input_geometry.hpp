@@ -14,6 +14,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 
 #include "simulator/dynamics/input_grid.hpp"
@@ -89,6 +90,7 @@ struct InputGeometry {
   /// For a placement with blocks: see KeptRows.
   bool may_keep_rows() const { return ring_steps == 0 && tile_bits == target_bits; }
   std::uint32_t tile_size() const { return 1U << tile_bits; }
+  unsigned position_bits() const { return tile_bits + std::bit_width(tiles - 1); }
   std::uint32_t block_cells() const { return 2 * sign_cells * window_steps; }
   /// Whether whole intervals end inside windows.
   bool cuts_windows() const { return min_delay % window_steps != 0; }

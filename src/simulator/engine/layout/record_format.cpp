@@ -37,8 +37,7 @@ std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_t
     if (bounds.expected_connections == 0) continue;
     TypeBounds& type = all[row_types.of(projection)];
     type.synapses += bounds.expected_connections;
-    type.min_delay = std::min(type.min_delay, bounds.min_delay);
-    type.max_delay = std::max(type.max_delay, bounds.max_delay);
+    type.widen_delays(bounds.min_delay, bounds.max_delay);
     type.weights = {std::min(type.weights.low, bounds.weights.low),
                     std::max(type.weights.high, bounds.weights.high)};
     type.reaches_parrots = type.reaches_parrots || reaches_parrots(model, projection.targets);
@@ -57,13 +56,17 @@ std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_t
       all[*late].min_delay = RowTypes::late_delay(model);
       all[type].max_delay = RowTypes::late_delay(model) - 1;
     }
+    if (const std::optional<SynapseType> pooled = row_types.pooled_part_of(type)) {
+      all[*pooled] = all[type];
+      all[*pooled].is_pooled = true;
+    }
   }
   return all;
 }
 
 RecordFormat::RecordFormat(const SynapseTypeSpec& type, const TypeBounds& bounds, const InputGrid& grid,
                            const InputGeometry& geometry) {
-  target_bits = geometry.target_bits;
+  target_bits = bounds.is_pooled ? geometry.position_bits() : geometry.target_bits;
   const Step max_delay = std::clamp(bounds.max_delay, geometry.min_delay, geometry.max_delay);
   min_delay = std::clamp(bounds.min_delay, geometry.min_delay, max_delay);
   delay_bits = std::bit_width(max_delay - min_delay);

@@ -25,6 +25,12 @@ struct TypeBounds {
   bool weights_are_given = true;
   std::vector<float> given_weights;  ///< Ascending.
   bool reaches_parrots = false;
+  bool is_pooled = false;
+
+  void widen_delays(Step shortest, Step longest) {
+    min_delay = std::min(min_delay, shortest);
+    max_delay = std::max(max_delay, longest);
+  }
 };
 
 /// By row type.

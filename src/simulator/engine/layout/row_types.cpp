@@ -56,7 +56,7 @@ std::vector<bool> share_a_source(const Model& model, const std::vector<SynapseTy
 
 }  // namespace
 
-RowTypes::RowTypes(const Model& model, const EngineOptions& options, bool waits, Rank processes,
+RowTypes::RowTypes(const Model& model, const EngineOptions& options, bool waits, const Placement& placement,
                    Worker workers)
     : owners_(first_equals(model)) {
   const bool compresses = options.compression != Compression::off;
@@ -80,7 +80,20 @@ RowTypes::RowTypes(const Model& model, const EngineOptions& options, bool waits,
         fmt::format("the model has {} pairs of a synapse type and a receptor_type, and the limit is {}",
                     size(), max_synapse_types));
   }
-  if (compresses && waits) set_late_synapses_apart(model, processes, workers, options.delivery);
+  if (placement.block_size() > 1) {
+    add_pooled_parts();
+  } else if (compresses && waits) {
+    set_late_synapses_apart(model, placement.processes(), workers, options.delivery);
+  }
+}
+
+void RowTypes::add_pooled_parts() {
+  for (SynapseType type = 0, end = size(); type < end && size() < max_synapse_types; ++type) {
+    Kind pooled = kinds_[type];
+    pooled.whole = type;
+    kinds_[type].pooled_part = size();
+    kinds_.push_back(pooled);
+  }
 }
 
 // All processes need the same number of types, however many workers they have. So a late part may stay

@@ -7,6 +7,8 @@
 //
 // A *late* synapse has a delay of two intervals or more, so the next update never needs its input. Where
 // exchanges take long, late synapses get rows of their own, which are read during the next exchange.
+//
+// Where neurons come in blocks, each row type has a *pooled* part instead: see pool.hpp.
 #pragma once
 
 #include <algorithm>
@@ -23,11 +25,12 @@ class RowTypes {
 
   /// Compression::off keeps the model's types, since it stands for sending an entry for each. `waits` says
   /// that exchanges cross a network. Throws InputError if there would be too many.
-  RowTypes(const Model& model, const EngineOptions& options, bool waits, Rank processes, Worker workers);
+  RowTypes(const Model& model, const EngineOptions& options, bool waits, const Placement& placement,
+           Worker workers);
 
-  /// The model's types, each by ascending port, and then the late parts.
+  /// The model's types, each by ascending port, and then the late or pooled parts.
   SynapseType size() const { return static_cast<SynapseType>(kinds_.size()); }
-  /// For one of the model's types: its own, or those of an earlier one that is equal. Without late parts.
+  /// For one of the model's types: its own, or those of an earlier one that is equal. Without parts.
   std::span<const SynapseType> all_of(SynapseType type) const { return owned_[owners_[type]]; }
   /// The one among those for a port that the type reaches.
   SynapseType of(SynapseType type, Port port) const {
@@ -41,6 +44,17 @@ class RowTypes {
   bool has_late_parts() const {
     return std::ranges::any_of(kinds_, [](const Kind& kind) { return kind.late_part.has_value(); });
   }
+  std::optional<SynapseType> pooled_part_of(SynapseType row_type) const {
+    return kinds_[row_type].pooled_part;
+  }
+  /// Itself, and its pooled part if it has one.
+  std::vector<SynapseType> with_pooled_part(SynapseType row_type) const {
+    const std::optional<SynapseType> pooled = pooled_part_of(row_type);
+    return pooled ? std::vector{row_type, *pooled} : std::vector{row_type};
+  }
+  /// The type whose pooled part it is, or else itself.
+  SynapseType whole_of(SynapseType row_type) const { return kinds_[row_type].whole.value_or(row_type); }
+  bool is_pooled(SynapseType row_type) const { return kinds_[row_type].whole.has_value(); }
   bool has_late_rows() const { return has_late_rows_; }
   /// The first of the model's types in its rows.
   SynapseType model_type(SynapseType row_type) const { return kinds_[row_type].model_type; }
@@ -55,8 +69,11 @@ class RowTypes {
     bool is_mixed = false;
     bool is_late = false;
     std::optional<SynapseType> late_part = {};
+    std::optional<SynapseType> pooled_part = {};
+    std::optional<SynapseType> whole = {};
   };
 
+  void add_pooled_parts();
   void set_late_synapses_apart(const Model& model, Rank processes, Worker workers,
                                const DeliveryLimits& limits);
 

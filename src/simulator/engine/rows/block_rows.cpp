@@ -73,7 +73,7 @@ void BlockRows::assign_slots(Workers& workers) {
         type.starts.push_back({type.slots, block});
       index.attach(std::exchange(words, words + index.words()), type.slots);
       type.slots += index.synapses();
-      type.sources.push_back(index.sources());
+      types_[row_types_.whole_of(feeds(block)[nth].type)].sources.push_back(index.sources());
     }
   }
   for (OfType& type : types_) type.sources = joined(std::move(type.sources));
@@ -90,6 +90,7 @@ std::uint32_t BlockRows::source_count(SynapseType type) const {
 }
 
 std::uint32_t BlockRows::first_position(SynapseType type, Slot slot) const {
+  if (row_types_.is_pooled(type)) return 0;
   const auto after = std::ranges::upper_bound(types_[type].starts, slot, {}, &Start::slot);
   return share_.position_of_block(std::prev(after)->block);
 }
@@ -102,6 +103,19 @@ void BlockRows::for_own_indices(Worker worker, SynapseType type,
          feed != all.end() && feed->type == type; ++feed)
       visit(indices(block)[feed - all.begin()]);
   }
+}
+
+void BlockRows::for_own_rows(Worker worker, SynapseType type,
+                             const std::function<void(const Row&)>& visit) const {
+  const bool is_pooled = row_types_.is_pooled(type);
+  const std::uint64_t part = is_pooled ? worker : 0, parts = is_pooled ? share_.workers() : 1;
+  for_own_indices(is_pooled ? pool() % share_.workers() : worker, type, [&](const RowIndex& index) {
+    const auto [first, end] = index.sources();
+    for (std::uint32_t nth = (end - first) * part / parts, after = (end - first) * (part + 1) / parts;
+         nth < after; ++nth) {
+      if (const Row row = index.row_of(first + nth); row.count > 0) visit(row);
+    }
+  });
 }
 
 std::size_t BlockRows::bytes() const {

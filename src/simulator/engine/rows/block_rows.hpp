@@ -1,4 +1,5 @@
 // The rows of a process whose neurons come in blocks: each block has its own, for each of its feeds.
+// The pool counts as one more block, after the last.
 //
 // A type's slots lie block by block, and within a block by source. The exchange knows only the feeds' ranges.
 #pragma once
@@ -13,7 +14,7 @@
 
 namespace spikemux::sim {
 
-/// A number for each source of a block's feeds. One worker's, for one block after another.
+/// A number for each source of a block's feeds. One worker's, for one block after another, or the pool's.
 class SourceCounters {
  public:
   /// All are 0.
@@ -44,7 +45,10 @@ class SourceCounters {
 
 class BlockRows {
  public:
-  BlockRows(const Share& share, SynapseType types) : share_(share), blocks_(share.blocks()), types_(types) {}
+  BlockRows(const Share& share, const RowTypes& row_types)
+      : share_(share), row_types_(row_types), blocks_(share.blocks() + 1), types_(row_types.size()) {}
+
+  std::uint32_t pool() const { return share_.blocks(); }
 
   /// Once for each block, by any workers at once, with the lengths of its rows.
   void add(std::uint32_t block, std::span<const Feed> feeds, SourceCounters& lengths);
@@ -55,14 +59,17 @@ class BlockRows {
   /// By feed.
   std::span<const RowIndex> indices(std::uint32_t block) const { return blocks_[block].indices; }
   Slot slot_count(SynapseType type) const { return types_[type].slots; }
-  /// The ranges that the type's feeds cover, ascending and apart. Each of their sources has one trace.
+  /// The ranges that the type's feeds cover, ascending and apart. Each of their sources has one trace. Those
+  /// of a pooled part count for its whole.
   std::span<const SourceRange> sources(SynapseType type) const { return types_[type].sources; }
   std::uint32_t source_count(SynapseType type) const;
-  /// That of the first neuron of the block whose synapse this is.
+  /// That of the first neuron of the block whose synapse this is, and 0 in the pool.
   std::uint32_t first_position(SynapseType type, Slot slot) const;
-  /// Those of the worker's blocks, block by block and then by source.
+  /// Those of the worker's blocks, block by block and then by source. One worker has the pool.
   void for_own_indices(Worker worker, SynapseType type,
                        const std::function<void(const RowIndex&)>& visit) const;
+  /// Their rows that are not empty, but each worker has a part of the pool's.
+  void for_own_rows(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
   std::size_t bytes() const;
 
  private:
@@ -82,6 +89,7 @@ class BlockRows {
   };
 
   const Share& share_;
+  const RowTypes& row_types_;
   std::vector<Block> blocks_;
   std::vector<OfType> types_;
   LargeArray<std::uint64_t> words_;

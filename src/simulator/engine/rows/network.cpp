@@ -22,8 +22,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       wiring_(
           model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }, {},
           placement_.block_size() == 1),
-      row_types_(model, options, communicator.machines().count() > 1 && placement_.block_size() == 1,
-                 communicator.size(), workers.size()),
+      row_types_(model, options, communicator.machines().count() > 1, placement_, workers.size()),
       bounds_(bounds_by_type(model, row_types_)),
       exchange_(communicator, workers,
                 exchange_options(model, placement_, workers.size(), row_types_, options)),
@@ -37,11 +36,13 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   exchange_.finish();
 }
 
+InputGeometry::Process Network::process(Step longest_delay) const {
+  return {share_.largest(),   share_.workers(),        model_.interval_steps, longest_delay,
+          PortCounts(model_), placement_.block_size(), near_delay(model_),    drawn_queue_bytes(model_)};
+}
+
 void Network::make_stores(Step longest_delay, const EngineOptions& options) {
-  geometry_.emplace(InputGeometry::Process{share_.largest(), share_.workers(), model_.interval_steps,
-                                           longest_delay, PortCounts(model_), placement_.block_size(),
-                                           near_delay(model_), drawn_queue_bytes(model_)},
-                    exchange_.sharing(), grid_, options.delivery);
+  geometry_.emplace(process(longest_delay), exchange_.sharing(), grid_, options.delivery);
   for (SynapseType type = 0; type < row_types_.size(); ++type) {
     const SynapseType model_type = row_types_.model_type(type);
     const SynapseTypeSpec& spec = model_.synapse_types[model_type];
@@ -104,7 +105,9 @@ void Network::map_pages(Workers& workers) {
   std::atomic<Worker> unclaimed = 0;
   workers.run([&](Worker) {
     for (Worker part = unclaimed++; part < parts; part = unclaimed++) {
-      for (SynapseStore& store : stores_) store.touch(part, parts);
+      for (SynapseType type = 0; type < stores_.size(); ++type) {
+        if (geometry_->shares_rows || row_types_.is_pooled(type)) stores_[type].touch(part, parts);
+      }
     }
   });
 }
@@ -167,7 +170,7 @@ Digest Network::store_synapses(const Targets& targets, const Locate& locate) {
     for (const std::uint32_t nth : batch.targets) ++learning_onto_[targets.position(nth)];
   };
 
-  RowFiler filer(model_, row_types_);
+  RowFiler filer(model_, row_types_, targets.feeds);
   Digest digest = 0;
   wiring_.draw(targets.neurons, Detail::all, [&](const ConnectionBatch& batch) {
     filer.file(batch, put);
@@ -231,13 +234,7 @@ void Network::sort_rows(Workers& workers, const EngineOptions& options, std::spa
 
 void Network::for_own_rows(Worker worker, SynapseType type,
                            const std::function<void(const Row&)>& visit) const {
-  if (blocks_) {
-    return blocks_->for_own_indices(worker, type, [&](const RowIndex& index) {
-      for (SourceId source = index.sources().first; source < index.sources().end; ++source) {
-        if (const Row row = index.row_of(source); row.count > 0) visit(row);
-      }
-    });
-  }
+  if (blocks_) return blocks_->for_own_rows(worker, type, visit);
   if (!geometry_->shares_rows) return exchange_.for_each_row(worker, type, visit);
   // Every worker is shown all rows. It takes some neighbours at a time, whose state shares cache lines.
   constexpr unsigned neighbour_bits = 8;

@@ -78,6 +78,7 @@ class Network {
     std::span<const SourceId> neurons;
     std::uint32_t first_position = 0;
     std::uint32_t stride = 1;
+    std::span<const Feed> feeds = {};  ///< If they are a block: those that it has not given to the pool.
 
     std::uint32_t position(std::uint32_t nth) const { return nth * stride + first_position; }
   };
@@ -87,16 +88,20 @@ class Network {
   /// Both set the geometry, and make and fill the stores.
   void build_in_exchange(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches);
   void build_blocks(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches);
+  /// By block, and then the pool's.
+  std::vector<std::vector<Feed>> find_feeds(Workers& workers, const EngineOptions& options) const;
+  InputGeometry::Process process(Step longest_delay) const;
   void make_stores(Step longest_delay, const EngineOptions& options);
   Slot slot_count(SynapseType type) const {
     return blocks_ ? blocks_->slot_count(type) : exchange_.slot_count(type);
   }
   /// Both return the longest delay.
-  Step count_in_blocks(Workers& workers, std::span<SourceCounters> counters);
+  Step count_in_blocks(Workers& workers, std::span<const std::vector<Feed>> feeds,
+                       std::span<SourceCounters> counters);
   Step count_connections(Workers& workers, SourceBins& bins);
   void map_pages(Workers& workers);
   /// These four return their term of the digest.
-  Digest store_in_block(std::uint32_t block, SourceCounters& counters);
+  Digest store_in_block(std::uint32_t block, SourceCounters& counters, SourceCounters& of_pool);
   Digest store_in_bins(Worker worker, SourceBins& bins);
   Digest store_in_rows(Worker worker);
   Digest store_synapses(const Targets& targets, const Locate& locate);

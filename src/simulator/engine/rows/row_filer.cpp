@@ -54,8 +54,42 @@ namespace spikemux::sim {
 
 HWY_EXPORT(select_by_delay);
 
+void RowFiler::split_off_pool(SynapseType row_type, SynapseType pooled, const ConnectionBatch& batch,
+                              const Take& take) const {
+  const std::span<const Feed> own = std::ranges::equal_range(feeds_, row_type, {}, &Feed::type);
+  std::size_t first = 0, end = 0;
+  bool is_own = false;
+  const auto take_run = [&] {
+    if (first == end) return;
+    const auto cut = [&](auto&... columns) {
+      ((columns = columns.empty() ? columns : columns.subspan(first, end - first)), ...);
+    };
+    ConnectionBatch run = batch;
+    cut(run.sources, run.targets, run.weights, run.delays, run.doubles);
+    take(is_own ? row_type : pooled, run);
+    first = end;
+  };
+  while (end < batch.sources.size()) {
+    const auto next = std::ranges::upper_bound(own, batch.sources[end], {},
+                                               [](const Feed& feed) { return feed.sources.end; });
+    const SourceRange gap = {next == own.begin() ? 0 : std::prev(next)->sources.end,
+                             next == own.end() ? ~SourceId{0} : next->sources.first};
+    if (is_own != (batch.sources[end] >= gap.end)) {
+      take_run();
+      is_own = !is_own;
+    }
+    const SourceRange alike = is_own ? next->sources : gap;
+    end = std::find_if(batch.sources.data() + end, batch.sources.data() + batch.sources.size(),
+                       [alike](SourceId source) { return source - alike.first >= alike.end - alike.first; }) -
+          batch.sources.data();
+  }
+  take_run();
+}
+
 void RowFiler::file(const ConnectionBatch& batch, const Take& take) {
   const SynapseType row_type = row_types_.of(batch.type, batch.port);
+  if (const std::optional<SynapseType> pooled = row_types_.pooled_part_of(row_type))
+    return split_off_pool(row_type, *pooled, batch, take);
   const std::optional<SynapseType> late_part = row_types_.late_part_of(row_type);
   if (!late_part) return take(row_type, batch);
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "simulator/engine/layout/row_types.hpp"
+#include "simulator/engine/layout/feeds.hpp"
 #include "simulator/numerics/columns.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -20,16 +20,21 @@ class RowFiler {
     Column<Step> delays;
   };
 
-  RowFiler(const Model& model, const RowTypes& row_types)
-      : row_types_(row_types), late_delay_(RowTypes::late_delay(model)) {}
+  /// For a block, all that is not in its `feeds` goes to the pool.
+  RowFiler(const Model& model, const RowTypes& row_types, std::span<const Feed> feeds = {})
+      : row_types_(row_types), feeds_(feeds), late_delay_(RowTypes::late_delay(model)) {}
 
   /// For a batch of Wiring::draw(), which must have delays if RowTypes::has_late_parts(). A batch without
   /// weights may be handed on with nothing but its sources.
   void file(const ConnectionBatch& batch, const Take& take);
 
  private:
+  void split_off_pool(SynapseType row_type, SynapseType pooled, const ConnectionBatch& batch,
+                      const Take& take) const;
+
   Columns part_;
   const RowTypes& row_types_;
+  std::span<const Feed> feeds_;
   Step late_delay_;
 };
 

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <span>
+#include <utility>
 
 #include "spikemux/placement.hpp"
 #include "spikemux/row.hpp"
@@ -34,6 +35,11 @@ class RowIndex {
   Slot first_slot() const { return first_slot_; }
   /// It may be empty.
   Row row_of(SourceId source) const;
+  /// The first and the end, of one or more sources.
+  std::pair<Slot, Slot> slots_of(SourceRange sources) const {
+    const Row last = row_of(sources.end - 1);
+    return {row_of(sources.first).first, last.first + last.count};
+  }
   /// Writes the rows that are not empty, and returns their end. There must be room for all. Their ids count
   /// the spikes, from `first_id`.
   RowSpike* look_up(std::span<const Spike> spikes, std::uint32_t first_id, RowSpike* rows) const;

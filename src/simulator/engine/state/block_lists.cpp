@@ -3,14 +3,16 @@
 #include <bit>
 #include <numeric>
 
+#include "simulator/engine/state/feed_parts.hpp"
 #include "simulator/replay/slices.hpp"
 
 namespace spikemux::sim {
 
 // All workers together then stay near weight_list_bytes().
-bool BlockLists::suit(const Network& network, Slices slices) {
+bool BlockLists::suit(Network& network, Slices slices) {
   const Share& share = network.share();
-  return network.blocks() != nullptr && std::popcount(slices) * share.workers() <= 7 * share.blocks();
+  return network.blocks() != nullptr && !pool_learns(network) &&
+         std::popcount(slices) * share.workers() <= 7 * share.blocks();
 }
 
 bool BlockLists::next() {
@@ -48,8 +50,8 @@ void BlockLists::list_runs(const std::function<void(LearningRecords)>& take) {
     if (!learns(store.type())) continue;
     const RowIndex& index = rows.indices(block_)[feed];
     for_each_stretch(slices_, index.sources(), [&](SourceRange sources) {
-      const Row last = index.row_of(sources.end - 1);
-      take({store, index.row_of(sources.first).first, last.first + last.count, 0});
+      const auto [first, end] = index.slots_of(sources);
+      take({store, first, end, 0});
     });
   }
 }

@@ -9,8 +9,8 @@ namespace spikemux::sim {
 /// One worker's.
 class BlockLists {
  public:
-  /// Whether the network has blocks, and small enough ones.
-  static bool suit(const Network& network, Slices slices);
+  /// Whether the network has small enough blocks, and those hold all learning synapses.
+  static bool suit(Network& network, Slices slices);
 
   BlockLists(Network& network, Worker worker, Slices slices)
       : network_(network), worker_(worker), slices_(slices), next_block_(worker) {}

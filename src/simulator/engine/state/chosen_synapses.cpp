@@ -37,7 +37,7 @@ void visit_chosen(Network& network, Workers& workers, const SynapseChoice& choic
   const std::span<const SourceId> neurons = network.share().neurons();
   workers.run([&](Worker worker) {
     DeliveryBatch batch;
-    for (const SynapseType type : network.row_types().all_of(choice.type)) {
+    const auto visit_rows = [&](SynapseType type) {
       const Port port = network.row_types().port(type);
       network.for_own_rows(worker, type, [&](const Row& row) {
         if (!is_source[row.source]) return;
@@ -52,7 +52,9 @@ void visit_chosen(Network& network, Workers& workers, const SynapseChoice& choic
           weights[i].value = weight;
         }
       });
-    }
+    };
+    for (const SynapseType type : network.row_types().all_of(choice.type))
+      std::ranges::for_each(network.row_types().with_pooled_part(type), visit_rows);
   });
 }
 

@@ -55,8 +55,7 @@ class WeightLists {
   template <class Pair>
   void for_each_weight(Pair pair) {
     if (used_ == 0) return;
-    workers_.run([&](Worker reader) {
-      if (reader >= runs_.readers()) return;
+    for_each_reader([&](Worker reader) {
       std::vector<double*> own = cursors_of(reader);
       runs_.read(
           reader, first_, width_,
@@ -80,6 +79,13 @@ class WeightLists {
   }
 
  private:
+  template <class Read>
+  void for_each_reader(const Read& read) {
+    workers_.run([&](Worker worker) {
+      for (Worker reader = worker; reader < runs_.readers(); reader += workers_.size()) read(reader);
+    });
+  }
+
   std::uint64_t synapses_onto(std::uint32_t first_index, std::uint32_t end_index) const {
     std::uint64_t synapses = 0;
     for (Worker worker = 0; worker < share_.workers(); ++worker) {
@@ -96,10 +102,10 @@ class WeightLists {
 
   /// Finds what the network does not know: where the readers of shared rows begin, and the lengths of slices.
   void count(bool is_sliced) {
-    const bool shared = network_.geometry().shares_rows;
+    const bool shared = runs_.are_shared();
     const Worker lists = (shared ? runs_.readers() : 1) + (is_sliced ? 1 : 0);
     earlier_.assign(lists, std::vector<std::uint32_t>(share_.neurons().size()));
-    workers_.run([&](Worker reader) {
+    for_each_reader([&](Worker reader) {
       const Worker list = shared ? reader + 1 : 1;
       if (list >= lists) return;
       std::uint32_t* counts = earlier_[list].data();
@@ -128,7 +134,7 @@ class WeightLists {
 
   /// Where the reader's part of each list starts, by worker and then by index.
   std::vector<double*> cursors_of(Worker reader) const {
-    const bool shared = network_.geometry().shares_rows;
+    const bool shared = runs_.are_shared();
     std::vector<double*> cursors(std::size_t{workers_.size()} * width_);
     for (Worker owner = shared ? 0 : reader; owner < (shared ? workers_.size() : reader + 1); ++owner) {
       for_own_lists(owner, [&](std::uint32_t index, std::span<double> list) {

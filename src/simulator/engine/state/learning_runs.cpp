@@ -8,20 +8,30 @@ namespace {
 
 /// A reader of shared rows takes 4 bytes for each neuron, so there is one for so many of a neuron's synapses.
 constexpr std::uint64_t synapses_per_reader = 8;
+/// The own feeds of the few blocks that one pass serves lie with few readers, but must occupy all workers.
+constexpr std::uint64_t readers_per_worker = 4;
 /// Runs are kept if they have at least so many synapses on average.
 constexpr std::uint64_t synapses_per_kept_run = 512;
 
-Worker count_readers(const Network& network, std::uint64_t synapses) {
+Worker count_readers(Network& network, std::uint64_t synapses) {
   const std::uint64_t indegree = synapses / std::max<std::size_t>(1, network.share().size());
   const Worker workers = network.share().workers();
-  return network.geometry().shares_rows ? std::min<std::uint64_t>(workers, 1 + indegree / synapses_per_reader)
-                                        : workers;
+  const std::uint64_t most = 1 + indegree / synapses_per_reader;
+  if (pool_learns(network)) return std::min(readers_per_worker * workers, most);
+  return network.geometry().shares_rows ? std::min<std::uint64_t>(workers, most) : workers;
 }
 
 }  // namespace
 
 LearningRuns::LearningRuns(Network& network, std::uint64_t synapses, Slices slices)
-    : network_(network), synapses_(synapses), slices_(slices), kept_(count_readers(network, synapses)) {}
+    : network_(network),
+      synapses_(synapses),
+      slices_(slices),
+      are_shared_(network.geometry().shares_rows || pool_learns(network)),
+      kept_(count_readers(network, synapses)) {
+  if (network.blocks() != nullptr)
+    feed_parts_ = are_shared_ ? shared_feed_parts(network, synapses, readers()) : own_feed_parts(network);
+}
 
 void LearningRuns::list_runs(Worker reader, std::uint32_t first, std::uint32_t width,
                              const std::function<void(LearningRecords)>& take) {
@@ -46,24 +56,20 @@ void LearningRuns::list_runs(Worker reader, std::uint32_t first, std::uint32_t w
 }
 
 void LearningRuns::find_runs(Worker reader, const std::function<void(const SlotRun&)>& take) const {
-  const bool shared = network_.geometry().shares_rows;
-  const std::uint64_t first = shared ? synapses_ * reader / readers() : 0;
-  const std::uint64_t end = shared ? synapses_ * (reader + 1) / readers() : synapses_;
+  if (!feed_parts_.empty()) {
+    for (const FeedPart& part : feed_parts_[reader]) {
+      for_each_stretch(slices_, part.sources, [&](SourceRange sources) {
+        const auto [first, end] = part.index->slots_of(sources);
+        if (first < end) take({part.type, first, end});
+      });
+    }
+    return;
+  }
+  const std::uint64_t first = are_shared_ ? synapses_ * reader / readers() : 0;
+  const std::uint64_t end = are_shared_ ? synapses_ * (reader + 1) / readers() : synapses_;
   std::uint64_t next_type = 0;
   for (SynapseType type = 0; type < network_.stores().size(); ++type) {
     if (!learns(network_.stores()[type].type())) continue;
-    if (network_.blocks() != nullptr && slices_ != all_slices) {
-      network_.for_own_rows(reader, type, [&](const Row& row) {
-        if (is_in(slices_, row.source)) take({type, row.first, row.first + row.count});
-      });
-      continue;
-    }
-    if (const BlockRows* blocks = network_.blocks()) {
-      blocks->for_own_indices(reader, type, [&](const RowIndex& index) {
-        take({type, index.first_slot(), index.first_slot() + index.synapses()});
-      });
-      continue;
-    }
     std::uint64_t at = std::exchange(next_type, next_type + network_.exchange().slot_count(type));
     if (next_type <= first || at >= end) continue;
     SlotRun run{type, 0, 0};

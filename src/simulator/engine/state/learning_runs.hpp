@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "simulator/engine/rows/network.hpp"
+#include "simulator/engine/state/feed_parts.hpp"
 #include "simulator/engine/state/record_stream.hpp"
 #include "simulator/replay/slices.hpp"
 
@@ -18,9 +18,10 @@ class LearningRuns {
   /// `synapses` counts those of all slices.
   LearningRuns(Network& network, std::uint64_t synapses, Slices slices);
 
-  /// Workers from this on read nothing.
+  /// Otherwise the readers are the workers, and each has only its own neurons' synapses.
+  bool are_shared() const { return are_shared_; }
   Worker readers() const { return static_cast<Worker>(kept_.size()); }
-  /// Called by that worker. As stream_records(), with positions as targets. It may leave out those that are
+  /// As stream_records(), with positions as targets. It may leave out those that are
   /// not among their worker's `width` neurons from the index `first` on.
   template <class Visit>
   void read(Worker reader, std::uint32_t first, std::uint32_t width, const Visit& visit) {
@@ -41,6 +42,8 @@ class LearningRuns {
   Network& network_;
   std::uint64_t synapses_;
   Slices slices_;
+  bool are_shared_;
+  std::vector<std::vector<FeedPart>> feed_parts_;  // by reader, if there are blocks
   /// By reader, so that later passes need not go through the rows. Not kept if that would take much memory.
   std::vector<std::optional<std::vector<SlotRun>>> kept_;
 };

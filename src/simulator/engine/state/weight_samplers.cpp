@@ -39,7 +39,8 @@ struct SampledWeights {
     const auto row_types = network.row_types().all_of(type);
     for (const SynapseType row_type : row_types) {
       const std::vector<Place> before = places;
-      workers.run([&](Worker worker) { find(network, worker, row_type, place_at, sources); });
+      for (const SynapseType part : network.row_types().with_pooled_part(row_type))
+        workers.run([&](Worker worker) { find(network, worker, part, place_at, sources); });
       workers.run([&](Worker worker) {
         for (const Place& place : part_for(worker, workers.size(), places))
           sort(place.first + before[&place - places.data()].count, place.first + place.count, sources);
