@@ -209,7 +209,7 @@ TEST(Blocks, ThoseOfALastRoundAreSpreadOverAllWorkers) {
 
 TEST(Blocks, AnIndexFindsRowsOfEveryLength) {
   std::mt19937 random(1);
-  for (const std::uint32_t longest : {1, 15, 16, 255, 256, 100'000}) {
+  for (const std::uint32_t longest : {1, 15, 16, 255, 256, 1'000'000}) {
     std::vector<std::uint32_t> lengths(10'001, longest);
     std::generate_n(lengths.begin(), 3000, [&] { return random() % (longest + 1); });
     RowIndex index(7, lengths);
@@ -221,6 +221,7 @@ TEST(Blocks, AnIndexFindsRowsOfEveryLength) {
       const Row row = index.row_of(source++);
       ASSERT_EQ(std::pair(row.first, row.count), std::pair(next, length)) << longest;
       next += length;
+      ASSERT_EQ(index.slot_with(static_cast<std::uint32_t>(next), row.source), next);
     }
   }
 }

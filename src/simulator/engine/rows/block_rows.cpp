@@ -18,6 +18,15 @@ std::vector<SourceRange> joined(std::vector<SourceRange> ranges) {
   return covers;
 }
 
+/// Also those that are empty.
+template <class Visit>
+void for_part_of_rows(const RowIndex& index, std::uint64_t part, std::uint64_t parts, const Visit& visit) {
+  const auto [first, end] = index.sources();
+  for (std::uint32_t nth = (end - first) * part / parts, after = (end - first) * (part + 1) / parts;
+       nth < after; ++nth)
+    visit(index.row_of(first + nth));
+}
+
 }  // namespace
 
 void SourceCounters::start(std::span<const Feed> feeds) {
@@ -28,6 +37,15 @@ void SourceCounters::start(std::span<const Feed> feeds) {
     counters_ = LargeArray<std::uint32_t>(firsts_.back(), RaggedEnd::thrifty);
   } else {
     std::fill_n(counters_.data(), firsts_.back(), 0);
+  }
+}
+
+void SourceCounters::point_at(std::span<const RowIndex> indices, Worker part, Worker parts) {
+  for (std::size_t feed = 0; feed < indices.size(); ++feed) {
+    for_part_of_rows(indices[feed], part, parts,
+                     [counters = of(feed), first = feeds_[feed].sources.first](const Row& row) {
+                       counters[row.source - first] = static_cast<std::uint32_t>(row.first);
+                     });
   }
 }
 
@@ -110,11 +128,9 @@ void BlockRows::for_own_rows(Worker worker, SynapseType type,
   const bool is_pooled = row_types_.is_pooled(type);
   const std::uint64_t part = is_pooled ? worker : 0, parts = is_pooled ? share_.workers() : 1;
   for_own_indices(is_pooled ? pool() % share_.workers() : worker, type, [&](const RowIndex& index) {
-    const auto [first, end] = index.sources();
-    for (std::uint32_t nth = (end - first) * part / parts, after = (end - first) * (part + 1) / parts;
-         nth < after; ++nth) {
-      if (const Row row = index.row_of(first + nth); row.count > 0) visit(row);
-    }
+    for_part_of_rows(index, part, parts, [&](const Row& row) {
+      if (row.count > 0) visit(row);
+    });
   });
 }
 

@@ -19,6 +19,8 @@ class SourceCounters {
  public:
   /// All are 0.
   void start(std::span<const Feed> feeds);
+  /// Then each of so many parts sets some to the low bits of their rows' first slots.
+  void point_at(std::span<const RowIndex> indices, Worker part = 0, Worker parts = 1);
   std::span<std::uint32_t> of(std::size_t feed) {
     return {counters_.data() + firsts_[feed], firsts_[feed + 1] - firsts_[feed]};
   }

@@ -61,6 +61,9 @@ void Network::build_blocks(Workers& workers, const EngineOptions& options,
   make_stores(std::max(longest_delay, drawn_ ? drawn_->longest_delay() : 0), options);
   if (!options.audit && geometry_->may_keep_rows()) shortest_part_due_ = options.delivery.shortest_part_due;
   counters.back().start(blocks_->feeds(blocks_->pool()));
+  workers.run([&](Worker worker) {
+    counters.back().point_at(blocks_->indices(blocks_->pool()), worker, workers.size());
+  });
   map_pages(workers);
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) {
@@ -114,6 +117,7 @@ Step Network::count_in_blocks(Workers& workers, std::span<const std::vector<Feed
 
 Digest Network::store_in_block(std::uint32_t block, SourceCounters& counters, SourceCounters& of_pool) {
   counters.start(blocks_->feeds(block));
+  counters.point_at(blocks_->indices(block));
   const std::uint32_t position = share_.position_of_block(block);
   return store_synapses(
       {.neurons = share_.of_block(block), .first_position = position, .feeds = blocks_->feeds(block)},
@@ -121,8 +125,8 @@ Digest Network::store_in_block(std::uint32_t block, SourceCounters& counters, So
         const bool is_pooled = row_types_.is_pooled(type);
         const std::span<const RowIndex> indices = blocks_->indices(is_pooled ? blocks_->pool() : block);
         count_up(is_pooled ? of_pool : counters, is_pooled, type, batch.sources,
-                 [&](std::size_t i, std::size_t feed, std::uint32_t placed) {
-                   slots[i] = indices[feed].row_of(batch.sources[i]).first + placed;
+                 [&](std::size_t i, std::size_t feed, std::uint32_t low_bits) {
+                   slots[i] = indices[feed].slot_with(low_bits, batch.sources[i]);
                  });
         std::ranges::transform(batch.targets, bits,
                                [first = is_pooled ? position : 0](std::uint32_t nth) { return first + nth; });

@@ -35,6 +35,11 @@ class RowIndex {
   Slot first_slot() const { return first_slot_; }
   /// It may be empty.
   Row row_of(SourceId source) const;
+  /// The one in the source's row that has these low bits.
+  Slot slot_with(std::uint32_t low_bits, SourceId source) const {
+    const Slot near = synapses_ <= UINT32_MAX ? first_slot_ : row_of(source).first;
+    return near + static_cast<std::uint32_t>(low_bits - near);
+  }
   /// The first and the end, of one or more sources.
   std::pair<Slot, Slot> slots_of(SourceRange sources) const {
     const Row last = row_of(sources.end - 1);
