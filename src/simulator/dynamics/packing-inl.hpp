@@ -73,11 +73,17 @@ HWY_INLINE void split_halves(D d, V front, [[maybe_unused]] V back, hn::Vec<D>& 
 #endif
 }
 
+template <class Word>
+HWY_INLINE Word word_at(const void* from) {
+  Word word;
+  std::memcpy(&word, from, sizeof word);
+  return word;
+}
+
 /// Through an ordinary register. The compiler would join several such copies with vector shuffles.
 template <class Word>
 HWY_INLINE void copy_singly(const void* from, void* to) {
-  Word word;
-  std::memcpy(&word, from, sizeof word);
+  auto word = word_at<Word>(from);
   asm("" : "+r"(word));
   std::memcpy(to, &word, sizeof word);
 }

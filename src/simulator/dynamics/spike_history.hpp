@@ -36,16 +36,15 @@ struct PastSpikes {
   std::vector<double> traces;  ///< Only of the last few: those within reach of the newest, and one more.
 };
 
-/// std::upper_bound for a step that is mostly near the end, without unpredictable branches.
+inline constexpr std::size_t near_spikes = 16;
+
+/// std::upper_bound for a step that is mostly near the end. It reads no line that lies much further back, and
+/// takes few unpredictable branches.
 inline const std::int32_t* first_after(const std::int32_t* first, const std::int32_t* end,
                                        std::int64_t step) {
-  constexpr std::ptrdiff_t near = 8;
-  if (end - first > near && end[-near - 1] <= step) {
-    const auto is_after = [narrow = static_cast<std::int32_t>(step)](std::int32_t spike) {
-      return spike > narrow;
-    };
-    if (step <= max_step) return end - std::count_if(end - near, end, is_after);
-  }
+  std::ptrdiff_t back = near_spikes;
+  while (back < end - first && end[-back] > step) back *= 2;
+  first = end - std::min(back, end - first);
   if (first == end) return end;
   for (std::size_t size = end - first; size > 1; size -= size / 2)
     first += first[size / 2] <= step ? size / 2 : 0;

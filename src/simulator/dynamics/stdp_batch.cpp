@@ -39,6 +39,7 @@ HWY_NOINLINE const RowSpike* take_rows(const RowSpike* row, const RowSpike* end,
     static_assert(offsetof(Arrival, step) == offsetof(Arrival, previous) + sizeof(Step));
     copy_singly<std::uint64_t>(&arrival->previous, &batch.two_steps[number]);
     copy_singly<std::uint64_t>(&arrival->value, &batch.gains[number]);
+    batch.counts[number] = static_cast<std::int32_t>(count);
     batch.slots[number] = static_cast<std::int32_t>(last - size);
 
     const std::size_t row_lines =

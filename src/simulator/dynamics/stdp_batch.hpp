@@ -85,7 +85,8 @@ struct StdpBatch {
   // By row.
   Array<RowSpike> rows;       ///< Only if it lists them.
   Array<std::int32_t> slots;  ///< The lowest bits of its first slot, less its first synapse's number.
-  Array<double> two_steps;    ///< The bits of Arrival::previous and Arrival::step.
+  Array<std::int32_t> counts;
+  Array<double> two_steps;  ///< The bits of Arrival::previous and Arrival::step.
   Array<double> gains;
 
   Array<std::uint8_t> row_marks;                         ///< By synapse: the lowest byte of its row's number.

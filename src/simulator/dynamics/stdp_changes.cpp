@@ -9,7 +9,7 @@
 #include <hwy/foreach_target.h>
 
 #include "simulator/dynamics/stdp_equations-inl.hpp"
-#include "simulator/dynamics/stdp_vectors-inl.hpp"
+#include "simulator/dynamics/stdp_row_vectors-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE::stdp {
@@ -17,18 +17,14 @@ namespace {
 
 struct alignas(line_bytes) StrideOfDoubles : std::array<double, StdpWork::stride> {};
 
-HWY_INLINE V load_as_doubles(const std::int32_t* numbers) {
-  return hn::PromoteTo(d, hn::Load(hn::Rebind<std::int32_t, Doubles>(), numbers));
-}
-
 /// The logarithms have a loop of their own, since both polynomials' coefficients would not fit the registers.
 template <class Synapse>
 HWY_NOINLINE void potentiate(StdpWork& work, const Synapse& synapse, Round& round) {
   const WeightRule<Synapse, Doubles> rule(synapse);
   const V source_exponent = hn::Set(d, trace_exponent(work.step_ms, synapse.tau_plus));
   // The rest of the last vector changes a weight that no synapse has.
-  hn::StoreU(hn::Set(ints, StdpBatch::capacity), ints, &round.keys[round.size]);
-  work.weights[StdpBatch::capacity] = 1;
+  hn::StoreU(hn::Set(ints, most_column_lanes), ints, &round.keys[round.size]);
+  work.weights[most_column_lanes] = 1;
   const double* gains = work.batch->gains.data();
   StrideOfDoubles weights, log_scales;
   for (std::size_t first = 0; first < round.size; first += StdpWork::stride) {
@@ -82,24 +78,43 @@ HWY_NOINLINE void potentiate_chains(StdpWork& work, const Synapse& synapse) {
 template <class Synapse>
 HWY_NOINLINE void bring_within_bound(StdpWork& work, const Synapse& synapse) {
   const WeightRule<Synapse, Doubles> rule(synapse);
-  const StdpBatch& batch = *work.batch;
-  for (std::size_t first = 0, row = 0; first < batch.size; first += lanes) {
-    row = batch.row_at(first, row);
+  for (std::size_t first = 0; first < work.used_lanes; first += lanes) {
     for (auto bits = bits_of(d, rule.is_beyond(hn::Load(d, &work.weights[first])), lanes); bits != 0;
          bits &= bits - 1) {
       const std::size_t i = first + std::countr_zero(bits);
-      const auto [previous, step] = std::bit_cast<std::array<Step, 2>>(batch.two_steps[batch.row_at(i, row)]);
-      const std::int64_t delay = work.deliveries.delays[i];
-      const std::vector<std::int32_t>& spikes = work.history.past[work.deliveries.targets[i]].steps;
-      const auto spike = std::ranges::upper_bound(spikes, previous - delay);
-      if (spike != spikes.end() && *spike <= step - delay) work.weights[i] = synapse.Wmax;
+      const std::vector<std::int32_t>& spikes = work.history.past[target_of(work.entries[i])].steps;
+      const auto spike = std::ranges::upper_bound(spikes, work.origins[i]);
+      if (spike != spikes.end() && *spike <= work.nows[i]) work.weights[i] = synapse.Wmax;
     }
   }
 }
 
-/// decay(i) gives the factor by which the traces have fallen, from the i-th synapse on.
-template <class Synapse, class Decay>
-HWY_NOINLINE void depress(StdpWork& work, const Synapse& synapse, Decay decay) {
+#if HWY_TARGET <= HWY_AVX3
+template <class Synapse>
+HWY_NOINLINE void depress_row_vectors(StdpWork& work, const Synapse& synapse) {
+  const WeightRule<Synapse, Doubles> rule(synapse);
+  const hn::RebindToFloat<Ints> floats;
+  const hn::Half<decltype(floats)> half;
+  const RowVectorWriter writer(work.batch->synapses);
+  const RowVectors& list = work.row_vectors;
+  std::byte* base = work.batch->base;
+  float* copies = work.deliveries.weights;
+  const auto lowered = [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    return rule.lowered(hn::Load(d, &work.weights[i]), hn::Load(d, &work.traces[i]));
+  };
+  for (std::size_t nth = 0, size = list.size; nth < size; ++nth) {
+    if (nth % (StdpWork::stride / int_lanes) == 0) work.fetch_some();
+    const V front = lowered(nth * int_lanes), back = lowered(nth * int_lanes + lanes);
+    const std::size_t unused = list.unused_lanes[nth];
+    writer.write(front, back, unused, base + list.offsets[nth]);
+    hn::BlendedStore(hn::Combine(floats, hn::DemoteTo(half, back), hn::DemoteTo(half, front)),
+                     hn::RebindMask(floats, used_lanes(unused)), floats, copies + list.synapses[nth]);
+  }
+}
+#endif
+
+template <class Synapse>
+HWY_NOINLINE void depress(StdpWork& work, const Synapse& synapse) {
   const hn::Rebind<float, Doubles> floats;
   const WeightRule<Synapse, Doubles> rule(synapse);
   std::byte* stored = work.batch->base + work.batch->synapses.address_bytes;
@@ -112,8 +127,7 @@ HWY_NOINLINE void depress(StdpWork& work, const Synapse& synapse, Decay decay) {
     fill_vectors(
         weights, size,
         [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-          const V trace = hn::Load(d, &work.traces[first + at]) * decay(first + at);
-          return rule.lowered(hn::Load(d, weights + at), trace);
+          return rule.lowered(hn::Load(d, weights + at), hn::Load(d, &work.traces[first + at]));
         },
         [&, copies = work.deliveries.weights + first](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
           hn::StoreU(hn::DemoteTo(floats, hn::Load(d, weights + at)), floats, copies + at);
@@ -121,7 +135,6 @@ HWY_NOINLINE void depress(StdpWork& work, const Synapse& synapse, Decay decay) {
           for (std::size_t lane = 0; lane < lanes; ++lane)
             copy_singly<std::uint64_t>(weights + at + lane, stored + offsets[at + lane]);
         });
-    work.fetch_some();
   }
 }
 
@@ -132,25 +145,10 @@ void change_by(StdpWork& work, const Synapse& synapse) {
     if (round->size > 0) potentiate(work, synapse, *round);
   }
   if constexpr (Synapse::is_bounded) bring_within_bound(work, synapse);
-  std::int32_t* ages = work.trace_ages.data();
-  if (const std::span<const double> decays = work.decays; !decays.empty()) {
-    // The age of no spike may be any number.
-    const hn::RebindToUnsigned<Ints> words;
-    const auto oldest = hn::Set(words, decays.size() - 1);
-    for (std::size_t i = 0, size = work.batch->size; i < size; i += int_lanes)
-      hn::Store(hn::BitCast(ints, hn::Min(hn::BitCast(words, hn::Load(ints, ages + i)), oldest)), ints,
-                ages + i);
-    return depress(work, synapse, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-      return load_scattered(d, [&](std::size_t lane) { return &decays[ages[i + lane]]; });
-    });
-  }
-  depress(work, synapse,
-          [ages, exponents = work.history.exponents.data(), targets = work.deliveries.targets](std::size_t i)
-              SPIKEMUX_INLINE_LAMBDA {
-                const V exponent =
-                    load_scattered(d, [&](std::size_t lane) { return exponents + targets[i + lane]; });
-                return short_exp2(d, load_as_doubles(ages + i) * exponent);
-              });
+#if HWY_TARGET <= HWY_AVX3
+  if (work.row_vectors.size > 0) return depress_row_vectors(work, synapse);
+#endif
+  depress(work, synapse);
 }
 
 }  // namespace

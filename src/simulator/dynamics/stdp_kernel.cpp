@@ -6,7 +6,7 @@ namespace spikemux::sim {
 namespace {
 
 /// How often each pass calls fetch_some() for a stride.
-constexpr double look_up_fetches = 2, potentiation_fetches = 3, depression_fetches = 2;
+constexpr double look_up_fetches = 3, potentiation_fetches = 3, depression_fetches = 1;
 /// A batch is held back until so many synapses wait behind it.
 const std::size_t lead_synapses = StdpBatch::usual_size / 3;
 

@@ -1,181 +1,15 @@
-// StdpKernel's first passes: they copy the batch's synapses into columns, find the trace that each sees of
+// StdpKernel's middle passes: they find the trace that each synapse sees of
 // its target, and pack the pairings into rounds.
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/stdp_look_up.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/stdp_vectors-inl.hpp"
+#include "simulator/dynamics/stdp_equations-inl.hpp"
+#include "simulator/dynamics/stdp_reading-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE::stdp {
 namespace {
-
-/// What one stride of synapses needs only until it is looked up. Its last vector is filled with copies of the
-/// last synapse.
-struct alignas(line_bytes) Stride {
-  using Array = std::array<std::int32_t, StdpWork::stride>;
-
-  Array keys;
-  Array previous_steps;
-  Array addresses;
-  Array entries;  ///< Of the targets' NewestSpikes, in doubles.
-  std::size_t first = 0;
-  std::size_t size = 0;
-  std::size_t row = 0;  ///< Of the last vector's first synapse.
-};
-
-HWY_INLINE std::int32_t* as_ints(std::uint32_t* values) { return reinterpret_cast<std::int32_t*>(values); }
-
-/// Copies the records of a stride into columns, a vector at a time. It holds copies that no store can alias.
-class RecordReader {
- public:
-  HWY_INLINE RecordReader(StdpWork& work, Stride& stride)
-      : batch_(*work.batch),
-        stride_(stride),
-        synapses_(batch_.synapses),
-        base_(batch_.base),
-        first_(stride.first),
-        size_(stride.size),
-        row_(stride.row),
-        marks_(&batch_.row_marks[first_]),
-        offsets_(&work.offsets[first_]),
-        weights_(&work.weights[first_]),
-        sent_(as_ints(work.deliveries.sent + first_)),
-        targets_(as_ints(work.deliveries.targets + first_)),
-        delays_(as_ints(work.deliveries.delays + first_)) {}
-
-  /// Takes no branch that depends on the rows.
-  HWY_INLINE void read_any_rows() {
-    for (std::size_t i = 0; i < size_; i += int_lanes) store(i, of_rows(i));
-    fill_last_vector();
-    for (std::size_t i = 0; i < size_; i += int_lanes) copy_records(i);
-    for (std::size_t i = 0; i < size_; i += int_lanes)
-      open_addresses(i, hn::Load(ints, &stride_.addresses[i]));
-    stride_.row = row_;
-  }
-
-  /// Most vectors go on with the row of the synapse before them, and then need no offsets to read it.
-  template <std::size_t address_bytes>
-  HWY_INLINE void read_long_rows() {
-    constexpr std::size_t record_bytes = address_bytes + sizeof(double);
-    const auto goes_on = [&](std::size_t i) {
-      return i + int_lanes <= size_ && *(marks_ + i - 1) == marks_[i + int_lanes - 1];
-    };
-    for (std::size_t i = 0; i < size_;) {
-      OfRows rows = of_rows(i);
-      if (first_ + i == 0 || !goes_on(i)) {
-        store(i, rows);
-        if (i + int_lanes > size_) fill_last_vector();
-        copy_records(i);
-        open_addresses(i, hn::Load(ints, &stride_.addresses[i]));
-        i += int_lanes;
-        continue;
-      }
-      // The 16 bytes that end with a record.
-      const std::byte* pairs = base_ + hn::GetLane(rows.offset) + record_bytes - 2 * sizeof(double);
-      do {
-        store(i, rows);
-        const auto load_part = [&](std::size_t part) SPIKEMUX_INLINE_LAMBDA {
-          V address, weight;
-          load_scattered_pairs(
-              d, [&](std::size_t lane) { return pairs + (part + lane) * record_bytes; }, address, weight);
-          hn::Store(weight, d, weights_ + i + part);
-          return address;
-        };
-        Numbers unused, address;
-        const V front = load_part(0);
-        split_halves(ints, front, int_lanes > lanes ? load_part(lanes) : front, unused, address);
-        open_addresses(i, shifted_down(address, 32 - 8 * address_bytes));
-        rows.offset = rows.offset + hn::Set(ints, int_lanes * record_bytes);
-        rows.key = rows.key + hn::Set(ints, int_lanes);
-        pairs += int_lanes * record_bytes;
-      } while (goes_on(i += int_lanes));
-    }
-    stride_.row = row_;
-  }
-
- private:
-  struct OfRows {
-    Numbers offset, step, previous, key;
-  };
-
-  static HWY_INLINE Numbers shifted_down(Numbers bits, unsigned count) {
-    return hn::BitCast(ints, hn::ShiftRightSame(hn::BitCast(hn::RebindToUnsigned<Ints>(), bits), count));
-  }
-
-  /// A vector has no more rows than lanes.
-  HWY_INLINE OfRows of_rows(std::size_t i) {
-    row_ = batch_.row_at(first_ + i, row_);
-    const Numbers first_row = hn::Set(ints, row_);
-    const Numbers mark = hn::PromoteTo(ints, hn::LoadU(hn::Rebind<std::uint8_t, Ints>(), marks_ + i));
-    const Numbers further = hn::And(mark - first_row, hn::Set(ints, int_lanes - 1));
-    const auto of_row = [&](Numbers values) SPIKEMUX_INLINE_LAMBDA {
-      return hn::TableLookupLanes(values, hn::IndicesFromVec(ints, further));
-    };
-    Numbers previous, step;
-    split_halves(ints, hn::LoadU(d, &batch_.two_steps[row_]), hn::LoadU(d, &batch_.two_steps[row_ + lanes]),
-                 previous, step);
-    const Numbers synapse = hn::Iota(ints, 0) + hn::Set(ints, first_ + i);
-    const Numbers slot = of_row(hn::LoadU(ints, &batch_.slots[row_])) + synapse;
-    return {slot * hn::Set(ints, synapses_.record_bytes()) +
-                hn::Set(ints, static_cast<std::int32_t>(synapses_.records - base_)),
-            of_row(step), of_row(previous), hn::ShiftLeft<16>(first_row + further) + synapse};
-  }
-
-  HWY_INLINE void store(std::size_t i, const OfRows& rows) {
-    hn::Store(rows.offset, ints, offsets_ + i);
-    hn::StoreU(rows.step, ints, sent_ + i);
-    hn::Store(rows.previous, ints, &stride_.previous_steps[i]);
-    hn::Store(rows.key, ints, &stride_.keys[i]);
-  }
-
-  HWY_INLINE void fill_last_vector() {
-    for (std::size_t i = size_; i % int_lanes != 0; ++i) offsets_[i] = offsets_[size_ - 1];
-  }
-
-  HWY_INLINE void copy_records(std::size_t i) {
-    const std::byte* stored = base_ + synapses_.address_bytes;
-    asm("" : "+r"(stored));  // or the compiler adds the two for each synapse
-#pragma GCC unroll 16
-    for (std::size_t lane = 0; lane < int_lanes; ++lane) {
-      const std::ptrdiff_t offset = offsets_[i + lane];
-      copy_singly<std::uint32_t>(base_ + offset, &stride_.addresses[i + lane]);
-      copy_singly<std::uint64_t>(stored + offset, weights_ + i + lane);
-    }
-  }
-
-  HWY_INLINE void open_addresses(std::size_t i, Numbers address) {
-    const auto field = [](Numbers bits, unsigned width, std::uint32_t least) SPIKEMUX_INLINE_LAMBDA {
-      return hn::And(bits, hn::Set(ints, (1U << width) - 1)) + hn::Set(ints, least);
-    };
-    const Numbers target = field(address, synapses_.target_bits, synapses_.first_target);
-    hn::StoreU(target, ints, targets_ + i);
-    static_assert(sizeof(NewestSpikes) == 2 * sizeof(double));
-    hn::Store(target + target, ints, &stride_.entries[i]);
-    hn::StoreU(field(shifted_down(address, synapses_.target_bits), synapses_.delay_bits, synapses_.min_delay),
-               ints, delays_ + i);
-  }
-
-  const StdpBatch& batch_;
-  Stride& stride_;
-  LearningSynapses synapses_;
-  const std::byte* base_;
-  std::size_t first_, size_, row_;
-  // From the stride's first synapse on.
-  const std::uint8_t* marks_;
-  std::int32_t* offsets_;
-  double* weights_;
-  std::int32_t *sent_, *targets_, *delays_;
-};
-
-HWY_NOINLINE void read_any_rows(StdpWork& work, Stride& stride) {
-  RecordReader(work, stride).read_any_rows();
-}
-
-template <std::size_t address_bytes>
-HWY_NOINLINE void read_long_rows(StdpWork& work, Stride& stride) {
-  RecordReader(work, stride).read_long_rows<address_bytes>();
-}
 
 /// Appends the synapses that pair with these spikes of their targets. Returns the round's new size.
 HWY_INLINE std::size_t add_pairings(Numbers key, Numbers origin, Numbers last, Numbers spike, Round& round,
@@ -187,11 +21,11 @@ HWY_INLINE std::size_t add_pairings(Numbers key, Numbers origin, Numbers last, N
 }
 
 /// The same for those that are still open.
-HWY_INLINE std::size_t add_open(Numbers key, Numbers target, Numbers origin, Numbers last, Numbers spike,
+HWY_INLINE std::size_t add_open(Numbers key, Numbers entry, Numbers origin, Numbers last, Numbers spike,
                                 OpenSynapses& open, std::size_t size) {
   const ChosenInts is_open(ints, hn::Gt(spike, origin));
   is_open.store(key, &open.keys[size]);
-  is_open.store(target, &open.targets[size]);
+  is_open.store(entry, &open.entries[size]);
   is_open.store(origin, &open.origins[size]);
   is_open.store(last, &open.lasts[size]);
   return size + is_open.count();
@@ -200,7 +34,7 @@ HWY_INLINE std::size_t add_open(Numbers key, Numbers target, Numbers origin, Num
 /// More targets' NewestSpikes do not stay in the second-level cache.
 constexpr unsigned cached_target_bits = 14;
 /// One batch sees most of so few targets.
-constexpr unsigned small_block_bits = 10;
+constexpr unsigned small_block_bits = 11;
 
 /// A block's spikes have left the cache when its turn comes again.
 HWY_INLINE void fetch_small_block(StdpWork& work) {
@@ -218,21 +52,23 @@ HWY_INLINE void fetch_small_block(StdpWork& work) {
 HWY_INLINE void fetch_newest(const StdpWork& work, const Stride& stride) {
   const auto* newest = reinterpret_cast<const double*>(work.history.newest.data());
 #pragma GCC unroll 8
-  for (std::size_t i = 0, size = stride.size; i < size; ++i) prefetch(newest + stride.entries[i]);
+  for (std::size_t i = 0, size = stride.size; i < size; ++i)
+    prefetch(newest + work.entries[stride.first + i]);
 }
 
-HWY_INLINE void look_at_newest(StdpWork& work, const Stride& stride) {
+HWY_INLINE void look_at_newest(StdpWork& work, std::size_t first, std::size_t size) {
   const auto* newest = reinterpret_cast<const double*>(work.history.newest.data());
-  const std::int32_t* targets = as_ints(work.deliveries.targets + stride.first);
-  const std::int32_t* delays = as_ints(work.deliveries.delays + stride.first);
-  const std::int32_t* steps = as_ints(work.deliveries.sent + stride.first);
+  const hn::RebindToUnsigned<Ints> words;
+  const auto oldest = hn::Set(words, work.oldest_age());
+  const bool has_row_vectors = work.row_vectors.size > 0;
   const Numbers horizon = hn::Set(ints, work.horizon);
   std::size_t overtaken = work.overtaken_count, paired = work.rounds[0].size, open = work.open.size;
-  for (std::size_t i = 0, first = stride.first, size = stride.size; i < size; i += int_lanes) {
+  for (std::size_t i = 0; i < size; i += int_lanes) {
     const auto load_part = [&](std::size_t part) SPIKEMUX_INLINE_LAMBDA {
       V trace, two_steps;
       load_scattered_pairs(
-          d, [&](std::size_t lane) { return newest + stride.entries[i + part + lane]; }, trace, two_steps);
+          d, [&](std::size_t lane) { return newest + work.entries[first + i + part + lane]; }, trace,
+          two_steps);
       hn::Store(trace, d, &work.traces[first + i + part]);
       return two_steps;
     };
@@ -240,18 +76,21 @@ HWY_INLINE void look_at_newest(StdpWork& work, const Stride& stride) {
     const V front = load_part(0);
     split_halves(ints, front, int_lanes > lanes ? load_part(lanes) : front, spike, spike_before);
 
-    const Numbers key = hn::Load(ints, &stride.keys[i]);
-    const Numbers delay = hn::LoadU(ints, delays + i);
-    const Numbers now = hn::LoadU(ints, steps + i) - delay;
-    const Numbers origin = hn::Load(ints, &stride.previous_steps[i]) - delay;
+    const Numbers key =
+        has_row_vectors ? hn::Iota(ints, 0) + hn::Set(ints, work.row_vectors.keys[(first + i) / int_lanes])
+                        : hn::Load(ints, &work.keys[first + i]);
+    const Numbers now = hn::Load(ints, &work.nows[first + i]);
+    const Numbers origin = hn::Load(ints, &work.origins[first + i]);
     const Numbers last = origin + hn::Min(now - origin, horizon);
-    hn::Store(now - spike, ints, &work.trace_ages[first + i]);
+    hn::Store(hn::BitCast(ints, hn::Min(hn::BitCast(words, now - spike), oldest)), ints,
+              &work.trace_ages[first + i]);
     // A spike in the very step potentiates, but is not yet in the trace.
     const ChosenInts is_overtaken(ints, hn::Not(hn::Lt(spike, now)));
     is_overtaken.store(key, &work.overtaken[overtaken]);
     overtaken += is_overtaken.count();
     paired = add_pairings(key, origin, last, spike, work.rounds[0], paired);
-    open = add_open(key, hn::LoadU(ints, targets + i), origin, last, spike_before, work.open, open);
+    open =
+        add_open(key, hn::Load(ints, &work.entries[first + i]), origin, last, spike_before, work.open, open);
   }
   work.overtaken_count = overtaken;
   work.rounds[0].size = paired;
@@ -264,15 +103,15 @@ HWY_NOINLINE void look_at_earlier(StdpWork& work, std::size_t first) {
   const std::size_t size = open.size;
   // The rest of the last vector pairs with nothing. It reads the first's target, as another may be changing.
   hn::StoreU(hn::Set(ints, max_step), ints, &open.origins[size]);
-  hn::StoreU(hn::Set(ints, open.targets[0]), ints, &open.targets[size]);
-  const EarlierSpikes* earlier = work.history.earlier.data();
+  hn::StoreU(hn::Set(ints, open.entries[0]), ints, &open.entries[size]);
+  const std::int32_t* earlier = &work.history.earlier[0].steps[first];
   Round* rounds = &work.rounds[1 + first];
   std::array<std::size_t, 4> paired{};
   std::size_t still_open = 0;
   for (std::size_t i = 0; i < size; i += int_lanes) {
     const auto load_part = [&](std::size_t part, V& later_two, V& earlier_two) SPIKEMUX_INLINE_LAMBDA {
       const auto steps_of = [&](std::size_t lane) {
-        return &earlier[open.targets[i + part + lane]].steps[first];
+        return earlier + open.entries[i + part + lane] * (EarlierSpikes::size / 2);
       };
       load_scattered_pairs(d, steps_of, later_two, earlier_two);
     };
@@ -289,24 +128,27 @@ HWY_NOINLINE void look_at_earlier(StdpWork& work, std::size_t first) {
 #pragma GCC unroll 4
     for (std::size_t nth = 0; nth < paired.size(); ++nth)
       paired[nth] = add_pairings(key, origin, last, spikes[nth], rounds[nth], paired[nth]);
-    still_open = add_open(key, hn::Load(ints, &open.targets[i]), origin, last, spikes[3], open, still_open);
+    still_open = add_open(key, hn::Load(ints, &open.entries[i]), origin, last, spikes[3], open, still_open);
   }
   for (std::size_t nth = 0; nth < paired.size(); ++nth) rounds[nth].size = paired[nth];
   open.size = still_open;
 }
 
 HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
-  const StdpDeliveries synapses = work.deliveries;
   for (const SynapseKey key : std::span(work.overtaken.data(), work.overtaken_count)) {
     const std::size_t i = synapse_of(key);
-    const auto now = static_cast<std::int32_t>(synapses.sent[i] - synapses.delays[i]);
-    if (const std::int32_t before = work.history.newest[synapses.targets[i]].step_before; before < now) {
-      work.traces[i] = work.history.traces_before[synapses.targets[i]];
-      work.trace_ages[i] = static_cast<std::int32_t>(std::int64_t{now} - before);
+    const std::size_t target = target_of(work.entries[i]);
+    const std::int32_t now = work.nows[i];
+    const auto age_of = [&](std::uint32_t spike) {
+      return static_cast<std::int32_t>(std::min(now - spike, work.oldest_age()));
+    };
+    if (const std::int32_t before = work.history.newest[target].step_before; before < now) {
+      work.traces[i] = work.history.traces_before[target];
+      work.trace_ages[i] = age_of(before);
       continue;
     }
-    const PastSpikes& past = work.history.past[synapses.targets[i]];
-    const auto& earlier = work.history.earlier[synapses.targets[i]].steps;
+    const PastSpikes& past = work.history.past[target];
+    const auto& earlier = work.history.earlier[target].steps;
     const hn::CappedTag<std::int32_t, EarlierSpikes::size> some;
     std::size_t too_new = 1 + earlier.size();
     for (std::size_t nth = 0; nth < earlier.size(); nth += hn::Lanes(some))
@@ -316,7 +158,7 @@ HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
       too_new = end - first_after(past.steps.data(), end, now - 1);
     if (too_new < past.traces.size()) [[likely]] {
       work.traces[i] = *(past.traces.end() - too_new - 1);
-      work.trace_ages[i] = now - *(end - too_new - 1);
+      work.trace_ages[i] = age_of(*(end - too_new - 1));
     } else {
       work.traces[i] = 0;
       work.trace_ages[i] = 0;
@@ -324,10 +166,32 @@ HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
   }
 }
 
+/// Lets the traces of these lanes fall by their ages.
+HWY_NOINLINE void decay_traces(StdpWork& work, std::size_t first, std::size_t end) {
+  const std::int32_t* ages = work.trace_ages.data();
+  const auto multiply = [&](auto decay) SPIKEMUX_INLINE_LAMBDA {
+    for (std::size_t i = first; i < end;) {
+      work.fetch_some();
+      for (const std::size_t stop = std::min(end, i + StdpWork::stride); i < stop; i += lanes)
+        hn::Store(hn::Load(d, &work.traces[i]) * decay(i), d, &work.traces[i]);
+    }
+  };
+  if (const double* decays = work.decays.data(); !work.decays.empty()) {
+    return multiply([=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+      return load_scattered(d, [&](std::size_t lane) { return decays + ages[i + lane]; });
+    });
+  }
+  multiply([&, exponents = work.history.exponents.data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    const V exponent =
+        load_scattered(d, [&](std::size_t lane) { return exponents + target_of(work.entries[i + lane]); });
+    return short_exp2(d, load_as_doubles(ages + i) * exponent);
+  });
+}
+
 HWY_NOINLINE void make_chains(StdpWork& work) {
   const OpenSynapses& open = work.open;
   for (std::size_t i = 0; i < open.size; ++i) {
-    const std::vector<std::int32_t>& steps = work.history.past[open.targets[i]].steps;
+    const std::vector<std::int32_t>& steps = work.history.past[target_of(open.entries[i])].steps;
     const std::int32_t* end = steps.data() + steps.size() - work.rounds.size();
     const std::int32_t* next = first_after(steps.data(), end, open.origins[i]);
     if (next != end && end[-1] > open.lasts[i]) end = first_after(next, end, open.lasts[i]);
@@ -339,24 +203,46 @@ HWY_NOINLINE void make_chains(StdpWork& work) {
 
 void look_up_batch(StdpWork& work) {
   work.overtaken_count = work.open.size = work.rounds[0].size = 0;
-  constexpr std::size_t long_row = 8 * int_lanes;
-  constexpr std::array by_address = {read_long_rows<2>, read_long_rows<3>, read_long_rows<4>};
-  auto read = work.batch->size < long_row * work.batch->row_count
-                  ? read_any_rows
-                  : by_address[work.batch->synapses.address_bytes - 2];
+  const ReadStride read = choose_reader(work);
+  const SpikeHistory::Impl& history = work.history;
+  const std::size_t size = work.used_lanes, target_bits = work.batch->synapses.target_bits;
   fetch_small_block(work);
-  for (Stride stride; stride.first < work.batch->size; stride.first += StdpWork::stride) {
-    stride.size = std::min(StdpWork::stride, work.batch->size - stride.first);
-    read(work, stride);
-    if (work.batch->synapses.target_bits > cached_target_bits) fetch_newest(work, stride);
-    work.fetch_some();
-    look_at_newest(work, stride);
-    work.fetch_some();
+  // The reading is a stride ahead, which gives the targets' spikes time to come.
+  for (Stride stride; stride.first < size + StdpWork::stride; stride.first += StdpWork::stride) {
+    const std::size_t earlier_size =
+        std::exchange(stride.size, std::min(StdpWork::stride, size - stride.first));
+    if (stride.first < size) {
+      read(work, stride);
+      if (target_bits > cached_target_bits) fetch_newest(work, stride);
+      work.fetch_some();
+    }
+    if (earlier_size > 0) {
+      look_at_newest(work, stride.first - StdpWork::stride, earlier_size);
+      work.fetch_some();
+    }
   }
-  for (const std::int32_t target : std::span(work.open.targets.data(), work.open.size))
-    prefetch(&work.history.earlier[target]);
-  find_earlier_traces(work);
+
+  // Each pass needs lines that the one before has found, so other work goes in between.
+  const auto for_open_targets = [&](auto visit) SPIKEMUX_INLINE_LAMBDA {
+#pragma GCC unroll 4
+    for (const std::int32_t entry : std::span(work.open.entries.data(), work.open.size))
+      visit(target_of(entry));
+  };
+  if (target_bits > small_block_bits)
+    for_open_targets([earlier = history.earlier.data()](std::size_t target) { prefetch(earlier + target); });
+  for (const SynapseKey& key : std::span(work.overtaken.data(), work.overtaken_count))
+    prefetch(&history.traces_before[target_of(work.entries[synapse_of(key)])]);
   for (std::size_t first = 0; first < EarlierSpikes::size; first += 4) look_at_earlier(work, first);
+  for_open_targets([&](std::size_t target) { prefetch(&history.past[target]); });
+  find_earlier_traces(work);
+  const std::size_t half = size / 2 / StdpWork::stride * StdpWork::stride;
+  decay_traces(work, 0, half);
+  for_open_targets([&](std::size_t target) {
+    const std::vector<std::int32_t>& steps = history.past[target].steps;
+    for (std::size_t back = 1; back <= 1 + 2 * near_spikes; back += line_bytes / sizeof steps[0])
+      prefetch(&steps[steps.size() - std::min(steps.size(), work.rounds.size() + back)]);
+  });
+  decay_traces(work, half, size);
   make_chains(work);
 }
 

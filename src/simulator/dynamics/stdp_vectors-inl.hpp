@@ -23,6 +23,10 @@ constexpr Ints ints;
 using Numbers = hn::Vec<Ints>;
 constexpr std::size_t int_lanes = hn::MaxLanes(ints);
 
+HWY_INLINE V load_as_doubles(const std::int32_t* numbers) {
+  return hn::PromoteTo(d, hn::Load(hn::Rebind<std::int32_t, Doubles>(), numbers));
+}
+
 /// Sets the vector at each position below `size` to value(position). A power is a long chain of operations,
 /// so several values come before their stores, and the compiler interleaves them. It calls done(position) a
 /// little later: single loads and stores are then free, since the arithmetic leaves their units idle.

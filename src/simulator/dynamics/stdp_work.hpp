@@ -12,10 +12,12 @@
 
 namespace spikemux::sim {
 
+/// A synapse has a lane in each column. If rows take whole vectors, some lanes have none.
+inline constexpr std::size_t most_column_lanes = StdpBatch::capacity * 3 / 2;
 template <class T>
-struct alignas(line_bytes) Column : StdpBatch::Array<T> {};
+struct alignas(line_bytes) Column : std::array<T, most_column_lanes + StdpBatch::slack> {};
 
-/// A synapse's number in its batch in the low half, and its row's in the high half.
+/// A synapse's lane in the low half, and its row's in the high half.
 using SynapseKey = std::int32_t;
 /// A load of its own needs no shift.
 inline std::size_t half_of(const SynapseKey& key, std::size_t half) {
@@ -25,6 +27,9 @@ inline std::size_t half_of(const SynapseKey& key, std::size_t half) {
 }
 inline std::size_t synapse_of(const SynapseKey& key) { return half_of(key, 0); }
 inline std::size_t row_of(const SynapseKey& key) { return half_of(key, 1); }
+
+static_assert(sizeof(NewestSpikes) == 2 * sizeof(double));
+inline std::size_t target_of(std::uint32_t entry) { return entry / 2; }
 
 /// Pairings of different synapses.
 struct Round {
@@ -37,7 +42,7 @@ struct Round {
 struct OpenSynapses {
   std::size_t size = 0;
   Column<SynapseKey> keys;
-  Column<std::int32_t> targets;
+  Column<std::int32_t> entries;
   Column<std::int32_t> origins;
   Column<std::int32_t> lasts;  ///< The last step in which a spike pairs.
 };
@@ -48,6 +53,18 @@ struct Chain {
   std::int32_t origin;
   const std::int32_t* next;  ///< In the target's PastSpikes.
   const std::int32_t* end;
+};
+
+/// See stdp_row_vectors-inl.hpp.
+struct RowVectors {
+  using Array = std::array<std::int32_t, StdpBatch::capacity / 8 + StdpBatch::slack>;
+
+  std::size_t size = 0;  ///< 0 if the synapses have the lanes from 0 on.
+  // Of each one's first lane, as if that were used.
+  Array offsets;
+  Array synapses;
+  Array unused_lanes;
+  Array keys;
 };
 
 struct StdpWork {
@@ -62,6 +79,9 @@ struct StdpWork {
       unfetched = unfetched.subspan(1);
   }
 
+  /// For `trace_ages`. That of no spike may be any number.
+  std::uint32_t oldest_age() const { return static_cast<std::uint32_t>(decays.size() - 1); }
+
   const SpikeHistory::Impl& history;
   double step_ms = 0;
   StdpDeliveries deliveries;
@@ -72,11 +92,18 @@ struct StdpWork {
   Step horizon = 0;
   std::uint32_t cached_first_target = 0;  ///< Of the block whose spikes were last asked for.
 
-  // By synapse. Copies of the last fill its vector. They are written back too, so all passes must take them.
-  Column<std::int32_t> offsets = {};  ///< Of its record.
+  RowVectors row_vectors = {};
+  std::size_t used_lanes = 0;  ///< Up to the last synapse's.
+  // Without row vectors, copies of the last synapse fill its vector. They are written back too, so all passes
+  // must take them.
+  Column<std::int32_t> offsets = {};  ///< Of its record, without row vectors.
+  Column<SynapseKey> keys = {};       ///< Also only without them.
+  Column<std::int32_t> entries = {};  ///< Of its target's NewestSpikes, in doubles.
+  Column<std::int32_t> nows = {};     ///< The step of its source's spike.
+  Column<std::int32_t> origins = {};
   Column<double> weights = {};
-  Column<double> traces = {};            ///< The target's, just after the last spike that counts in it.
-  Column<std::int32_t> trace_ages = {};  ///< The steps since that spike.
+  Column<double> traces = {};            ///< The target's, at first just after the last spike that counts.
+  Column<std::int32_t> trace_ages = {};  ///< The steps since that spike, up to oldest_age().
 
   std::size_t overtaken_count = 0;
   Column<SynapseKey> overtaken = {};  ///< Synapses for which that is not the target's newest spike.

@@ -68,8 +68,9 @@ void DeliveryBatch::drop_arrived(Step now) {
 void DeliveryBatch::resize(std::size_t synapses) {
   size = synapses;
   if (size + slack > positions.size()) {
-    for (auto* array : {&positions, &delays, &sent}) array->resize(size + slack);
-    weights.resize(size + slack);
+    const std::size_t room = std::max(size + slack, positions.size() * 3 / 2);
+    for (auto* array : {&positions, &delays, &sent}) *array = LargeArray<std::uint32_t>(room);
+    weights = LargeArray<float>(room);
   }
 }
 

@@ -14,15 +14,17 @@ struct DeliveryBatch {
 
   /// Fills `positions`, `delays`, `sent` and, unless they learn, `weights`. See InputGeometry::first_target.
   void unpack(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target);
+  /// If it grows beyond any earlier size, the values are lost.
   void resize(std::size_t synapses);
   /// Turns the deliveries that have arrived by step `now` into ones that add nothing.
   void drop_arrived(Step now);
 
   std::size_t size = 0;
-  std::vector<std::uint32_t> positions;
-  std::vector<Step> delays;
-  std::vector<Step> sent;  ///< The step of each synapse's spike.
-  std::vector<float> weights;
+  // They begin with a cache line, since a vector across two lines takes three times as long.
+  LargeArray<std::uint32_t> positions;
+  LargeArray<Step> delays;
+  LargeArray<Step> sent;  ///< The step of each synapse's spike.
+  LargeArray<float> weights;
   std::vector<double> doubles;  ///< If not empty, these are the weights, and `weights` only their signs.
 };
 
