@@ -26,6 +26,7 @@ struct Arguments {
   sim::WeightFormat weight_format = sim::WeightFormat::csv;
   std::optional<double> rate_hz;
   Path rates_from;
+  Path among;
   std::optional<Rank> rank;
   std::optional<Machine> machines;
   bool json = false;
@@ -48,6 +49,7 @@ int rehearse(const Arguments& arguments);
 int models(const Arguments& arguments);
 int positions(const Arguments& arguments);
 int census(const Arguments& arguments);
+int connections(const Arguments& arguments);
 int bounds(const Arguments& arguments);
 
 }  // namespace spikemux::cli

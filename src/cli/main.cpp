@@ -92,6 +92,11 @@ class CommandLine {
     add_model(counting);
     counting.add_flag("--outline", arguments_.outline,
                       "Draw none: give the expected number, and the delays' bounds");
+    CLI::App& listing =
+        *add_command("connections", "For the Python package: list connections", connections).group("");
+    add_model(listing);
+    add_path(listing, "--among", "FILE", arguments_.among,
+             "A byte for each neuron: 1 as a source, 2 as a target");
     add_command("bounds", "For the Python package: the range of an expression", bounds)
         .group("")
         ->add_option("--expression", arguments_.expression);

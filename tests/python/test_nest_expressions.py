@@ -133,3 +133,11 @@ def test_neurons_values_that_the_program_draws_can_be_read_and_are_simulated():
     nest.Simulate(3)
     assert set(taus) == set(range(5, 14))
     np.testing.assert_allclose(neurons.V_m, -70 + (before + 70) * np.exp(-3 / taus))
+
+
+def test_each_connection_draws_its_own_port():
+    neurons = nest.Create("iaf_psc_exp_multisynapse", 60, {"tau_syn": [1.0, 2.0, 3.0]})
+    nest.Connect(neurons, neurons, syn_spec={"receptor_type": uniform_int(3) + 1})
+    assert np.bincount(nest.GetConnections().receptor) == pytest.approx([0, 1200, 1200, 1200], rel=0.1)
+    with pytest.raises(nest.NESTError, match="must be an integer"):
+        nest.Connect(neurons, neurons, syn_spec={"receptor_type": uniform(1, 3)})

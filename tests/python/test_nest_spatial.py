@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
-from spikemux.nest import kernel
+from spikemux.nest import kernel, listing
 from spikemux.nest.options import Options
 from spikemux.nest.spatial import distance, free, grid
 
@@ -73,6 +73,22 @@ def test_billions_of_connections_stay_a_rule(tmp_path):
     nest.Simulate(1)
     assert (tmp_path / "model.toml").stat().st_size < 2000
     assert spikemux.plan(tmp_path / "model.toml", 64)["synapses"] == pytest.approx(8.05e9, rel=0.1)
+
+
+@pytest.mark.parametrize("rule", [{"p": 0.4}, {"rule": "fixed_outdegree", "outdegree": 40}])
+def test_some_connections_of_a_rule_that_is_too_large_to_list_can_be_read(rule, monkeypatch):
+    _, layer = nest.Create("dc_generator"), sheet(600)
+    nest.Connect(layer, layer, IN_DISC | rule, {"weight": nest.random.normal(), "delay": 1 + distance})
+    queries = [(layer[5], None), (None, layer[300::90]), (layer[::2], layer[7:9])]
+    with monkeypatch.context() as patch:
+        patch.setattr(listing, "MOST_LISTED", 1000)
+        found = [nest.GetConnections(*query) for query in queries]
+    assert [each.get() for each in found] == [nest.GetConnections(*query).get() for query in queries]
+    with pytest.raises(spikemux.UnsupportedError, match="setting only some"):
+        found[0].weight = 2.0
+    nest.GetConnections().weight = 2.0
+    with pytest.raises(spikemux.UnsupportedError, match="changed since"):
+        found[0].get("weight")
 
 
 def test_each_connect_draws_anew_and_a_seed_repeats_all():

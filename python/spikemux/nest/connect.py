@@ -15,7 +15,7 @@ from ..nest_rules.synapses import connection_obstacle, synapse_rules
 from . import ports
 from .catalog import Catalog, NestModel
 from .conn_spec import DEGREES, check_sizes, check_spatial_synapse, connects_nothing
-from .conversion import without_labels
+from .conversion import converted, without_labels
 from .devices import Devices, recordables
 from .errors import NESTError, WrongType, script_line, unaccessed, unsupported
 from .laws import Law, expression_law
@@ -27,7 +27,7 @@ from .pairs import RULES, as_total_number, draw_pairs, pairing_of, shape_of
 from .parameters import Parameter
 from .pieces import Span, cut_rule
 from .places import Places
-from .receptors import check_receptors, note_connected
+from .receptors import check_receptors, note_connected, whole_as_integers
 from .settings import Settings
 from .sketch import Sketch
 
@@ -160,21 +160,18 @@ class Connector:
         sketch = link.sketch
         if sketch is None:
             return None
-        law, outline = Law("expression", text=value.text), sketch.outline(**{key: value.text})
         if key == "weight":
             needs_doubles = link.expected <= MOST_DRAWN_AT_ONCE and self._nodes.take_jumps(link.targets)
-            return value.with_law(law) if outline and not needs_doubles else None
-        least, most = self._delay_limits()
-        steps = (outline or {}).get("delay_steps", (0, 0))
-        if not least <= steps[0] <= steps[1] <= most:  # NEST fails only if it meets such a delay.
+            is_rule = not needs_doubles and sketch.outline(weight=value.text)
+            return value.with_law(Law("expression", text=value.text)) if is_rule else None
+        law = sketch.delay_law(value.text)
+        if not (law and self._allows_delays(law)):  # NEST fails only if it meets a delay outside its limits.
             tried = value.draw_at(np.random.default_rng(0), sketch.sample(MOST_TRIED))
             if len(tried) > 0:
                 self.check_delays(tried.min(), tried.max())
-            steps = least, most
-            low, high = map(self._settings.file_ms, steps)
-            law = replace(law, text=f"min(max({value.text}, {low}), {high})")
-        low, high = map(self._settings.file_ms, steps)
-        return value.with_law(replace(law, low=low, high=high))
+            low, high = map(self._settings.file_ms, self._delay_limits())
+            law = sketch.delay_law(f"min(max({value.text}, {low}), {high})")
+        return value.with_law(law) if law else None
 
     def _allows_delays(self, law: Law) -> bool:
         least, most = self._delay_limits()
@@ -285,6 +282,8 @@ class Connector:
                 values[key] = law or value.draw_at(
                     rng, sketch.places(sources, targets) if sketch else Places(len(sources))
                 )
+                if key == "receptor_type":
+                    values[key] = converted(key, whole_as_integers(values[key]), 0)
             elif isinstance(value, np.ndarray):
                 if value.shape != shape_of(rule, *sizes):
                     wanted = f"the shape {shape}" if (shape := shape_of(rule, *sizes)) else "no array"

@@ -54,7 +54,7 @@ def converted(key: str, value: Any, default: Any, is_signed: bool = False) -> An
             raise NESTError(f"record_from must be a list of names, not {value!r}")
         return [str(name) for name in value]
     if isinstance(value, Parameter):
-        if not isinstance(default, float):
+        if not (isinstance(default, float) or (key == "receptor_type" and value.varies)):
             raise unsupported(f"a Parameter as {key}")
         if value.varies:
             return value

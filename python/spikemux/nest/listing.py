@@ -6,14 +6,14 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from ..interrupts import temporary_folder
-from ..model import Model
+from ..model import Model, Table
 from ..program import call
-from ..runs import run
 from .connect import MOST_LISTED
+from .drawn_rows import drawn_rows
 from .drawn_values import drawn_values
 from .errors import unsupported
 from .links import Link
-from .nodes import Nodes
+from .nodes import Ids, Nodes
 from .parameters import Parameter
 from .settings import Settings
 from .wiring import projection_of
@@ -23,6 +23,18 @@ from .wiring import projection_of
 class Census:
     connections: int
     delay_steps: tuple[int, int] | None = None  # The shortest and the longest, if there is any.
+
+
+@dataclass(eq=False, kw_only=True)
+class Snapshot(Link):
+    """Some connections of a rule that is too large to be listed, as they were when the script asked."""
+
+    whole: Link
+    values_then: Table
+
+    def is_stale(self, has_simulated: bool) -> bool:
+        is_changed = self.whole.values is not self.values_then or self.whole.scaling is not self.scaling
+        return is_changed or (self.learns and has_simulated)
 
 
 class Listing:
@@ -35,8 +47,16 @@ class Listing:
     def listed(self, link: Link) -> Link:
         """The link itself if the program draws nothing of it, or else a copy with what it draws."""
         if link not in self._drawn and not link.is_listed:
-            self._drawn[link] = self._draw_values(link) if link.rule is None else self._draw(link)
+            self._drawn[link] = (
+                self._draw_values(link) if link.rule is None else self._draw(link, link.sources, link.targets)
+            )
         return self._drawn.get(link, link)
+
+    def snapshot(self, link: Link, sources: Ids, targets: Ids) -> Snapshot | None:
+        """None if the link can be listed whole, or has learned."""
+        if link.rule is None or link.expected <= MOST_LISTED or (link.learns and self._settings.step > 0):
+            return None
+        return Snapshot(**vars(self._draw(link, sources, targets)), whole=link, values_then=link.values)
 
     def forget(self, link: Link) -> None:
         """After its values have changed."""
@@ -89,11 +109,10 @@ class Listing:
         ]
         return model
 
-    def _draw(self, link: Link) -> Link:
-        if link.expected > MOST_LISTED:
+    def _draw(self, link: Link, sources: Ids, targets: Ids) -> Link:
+        if link.expected * len(sources) / len(link.sources) * len(targets) / len(link.targets) > MOST_LISTED:
             raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
-        with temporary_folder() as folder:
-            rows = run(self._model_of(link), folder / "run", progress=False).weights("static_synapse")
+        rows = drawn_rows(self._model_of(link), *map(self._nodes.model_ids, (sources, targets)))
         sources, targets = (self._nodes.nest_ids(rows[key]).astype(np.int32) for key in ("source", "target"))
         values = {
             key: rows[key] if isinstance(value, Parameter) else value for key, value in link.values.items()

@@ -11,8 +11,9 @@ from ..errors import InputError
 from ..interrupts import temporary_folder
 from ..model import Model, Table
 from ..program import call
-from ..runs import run
+from .drawn_rows import drawn_rows
 from .errors import as_mistakes, unsupported, without_place
+from .laws import Law
 from .layers import Layer
 from .math import max as at_least
 from .math import min as at_most
@@ -42,6 +43,7 @@ class Sketch:
         self._simulation = simulation
         before_targets = 0 if layers[0] is layers[1] else layers[0].size
         self._shifts = 1 - layers[0].first_node, 1 + before_targets - layers[1].first_node
+        self._ends = ids[0] + self._shifts[0], ids[1] + self._shifts[1]  # In this model.
         self.expected = self._settle_rule()
 
     def _settle_rule(self) -> float:
@@ -71,6 +73,13 @@ class Sketch:
                 known[key] = None
         return known[key]
 
+    def delay_law(self, text: str) -> Law | None:
+        steps = (self.outline(delay=text) or {}).get("delay_steps")
+        if steps is None:
+            return None
+        low, high = (each * self._simulation["step_ms"] for each in steps)
+        return Law("expression", low=low, high=high, text=text)
+
     def count(self) -> int:
         """Only drawing shows whether each node has enough partners within its mask."""
         with as_mistakes():
@@ -78,8 +87,8 @@ class Sketch:
 
     @cached_property
     def pairs(self) -> tuple[Ids, Ids]:
-        with as_mistakes(), temporary_folder() as folder:
-            rows = run(self._model({}), folder / "run", progress=False).weights("static_synapse")
+        with as_mistakes():
+            rows = drawn_rows(self._model({}), *self._ends)
         sources, targets = rows["source"] - self._shifts[0], rows["target"] - self._shifts[1]
         return sources.astype(np.int32), targets.astype(np.int32)
 
@@ -102,13 +111,13 @@ class Sketch:
             return dict(json.loads(call("census", self._model(keys).save(folder / "model.toml"), *options)))
 
     def _projection(self, keys: Table) -> Table:
-        sources, targets = (ids + shift for ids, shift in zip(self._ids, self._shifts, strict=True))
+        sources, targets = self._ends
         return {"source": scattered(sources), "target": scattered(targets)} | rule_keys(self.rule) | keys
 
     def _model(self, keys: Table) -> Model:
         model = Model(0, **self._simulation)
         for name, layer in zip(("sources", "targets"), dict.fromkeys(self._layers), strict=False):
             model.add_population(name, layer.size, "parrot_neuron", positions=layer.keys)
-        draws = replace(self.draws, first_id=int(self._ids[1][0]) + self._shifts[1])
+        draws = replace(self.draws, first_id=int(self._ends[1][0]))
         model.document["projection"] = [self._projection(keys) | {"draws": draws.table()}]
         return model

@@ -12,12 +12,14 @@ from numpy.typing import NDArray
 from . import link_status
 from .boundary import entries
 from .collection import OUTPUTS, as_output, one_of
+from .connect import MOST_LISTED
 from .connection_order import Order, Query
 from .conversion import by_position, is_sequence, key_list
 from .errors import NESTError, WrongIndex, WrongType, missing_name, unsupported
 from .kernel import Kernel, current
 from .link_status import Rows
 from .links import Link
+from .listing import Snapshot
 from .nodes import Ids
 from .status import Status
 
@@ -187,6 +189,10 @@ class SynapseCollection:
     def set(self, params: Any = None, **kwargs: Any) -> None:
         """Takes a dict, keywords, or a dict for each connection."""
         given = one_of(params, kwargs)
+        for link in (link for link, _ in self._parts if isinstance(link, Snapshot)):
+            raise unsupported(
+                f"setting only some of the more than {MOST_LISTED:,} connections of {link.line}"
+            )
         with link_status.all_or_nothing(self._kernel, [link for link, _ in self._parts]):
             if isinstance(given, Mapping):
                 for key, value in given.items() if self._parts else ():
@@ -223,6 +229,11 @@ class SynapseCollection:
     def _column(self, key: str) -> list[Any]:
         values = np.full(len(self._positions), None, object)
         for link, positions, rows in self._by_part():
+            is_stale = isinstance(link, Snapshot) and link.is_stale(self._kernel.settings.step > 0)
+            if is_stale and key not in ("source", "target"):
+                raise unsupported(
+                    f"reading values of {link.line} that have changed since this GetConnections"
+                )
             if key in link_status.keys_of(self._kernel, link):
                 values[positions] = link_status.get_values(self._kernel, link, rows, key).tolist()
         return list(values.tolist())
@@ -257,11 +268,12 @@ def find_connections(
         if synapse not in (None, link.synapse):
             continue
         masks = inside(link)
-        if all(mask.all() for mask in masks):
+        ends = link.sources[masks[0]], link.targets[masks[1]]
+        if (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets)):
             parts.append((link, None))
-        elif not all(mask.any() for mask in masks):
+        elif 0 in map(len, ends):
             continue
-        elif excerpt := link_status.excerpt(kernel, link, link.sources[masks[0]], link.targets[masks[1]]):
+        elif excerpt := link_status.excerpt(kernel, link, *ends) or kernel.listing.snapshot(link, *ends):
             parts += [(excerpt, None)] if len(excerpt.sources) > 0 else []
         else:
             rows = np.flatnonzero(np.logical_and(*inside(kernel.listing.listed(link))))

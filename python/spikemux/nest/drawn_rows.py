@@ -1,0 +1,22 @@
+"""Asks the program for the connections that it draws."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..binary import read_table
+from ..interrupts import temporary_folder
+from ..model import Model
+from ..program import stream
+
+
+def drawn_rows(model: Model, sources: NDArray[Any], targets: NDArray[Any]) -> NDArray[np.void]:
+    """Those between these ids of the model, by target and source. The model may have any number of others."""
+    choice = np.zeros(sum(each["size"] for each in model.document["population"]), np.uint8)
+    choice[sources - 1] |= 1
+    choice[targets - 1] |= 2
+    with temporary_folder() as folder:
+        choice.tofile(folder / "choice")
+        with stream("connections", model.save(folder / "model.toml"), "--among", folder / "choice") as output:
+            return read_table(output)
