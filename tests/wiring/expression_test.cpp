@@ -163,7 +163,7 @@ TEST(Expression, ProvidesForWhatIsTooRareToBeSampled) {
       "rule = 'pairwise_bernoulli'\np = 'uniform() < 1e-9'\nweight = 'conditional(uniform() < 1e-9, 1e-6, "
       "100)'");
   const ProjectionBounds bounds = bounds_of(model, model.projections[0]);
-  EXPECT_EQ(bounds.small_weight, 1e-6);
+  EXPECT_EQ(small_weight_of(model.projections[0]), 1e-6);
   EXPECT_GT(bounds.expected_connections, 0);
 }
 

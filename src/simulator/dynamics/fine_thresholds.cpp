@@ -20,7 +20,8 @@ bool may_deliver_less(const Model& model, const Projection& projection, std::siz
   if (has_trace(model.synapse_types[projection.type])) return true;
   const auto given = projection.given.find(population);
   if (given == projection.given.end())
-    return projection.rule != Rule::from_file && bounds.largest_weight > 0 && bounds.small_weight < finest_mv;
+    return projection.rule != Rule::from_file && bounds.largest_weight > 0 &&
+           small_weight_of(projection) < finest_mv;
   return std::min(given->second[0].smallest, given->second[1].smallest) < finest_mv;
 }
 

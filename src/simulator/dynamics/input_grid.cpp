@@ -35,7 +35,7 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   const bool listed = projection.rule == Rule::from_file;
   Needs needs = {
       listed ? bounds.largest_weight : std::min(bounds.largest_weight, large_magnitude_of(projection.weight)),
-      bounds.largest_weight, bounds.small_weight};
+      bounds.largest_weight, small_weight_of(projection)};
   const SynapseTypeSpec& type = model.synapse_types[projection.type];
   if (const auto* rule = std::get_if<StdpSynapse>(&type.model);
       rule != nullptr && rule->mu == 0 && needs.largest == 0) {
@@ -147,7 +147,7 @@ double unit_for(const Model& model, double quantum) {
     if (has_trace(model.synapse_types[projection.type])) return 0;
     if (bounds.expected_connections == 0 || bounds.largest_weight == 0) continue;
     smallest = std::min(smallest, projection.rule == Rule::from_file
-                                      ? bounds.small_weight
+                                      ? small_weight_of(projection)
                                       : std::max({0.0, bounds.weights.low, -bounds.weights.high}));
     largest = std::max(largest, bounds.largest_weight);
   }

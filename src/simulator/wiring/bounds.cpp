@@ -54,8 +54,11 @@ ProjectionBounds bounds_of(const Model& model, const Projection& projection) {
   const double connections = expected_connections(projection);
   if (projection.rule == Rule::from_file) {
     const EdgeFile& file = projection.file;
-    return {connections,         file.min_delay,       file.max_delay,
-            file.largest_weight, file.smallest_weight, {-file.largest_weight, file.largest_weight}};
+    return {connections,
+            file.min_delay,
+            file.max_delay,
+            file.largest_weight,
+            {-file.largest_weight, file.largest_weight}};
   }
   const auto steps = [&](double delay_ms) {
     return static_cast<Step>(std::clamp<double>(delay_in_steps(delay_ms, model.step_ms), 1, max_delay_steps));
@@ -68,8 +71,12 @@ ProjectionBounds bounds_of(const Model& model, const Projection& projection) {
           steps(delays_ms.low),
           steps(delays_ms.high),
           std::max<double>(largest, static_cast<float>(largest)),
-          small_magnitude_of(projection.weight),
           {weights.low - rounding * std::abs(weights.low), weights.high + rounding * std::abs(weights.high)}};
+}
+
+double small_weight_of(const Projection& projection) {
+  return projection.rule == Rule::from_file ? projection.file.smallest_weight
+                                            : small_magnitude_of(projection.weight);
 }
 
 }  // namespace spikemux::sim

@@ -43,13 +43,14 @@ struct ProjectionBounds {
   Step min_delay = 0;
   Step max_delay = 0;         ///< No draw exceeds it, though all may stay far below.
   double largest_weight = 0;  ///< By magnitude. No draw exceeds it.
-  /// By magnitude: the smallest of a constant or a file but for zeros; for a distribution, a value that
-  /// 99.9% of the draws exceed. 0 if all weights are.
-  double small_weight = 0;
-  ValueRange weights = {};  ///< No draw lies outside.
+  ValueRange weights = {};    ///< No draw lies outside.
 };
 
 ProjectionBounds bounds_of(const Model& model, const Projection& projection);
+
+/// By magnitude: the smallest of a constant or a file but for zeros; for a distribution, a value that
+/// 99.9% of the draws exceed, which takes a search. 0 if all weights are.
+double small_weight_of(const Projection& projection);
 
 class Wiring {
  public:
