@@ -52,7 +52,7 @@ void print_binary(const sim::Population& population) {
     json["center"].push_back(layer.lower_left[axis] + layer.extent[axis] / 2);
     if (layer.shape) json["shape"].push_back((*layer.shape)[axis]);
   }
-  const std::span bytes = std::as_bytes(std::span(layer.points.coordinates()));
+  const std::span bytes = std::as_bytes(layer.points.coordinates());
   fmt::print("{}\n{}", json.dump(),
              std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
 }

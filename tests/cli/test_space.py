@@ -19,7 +19,7 @@ params = { I_e = "450 + 50 * x + uniform(0, 50)" }
 [[population]]
 name = "I"
 size = 36
-first_id = 301
+first_id = 3001
 model = "iaf_psc_exp"
 positions = { shape = [6, 6], extent = [2, 2], edge_wrap = true }
 params = { I_e = 380 }
@@ -75,7 +75,7 @@ def test_exported_connections_fit_the_printed_positions(lab, model):
     lab.call("run", model, "--out", "run", "--duration", 5, "--seed", 8)
     lab.call("branch", "run", "--out", "branch", "--duration", 10, "--set=population.E.params.I_e=400 * y")
     places = {row["id"]: row for row in table(lab, "positions", "run/model/model.toml")}
-    assert list(map(int, places)) == [*range(1, 201), *range(301, 337)]
+    assert list(map(int, places)) == [*range(1, 201), *range(3001, 3037)]
     rows = table(lab, "weights", "branch", "--synapse-type", "static_synapse")
     assert Counter(int(row["target"]) for row in rows) == dict.fromkeys(range(1, 201), 5)
     for row in rows:
@@ -122,3 +122,15 @@ def test_plan_and_rehearse_count_the_synapses(lab, model):
     )
     outline = json.loads(lab.call("census", model, "--outline").stdout)
     assert outline == {"connections": pytest.approx(synapses, rel=0.05), "delay_steps": [5, 38]}
+
+
+def test_processes_with_patches_hear_less_and_hand_on_their_state(lab, model):
+    text = MODEL.replace("size = 200", "size = 1200").replace("radius = 0.7", "radius = 0.12")
+    model.write_text("[[projection]]".join(text.split("[[projection]]")[:2]))
+    saving = ("--checkpoint-every", 7, "--weights-every", 1000)
+    lab.call("run", model, "--out", "origin", "--duration", 45.3, *saving, "--processes", 4, "--threads", 2)
+    lab.call("branch", "origin", "--out", "run", "--duration", 80, "--processes", 5, "--threads", 1)
+    lab.call("resume", "run", "--duration", 120, "--processes", 4, "--shares", "1,2,1,3")
+    lab.check(model=model)
+    rehearsed = json.loads(lab.call("rehearse", model, "--processes", 4, "--threads", 1, "--json").stdout)
+    assert sum(rehearsed["sources"][kind] for kind in ("plain", "sparse", "dense")) < 1200 / 2

@@ -21,8 +21,9 @@ Model with_rule(const std::string& keys, const std::string& positions = "shape =
 
 Model with_mask(const std::string& mask) { return with_rule("rule = 'pairwise_bernoulli'\nmask = " + mask); }
 
-const std::vector<double>& coordinates(const Model& model) {
-  return model.populations[2].layer->points.coordinates();
+std::vector<double> coordinates(const Model& model) {
+  const std::span<const double> all = model.populations[2].layer->points.coordinates();
+  return {all.begin(), all.end()};
 }
 
 TEST(Positions, AGridRunsDownEachColumn) {
@@ -33,9 +34,9 @@ TEST(Positions, AGridRunsDownEachColumn) {
 TEST(Positions, AreDrawnIndependentlyOfEachOtherAndOfIds) {
   const std::string drawn =
       "x = 'uniform()', y = 'uniform()', z = { distribution = 'normal', mean = 0, std = 1 }";
-  const Model model = with_layer(drawn, "", 5000);
+  const std::vector<double> all = coordinates(with_layer(drawn, "", 5000));
   std::vector<double> axes[3], ids(5000);
-  for (std::size_t i = 0; i < 15000; ++i) axes[i % 3].push_back(coordinates(model)[i]);
+  for (std::size_t i = 0; i < 15000; ++i) axes[i % 3].push_back(all[i]);
   std::iota(ids.begin(), ids.end(), 0);
   expect_distributed_as(axes[1], [](double y) { return y; });
   expect_distributed_as(axes[2], normal_cdf);

@@ -62,7 +62,7 @@ TEST(Space, MakesTheConnectionsOfNest) {
     EXPECT_EQ(count_of(incoming), static_cast<std::size_t>(count)) << text;
     EXPECT_EQ(sum, checksum) << text;
   }
-  EXPECT_EQ(number, 150);
+  EXPECT_EQ(number, 200);
 }
 
 struct Profile {

@@ -10,10 +10,12 @@
 #include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/input/pending_input.hpp"
 #include "simulator/engine/layout/exchange_options.hpp"
+#include "simulator/engine/layout/patches.hpp"
 #include "simulator/engine/neurons/source_traces.hpp"
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/model/members.hpp"
+#include "simulator/model/projection_space.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -67,19 +69,21 @@ double miss_chance(const Projection& projection, double connections, double part
 }
 
 /// The entries that all processes get if every neuron fires once.
-double entries_of_all_sources(const Model& model, Rank processes, const RowTypes& row_types,
+double entries_of_all_sources(const Model& model, Rank processes, double patches, const RowTypes& row_types,
                               const EngineOptions& options) {
   const bool off = options.compression == Compression::off;
   const double parts = static_cast<double>(processes) * (off ? options.threads : 1);
-  std::map<Group, double> misses;
+  std::map<Group, double> misses, in_reach;
   for (const Projection& projection : model.projections) {
     const double connections = bounds_of(model, projection).expected_connections;
     if (connections == 0) continue;
     const Group group{off ? row_types.of(projection) : 0, projection.sources.first, projection.sources.size};
     misses.try_emplace(group, 1).first->second *= miss_chance(projection, connections, parts);
+    in_reach[group] = std::max(in_reach[group], share_heard(model, projection, patches));
   }
   double entries = 0;
-  for (const auto& [group, miss] : misses) entries += std::get<2>(group) * (1 - miss) * parts;
+  for (const auto& [group, miss] : misses)
+    entries += std::get<2>(group) * std::min(1 - miss, in_reach[group]) * parts;
   return entries;
 }
 
@@ -206,9 +210,9 @@ struct Census {
   double item_steps = 0;    // their delays' sum
 
   Census(const Model& model, std::span<const double> by_projection, const RowTypes& row_types,
-         const InputGrid& grid, bool draws)
+         const InputGrid& grid, double patches, bool draws)
       : by_port(ports_of(model)) {
-    std::map<Group, double> groups;
+    std::map<Group, FanOut> groups;
     for (std::size_t index = 0; index < by_projection.size(); ++index) {
       const Projection& projection = model.projections[index];
       const double connections = by_projection[index];
@@ -219,7 +223,10 @@ struct Census {
             drawn_bytes(projection, connections / bounds_of(model, projection).expected_connections *
                                         projection.targets.size);
       } else {
-        groups[{row_types.of(projection), projection.sources.first, projection.sources.size}] += connections;
+        FanOut& group = groups[{row_types.of(projection), projection.sources.first, projection.sources.size}];
+        group.sources =
+            std::max(group.sources, projection.sources.size * share_heard(model, projection, patches));
+        group.connections += connections;
       }
       synapses += connections;
       by_port[port_of(projection.receptor)] += connections;
@@ -230,8 +237,8 @@ struct Census {
       queued_items += items;
       item_steps += items * mean_delay_steps(model, projection);
     }
-    for (const auto& [group, connections] : groups) {
-      fan_outs.push_back({.sources = static_cast<double>(std::get<2>(group)), .connections = connections});
+    for (const auto& [group, fan_out] : groups) {
+      fan_outs.push_back(fan_out);
       types.push_back(std::get<0>(group));
     }
   }
@@ -341,7 +348,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const RowTypes row_types(model, options, false, placement, workers);
   const InputGrid grid(model);
   const Fullest fullest = find_fullest(model, placement, parts);
-  const Census census(model, fullest.synapses, row_types, grid, placement.block_size() > 1);
+  const double patches = placement.block_size() == 1 && patches_pay(model, processes) ? processes : 1;
+  const Census census(model, fullest.synapses, row_types, grid, patches, placement.block_size() > 1);
   ExchangeOptions settings = exchange_options(model, placement, workers, row_types, options);
   ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
   double burst_exchange_bytes =
@@ -378,7 +386,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double pending = census.delay_steps * spikes_per_step;
   // Queues are longest just before an update, by half an interval's deliveries.
   double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
-  double entries = entries_of_all_sources(model, processes, row_types, options);
+  double entries = entries_of_all_sources(model, processes, patches, row_types, options);
   if (placement.block_size() > 1) {
     const BlockPlan blocks(model, row_types, geometry, options, placement, fullest.rank);
     exchange.table_bytes = blocks.index_bytes + blocks.traced_sources * sizeof(SourceTrace);
@@ -411,7 +419,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double built =
       census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
   result.peak_rss =
-      process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
+      space_bytes(model) + (patches > 1 ? patch_bytes(model) : 0) + process_bytes + workers * worker_bytes +
+      neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
   const double cells = 2 * ports.mean * neurons * geometry.max_delay;

@@ -203,6 +203,7 @@ struct Stimulus {
 };
 
 struct OriginModel;
+struct LastPatches;
 
 struct Model {
   std::filesystem::path file;  ///< That it was read from.
@@ -220,6 +221,7 @@ struct Model {
   bool is_branch = false;                     ///< Then its state may come from steps with other parameters.
   std::shared_ptr<const OriginModel> origin;  ///< Those of a branch's first checkpoint: see lineage.hpp.
   SumKeys sum_keys;
+  std::shared_ptr<LastPatches> last_patches;  ///< Null if no projection has a search.
   Digest digest = 0;  ///< Of all that a result depends on but the duration: not of spelling or paths.
   /// If set, read_edges() calls it before it fails. Whoever keeps the files can tell damage from bad input.
   std::function<void()> on_unreadable_edges;

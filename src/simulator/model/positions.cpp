@@ -55,7 +55,7 @@ Points read_points(const Table& table, const Population& population, std::uint64
     for (std::size_t place = 0; place < values.size(); ++place)
       coordinates[place * axes + axis] = values[place];
   }
-  return {axes, std::move(coordinates)};
+  return {axes, coordinates};
 }
 
 Layer read_free(const Table& table, const Population& population, std::uint64_t seed) {
@@ -69,7 +69,12 @@ Layer read_free(const Table& table, const Population& population, std::uint64_t 
     table.get("extent").refuse(
         fmt::format("the positions spread over [{}], so the extent must be larger", fmt::join(widths, ", ")));
   }
-  return free_layer(std::move(points), extent);
+  Layer layer = free_layer(std::move(points), extent);
+  layer.is_drawn = std::ranges::any_of(axis_names, [&](std::string_view name) {
+    const auto field = table.find(name);
+    return field && !field->node().is_array() && !field->node().is_number();
+  });
+  return layer;
 }
 
 Layer read_grid(const Table& table, std::uint32_t neurons) {

@@ -7,6 +7,25 @@
 
 namespace spikemux::sim {
 
+double space_bytes(const Model& model) {
+  std::set<const void*> counted;
+  std::size_t bytes = 0;
+  const auto count = [&](auto array) {
+    bytes += counted.insert(array.data()).second ? array.size_bytes() : 0;
+  };
+  for (const Population& population : model.populations) {
+    if (population.layer) count(population.layer->points.coordinates());
+  }
+  for (const Projection& projection : model.projections) {
+    if (const Search* search = search_of(projection)) {
+      count(search->pool().points->coordinates());
+      count(std::span(search->index().neurons));
+      count(std::span(search->index().starts));
+    }
+  }
+  return static_cast<double>(bytes);
+}
+
 std::unique_ptr<PartnerFinder> make_partner_finder(const Projection& projection, const Search& search,
                                                    const RandomKey& key) {
   RandomKey kernel_key = key;

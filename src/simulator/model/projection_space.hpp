@@ -3,6 +3,7 @@
 
 #include "simulator/model/model.hpp"
 #include "simulator/space/partner_finder.hpp"
+#include "spikemux/placement.hpp"
 
 namespace spikemux::sim {
 
@@ -11,6 +12,13 @@ struct ProjectionSpace {
   std::optional<Search> search;  ///< None if the rule chooses pairs as it would without positions.
   double kernel_sum = 0;  ///< Over all pairs that a search without a degree may find, by a fixed sample.
   Digest digest = 0;      ///< Of the keys about space. 0 if it has none.
+};
+
+/// A placement by position has a table of all neurons, so all who ask for the same one share it.
+struct LastPatches {
+  std::mutex mutex;
+  std::optional<Digest> asked_for;
+  Placement placement;
 };
 
 /// Null if the projection has none.
@@ -24,6 +32,9 @@ inline const Search* search_of(const Projection& projection) {
 inline bool is_uneven(const Projection& projection) {
   return projection.varying_probability || search_of(projection) != nullptr;
 }
+
+/// What every process keeps of positions and cells.
+double space_bytes(const Model& model);
 
 /// Keeps the projection and its search by reference. The key's purpose does not count.
 std::unique_ptr<PartnerFinder> make_partner_finder(const Projection& projection, const Search& search,

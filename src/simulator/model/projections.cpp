@@ -267,6 +267,7 @@ void read_projections(const Table& document, std::span<const Projection> surveye
     index < surveyed.size() ? take_survey(surveyed[index], projection) : survey_edges(model, projection);
     check_receptors(tables[index], model, projection);
   }
+  if (!pools.indexes.empty()) model.last_patches = std::make_shared<LastPatches>();
   model.interval_steps = interval_of(model);
 }
 

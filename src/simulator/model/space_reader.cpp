@@ -71,6 +71,7 @@ SpaceReader::SpaceReader(const Table& table, const Model& model, const Projectio
       is_turned_round || projection.rule == Rule::fixed_indegree || projection.rule == Rule::pairwise_poisson;
   const Layer& ground = *(on_sources ? source : target)->layer;
   const Population& pool = task_.sources_seek ? *target : *source;
+  pool_layer_ = pool.layer.get();
   if (table.find("mask")) task_.torus = {pool.layer->lower_left, ground.period()};
   Located sources = located(*source), targets = located(*target);
   (task_.sources_seek ? targets : sources) = located_on(task_.torus, pool, shared);
@@ -124,14 +125,22 @@ Search SpaceReader::prepare_search(const Projection& projection) {
     return projection.varying_probability->range_within(pair_inputs(projection, task_.geometry, separation))
         .high;
   };
+  const bool has_quadrants = task_.mask && !pool_layer_->is_drawn;
   const auto index_of_level = [&](int level) {
     std::vector<std::uint32_t> runs;
     for (const Members::Run& run : pool.runs()) runs.insert(runs.end(), {run.first, run.size, run.step});
-    auto& index = shared_.indexes_by_runs_and_level[{task_.pool().points.get(), std::move(runs), level}];
+    auto& index = shared_.indexes[{task_.pool().points.get(), std::move(runs), level, has_quadrants}];
     if (index) return index;
     std::vector<SourceId> members(pool.size());
     for (std::uint32_t nth = 0; nth < members.size(); ++nth) members[nth] = pool[nth];
-    return index = std::make_shared<const CellIndex>(task_.pool(), members, level);
+    auto made = std::make_shared<CellIndex>(*task_.pool().points, task_.pool().first, members, level);
+    if (has_quadrants) {
+      const Torus& torus = task_.torus;
+      made->quadrants.emplace(
+          task_.pool(), made->neurons,
+          Quadrants::Quadrant{torus.lower_left, torus.repeats() ? torus.period : pool_layer_->extent});
+    }
+    return index = std::move(made);
   };
   return {task_, kernel_bound, index_of_level};
 }

@@ -10,8 +10,8 @@ namespace spikemux::sim {
 /// Projections from or onto the same neurons share what grows with their number.
 struct SharedPools {
   std::map<std::pair<const Layer*, Point>, std::shared_ptr<const Points>> wrapped_by_period;
-  std::map<std::tuple<const Points*, std::vector<std::uint32_t>, int>, std::shared_ptr<const CellIndex>>
-      indexes_by_runs_and_level;
+  std::map<std::tuple<const Points*, std::vector<std::uint32_t>, int, bool>, std::shared_ptr<const CellIndex>>
+      indexes;  ///< By points, runs of members, level, and whether they have quadrants.
 };
 
 class SpaceReader {
@@ -30,6 +30,7 @@ class SpaceReader {
   Search prepare_search(const Projection& projection);
 
   SharedPools& shared_;
+  const Layer* pool_layer_ = nullptr;
   SearchTask task_;
   ProjectionSpace space_;
 };

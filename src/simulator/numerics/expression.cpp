@@ -95,6 +95,8 @@ class Evaluator {
   [[gnu::noinline]] void redraw(const Term& term, const RandomKey& key, const Choice& at,
                                 Column<double>& values) {
     const double min = operand(term, 1).number, max = operand(term, 2).number;
+    const PossibleValues& possible = operand(term, 0).values;
+    if (!possible.may_be_nan && possible.range().low >= min && possible.range().high <= max) return;
     Positions open;
     std::size_t count = at.sites.size;
     std::iota(open.begin(), open.begin() + count, 0);

@@ -17,13 +17,13 @@ CellGrid::CellGrid(const Box& box, int level) {
   }
 }
 
-CellIndex::CellIndex(const Located& located, std::span<const SourceId> members, int level)
-    : grid(located.points->box(), level), neurons(members.size()), starts(grid.cells() + 1) {
+CellIndex::CellIndex(const Points& points, SourceId first, std::span<const SourceId> members, int level)
+    : grid(points.box(), level), neurons(members.size(), RaggedEnd::thrifty), starts(grid.cells() + 1) {
   std::vector<std::uint32_t> cells(members.size());
-  for (std::size_t axis = 0; axis < located.points->axes(); ++axis) {
+  for (std::size_t axis = 0; axis < points.axes(); ++axis) {
     const auto stride = static_cast<std::uint32_t>(grid.stride(axis));
     for (std::size_t i = 0; i < members.size(); ++i)
-      cells[i] += stride * grid.column_of(located.at(members[i], axis), axis);
+      cells[i] += stride * grid.column_of(points.at(members[i] - first, axis), axis);
   }
   for (const std::uint32_t cell : cells) ++starts[cell];
   std::partial_sum(starts.begin(), starts.end(), starts.begin());

@@ -1,7 +1,7 @@
 // Neurons, sorted into the squares or cubes of a grid.
 #pragma once
 
-#include "simulator/space/geometry.hpp"
+#include "simulator/space/quadrants.hpp"
 
 namespace spikemux::sim {
 
@@ -30,12 +30,13 @@ struct CellGrid {
 };
 
 struct CellIndex {
-  /// `members` ascend, and so do the neurons of each cell.
-  CellIndex(const Located& located, std::span<const SourceId> members, int level);
+  /// The points begin with the neuron `first`. `members` ascend, and so do the neurons of each cell.
+  CellIndex(const Points& points, SourceId first, std::span<const SourceId> members, int level);
 
   CellGrid grid;
-  std::vector<SourceId> neurons;      ///< Cell by cell. A position in it is a slot.
-  std::vector<std::uint32_t> starts;  ///< The first slot of each cell, and the end of the last.
+  LargeArray<SourceId> neurons;        ///< Cell by cell. A position in it is a slot.
+  std::vector<std::uint32_t> starts;   ///< The first slot of each cell, and the end of the last.
+  std::optional<Quadrants> quadrants;  ///< Only for masks, and positions that are not drawn.
 };
 
 }  // namespace spikemux::sim

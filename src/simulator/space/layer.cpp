@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "simulator/space/curve.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -11,12 +13,12 @@ double middle_of(ValueRange range) { return (range.high + range.low) / 2; }
 
 }  // namespace
 
-Points::Points(std::size_t axes, std::vector<double> coordinates)
-    : axes_(axes), coordinates_(std::move(coordinates)) {
+Points::Points(std::size_t axes, std::span<const double> coordinates)
+    : axes_(axes), coordinates_(coordinates.size(), RaggedEnd::thrifty) {
   for (std::size_t axis = 0; axis < axes; ++axis) {
     ValueRange range = {infinity, -infinity};
     for (std::size_t i = axis; i < coordinates_.size(); i += axes) {
-      coordinates_[i] += 0.0;  // -0 is a spelling of 0.
+      coordinates_[i] = coordinates[i] + 0.0;  // -0 is a spelling of 0.
       range = {std::min(range.low, coordinates_[i]), std::max(range.high, coordinates_[i])};
     }
     box_[axis] = range;
@@ -30,11 +32,16 @@ Point Points::operator[](std::size_t place) const {
 }
 
 Digest Layer::digest() const {
-  Digest digest = checksum(std::as_bytes(std::span(points.coordinates())));
+  Digest digest = checksum(std::as_bytes(points.coordinates()));
   for (const Point& point : {lower_left, extent, period()}) {
     for (const double value : point) digest = mix(digest ^ std::bit_cast<std::uint64_t>(value + 0.0));
   }
   return digest;
+}
+
+const std::vector<std::uint32_t>& Layer::along_curve() const {
+  std::call_once(curve->is_made, [&] { curve->places = sim::along_curve(points); });
+  return curve->places;
 }
 
 Layer grid_layer(std::size_t axes, const GridShape& shape, const std::optional<Point>& extent,
@@ -55,7 +62,7 @@ Layer grid_layer(std::size_t axes, const GridShape& shape, const std::optional<P
       coordinates[place * axes + axis] = start + spacing * static_cast<double>(nth) + spacing * 0.5;
     }
   }
-  layer.points = {axes, std::move(coordinates)};
+  layer.points = {axes, coordinates};
   return layer;
 }
 
@@ -80,7 +87,7 @@ double remainder_of(double length, double period) {
 }
 
 Points wrapped(const Points& points, const Torus& torus) {
-  std::vector<double> coordinates = points.coordinates();
+  std::vector<double> coordinates(points.coordinates().begin(), points.coordinates().end());
   for (std::size_t axis = 0; axis < points.axes(); ++axis) {
     const double low = torus.lower_left[axis], period = torus.period[axis];
     if (period == 0) continue;
@@ -89,7 +96,7 @@ Points wrapped(const Points& points, const Torus& torus) {
       coordinates[i] = moved < low ? moved + period : moved;
     }
   }
-  return {points.axes(), std::move(coordinates)};
+  return {points.axes(), coordinates};
 }
 
 }  // namespace spikemux::sim

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <array>
+#include <mutex>
 #include <vector>
 
 #include "simulator/numerics/distribution_parameters.hpp"
 #include "spikemux/digest.hpp"
+#include "spikemux/large_array.hpp"
 
 namespace spikemux::sim {
 
@@ -23,10 +25,10 @@ class Points {
  public:
   Points() = default;
   /// The coordinates come point by point.
-  Points(std::size_t axes, std::vector<double> coordinates);
+  Points(std::size_t axes, std::span<const double> coordinates);
 
   std::size_t axes() const { return axes_; }
-  const std::vector<double>& coordinates() const { return coordinates_; }
+  std::span<const double> coordinates() const { return {coordinates_.data(), coordinates_.size()}; }
   double at(std::size_t place, std::size_t axis) const { return coordinates_[place * axes_ + axis]; }
   Point operator[](std::size_t place) const;
   /// The smallest that holds them.
@@ -34,7 +36,7 @@ class Points {
 
  private:
   std::size_t axes_ = 0;
-  std::vector<double> coordinates_;
+  LargeArray<double> coordinates_;
   Box box_ = {};
 };
 
@@ -47,14 +49,23 @@ struct Torus {
 };
 
 struct Layer {
+  struct Curve {
+    std::once_flag is_made;
+    std::vector<std::uint32_t> places;
+  };
+
   Points points;
   Point lower_left = {};
   Point extent = {};
   bool edge_wrap = false;
+  bool is_drawn = false;
   std::optional<GridShape> shape = {};
+  std::unique_ptr<Curve> curve = std::make_unique<Curve>();
 
   Point period() const { return edge_wrap ? extent : Point{}; }
   Digest digest() const;
+  /// See curve.hpp. It is made at the first call.
+  const std::vector<std::uint32_t>& along_curve() const;
 };
 
 /// The last axis runs fastest, and y runs downwards. The default is a unit square or cube around 0.

@@ -85,8 +85,12 @@ Mask Mask::of_grid(const Layer& grid, const Point& shape, const Point& anchor) {
   return mask;
 }
 
+Box Mask::unmoved_box() const {
+  return shape != Shape::box ? around_round_shape(*this) : is_turned() ? around_turned_box(*this) : sides;
+}
+
 Box Mask::box() const {
-  Box box = shape != Shape::box ? around_round_shape(*this) : is_turned() ? around_turned_box(*this) : sides;
+  Box box = unmoved_box();
   for (std::size_t axis = 0; axis < most_axes; ++axis) {
     const double low = box[axis].low + anchor[axis], high = box[axis].high + anchor[axis];
     box[axis] = is_mirrored ? ValueRange{-high, -low} : ValueRange{low, high};

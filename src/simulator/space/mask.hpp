@@ -27,6 +27,8 @@ struct Mask {
   Box box() const;
   /// ... and a range that holds their lengths.
   ValueRange lengths() const;
+  /// The box without the anchor and the mirror.
+  Box unmoved_box() const;
   Digest digest() const;
 
   Shape shape = Shape::box;

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "simulator/numerics/math.hpp"
-#include "simulator/space/offsets.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -60,7 +59,7 @@ void PartnerFinder::find_by_pair() {
   queue_all(surroundings_.certain(), [&] { try_queue(); });
   const double length = surroundings_.line_length();
   const bool counts_repeats = search_.kernel == Kernel::mean_count;
-  Candidate last = {};
+  std::uint64_t last = ~std::uint64_t{0};
   Column<double> points;
   for (double point = 0; point < length;) {
     if (queued_ > column_capacity / 2) try_queue();
@@ -72,11 +71,11 @@ void PartnerFinder::find_by_pair() {
       hits += point < length ? 1 : 0;
     }
     const std::span<Candidate> located(&queue_[queued_], hits);
-    surroundings_.locate({points.data(), hits}, located.data());
+    surroundings_.locate_ascending({points.data(), hits}, located.data());
     for (const Candidate next : located) {
       queue_[queued_] = next;
-      queued_ += counts_repeats || next != last ? 1 : 0;
-      last = next;
+      queued_ += counts_repeats || next.key() != last ? 1 : 0;
+      last = next.key();
     }
   }
   try_queue();
@@ -178,19 +177,36 @@ void PartnerFinder::queue_all(std::span<const Stretch> stretches, const WhenFull
   }
 }
 
+void PartnerFinder::test_queue(const Mask& mask, std::size_t size, Offsets& offsets) const {
+  const Located& pool = search_.pool();
+  for (std::size_t axis = 0; axis < mask.axes; ++axis) {
+    for (std::size_t i = 0; i < size; ++i)
+      offsets[axis][i] = pool.at(partners_[i], axis) - surroundings_.image(queue_[i].image)[axis];
+    std::fill_n(&offsets[axis][size], max_lanes, 0);
+  }
+  test_mask(mask, size, offsets);
+  // NEST takes a quadrant if a turned box holds only two of its corners, which is more than rounding.
+  const std::optional<Quadrants>& quadrants = search_.index().quadrants;
+  if (!quadrants || (mask.shape == Mask::Shape::box && mask.is_turned())) return;
+  for (std::size_t i = 0; i < size; ++i) {
+    if (!quadrants->is_on_an_edge(queue_[i].slot)) continue;
+    const std::optional<bool> holds =
+        quadrants->verdict(mask, surroundings_.image(queue_[i].image), partners_[i]);
+    if (holds.has_value()) offsets[0][i] = *holds ? 1 : 0;
+  }
+}
+
 void PartnerFinder::evaluate_queue() {
   const std::size_t size = std::exchange(queued_, 0);
   const SourceId* neurons = search_.index().neurons.data();
-  for (std::size_t i = 0; i < size; ++i) partners_[i] = neurons[queue_[i].slot];
+  const Located& pool = search_.pool();
+  for (std::size_t i = 0; i < size; ++i) {
+    partners_[i] = neurons[queue_[i].slot];
+    __builtin_prefetch(pool.points->coordinates().data() + (partners_[i] - pool.first) * pool.points->axes());
+  }
   Offsets offsets;
   if (search_.mask) {
-    const Located& pool = search_.pool();
-    for (std::size_t axis = 0; axis < search_.mask->axes; ++axis) {
-      for (std::size_t i = 0; i < size; ++i)
-        offsets[axis][i] = pool.at(partners_[i], axis) - surroundings_.image(queue_[i].image)[axis];
-      std::fill_n(&offsets[axis][size], max_lanes, 0);
-    }
-    test_mask(*search_.mask, size, offsets);
+    test_queue(*search_.mask, size, offsets);
   } else {
     std::fill_n(offsets[0].begin(), size, 1);
   }

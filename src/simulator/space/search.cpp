@@ -25,14 +25,13 @@ void for_each_bin(const GridShape& bins, const Visit& visit) {
 }  // namespace
 
 Search::Search(SearchTask task, const KernelBound& kernel_bound, const IndexOfLevel& index_of_level)
-    : SearchTask(std::move(task)) {
-  Box near = geometry.separation.apart;
-  top_ = bound_within(kernel_bound, near);
+    : SearchTask(std::move(task)), near_(geometry.separation.apart) {
+  top_ = bound_within(kernel_bound, near_);
   const double reach = choose_reach(kernel_bound);
-  for (ValueRange& side : near) side.high = std::min(side.high, side.low + reach);
-  const double partners = kernel == Kernel::relative_chance ? degree : partners_within(kernel_bound, near);
-  index_ = index_of_level(choose_level(partners, near));
-  fill_table(kernel_bound, near);
+  for (ValueRange& side : near_) side.high = std::min(side.high, side.low + reach);
+  const double partners = kernel == Kernel::relative_chance ? degree : partners_within(kernel_bound);
+  index_ = index_of_level(choose_level(partners));
+  fill_table(kernel_bound);
   far_bound_ = with_rate(bound_beyond(kernel_bound, reach));
 }
 
@@ -67,26 +66,43 @@ double Search::choose_reach(const KernelBound& kernel_bound) const {
   return reach;
 }
 
-double Search::window(const Box& near, std::size_t axis) const {
+double Search::window(std::size_t axis) const {
   const ValueRange side = pool().points->box()[axis];
-  const double length = std::min(side.high - side.low, 2 * near[axis].high);
+  const double length = std::min(side.high - side.low, 2 * near_[axis].high);
   return mask ? std::min(length, mask->box()[axis].high - mask->box()[axis].low) : length;
 }
 
-double Search::partners_within(const KernelBound& kernel_bound, const Box& near) const {
+double Search::share_in_reach(double patches) const {
+  Point parts = {1, 1, 1};  // of the sides, which a patch covers
+  const auto length = [&](std::size_t axis) {
+    return pool().points->box()[axis].high - pool().points->box()[axis].low;
+  };
+  for (int halving = 0; std::ldexp(1, halving) < patches; ++halving) {
+    const std::size_t longest = std::ranges::max(
+        std::array{0, 1, 2}, {}, [&](std::size_t axis) { return parts[axis] * length(axis); });
+    parts[longest] /= std::min(2.0, std::ldexp(patches, -halving));
+  }
+  double share = 1;
+  for (std::size_t axis = 0; axis < most_axes; ++axis) {
+    if (length(axis) > 0) share *= std::min(1.0, parts[axis] + window(axis) / length(axis));
+  }
+  return share;
+}
+
+double Search::partners_within(const KernelBound& kernel_bound) const {
   GridShape bins = {1, 1, 1};
   double neurons = pool_size;  // in a bin
   for (std::size_t axis = 0; axis < geometry.axes(); ++axis) {
     const ValueRange side = pool().points->box()[axis];
     bins[axis] = geometry.axes() == most_axes ? 5 : 8;
-    neurons *= (side.high > side.low ? window(near, axis) / (side.high - side.low) : 1) / bins[axis];
+    neurons *= (side.high > side.low ? window(axis) / (side.high - side.low) : 1) / bins[axis];
   }
   double partners = 0;
   for_each_bin(bins, [&](const GridShape& bin) {
     Box apart;
     for (std::size_t axis = 0; axis < most_axes; ++axis) {
-      const double width = (near[axis].high - near[axis].low) / bins[axis];
-      apart[axis] = {near[axis].low + bin[axis] * width, near[axis].low + (bin[axis] + 1) * width};
+      const double width = (near_[axis].high - near_[axis].low) / bins[axis];
+      apart[axis] = {near_[axis].low + bin[axis] * width, near_[axis].low + (bin[axis] + 1) * width};
     }
     partners += neurons * bound_within(kernel_bound, apart);
   });
@@ -94,23 +110,23 @@ double Search::partners_within(const KernelBound& kernel_bound, const Box& near)
 }
 
 // Smaller cells have tighter bounds, but a seeker must list more of them.
-int Search::choose_level(double partners, const Box& near) const {
+int Search::choose_level(double partners) const {
   const double most_listed = std::min(64 + 2 * partners, 4096.0);
   int level = 0;
   for (; geometry.axes() > 0 && level < (mask ? finest_level : finest_level_without_mask); ++level) {
     const CellGrid finer(pool().points->box(), level + 1);
     double listed = 1;
-    for (std::size_t axis = 0; axis < geometry.axes(); ++axis) listed *= window(near, axis) / finer.width + 1;
+    for (std::size_t axis = 0; axis < geometry.axes(); ++axis) listed *= window(axis) / finer.width + 1;
     if (listed > most_listed || finer.cells() > pool_size / 2) break;
   }
   return level;
 }
 
-void Search::fill_table(const KernelBound& kernel_bound, const Box& near) {
+void Search::fill_table(const KernelBound& kernel_bound) {
   constexpr double most_bins = 1 << 14;  // The seekers may lie far wider apart than the pool's columns.
   const double column = index_->grid.width;
   const auto bins_along = [&](std::size_t axis, double width) {
-    return std::floor((near[axis].high - near[axis].low) / width) + 1;
+    return std::floor((near_[axis].high - near_[axis].low) / width) + 1;
   };
   double width = column / bins_per_column;
   while (bins_along(0, width) * bins_along(1, width) * bins_along(2, width) > most_bins) width *= 2;
@@ -118,12 +134,12 @@ void Search::fill_table(const KernelBound& kernel_bound, const Box& near) {
   for (std::size_t axis = 0; axis < most_axes; ++axis) {
     bins_[axis] = static_cast<std::uint32_t>(bins_along(axis, width));
     strides_[axis] = axis == 0 ? 1 : strides_[axis - 1] * bins_[axis - 1];
-    first_bin_[axis] = near[axis].low + column / 2;
+    first_bin_[axis] = near_[axis].low + column / 2;
   }
   for_each_bin(bins_, [&](const GridShape& bin) {
     Box apart;
     for (std::size_t axis = 0; axis < most_axes; ++axis) {
-      const double nearest = near[axis].low + bin[axis] * width;
+      const double nearest = near_[axis].low + bin[axis] * width;
       apart[axis] = {nearest - geometry.slack, nearest + width + column + geometry.slack};
     }
     near_bounds_.push_back(with_rate(bound_within(kernel_bound, apart)));

@@ -43,6 +43,8 @@ class Search : public SearchTask {
   Search(SearchTask task, const KernelBound& kernel_bound, const IndexOfLevel& index_of_level);
 
   const CellIndex& index() const { return *index_; }
+  /// About which share of the seekers have one of so many equal patches of the pool near them.
+  double share_in_reach(double patches) const;
 
   /// For a seeker at `coordinate`, a column's part of its cells' positions in near_bounds(). None if it is
   /// far.
@@ -65,15 +67,16 @@ class Search : public SearchTask {
   /// Of the pairs that along some axis are `reach` further apart than the nearest.
   double bound_beyond(const KernelBound& kernel_bound, double reach) const;
   double choose_reach(const KernelBound& kernel_bound) const;
-  /// About how many partners a seeker has within `near`, or somewhat more.
-  double partners_within(const KernelBound& kernel_bound, const Box& near) const;
+  /// About how many partners a seeker has that are near, or somewhat more.
+  double partners_within(const KernelBound& kernel_bound) const;
   /// How much of the pool's side a seeker looks at.
-  double window(const Box& near, std::size_t axis) const;
-  int choose_level(double partners, const Box& near) const;
-  void fill_table(const KernelBound& kernel_bound, const Box& near);
+  double window(std::size_t axis) const;
+  int choose_level(double partners) const;
+  void fill_table(const KernelBound& kernel_bound);
   Bound with_rate(double bound) const;
 
   double top_ = 0;  ///< The bound of all pairs.
+  Box near_;        ///< Pairs that are further apart along some axis are far.
   std::shared_ptr<const CellIndex> index_;
   GridShape bins_ = {1, 1, 1};
   GridShape strides_ = {};

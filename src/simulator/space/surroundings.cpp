@@ -97,19 +97,48 @@ bool Surroundings::is_far(SourceId neuron) const {
 }
 
 // All searches take each step together, so that none waits for its own loads or has a branch to predict.
-void Surroundings::locate(std::span<const double> points, Candidate* found) const {
-  Column<std::uint32_t> at;
-  std::fill_n(at.begin(), points.size(), 0);
-  for (auto left = static_cast<std::uint32_t>(size_); left > 1; left -= left / 2) {
+inline void Surroundings::find_stretches(std::span<const double> points, std::uint32_t first,
+                                         std::uint32_t count, std::uint32_t* at) const {
+  std::fill_n(at, points.size(), first);
+  for (std::uint32_t left = count; left > 1; left -= left / 2) {
     const std::uint32_t half = left / 2;
     const double* ahead = &starts_[half];
     for (std::size_t i = 0; i < points.size(); ++i) at[i] += ahead[at[i]] <= points[i] ? half : 0;
   }
+}
+
+void Surroundings::locate(std::span<const double> points, Candidate* found) const {
+  Column<std::uint32_t> at;
+  find_stretches(points, 0, size_, at.data());
+  find_slots(points, at.data(), found);
+}
+
+// The last point of each group narrows the search for the others, and for the next group.
+void Surroundings::locate_ascending(std::span<const double> points, Candidate* found) const {
+  constexpr std::size_t group = 32, most_groups = column_capacity / group;
+  const std::size_t groups = points.size() / group;
+  std::array<double, most_groups> lasts;
+  for (std::size_t i = 0; i < groups; ++i) lasts[i] = points[(i + 1) * group - 1];
+  std::array<std::uint32_t, most_groups + 1> firsts = {};
+  find_stretches({lasts.data(), groups}, 0, size_, &firsts[1]);
+  Column<std::uint32_t> at;
+  for (std::size_t i = 0; i < groups; ++i)
+    find_stretches(points.subspan(i * group, group), firsts[i], firsts[i + 1] - firsts[i] + 1,
+                   &at[i * group]);
+  find_stretches(points.subspan(groups * group), firsts[groups], size_ - firsts[groups], &at[groups * group]);
+  find_slots(points, at.data(), found);
+}
+
+void Surroundings::find_slots(std::span<const double> points, const std::uint32_t* at,
+                              Candidate* found) const {
+  const SourceId* neurons = search_->index().neurons.data();
   for (std::size_t i = 0; i < points.size(); ++i) {
     const Stretch& stretch = stretches_[at[i]];
     const double nth = (points[i] - starts_[at[i]]) / stretch.first.bound->rate;
-    found[i] = stretch.first;
-    found[i].slot += static_cast<std::uint32_t>(std::min<double>(nth, stretch.count - 1));
+    Candidate candidate = stretch.first;
+    candidate.slot += static_cast<std::uint32_t>(std::min<double>(nth, stretch.count - 1));
+    __builtin_prefetch(&neurons[candidate.slot]);
+    found[i] = candidate;
   }
 }
 

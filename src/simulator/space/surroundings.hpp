@@ -12,7 +12,8 @@ struct Candidate {
   bool is_far;          ///< Then it was drawn from the whole pool, and counts only if its cell is far.
   const Search::Bound* bound;
 
-  bool operator==(const Candidate&) const = default;
+  /// Equal only for the same candidate.
+  std::uint64_t key() const { return slot | std::uint64_t{image} << 32 | std::uint64_t{is_far} << 48; }
 };
 
 class Surroundings {
@@ -37,6 +38,8 @@ class Surroundings {
   double line_length() const { return starts_[size_]; }
   /// Who lies at each of at most column_capacity `points`. The line must have a length.
   void locate(std::span<const double> points, Candidate* found) const;
+  /// The same, and faster, for points that ascend.
+  void locate_ascending(std::span<const double> points, Candidate* found) const;
 
  private:
   struct NearColumn {
@@ -47,6 +50,10 @@ class Surroundings {
   std::size_t place_images(const Box& mask);
   void list_columns(std::size_t axis, ValueRange coordinates);
   void add_near_cells(std::uint16_t image);
+  /// Each lies in one of `count` stretches from the `first` on.
+  void find_stretches(std::span<const double> points, std::uint32_t first, std::uint32_t count,
+                      std::uint32_t* at) const;
+  void find_slots(std::span<const double> points, const std::uint32_t* at, Candidate* found) const;
   void make_room(std::size_t stretches);
   /// Takes and gives the state of the line, so that loops can keep it in registers.
   void add(const Stretch& stretch, std::size_t& size, double& length);

@@ -81,11 +81,14 @@ def checksum(sources, targets, rule):
 
 
 nest.verbosity = nest.VerbosityLevel.QUIET
-for seed in range(150):
+for seed in range(200):
     nest.ResetKernel()
     r = random.Random(seed)
     axes = r.choice(["xy", "xy", "xyz"])
     layers = {name: draw_layer(r, axes) for name in r.choice(["A", "AB"])}
+    if seed >= 150:  # The middle rows of these lie on the edges of NEST's quadrants.
+        axes, shape = "xy", [r.choice([11, 13, 15]) for _ in "xy"]
+        layers = {"A": {"shape": shape, "extent": [size / 10 for size in shape]}}
     nodes = {name: create(layer) for name, layer in layers.items()}
     target = max(layers)
     rule = {

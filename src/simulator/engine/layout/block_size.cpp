@@ -8,6 +8,7 @@
 #include "simulator/engine/layout/exchange_options.hpp"
 #include "simulator/engine/layout/feeds.hpp"
 #include "simulator/engine/layout/input_geometry.hpp"
+#include "simulator/engine/layout/patches.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -140,7 +141,8 @@ std::uint32_t choose_block_size(const Model& model, Rank processes, const Engine
   if (for_drawing && options.sharing == Sharing::automatic) return *for_drawing;
   const std::uint32_t size = block_size_for(model, processes, options.threads);
   if (options.always_blocks) return size;
-  if (options.sharing != Sharing::automatic || size < smallest_block) return 1;
+  if (options.sharing != Sharing::automatic || size < smallest_block || patches_pay(model, processes))
+    return 1;
   const Costs costs(model, processes, options);
   constexpr double margin = 0.9;
   return costs.in_blocks(size) < margin * costs.one_by_one() ? size : 1;
@@ -153,8 +155,9 @@ Placement EngineOptions::placement(const Model& model, Rank processes) const {
     return shares.empty() ? Placement::blocks(model.neurons(), processes, size)
                           : Placement::blocks(model.neurons(), shares, size);
   }
-  return shares.empty() ? Placement::round_robin(model.neurons(), processes)
-                        : Placement::weighted(model.neurons(), shares);
+  const Placement in_turn = shares.empty() ? Placement::round_robin(model.neurons(), processes)
+                                           : Placement::weighted(model.neurons(), shares);
+  return patches_pay(model, processes) ? in_patches(model, in_turn) : in_turn;
 }
 
 }  // namespace spikemux::sim

@@ -1,0 +1,88 @@
+#include "simulator/engine/layout/patches.hpp"
+
+#include "simulator/model/projection_space.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// A row of so many synapses hardly gets cheaper by being longer.
+constexpr double long_row = 64;
+constexpr double most_share_heard = 0.5;
+
+double share_in_reach(const Projection& projection, double patches) {
+  const Search* search = search_of(projection);
+  return search != nullptr ? search->share_in_reach(patches) : 1;
+}
+
+/// The populations that some projection reaches from nearby.
+std::set<const Population*> patched_populations(const Model& model, Rank processes) {
+  std::set<const Population*> patched;
+  for (const Projection& projection : model.projections) {
+    if (share_in_reach(projection, processes) < 1)
+      patched.insert(&population_of(model, projection.targets.first));
+  }
+  return patched;
+}
+
+}  // namespace
+
+// A few distant synapses make a process hear few more sources.
+double share_heard(const Model& model, const Projection& projection, double patches) {
+  if (patches == 1) return 1;
+  const double synapses = bounds_of(model, projection).expected_connections / patches;
+  return std::min(share_in_reach(projection, patches), synapses / std::max(1U, projection.sources.size));
+}
+
+bool patches_pay(const Model& model, Rank processes) {
+  struct Senders {
+    double synapses = 0;
+    double share_heard = 0;
+  };
+  std::map<std::pair<SourceId, std::uint32_t>, Senders> by_range;
+  for (const Projection& projection : model.projections) {
+    const double synapses = bounds_of(model, projection).expected_connections;
+    Senders& senders = by_range[{projection.sources.first, projection.sources.size}];
+    senders.synapses += synapses;
+    senders.share_heard = std::max(senders.share_heard, share_heard(model, projection, processes));
+  }
+  double synapses = 0, heard_in_turn = 0, heard_in_patches = 0;  // by one process
+  for (const auto& [range, senders] : by_range) {
+    synapses += senders.synapses / processes;
+    heard_in_turn += std::min<double>(range.second, senders.synapses / processes);
+    heard_in_patches += range.second * senders.share_heard;
+  }
+  return heard_in_patches < most_share_heard * heard_in_turn && synapses < long_row * heard_in_turn &&
+         !patched_populations(model, processes).empty();
+}
+
+Placement in_patches(const Model& model, const Placement& in_turn) {
+  const std::set<const Population*> patched = patched_populations(model, in_turn.processes());
+  Digest asked_for = in_turn.digest();
+  for (const Population* population : patched) asked_for = mix(asked_for + population->neurons.first);
+  LastPatches& last = *model.last_patches;
+  const std::scoped_lock lock(last.mutex);
+  if (last.asked_for == asked_for) return last.placement;
+
+  std::vector<Rank> ranks(model.neurons());
+  for (SourceId neuron = 0; neuron < ranks.size(); ++neuron) ranks[neuron] = in_turn.rank_of(neuron);
+  for (const Population* population : patched) {
+    const auto [first, size] = population->neurons;
+    const std::uint32_t* place = population->layer->along_curve().data();
+    for (Rank rank = 0; rank < in_turn.processes(); ++rank) {
+      const std::uint32_t count = in_turn.count_below(rank, first + size) - in_turn.count_below(rank, first);
+      for (std::uint32_t i = 0; i < count; ++i) ranks[first + *place++] = rank;
+    }
+  }
+  last.placement =
+      Placement::custom(ranks.size(), in_turn.processes(), [&](SourceId neuron) { return ranks[neuron]; });
+  last.asked_for = asked_for;
+  return last.placement;
+}
+
+double patch_bytes(const Model& model) {
+  constexpr double of_placement = 10, of_curve = 4;
+  return static_cast<double>(model.neurons()) * (of_placement + of_curve);
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,22 @@
+// Gives each process the same patch of all populations that lie on a sheet or in a volume. It then hears only
+// the sources in reach of that patch, and each has many synapses in it. See journal/space.md.
+#pragma once
+
+#include "simulator/model/model.hpp"
+#include "spikemux/placement.hpp"
+
+namespace spikemux::sim {
+
+/// About which share of a projection's sources reach one of so many patches, at most. For 1, all.
+double share_heard(const Model& model, const Projection& projection, double patches);
+
+/// Whether they gain enough to give up the even load of neurons that are dealt out in turn.
+bool patches_pay(const Model& model, Rank processes);
+
+/// For a model with a search. Each process keeps its number of each population's neurons in `in_turn`, which
+/// has no blocks.
+Placement in_patches(const Model& model, const Placement& in_turn);
+/// What every process keeps for that.
+double patch_bytes(const Model& model);
+
+}  // namespace spikemux::sim
