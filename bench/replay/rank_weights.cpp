@@ -45,15 +45,15 @@ void time_rank(const Shape& shape) {
   const auto share_of = [&](Slices slices) { return synapses * std::popcount(slices) / slice_count; };
 
   fmt::print("{:.3g} learning synapses; core-ns for each\n", synapses);
-  for (const Slices slices : {some, some, all_slices}) {
+  for (LargeArray<double> room; const Slices slices : {some, some, all_slices}) {
     print_cost(fmt::format("  gathering {} slices", std::popcount(slices)), share_of(slices), [&] {
       read_learned_weights(
-          network, *workers, [](Worker, std::uint32_t, std::span<double>) {}, slices);
+          network, *workers, [](Worker, std::uint32_t, std::span<double>) {}, slices, &room);
     });
     print_cost("  loading them", share_of(slices), [&] {
       write_learned_weights(
           network, *workers,
-          [](Worker, std::uint32_t, std::span<double> list) { std::ranges::fill(list, 5); }, slices);
+          [](Worker, std::uint32_t, std::span<double> list) { std::ranges::fill(list, 5); }, slices, &room);
     });
   }
 

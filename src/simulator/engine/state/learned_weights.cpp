@@ -16,7 +16,7 @@ constexpr double always_in_one_pass = 1 << 17;
 /// The lists of the neurons with some consecutive indices, on all workers.
 class WeightLists {
  public:
-  WeightLists(Network& network, Workers& workers, Slices slices)
+  WeightLists(Network& network, Workers& workers, Slices slices, LargeArray<double>& room)
       : network_(network),
         share_(network.share()),
         workers_(workers),
@@ -27,7 +27,9 @@ class WeightLists {
     for (std::uint32_t index = 0; index < share_.largest(); ++index)
       longest = std::max(longest, synapses_onto(index, index + 1));
     const double budget = workers.size() * weight_list_bytes(synapses / workers.size()) / sizeof(double);
-    weights_ = LargeArray<double>(static_cast<std::size_t>(budget) + longest);
+    const std::size_t size = static_cast<std::size_t>(budget) + longest;
+    if (room.size() < size) room = LargeArray<double>(size + longest / 2);
+    weights_ = std::span(room).first(size);
   }
 
   /// Moves on to the next indices. False after the last.
@@ -57,24 +59,31 @@ class WeightLists {
     if (used_ == 0) return;
     for_each_reader([&](Worker reader) {
       std::vector<double*> own = cursors_of(reader);
-      runs_.read(
-          reader, first_, width_,
-          [&, cursors = own.data(), index_bits = network_.geometry().index_bits, first = first_,
-           width = width_](const LearningRecords piece) {
-            const auto nth_of = [=](std::uint32_t position) { return position % (1U << index_bits) - first; };
-            std::array<std::size_t, records_per_piece> chosen;
-            std::size_t count = 0;
+      runs_.read(reader, first_, width_,
+                 [&, cursors = own.data(), index_bits = network_.geometry().index_bits, first = first_,
+                  width = width_, has_all = width_ == share_.largest()](const LearningRecords piece) {
+                   const auto nth_of = [=](std::uint32_t position) {
+                     return position % (1U << index_bits) - first;
+                   };
+                   const auto pair_at = [&](std::size_t i) {
+                     const std::uint32_t position = piece.target(i);
+                     double* in_list = cursors[(position >> index_bits) * width + nth_of(position)]++;
+                     prefetch_to_write(in_list + line_bytes / sizeof(double));
+                     pair(piece.weight(i), *in_list);
+                   };
+                   if (has_all) {
+                     for (std::size_t i = 0; i < piece.size; ++i) pair_at(i);
+                     return;
+                   }
+                   std::array<std::size_t, records_per_piece> chosen;
+                   std::size_t count = 0;
 #pragma GCC unroll 8
-            for (std::size_t i = 0; i < piece.size; ++i) {
-              chosen[count] = i;
-              count += nth_of(piece.target(i)) < width ? 1 : 0;
-            }
-            for (const std::size_t i : std::span(chosen).first(count)) {
-              double* in_list = cursors[(piece.target(i) >> index_bits) * width + nth_of(piece.target(i))]++;
-              prefetch_to_write(in_list + line_bytes / sizeof(double));
-              pair(piece.weight(i), *in_list);
-            }
-          });
+                   for (std::size_t i = 0; i < piece.size; ++i) {
+                     chosen[count] = i;
+                     count += nth_of(piece.target(i)) < width ? 1 : 0;
+                   }
+                   for (const std::size_t i : std::span(chosen).first(count)) pair_at(i);
+                 });
     });
   }
 
@@ -151,7 +160,7 @@ class WeightLists {
   std::span<const std::uint32_t> lengths_;  // by position, unless the lists have all slices
   LearningRuns runs_;
   std::vector<std::vector<std::uint32_t>> earlier_;  // by reader and position: the earlier readers' synapses
-  LargeArray<double> weights_;
+  std::span<double> weights_;
 
   std::uint32_t first_ = 0;
   std::uint32_t width_ = 0;
@@ -161,14 +170,15 @@ class WeightLists {
 
 /// Calls turn(lists) for one part of the neurons after another, or else `visit` with empty lists.
 template <class Turn>
-void in_turns(Network& network, Workers& workers, Slices slices, const WeightList& visit, const Turn& turn) {
+void in_turns(Network& network, Workers& workers, Slices slices, LargeArray<double>& room,
+              const WeightList& visit, const Turn& turn) {
   if (slices == 0) return skip_learned_weights(network, workers, visit);
   if (BlockLists::suit(network, slices)) {
     return workers.run([&](Worker worker) {
       for (BlockLists lists(network, worker, slices); lists.next();) turn(lists);
     });
   }
-  for (WeightLists lists(network, workers, slices); lists.next();) turn(lists);
+  for (WeightLists lists(network, workers, slices, room); lists.next();) turn(lists);
 }
 
 }  // namespace
@@ -183,8 +193,10 @@ void read_weight_list(ByteReader& in, std::span<double> weights) {
   std::copy(bytes.begin(), bytes.end(), std::as_writable_bytes(weights).begin());
 }
 
-void read_learned_weights(Network& network, Workers& workers, const WeightList& take, Slices slices) {
-  in_turns(network, workers, slices, take, [&](auto& lists) {
+void read_learned_weights(Network& network, Workers& workers, const WeightList& take, Slices slices,
+                          LargeArray<double>* kept_room) {
+  LargeArray<double> room;
+  in_turns(network, workers, slices, kept_room != nullptr ? *kept_room : room, take, [&](auto& lists) {
     lists.for_each_weight([](WeightInRecord in_store, double& in_list) { in_list = in_store.value; });
     lists.for_each_list(take);
   });
@@ -205,8 +217,10 @@ std::uint64_t learned_weight_bytes(const Network& network) {
   return synapses * sizeof(double);
 }
 
-void write_learned_weights(Network& network, Workers& workers, const WeightList& fill, Slices slices) {
-  in_turns(network, workers, slices, fill, [&](auto& lists) {
+void write_learned_weights(Network& network, Workers& workers, const WeightList& fill, Slices slices,
+                           LargeArray<double>* kept_room) {
+  LargeArray<double> room;
+  in_turns(network, workers, slices, kept_room != nullptr ? *kept_room : room, fill, [&](auto& lists) {
     lists.for_each_list(fill);
     lists.for_each_weight([](WeightInRecord& in_store, double in_list) { in_store.value = in_list; });
   });

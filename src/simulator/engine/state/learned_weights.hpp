@@ -15,11 +15,12 @@ void read_weight_list(ByteReader& in, std::span<double> weights);
 using WeightList = std::function<void(Worker worker, std::uint32_t index, std::span<double> weights)>;
 
 /// Both go through each worker's neurons in order, holding only a fraction of the lists at a time.
-/// The lists have only the weights of `slices`.
+/// The lists have only the weights of `slices`. A caller that comes often keeps their room, since fresh pages
+/// cost as much as the gathering.
 void read_learned_weights(Network& network, Workers& workers, const WeightList& take,
-                          Slices slices = all_slices);
+                          Slices slices = all_slices, LargeArray<double>* kept_room = nullptr);
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill,
-                           Slices slices = all_slices);
+                           Slices slices = all_slices, LargeArray<double>* kept_room = nullptr);
 /// Visits each neuron with an empty list, for brief items.
 void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit);
 

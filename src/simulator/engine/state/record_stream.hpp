@@ -41,7 +41,7 @@ inline constexpr std::size_t records_per_piece = 64;
 /// Calls visit(piece) for all records that list(take) gives to `take`, in that order. Each piece is asked for
 /// some pieces ahead, since the processor's own prefetches start anew with each run and page.
 template <class List, class Visit>
-void stream_records(const List& list, const Visit& visit) {
+void stream_records(const List& list, Visit visit) {
   std::array<LearningRecords, 8> pieces;
   std::size_t oldest = 0;
   list([&](LearningRecords rest) {

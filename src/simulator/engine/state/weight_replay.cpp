@@ -47,7 +47,8 @@ std::optional<std::vector<double>> common_first_weights(const Model& model) {
 
 /// Collective. A source's traces are in its own item, and every process needs those of `traced`.
 void load_base(const Model& model, Network& network, Communicator& communicator, Workers& workers,
-               const Past& past, Slices traced, ReplaySources& sources, ReplayTargets& targets) {
+               const Past& past, Slices traced, ReplaySources& sources, ReplayTargets& targets,
+               LargeArray<double>& list_room) {
   if (spikes_give_input(model)) return;  // No synapse learns, and items hold no traces.
   std::vector<Bytes> buffers(workers.size());
   std::vector<Bytes> traces(workers.size());
@@ -62,7 +63,7 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
     ByteWriter(traces[worker]).put(neuron);
     ByteWriter(traces[worker]).raw(stored.traces);
   };
-  write_learned_weights(network, workers, load, past.stored);
+  write_learned_weights(network, workers, load, past.stored, &list_room);
   if (traced == 0) return;
   Bytes own;
   for (const Bytes& part : traces) ByteWriter(own).raw(part);
@@ -115,10 +116,11 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
   const bool is_last = past.needed == all_slices;
   ReplayTargets targets(model, network.share().neurons(), workers.size());
   if (past.base != nullptr) {
-    load_base(model, network, communicator, workers, past, traced, sources, targets);
+    load_base(model, network, communicator, workers, past, traced, sources, targets, list_room_);
   } else if (!are_first || &model != &network.model()) {
     draw_first_weights(model, network, workers);
   }
+  if (is_last) list_room_ = {};
   LearningRows rows(network, past.needed);
   std::vector<Interval> needed;
   while (const SpikeTrains* spikes = past.next_spikes()) {

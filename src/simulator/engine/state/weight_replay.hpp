@@ -19,6 +19,7 @@ class WeightReplay {
 
  private:
   std::optional<ReplaySources> sources_;
+  LargeArray<double> list_room_;
 };
 
 /// A brief item is a whole one whose list has the weights of only some slices, or none.
