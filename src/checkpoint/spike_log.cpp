@@ -28,8 +28,6 @@ namespace {
 /// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
 /// host's state, and more would push what it knows of its own sources out of the cache.
 constexpr std::uint64_t train_bytes_at_once = 24;
-/// Asking for less saves no memory, and makes each of a train's first spikes allocate.
-constexpr std::size_t smallest_allocation = 24;
 
 }  // namespace
 
@@ -45,8 +43,9 @@ SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor, ItemReader& stor
   for (std::uint32_t index = 0; index < trains_.size(); ++index) {
     Train& train = trains_[index];
     stored.read(placement_.source_at(rank, index), item);
-    train.gaps = ByteReader(item).array<std::byte>();
-    for (ByteReader gaps(train.gaps); !gaps.empty();) train.last += static_cast<Step>(gaps.varint());
+    train.gaps = ByteReader(item).text();
+    for (ByteReader gaps(text_bytes(train.gaps)); !gaps.empty();)
+      train.last += static_cast<Step>(gaps.varint());
     bytes_ += train.gaps.size();
   }
 }
@@ -56,8 +55,9 @@ void SpikeLog::add(std::span<const Spike> spikes) {
     throw UsageError(fmt::format("rank {} fired a spike of source {} that is out of order or not its own",
                                  rank_, spike.source));
   };
-  // All workers wait meanwhile, and each spike has two cache misses. So a few spikes' are taken side by side.
-  std::array<Train*, 16> trains{};
+  // All workers wait meanwhile, and each spike has up to two cache misses. So many spikes' are taken side by
+  // side.
+  std::array<Train*, 128> trains{};
   while (!spikes.empty()) {
     const std::span some = spikes.first(std::min(spikes.size(), trains.size()));
     spikes = spikes.subspan(some.size());
@@ -70,10 +70,10 @@ void SpikeLog::add(std::span<const Spike> spikes) {
     for (std::size_t i = 0; i < some.size(); ++i) {
       auto& [gaps, last] = *trains[i];
       if (some[i].step < last) refuse(some[i]);
-      gaps.reserve(smallest_allocation);
-      const std::size_t before = gaps.size();
-      ByteWriter(gaps).varint(some[i].step - std::exchange(last, some[i].step));
-      bytes_ += gaps.size() - before;
+      gap_.clear();
+      ByteWriter(gap_).varint(some[i].step - std::exchange(last, some[i].step));
+      for (const std::byte byte : gap_) gaps.push_back(static_cast<char>(byte));
+      bytes_ += gap_.size();
     }
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "checkpoint/context.hpp"
 #include "spikemux/run.hpp"
@@ -20,7 +21,7 @@ class SpikeLog {
 
   Step anchor() const { return anchor_; }
   std::uint64_t bytes() const { return bytes_; }
-  ByteView train(std::uint32_t index) const { return trains_[index].gaps; }
+  ByteView train(std::uint32_t index) const { return text_bytes(trains_[index].gaps); }
 
   void add(std::span<const Spike> spikes);
   /// Has the host save its brief items, and passes them on with their trains.
@@ -28,7 +29,7 @@ class SpikeLog {
 
  private:
   struct Train {
-    Bytes gaps;
+    std::string gaps;  ///< It holds the first few in place.
     Step last = 0;
   };
 
@@ -36,6 +37,7 @@ class SpikeLog {
   Rank rank_;
   Step anchor_;
   std::vector<Train> trains_;
+  Bytes gap_;
   std::uint64_t bytes_ = 0;
 };
 
