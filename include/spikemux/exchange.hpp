@@ -251,6 +251,19 @@ class Exchange {
   /// other work.
   std::optional<PulledSpikes> try_pull(Worker worker);
 
+  /// Whether the process is alone, and has several workers with rows of their own. Those may then post()
+  /// their spikes in place of giving them to the exchange, so that none has to wait for the slowest before it
+  /// reads.
+  bool may_post() const;
+  /// Every worker calls it once before an exchange, which then needs to carry only the ballot.
+  void post(Worker worker, Interval interval, std::span<const Spike> fired);
+  /// Reads the worker's rows of all spikes that have been posted since its last call. It may run beside
+  /// exchange(). Call it at least once after all workers have posted.
+  void read_posted(Worker worker, RowReader& reader);
+  /// Whether read_posted() has anything to read. It waits up to half a millisecond for workers that have yet
+  /// to post.
+  bool await_posted(Worker worker);
+
   /// Collective: the closing round, after the last delivery.
   void close();
 

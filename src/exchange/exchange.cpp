@@ -12,6 +12,7 @@
 #include "exchange/group/member.hpp"
 #include "exchange/tables/check_id.hpp"
 #include "exchange/tables/inbox/inbox.hpp"
+#include "exchange/tables/inbox/postings.hpp"
 #include "exchange/tables/setup/builder.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/hubs.hpp"
@@ -219,6 +220,12 @@ class Exchange::Impl {
     begin(readers[0].interval, all_fired, ballot);
   }
 
+  tables::Postings& postings_for(Worker worker) const {
+    require(postings != nullptr, "spikes are posted only after connect(), and if may_post()");
+    check_worker(worker);
+    return *postings;
+  }
+
   /// Without rows if there are none at present.
   tables::RowBatch next_batch(Worker worker);
 
@@ -233,6 +240,7 @@ class Exchange::Impl {
   bool only_pulls = false;           // so that deliver() is not due
   std::unique_ptr<tables::Inbox> inbox;
   std::optional<detail::Handover> handover;
+  std::unique_ptr<tables::Postings> postings;
   std::vector<Reader> readers;  // by worker
   std::optional<Driver> driver;
   ExchangeStats stats;
@@ -366,6 +374,8 @@ void Exchange::connect() {
     self.handover.emplace(self.tables.workers, self.tables.slots(),
                           [&self](Duration slept) { return self.driver->find_failure(slept); });
   }
+  if (may_post())
+    self.postings = std::make_unique<tables::Postings>(self.tables, self.options.placement.sources());
   self.contributors = 0;
   self.joins = self.communicator.impl().joins;
   for (Reader& reader : self.readers) reader.contributed = reader.delivered = self.driver->begun();
@@ -479,6 +489,32 @@ std::optional<PulledSpikes> Exchange::try_pull(Worker worker) {
   return impl_->inbox->help_to_pull(worker) ? std::optional(pull(worker)) : std::nullopt;
 }
 
+bool Exchange::may_post() const {
+  const Impl& self = *impl_;
+  self.require(self.phase >= Phase::finished, "may_post() must come after finish()");
+  return self.communicator.size() == 1 && self.tables.workers > 1 &&
+         self.tables.grouping == tables::Grouping::per_worker && self.subscribed.empty();
+}
+
+void Exchange::post(Worker worker, Interval interval, std::span<const Spike> fired) {
+  tables::Postings& postings = impl_->postings_for(worker);
+  impl_->require(postings.has_read_all(worker),
+                 "a worker must read_posted() all spikes before it posts again");
+  impl_->check_spikes(interval, fired);
+  postings.post(worker, interval, fired);
+}
+
+void Exchange::read_posted(Worker worker, RowReader& reader) {
+  tables::Postings& postings = impl_->postings_for(worker);
+  if (!postings.has_read_all(worker)) postings.read(worker, impl_->readers[worker].batcher, reader);
+}
+
+bool Exchange::await_posted(Worker worker) {
+  const tables::Postings& postings = impl_->postings_for(worker);
+  return !postings.has_read_all(worker) &&
+         spin_until(std::chrono::microseconds(500), [&] { return postings.has_news(worker); });
+}
+
 void Exchange::read_all(Worker worker, RowReader& reader, detail::Handover* handover) {
   Impl& self = *impl_;
   do progress(worker);
@@ -582,6 +618,10 @@ ExchangeStats Exchange::stats() const {
     stats.busy += self.inbox->busy();
     stats.table_bytes += self.inbox->table_bytes();
     stats.buffer_bytes += self.inbox->buffer_bytes();
+  }
+  if (self.postings) {
+    stats.entries += self.postings->spikes();
+    stats.buffer_bytes += self.postings->bytes();
   }
   for (const Reader& reader : self.readers) {
     stats.deliveries += reader.batcher.deliveries();

@@ -4,11 +4,9 @@
 // from all lists. In that order, each part of a worker's tables comes into its cache only once.
 #include <algorithm>
 #include <atomic>
-#include <bit>
-#include <numeric>
 
 #include "base/spin.hpp"
-#include "exchange/tables/inbox/part.hpp"
+#include "exchange/tables/inbox/spike_order.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
@@ -16,48 +14,6 @@ namespace {
 
 /// Unpacking fewer takes no longer than handing the job to another worker.
 constexpr std::size_t fewest_spikes_per_list = 1024;
-/// In synapses for each source and worker. Below the first, no order repays the sorting.
-constexpr double shortest_sorted_row = 2;
-constexpr double long_row = 128;
-constexpr std::size_t most_buckets = 16384;
-
-/// Long rows go by step, so that the host's input for a few steps stays in the cache. Others go by source,
-/// which makes finding their pages cheap, and lets spikes share the lines of sorted tables.
-enum class SpikeOrder { any, by_step, by_source };
-
-SpikeOrder order_for(const Tables& tables) {
-  const double row_length = tables.synapses_per_source() / tables.workers;
-  if (row_length >= long_row) return SpikeOrder::by_step;
-  return row_length >= shortest_sorted_row || tables.sorted ? SpikeOrder::by_source : SpikeOrder::any;
-}
-
-/// Consecutive steps or sources, in buckets of 2^shift.
-struct Buckets {
-  Buckets() = default;
-  /// At most about `wanted` of them.
-  Buckets(std::uint32_t Spike::*its_key, std::uint64_t its_first, std::uint64_t keys, std::size_t wanted)
-      : key(its_key),
-        first(its_first),
-        shift(std::bit_width((keys - 1) / std::clamp<std::size_t>(wanted, 1, most_buckets))),
-        count(((keys - 1) >> shift) + 1) {}
-
-  /// Stable, so a source's steps still ascend. `ends` tells where each bucket does.
-  void sort(std::vector<Spike>& spikes, std::vector<Spike>& scratch, std::vector<std::size_t>& ends) const {
-    const auto bucket_of = [*this](const Spike& spike) { return (spike.*key - first) >> shift; };
-    ends.assign(count, 0);
-    for (const Spike& spike : spikes) ++ends[bucket_of(spike)];
-    std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), std::size_t{0});
-    scratch.reserve(spikes.size());
-    scratch.resize(spikes.size());
-    for (const Spike& spike : spikes) scratch[ends[bucket_of(spike)]++] = spike;
-    spikes.swap(scratch);
-  }
-
-  std::uint32_t Spike::*key = nullptr;
-  std::uint64_t first = 0;
-  unsigned shift = 0;
-  std::size_t count = 0;
-};
 
 class PartByTarget final : public AdmittedPart {
  public:
@@ -102,8 +58,7 @@ class PartByTarget final : public AdmittedPart {
   };
 
   Buckets all_in(std::size_t buckets) const {
-    if (order_ == SpikeOrder::by_source) return {&Spike::source, 0, sources_, buckets};
-    return {&Spike::step, blocks_.interval.first, blocks_.interval.steps(), buckets};
+    return Buckets::of_all(order_, sources_, blocks_.interval, buckets);
   }
 
   void await_pieces(std::size_t count) const {
@@ -131,11 +86,7 @@ class PartByTarget final : public AdmittedPart {
     std::vector<Spike>& spikes = pieces_[index].spikes;
     reader.unpack(router_, start_of(index), start_of(index + 1), spikes);
     if (bands_.count > 0) return bands_.sort(spikes, reader.scratch, pieces_[index].band_ends);
-    const bool order_pays =
-        order_ == SpikeOrder::by_step
-            ? spikes.size() >= 4 * std::size_t{blocks_.interval.steps()}
-            : order_ == SpikeOrder::by_source && !std::ranges::is_sorted(spikes, {}, &Spike::source);
-    if (order_pays) all_in(spikes.size() / 2).sort(spikes, reader.scratch, reader.bucket_ends);
+    sort_if_it_pays(order_, sources_, blocks_.interval, spikes, reader);
   }
 
   void make_band(std::size_t band, InboxReader& reader) {

@@ -9,13 +9,6 @@
 namespace spikemux::tables {
 namespace {
 
-/// So many spikes reach about enough rows to overlap their cache misses, and few enough for the cache.
-std::size_t spikes_per_lookup(const Tables& tables) {
-  constexpr double rows_per_lookup = 256;
-  const double spikes = rows_per_lookup * static_cast<double>(tables.size()) / tables.rows_per_source();
-  return static_cast<std::size_t>(std::clamp<double>(spikes, 16, SparseIndex::most_spikes));
-}
-
 double spikes_for(double deliveries_per_worker, const Tables& tables, const Placement& placement) {
   const auto synapses = static_cast<double>(tables.slots() + 1);
   return deliveries_per_worker * tables.workers * static_cast<double>(placement.sources()) / synapses;
@@ -107,18 +100,13 @@ class CompressedInbox final : public Inbox {
   bool gather(Worker worker, Batcher& batcher) override {
     batcher.restart();
     InboxReader& reader = readers_[worker];
-    std::span<const Spike>& unread = reader.unread;
-    while (unread.empty()) {
+    while (reader.unread.empty()) {
       if (!has_unread(worker)) return false;
       if (parts_[reader.part]->next_slice(reader)) continue;
       ++reader.part;
       reader.slice = 0;
     }
-    while (!unread.empty() && !batcher.full()) {
-      const std::span<const Spike> spikes = unread.first(std::min(unread.size(), spikes_per_lookup_));
-      tables_.find(worker, spikes, reader.types, batcher);
-      unread = unread.subspan(spikes.size());
-    }
+    reader.look_up(tables_, worker, spikes_per_lookup_, batcher);
     return true;
   }
 

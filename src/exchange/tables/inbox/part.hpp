@@ -1,6 +1,7 @@
 // Blocks of spikes that were admitted together, and the two ways for workers to go through them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <vector>
@@ -12,6 +13,13 @@
 
 namespace spikemux::tables {
 
+/// So many spikes reach about enough rows to overlap their cache misses, and few enough for the cache.
+inline std::size_t spikes_per_lookup(const Tables& tables) {
+  constexpr double rows_per_lookup = 256;
+  const double spikes = rows_per_lookup * static_cast<double>(tables.size()) / tables.rows_per_source();
+  return static_cast<std::size_t>(std::clamp<double>(spikes, 16, SparseIndex::most_spikes));
+}
+
 /// What one thread needs to read parts.
 struct alignas(page_bytes) InboxReader {
   /// Replaces `spikes` by those of the router's blocks from `first` up to `end`.
@@ -20,6 +28,15 @@ struct alignas(page_bytes) InboxReader {
     router.unpack(first, end, spikes);
     entries += spikes.size();
     group::shrink_after_burst(spikes);
+  }
+
+  /// Takes unread spikes until the batcher is full.
+  void look_up(const Tables& tables, Worker worker, std::size_t at_once, Batcher& batcher) {
+    while (!unread.empty() && !batcher.full()) {
+      const std::span<const Spike> spikes = unread.first(std::min(unread.size(), at_once));
+      tables.find(worker, spikes, types, batcher);
+      unread = unread.subspan(spikes.size());
+    }
   }
 
   std::size_t part = 0;
