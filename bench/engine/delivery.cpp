@@ -63,7 +63,7 @@ Digest take(PendingInput& input, const Network& network, Interval interval) {
       input.end_taking(0, tile, part);
     }
   }
-  input.advance_to(interval.last);
+  input.advance_to(0, interval.last);
   return sum;
 }
 

@@ -11,6 +11,7 @@
 #include "simulator/model/lineage.hpp"
 #include "simulator/wiring/wiring.hpp"
 #include "spikemux/errors.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
@@ -127,6 +128,22 @@ void SpikeHistory::add(std::uint32_t index, Step step) {
   const NewestSpikes& last = impl_->newest[index];
   impl_->append(index, static_cast<std::int32_t>(step),
                 trace_after(last, step, impl_->adding_exponent(index)));
+}
+
+void SpikeHistory::prefetch_for_adding(std::span<const std::uint32_t> indices) const {
+  for (const std::uint32_t index : indices) {
+    prefetch_to_write(&impl_->past[index].steps);
+    prefetch_to_write(&impl_->past[index].traces + 1);
+    prefetch_to_write(&impl_->newest[index]);
+    prefetch_to_write(&impl_->earlier[index]);
+    prefetch_to_write(&impl_->traces_before[index]);
+    prefetch(&impl_->exponents[index]);
+  }
+  for (const std::uint32_t index : indices) {
+    const PastSpikes& past = impl_->past[index];
+    prefetch_to_write(std::to_address(past.steps.end()));
+    prefetch_to_write(past.traces.data());
+  }
 }
 
 void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> ranges) {

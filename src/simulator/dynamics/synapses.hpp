@@ -93,6 +93,8 @@ class SpikeHistory {
 
   /// Each neuron's spikes in step order. Different neurons may be changed at the same time.
   void add(std::uint32_t index, Step step);
+  /// Lets the cache misses of some calls of add() overlap.
+  void prefetch_for_adding(std::span<const std::uint32_t> indices) const;
   /// Forgets the spikes outside `ranges`, which come from NeededSteps. The neuron's trace is not changed.
   void keep_only(std::uint32_t index, std::span<const Interval> ranges);
 

@@ -25,9 +25,15 @@ constexpr Step steps_between_trims = 2000;
 
 // An interval is two parallel regions: the workers update, and then deliver its spikes as those come.
 //
+// If the interval before has left late rows, the two are one, and a worker reads those while others still
+// update. Their deliveries then go to later windows than the update takes, and the update leaves the spike
+// histories alone.
+//
 // Workers that have rows and tiles of their own need not meet in between. So where an interval is too short
 // for an overlap to pay, its exchange runs outside the workers' one region, and its spikes are delivered at
-// the start of the next, or by save() and close().
+// the start of the next, or by save() and close(). In a process that is alone, they post their spikes
+// instead, and each begins to deliver them as soon as it has updated. So a worker that is slow for one
+// interval can catch up in the next.
 class Engine::Impl final : public Replayer {
  public:
   Impl(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
@@ -48,6 +54,8 @@ class Engine::Impl final : public Replayer {
       block_reader_ = std::make_unique<BlockReader>(network_, options.delivery);
     if (network_.drawn() != nullptr)
       drawn_ = std::make_unique<DrawnDelivery>(network_, input_, workers, options);
+    reads_beside_update_ =
+        network_.geometry().shares_work && (block_reader_ || network_.row_types().has_late_rows());
     make_deliverers();
     neurons_.traces().reset_rows(workers);
   }
@@ -60,7 +68,9 @@ class Engine::Impl final : public Replayer {
   }
 
   Digest connect() {
+    stop_idling();
     network_.connect(communicator_);
+    posts_ = network_.exchange().may_post() && !block_reader_;
     const Digest wiring = all_reduce(communicator_, Channel::main, {network_.digest()}, Reduction::sum)[0];
     return mix(mix(model_.digest + numerics_version) + wiring);
   }
@@ -143,7 +153,6 @@ class Engine::Impl final : public Replayer {
       neurons_.update(worker, interval, true);
     });
     workers_.run([&](Worker worker) { neurons_.offer_tiles(worker); });
-    input_.advance_to(interval.last);
     const Spike overflow = gather_spikes();
     if (all_reduce(communicator_, Channel::main, {overflow.step}, Reduction::max)[0] != 0) fail_on(overflow);
     fired.insert(fired.end(), fired_.begin(), fired_.end());
@@ -194,6 +203,7 @@ class Engine::Impl final : public Replayer {
   }
 
   Totals totals() const {
+    stop_idling();
     Totals totals(total_count);
     totals[total_synaptic_events] = exchange_stats().deliveries - deliveries_at_start_;
     totals[total_delivery_digest] = earlier_digest_ + (drawn_ ? drawn_->digest() : 0);
@@ -271,6 +281,7 @@ class Engine::Impl final : public Replayer {
       deliverers_[worker]->clear();
       if (block_reader_) block_reader_->clear(worker);
       neurons_.offer_tiles(worker);
+      neurons_.complete_history(worker);
     });
     input_.restart_at(step);
     neurons_.in_flight().restart(network_.longest_delay());
@@ -288,14 +299,13 @@ class Engine::Impl final : public Replayer {
     interval_ = interval;
     ballot_ = ballot;
     const bool overlaps = block_reader_ || network_.geometry().shares_work || exchange.overlap_pays();
-    if (overlaps) {
-      workers_.run(update_and_contribute_);
+    if (reads_beside_update_ && interval.last % network_.geometry().window_steps == 0) {
+      workers_.run(update_and_deliver_);
     } else {
-      workers_.run_and_idle(update_, waits_);
+      overlaps ? workers_.run(update_and_contribute_) : workers_.run_and_idle(update_, waits_);
+      undelivered_ = false;
+      if (overlaps) workers_.run(exchange_and_deliver_);
     }
-    undelivered_ = false;
-    input_.advance_to(interval.last);
-    if (overlaps) workers_.run(exchange_and_deliver_);
 
     const Spike overflow = gather_spikes();
     if (overflow.step != 0) {
@@ -305,7 +315,9 @@ class Engine::Impl final : public Replayer {
     std::copy_if(fired_.begin(), fired_.end(), std::back_inserter(record),
                  [&](Spike spike) { return records_all_ || is_recorded(model_, spike.source); });
     const Ballot tally =
-        overlaps ? exchange.end_exchange() : exchange.exchange(interval, fired_, ballot, draw_ahead_);
+        overlaps ? exchange.end_exchange()
+                 : exchange.exchange(interval, std::span(fired_).first(posts_ ? 0 : fired_.size()), ballot,
+                                     draw_ahead_);
     if ((tally.any & overflow_vote) != 0) fail_on(overflow);
     undelivered_ = !overlaps;
     return tally;
@@ -314,32 +326,52 @@ class Engine::Impl final : public Replayer {
   void offer_rows(Worker worker) {
     block_reader_ ? block_reader_->offer(worker) : late_rows_.offer(worker);
     if (drawn_) drawn_->offer(worker);
+    neurons_.complete_history(worker);
   }
 
   void update(Worker worker) {
+    std::unique_ptr<Gate, void (*)(Gate*)> offering(&offers_[worker], [](Gate* gate) { gate->advance(); });
     if (undelivered_) deliver(worker);
-    offer_rows(worker);
     const Stopwatch stopwatch(times_[worker].update);
+    offer_rows(worker);
+    offering.reset();
     neurons_.update(worker, interval_);
+    if (posts_) network_.exchange().post(worker, interval_, sent_by(worker));
+  }
+
+  /// Hardly ever waits, since the worker has made its own update in the meantime.
+  void await_offers(Worker worker) {
+    for (const Gate& gate : offers_) prefetch(&gate);
+    for (Gate& gate : offers_) gate.wait_while(offers_[worker].value() - 1);
+  }
+
+  bool has_overflowed(Worker worker) const { return neurons_.results(worker).overflow.step != 0; }
+  std::span<const Spike> sent_by(Worker worker) const {
+    return has_overflowed(worker) ? std::span<const Spike>() : neurons_.results(worker).fired;
   }
 
   void contribute(Worker worker) {
-    const Neurons::Results& results = neurons_.results(worker);
-    if (results.overflow.step == 0) {
-      network_.exchange().contribute(worker, interval_, results.fired, ballot_);
-    } else {
-      network_.exchange().contribute(worker, interval_, {}, {.any = overflow_vote});
-    }
+    network_.exchange().contribute(worker, interval_, sent_by(worker),
+                                   has_overflowed(worker) ? Ballot{.any = overflow_vote} : ballot_);
+  }
+
+  /// False if none come.
+  bool deliver_posted(Worker worker) {
+    if (!posts_ || !network_.exchange().await_posted(worker)) return false;
+    const Stopwatch stopwatch(times_[worker].deliver);
+    network_.exchange().read_posted(worker, *deliverers_[worker]);
+    return true;
   }
 
   /// One that fails counts no time, since nothing tells how much of that was waiting.
   void deliver(Worker worker) {
     const TimePoint start = std::chrono::steady_clock::now();
-    neurons_.offer_tiles(worker);
+    if (posts_) network_.exchange().read_posted(worker, *deliverers_[worker]);
     const Duration in_exchange = block_reader_ ? block_reader_->read(worker, *deliverers_[worker])
                                                : network_.exchange().read_rows(worker, *deliverers_[worker]);
     deliverers_[worker]->finish();
     if (drawn_) drawn_->deliver(worker, block_reader_->pulled(worker));
+    neurons_.offer_tiles(worker);
     times_[worker].deliver += std::chrono::steady_clock::now() - start - in_exchange;
   }
 
@@ -363,6 +395,8 @@ class Engine::Impl final : public Replayer {
   Spike gather_spikes() {
     fired_.clear();
     Spike overflow;
+    // The lists are in other cores' caches. Asking for all first lets the waits overlap.
+    for (Worker worker = 0; worker < workers_.size(); ++worker) waits_.on_done(worker);
     for (Worker worker = 0; worker < workers_.size(); ++worker) {
       const Neurons::Results& results = neurons_.results(worker);
       fired_lists_[worker] = results.fired.data();
@@ -397,6 +431,9 @@ class Engine::Impl final : public Replayer {
   std::unique_ptr<DrawnDelivery> drawn_;                // null unless synapses are drawn
   std::vector<std::unique_ptr<Deliverer>> deliverers_;  // by worker
   std::vector<Times> times_;
+  std::vector<Gate> offers_ = std::vector<Gate>(workers_.size());  // each counts its worker's, in updates
+  bool reads_beside_update_ = false;
+  bool posts_ = false;
   std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(workers_.size());
   // Made once: a new one each interval would cost the workers a chain of cache misses.
   const std::function<void(Worker)> update_ = [this](Worker worker) { update(worker); };
@@ -409,8 +446,14 @@ class Engine::Impl final : public Replayer {
     if (worker == 0) contribute(worker);
     deliver(worker);
   };
+  const std::function<void(Worker)> update_and_deliver_ = [this](Worker worker) {
+    update(worker);
+    contribute(worker);
+    await_offers(worker);
+    deliver(worker);
+  };
   const Workers::Waits waits_ = {
-      .idle = [this](Worker worker) { return neurons_.draw_ahead(worker); },
+      .idle = [this](Worker worker) { return neurons_.draw_ahead(worker) || deliver_posted(worker); },
       // Its spikes are in another core's cache, and most likely where they were last time.
       .on_done =
           [this](Worker worker) {

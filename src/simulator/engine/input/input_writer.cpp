@@ -31,10 +31,11 @@ constexpr std::size_t cell_lead = 32;
 class Direct {
  public:
   /// For static rows, which gain from prefetches even if the ring is small.
-  Direct(PendingInput& input, SumBlock& ring) : input_(input), ring_(ring) {}
+  Direct(PendingInput& input, Worker worker, SumBlock& ring) : input_(input), worker_(worker), ring_(ring) {}
   /// Learning has prefetches of its own under way, and loses by those for a cached ring.
-  Direct(PendingInput& input, SumBlock& ring, DeliveryBatch& batch)
+  Direct(PendingInput& input, Worker worker, SumBlock& ring, DeliveryBatch& batch)
       : input_(input),
+        worker_(worker),
         ring_(ring),
         doubles_(batch.doubles.empty() ? nullptr : batch.doubles.data()),
         prefetches_(SumBlock::bytes_for(input.ring_geometry(), input.grid()) > cached_ring_bytes) {}
@@ -43,7 +44,7 @@ class Direct {
     const InputGeometry& geometry = input_.ring_geometry();
     return [this, target_cells = TargetCells(geometry), per_unit = per_unit_of(input_.grid()),
             rows = all(geometry.window_steps),
-            to_row = all(input_.now() % geometry.window_steps - (input_.now() + 1)),
+            to_row = all(input_.now(worker_) % geometry.window_steps - (input_.now(worker_) + 1)),
             row_cells = all(2 * geometry.sign_cells)](std::size_t at, WordVector position, WordVector arrival,
                                                       hn::Vec<Floats> weight) SPIKEMUX_INLINE_LAMBDA {
       const WordVector ahead = arrival + to_row;
@@ -74,6 +75,7 @@ class Direct {
 
  private:
   const PendingInput& input_;
+  Worker worker_;
   SumBlock& ring_;
   double* doubles_ = nullptr;  // if not null, those that are to be added next in place of the weights
   bool prefetches_ = true;
@@ -90,7 +92,7 @@ class Queued {
   /// InputGeometry::queue_of and row_of, for vectors.
   HWY_INLINE auto stager() {
     const InputGeometry& geometry = input_.geometry();
-    const Step windows_past = input_.now() / geometry.window_steps;
+    const Step windows_past = input_.now(worker_) / geometry.window_steps;
     const float per_step = 1 / static_cast<float>(geometry.window_steps);
     // Adding it leaves a number's nearest integer in the lowest bits, and there counts the windows past too.
     const float rounder = 0x1.8p23F + static_cast<float>(windows_past % geometry.windows());
@@ -119,7 +121,7 @@ class Queued {
   }
 
   HWY_NOINLINE void flush(std::size_t size) {
-    if (!are_coarse(input_.grid(), items_.data(), size)) input_.expect_fine_weights();
+    if (!are_coarse(input_.grid(), items_.data(), size)) input_.expect_fine_weights(worker_);
     in_stretches_ ? append_stretches(size) : append_each(0, size);
     input_.bound_queues(worker_);
   }
@@ -259,17 +261,17 @@ SumBlock* ring_for(PendingInput& input, Worker worker, const DeliveryBatch& batc
 void write_rows(PendingInput& input, Worker worker, SumBlock* ring, const SynapseStore& store,
                 std::span<const RowSpike> rows, std::uint32_t first_target) {
   if (ShortRows::suit(rows)) {
-    if (ring != nullptr) return write_short_rows(Direct(input, *ring), store, rows, first_target);
+    if (ring != nullptr) return write_short_rows(Direct(input, worker, *ring), store, rows, first_target);
     return write_short_rows(Queued(input, worker, false), store, rows, first_target);
   }
-  if (ring != nullptr) return write_rows_through(Direct(input, *ring), store, rows, first_target);
+  if (ring != nullptr) return write_rows_through(Direct(input, worker, *ring), store, rows, first_target);
   write_rows_through(Queued(input, worker, store.has_stretches()), store, rows, first_target);
 }
 
 /// False if it has to be queued.
 bool add_batch_to_ring(PendingInput& input, Worker worker, DeliveryBatch& batch) {
   SumBlock* ring = ring_for(input, worker, batch);
-  if (ring != nullptr) write_batch_through(Direct(input, *ring, batch), batch);
+  if (ring != nullptr) write_batch_through(Direct(input, worker, *ring, batch), batch);
   return ring != nullptr;
 }
 
@@ -290,11 +292,10 @@ HWY_EXPORT(queue_batch);
 void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows,
               std::uint32_t first_target, Step longest_delay) {
   const bool has_one_tile = store.format().target_bits <= input.geometry().tile_bits;
-  SumBlock* ring =
-      !has_one_tile
-          ? nullptr
-          : input.ring_for(worker, first_target >> input.geometry().tile_bits,
-                           std::uint64_t{input.now()} + std::min(longest_delay, input.geometry().max_delay));
+  SumBlock* ring = !has_one_tile ? nullptr
+                                 : input.ring_for(worker, first_target >> input.geometry().tile_bits,
+                                                  std::uint64_t{input.now(worker)} +
+                                                      std::min(longest_delay, input.geometry().max_delay));
   HWY_DYNAMIC_DISPATCH(write_rows)(input, worker, ring, store, rows, first_target);
 }
 

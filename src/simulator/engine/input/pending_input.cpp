@@ -23,18 +23,19 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
 }  // namespace
 
 template <class Read>
-void PendingInput::add_queued(SumBlock& block, Read read, Cell first) const {
-  block.add_all(now_ >= fine_until_.load(std::memory_order_relaxed), [&]<class Sum>(const Sum*, auto add) {
-    constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
-    read([add, first](const std::byte* item) {
-      std::uint32_t front = 0;
-      std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
-      std::memcpy(&front, item, sizeof front);
-      std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
-      add(first + (back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back))),
-          front & ~0U >> (32 - amount_bits));
-    });
-  });
+void PendingInput::add_queued(Worker worker, SumBlock& block, Read read, Cell first) const {
+  block.add_all(now(worker) >= fine_until_.load(std::memory_order_relaxed),
+                [&]<class Sum>(const Sum*, auto add) {
+                  constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
+                  read([add, first](const std::byte* item) {
+                    std::uint32_t front = 0;
+                    std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
+                    std::memcpy(&front, item, sizeof front);
+                    std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
+                    add(first + (back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back))),
+                        front & ~0U >> (32 - amount_bits));
+                  });
+                });
 }
 
 double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
@@ -85,13 +86,13 @@ void PendingInput::make_ring(Worker worker, std::uint32_t tile) {
 
 SumBlock* PendingInput::ring_for(Worker worker, std::uint32_t tile, std::uint64_t last) {
   const Ring& ring = rings_[tile];
-  if (!ring.sums || ring.worker != worker || last > std::uint64_t{now_} + ring_geometry_.window_steps)
+  if (!ring.sums || ring.worker != worker || last > std::uint64_t{now(worker)} + ring_geometry_.window_steps)
     return nullptr;
   return ring.sums.get();
 }
 
 void PendingInput::restart_at(Step step) {
-  now_ = step;
+  for (PerWorker& own : workers_) own.now = step;
   fine_until_ = 0;
   queues_.clear();
   for (const Ring& ring : rings_) {
@@ -137,7 +138,7 @@ SumBlock& PendingInput::block_of(Worker worker, std::uint32_t queue) {
 
 void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue) {
   const std::lock_guard lock(tiles_[queue >> geometry_.window_bits].mutex);
-  add_queued(block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, use); });
+  add_queued(worker, block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, use); });
 }
 
 void PendingInput::add_unqueued(Worker worker, std::uint32_t position, Step arrival, double digits) {
@@ -164,7 +165,7 @@ bool PendingInput::keep_rows(std::uint32_t tile, const SynapseStore& store, Inte
 
 void PendingInput::add_ahead(Worker worker) {
   if (!geometry_.shares_rows || geometry_.first_tile(1) > 1) return;
-  const std::uint32_t queue = geometry_.queue_of(now_ + 1, worker);
+  const std::uint32_t queue = geometry_.queue_of(now(worker) + 1, worker);
   if (queues_.full_bytes(queue) > 0) add_full_chunks(worker, queue);
 }
 
@@ -172,7 +173,7 @@ void PendingInput::move_to_ring(Worker worker, std::uint32_t tile, Step step) {
   const std::uint32_t queue = geometry_.queue_of(step, tile);
   SumBlock& ring = *rings_[tile].sums;
   add_queued(
-      ring, [&](auto use) { queues_.drain(worker, queue, use); },
+      worker, ring, [&](auto use) { queues_.drain(worker, queue, use); },
       ring_geometry_.row_of(step, false) - geometry_.row_of(step, false));
   if (std::unique_ptr<SumBlock> block = std::move(slot_of(queue))) {
     ring.add_steps(*block, rest_of_window(step));
@@ -192,9 +193,10 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
   const bool borrows = !geometry_.cuts_windows() && !ends_window(steps) && !slot_of(queue);
   tiles_[tile].borrows_block = borrows;
   SumBlock& block = block_of(worker, queue);
-  add_queued(block, [&](auto use) {
+  add_queued(worker, block, [&](auto use) {
     borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
   });
+  const std::lock_guard lock(tiles_[tile].mutex);  // Another worker may be keeping late rows.
   for (KeptRows& rows : tiles_[tile].kept) rows.add_due(geometry_, grid_, steps, block);
   return block.take(steps, neurons, with_rests);
 }
@@ -213,12 +215,12 @@ void PendingInput::peek(Worker worker, std::uint32_t tile, Step step,
   SumBlock* block = slot_of(queue).get();
   SumBlock* ring = rings_[tile].sums.get();
   if (geometry_.is_direct) return visit(*ring);
-  const Interval in_ring = geometry_.part_of_window(step, now_ + geometry_.ring_steps);
+  const Interval in_ring = geometry_.part_of_window(step, now(worker) + geometry_.ring_steps);
   if (in_ring.last < step && queues_.is_empty(queue)) return block != nullptr ? visit(*block) : void();
   std::unique_ptr<SumBlock> copy = zero_block(worker);
   if (block != nullptr) copy->copy_from(*block);
   if (ring != nullptr) copy->add_steps(*ring, in_ring);
-  add_queued(*copy, [&](auto use) { queues_.peek(worker, queue, use); });
+  add_queued(worker, *copy, [&](auto use) { queues_.peek(worker, queue, use); });
   visit(*copy);
   copy->clear();
   keep_spare(worker, std::move(copy));
@@ -237,7 +239,7 @@ void PendingInput::add_sum(Worker worker, std::uint32_t position, Step arrival, 
   if (units > 0 && units < 0x1p31 && units == std::trunc(units))
     return writer(worker).append(queue, QueuedDelivery{in_cell | static_cast<Amount>(units)});
   while (grid_.unit() == 0 && std::abs(sum) >= FLT_MIN && std::isnormal(leading_part(sum))) {
-    expect_fine_weights();
+    expect_fine_weights(worker);
     writer(worker).append(queue, QueuedDelivery{in_cell | std::bit_cast<Amount>(leading_part(sum))});
     sum -= leading_part(sum);
   }

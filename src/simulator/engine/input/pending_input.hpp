@@ -26,7 +26,7 @@ struct QueuedDelivery {
   std::uint64_t bits;
 };
 
-/// Calls with a Worker may come from all workers at once, but not those that add beside those that take.
+/// Calls with a Worker may come from all workers at once, but none may add to a window that another takes.
 class PendingInput {
  public:
   using Queues = SharedQueues<QueuedDelivery::bytes>;
@@ -38,9 +38,11 @@ class PendingInput {
   /// `synapses` are the process's.
   PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers, double synapses);
 
-  /// The last step whose input has been taken. All that is added arrives later.
-  Step now() const { return now_; }
-  void advance_to(Step step) { now_ = step; }
+  /// The last step whose input the worker has taken. All that it adds arrives later.
+  Step now(Worker worker) const { return workers_[worker].now; }
+  /// That of all, once all have updated. The reading of rows may begin earlier, and must not ask for it.
+  Step now() const { return now(0); }
+  void advance_to(Worker worker, Step step) { workers_[worker].now = step; }
   /// Drops all input, and goes to `step`.
   void restart_at(Step step);
 
@@ -54,10 +56,10 @@ class PendingInput {
   /// Off the direct way. Call bound_queues() after every few hundred deliveries.
   Queues::Writer writer(Worker worker) { return {queues_, worker}; }
   /// Before a weight is queued that is not coarse: see SumBlock::add_all.
-  void expect_fine_weights() {
-    const Step until = now_ + geometry_.max_delay + geometry_.window_steps;
-    if (fine_until_.load(std::memory_order_relaxed) != until)
-      fine_until_.store(until, std::memory_order_relaxed);
+  void expect_fine_weights(Worker worker) {
+    const Step until = now(worker) + geometry_.max_delay + geometry_.window_steps;
+    Step known = fine_until_.load(std::memory_order_relaxed);
+    while (known < until && !fine_until_.compare_exchange_weak(known, until)) continue;
   }
   void bound_queues(Worker worker) {
     for (const std::uint32_t queue : queues_.take_long_queues(worker)) add_full_chunks(worker, queue);
@@ -104,6 +106,7 @@ class PendingInput {
   };
   struct alignas(64) PerWorker {
     std::unique_ptr<SumBlock> spare;  // zero, and in its cache
+    Step now = 0;
   };
 
   std::unique_ptr<SumBlock>& slot_of(std::uint32_t queue) {
@@ -119,7 +122,7 @@ class PendingInput {
   }
   /// `read(use)` is to call use(item) for queued deliveries, whose window begins at cell `first`.
   template <class Read>
-  void add_queued(SumBlock& block, Read read, Cell first = 0) const;
+  void add_queued(Worker worker, SumBlock& block, Read read, Cell first = 0) const;
   void move_to_ring(Worker worker, std::uint32_t tile, Step step);
   void add_full_chunks(Worker worker, std::uint32_t queue);
 
@@ -130,7 +133,6 @@ class PendingInput {
   std::vector<Tile> tiles_;
   std::vector<Ring> rings_;  // by tile
   std::vector<PerWorker> workers_;
-  alignas(64) Step now_ = 0;
   alignas(64) std::atomic<Step> fine_until_ = 0;
 
   alignas(64) std::mutex spare_mutex_;

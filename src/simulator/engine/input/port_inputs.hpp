@@ -22,8 +22,8 @@ class PortInputs {
 
   // PendingInput's, for all ports.
   Step now() const { return inputs_.front()->now(); }
-  void advance_to(Step step) {
-    for (const auto& input : inputs_) input->advance_to(step);
+  void advance_to(Worker worker, Step step) {
+    for (const auto& input : inputs_) input->advance_to(worker, step);
   }
   void restart_at(Step step) {
     for (const auto& input : inputs_) input->restart_at(step);

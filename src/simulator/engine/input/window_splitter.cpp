@@ -113,7 +113,7 @@ bool split_batch(PendingInput& input, Worker worker, const DeliveryBatch& batch)
   if (size < fewest_per_window || size > most_deliveries || positions[size - 1] >> geometry.tile_bits != tile)
     return false;
 
-  const Step first_step = input.now() / geometry.window_steps * geometry.window_steps + 1;
+  const Step first_step = input.now(worker) / geometry.window_steps * geometry.window_steps + 1;
   const TargetCells target_cells(geometry);
   const float per_unit = per_unit_of(input.grid());
   const WordVector row_cells = all(2 * geometry.sign_cells), first_position = all(positions[0]);
@@ -139,7 +139,7 @@ bool split_batch(PendingInput& input, Worker worker, const DeliveryBatch& batch)
       last - first >= std::min(most_windows, size / fewest_per_window) ||
       last >= INT32_MAX / geometry.block_cells())
     return false;
-  if (!are_coarse(input.grid(), whole.amounts.data(), size)) input.expect_fine_weights();
+  if (!are_coarse(input.grid(), whole.amounts.data(), size)) input.expect_fine_weights(worker);
   Splitter(input, worker, tile, first_step).queue(whole.part(0, size), first, last);
   input.bound_queues(worker);
   return true;

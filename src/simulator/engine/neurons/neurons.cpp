@@ -1,6 +1,7 @@
 #include "simulator/engine/neurons/neurons.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace spikemux::sim {
@@ -17,6 +18,19 @@ std::vector<SourceId> by_worker(const Share& share) {
     }
   }
   return neurons;
+}
+
+/// Calls add(position, step) for each spike. What a neuron keeps of its spikes has long left the caches.
+template <class Keeper, class Add>
+void add_spikes(const Share& share, std::span<const Spike> spikes, const Keeper& keeper, Add add) {
+  std::array<std::uint32_t, 32> room{};
+  while (!spikes.empty()) {
+    const std::span positions(room.data(), std::min(room.size(), spikes.size()));
+    for (std::size_t i = 0; i < positions.size(); ++i) positions[i] = share.position_of(spikes[i].source);
+    keeper.prefetch_for_adding(positions);
+    for (std::size_t i = 0; i < positions.size(); ++i) add(positions[i], spikes[i].step);
+    spikes = spikes.subspan(positions.size());
+  }
 }
 
 }  // namespace
@@ -80,7 +94,7 @@ void Neurons::update(Worker worker, Interval interval, bool are_held) {
   results.fired.clear();
   results.overflow = {};
   workers_[worker].next_interval = {interval.last + 1, interval.last + interval.steps()};
-  workers_[worker].drawing_tile = 0;
+  workers_[worker].undrawn.clear();
   input_.begin_taking(worker);
 
   Duration longest{};
@@ -93,17 +107,22 @@ void Neurons::update(Worker worker, Interval interval, bool are_held) {
         time > 2 * longest)
       longest = time, workers_[worker].slowest = claim->piece;
   }
+  input_.advance_to(worker, interval.last);
   if (!are_held) note_sent(worker, results.fired, interval.last);
-  if (!history_) return;
-  for (const Spike spike : results.fired) {
-    const std::uint32_t position = network_.share().position_of(spike.source);
-    if (network_.learning_onto(position) > 0) history_->add(position, spike.step);
-  }
+  workers_[worker].lacks_history = history_ != nullptr;
+}
+
+void Neurons::complete_history(Worker worker) {
+  if (!std::exchange(workers_[worker].lacks_history, false)) return;
+  add_spikes(network_.share(), results_[worker].fired, *history_, [&](std::uint32_t position, Step step) {
+    if (network_.learning_onto(position) > 0) history_->add(position, step);
+  });
 }
 
 void Neurons::update_tile(Worker worker, std::uint32_t tile, Interval interval) {
   Results& results = results_[worker];
   NeuronGroup& group = *tiles_[tile];
+  workers_[worker].undrawn.push_back(&group);
   const std::span input(workers_[worker].input.data(), group.ports());
   for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
     part = geometry_.part_of_window(part.last + 1, interval.last);
@@ -118,14 +137,15 @@ void Neurons::update_tile(Worker worker, std::uint32_t tile, Interval interval) 
 void Neurons::note_sent(Worker worker, std::span<const Spike> fired, Step now) {
   in_flight_.add(worker, fired, now);
   if (!traces_.any()) return;
-  for (const Spike spike : fired)
-    traces_.add(network_.share().position_of(spike.source), spike.step, workers_[worker].trace_batch);
+  add_spikes(network_.share(), fired, traces_, [&](std::uint32_t position, Step step) {
+    traces_.add(position, step, workers_[worker].trace_batch);
+  });
 }
 
 bool Neurons::draw_ahead(Worker worker) {
   PerWorker& own = workers_[worker];
-  if (own.drawing_tile == own.tiles.size()) return false;
-  if (!tiles_[own.tiles[own.drawing_tile]]->draw_ahead(own.next_interval)) ++own.drawing_tile;
+  if (own.undrawn.empty()) return false;
+  if (!own.undrawn.back()->draw_ahead(own.next_interval)) own.undrawn.pop_back();
   return true;
 }
 

@@ -31,7 +31,10 @@ class Neurons {
   void update(Worker worker, Interval interval, bool are_held = false);
   /// Each neuron's spikes come in step order, and `now` is the last step that was updated.
   void note_sent(Worker worker, std::span<const Spike> fired, Step now);
-  /// For the worker's own tiles, and the interval after the last update. See NeuronGroup::draw_ahead.
+  /// Adds the spikes of the worker's last update to the history(), while no worker reads theirs. No synapse
+  /// asks for them before the next update, since its delay is an interval or more.
+  void complete_history(Worker worker);
+  /// For the tiles of the worker's last update, and the interval after it. See NeuronGroup::draw_ahead.
   bool draw_ahead(Worker worker);
   const Results& results(Worker worker) const { return results_[worker]; }
   /// The worker's own go back to step 0.
@@ -56,7 +59,8 @@ class Neurons {
     std::vector<std::uint32_t> tiles = {};
     std::uint32_t slowest = 0;  ///< Of those, in the last update.
     Interval next_interval = {};
-    std::uint32_t drawing_tile = 0;
+    std::vector<NeuronGroup*> undrawn = {};  ///< Those of its last update that may still draw ahead.
+    bool lacks_history = false;
     std::vector<InputRows> input = {};  ///< By port, of the tile that is being updated.
   };
 

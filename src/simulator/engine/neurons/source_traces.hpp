@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "simulator/engine/rows/network.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
@@ -25,6 +26,10 @@ class SourceTraces {
   bool any() const { return !types_.empty(); }
   /// `batch` is the caller's scratch space.
   void add(std::uint32_t position, Step step, TraceBatch& batch);
+  void prefetch_for_adding(std::span<const std::uint32_t> positions) const {
+    for (const std::uint32_t position : positions) prefetch(&entries_[position]);
+    for (const std::uint32_t position : positions) prefetch_to_write(entries_[position].data());
+  }
 
   void save(std::uint32_t position, ByteWriter& out) const;
   void load(std::uint32_t position, ByteReader& in);

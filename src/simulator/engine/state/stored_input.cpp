@@ -78,7 +78,7 @@ StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, s
 
 void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
   queue_kept_rows(input_, worker, tile);
-  const Step now = input_.now();
+  const Step now = input_.now(worker);
   for (Bytes& bytes : neurons) bytes.clear();
   std::vector<KeyedRow> rows;
   Bytes key_scratch;
@@ -104,7 +104,7 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
 
 void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {
   read_stored_sums(grid_, fixed_bits_, geometry_.max_delay, in, [&](const StoredSum& sum) {
-    input_.add_sum(worker, position, input_.now() + sum.ahead, sum.inhibitory, sum.plane, sum.value);
+    input_.add_sum(worker, position, input_.now(worker) + sum.ahead, sum.inhibitory, sum.plane, sum.value);
   });
 }
 
