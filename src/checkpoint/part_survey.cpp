@@ -1,10 +1,10 @@
 #include "checkpoint/part_survey.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 
 #include "checkpoint/collectives.hpp"
+#include "checkpoint/holdings.hpp"
 #include "checkpoint/one_model.hpp"
 #include "checkpoint/part.hpp"
 
@@ -18,28 +18,6 @@ struct PartFile {
   PartHeader header = {};
   std::optional<Step> anchor = {};
   Chain chain = {};
-};
-
-/// What all disks together hold of one part.
-struct Holding {
-  static constexpr std::uint32_t none = std::numeric_limits<std::uint32_t>::max();
-  std::uint32_t supplier = none;  ///< 0 if the part is at hand for the rank that wrote it, else 1 + a rank.
-  Machine first_site = none;
-  Machine last_site = 0;
-  std::uint32_t own_files = 0;
-  Step tail_after = 0;
-  Step first_logged = 0;  ///< 0 for a whole part.
-  std::uint32_t links = 0;
-
-  void merge(const Holding& other) {
-    supplier = std::min(supplier, other.supplier);
-    first_site = std::min(first_site, other.first_site);
-    last_site = std::max(last_site, other.last_site);
-    own_files += other.own_files;
-    tail_after = std::max(tail_after, other.tail_after);
-    first_logged = std::max(first_logged, other.first_logged);
-    links = std::max(links, other.links);
-  }
 };
 
 /// The rank of the same number if it sees the folder, so that it will load what it has checked.
@@ -138,9 +116,7 @@ Holding holding_of(const Context& context, const PartFile& file) {
 PartSurvey tally(const Context& context, const CheckpointId& id, const std::vector<PartFile>& files) {
   std::vector<Holding> holdings(id.parts);
   for (const PartFile& file : files) holdings[file.part].merge(holding_of(context, file));
-  holdings = reduce_lists(context.communicator, Channel::main, holdings, [](auto& total, const auto& other) {
-    for (std::size_t part = 0; part < total.size(); ++part) total[part].merge(other.at(part));
-  });
+  holdings = merge_over_processes(context, holdings);
 
   PartSurvey survey;
   survey.at_hand = survey.is_safe = survey.is_doubled = true;

@@ -193,7 +193,7 @@ Step Monitor::step_while_held_up(const Liveness& liveness) {
       std::packaged_task look([folder = job_.folder] { return saved_step_in(folder); });
       folders_step_ = look.get_future();
       std::thread(std::move(look)).detach();  // With std::async, a hung disk would hold up this rank's end.
-      next_look_at_folder_ = Clock::now() + 4 * refresh_period;
+      next_look_at_folder_ = Clock::now() + (started_ ? 4 : 40) * refresh_period;
     }
     if (folders_step_.valid() && folders_step_.wait_for(refresh_period) != std::future_status::timeout)
       saved = std::max(saved, folders_step_.get());
