@@ -1,9 +1,9 @@
 // Checkpoints that leave out what follows from the spikes, such as learned weights.
 //
-// A *whole* checkpoint has the items of Simulation::save(). A *brief* one has at most some *slices* of the
-// replayable state. It holds a log of every source's spikes since the last checkpoint that had any of that
-// state, or since step 0. A *base* has whole items too, but lies on each process's own disk alone: it
-// shortens a replay, and nothing is lost with it.
+// A *whole* checkpoint has the items of Simulation::save(). A *brief* one has none of the replayable state,
+// but some *slices* of that may be stored beside it. It holds a log of every source's spikes since any of
+// that state was last stored, or since step 0. A *base* has whole items too, but lies on each process's own
+// disk alone: it shortens a replay, and nothing is lost with it.
 #pragma once
 
 #include <functional>
@@ -79,7 +79,7 @@ class Replayer {
 
   /// Alike on all processes. Without slices, a run keeps its replay short with whole checkpoints.
   virtual bool has_slices() const { return false; }
-  /// As save_brief(), but with these slices. load_brief() and make_whole() get such items too.
+  /// One item for each source, with these slices and whatever else replay() needs. Only that gets them.
   virtual void save_slices(Slices /*slices*/, ItemWriter& /*items*/) {}
 };
 

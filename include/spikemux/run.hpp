@@ -118,7 +118,7 @@ struct CheckpointPolicy {
   /// slices. With `replayed`, a replay after a lost disk is then as long as the log.
   Step base_period = 0;
   /// For a host with slices: so many go into each checkpoint. With 0, enough go in to keep a replay below
-  /// a minute's simulation.
+  /// a minute's simulation, as far as 4% of the time and the disks' room allow.
   int slices_at_once = 0;
 };
 

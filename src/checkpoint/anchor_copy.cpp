@@ -29,10 +29,10 @@ void copy_file(const Context& context, const Path& from, const Path& to) {
 
 }  // namespace
 
-void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number) {
+void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number, StateKind kind) {
   if (context.sites.count() > 1) return;
-  const Path part = context.folder_of(anchor) / PartName{number}.name();
-  const Path copy = context.folder_of(anchor) / PartName{number, true}.name();
+  const Path part = context.folder_of(anchor, kind) / PartName{number}.name();
+  const Path copy = context.folder_of(anchor, kind) / PartName{number, true}.name();
   const std::optional<Damage> of_part = damage_of(context.disk, part);
   const bool lacks_copy = damage_of(context.disk, copy).has_value();
   if (of_part && lacks_copy) throw Damage(*of_part);

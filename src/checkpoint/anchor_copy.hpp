@@ -7,6 +7,7 @@ namespace spikemux::checkpoint {
 
 /// On one site, makes a part of an anchor and its copy intact and durable, one from the other. Throws Damage
 /// if neither is. It asks nothing of other processes.
-void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number);
+void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number,
+                       StateKind kind = StateKind::checkpoint);
 
 }  // namespace spikemux::checkpoint

@@ -1,5 +1,7 @@
 #include "checkpoint/base_survey.hpp"
 
+#include "checkpoint/sealed_file.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -39,10 +41,12 @@ std::optional<ReplayStart> find_replay_start(const Context& context, const Searc
 
 std::optional<ReplayStart> find_links(const Context& context, const SearchPath& folders, const Chain& chain,
                                       const std::set<Path>& distrusted, RunObserver& observer, Step& lost) {
+  const Path slices = states_in(context.folder, StateKind::slices);
+  if (context.leads() && !list_unless_broken(context.disk, slices).empty()) context.disk.sync_folder(slices);
   ReplayStart start;
   for (const Link& link : chain.links) {
     PartSurvey& parts = start.links.emplace_back();
-    if (link.id.step > 0) parts = survey_parts(context, folders, link.id, distrusted, observer);
+    if (link.id.step > 0) parts = survey_parts(context, folders, link.id, distrusted, observer, link.kind());
     if (parts.missing.empty()) continue;
     lost = link.id.step;
     return std::nullopt;

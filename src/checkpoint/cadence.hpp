@@ -44,7 +44,6 @@ class Cadence {
   Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period = longest);
 
   bool due(TimePoint now) const { return now >= due_; }
-  Duration longest_period() const { return longest_period_; }
 
   void on_begun(Moment start, Duration held);
   /// Returns the cost, or 0 if none was begun. Rarer checkpoints would spare only its `fixed_share`, so that

@@ -7,10 +7,12 @@ namespace spikemux::checkpoint {
 
 static_assert(sizeof(Link) == 24, "stored without padding");
 
-bool Chain::contains(const CheckpointId& id) const { return std::ranges::count(links, id, &Link::id) > 0; }
+bool Chain::contains(const CheckpointId& id, StateKind kind) const {
+  return std::ranges::any_of(links, [&](const Link& link) { return link.id == id && link.kind() == kind; });
+}
 
 Slices Chain::needed_from(std::size_t nth) const {
-  Slices later = own;
+  Slices later = 0;
   for (std::size_t i = nth + 1; i < links.size(); ++i) later |= links[i].slices;
   return ~later;
 }
@@ -23,43 +25,27 @@ Past Chain::stage(std::size_t nth, Step step) const {
           .needed = needed_from(nth)};
 }
 
-Past Chain::own_stage(Step step, ItemReader& items) const {
-  return {step, step, &items, []() -> const SpikeTrains* { return nullptr; }, own};
-}
-
-std::vector<Link> Chain::links_after(const CheckpointId& id) const {
-  std::vector<Link> all = links;
-  if (own != 0) all.push_back({id, own});
-  return all;
-}
-
-Chain Chain::following(std::vector<Link> links, int width) {
+void Chain::extend(const CheckpointId& id, int width) {
   const Slices last = links.back().slices;
   const int first = std::countr_zero(std::rotl(last, 1) & ~last);
-  Chain chain{std::rotl((Slices{1} << width) - 1, first), std::move(links)};
-  while (chain.needed_from(0) == 0) chain.links.erase(chain.links.begin());
-  return chain;
+  links.push_back({id, std::rotl((Slices{1} << width) - 1, first)});
+  while (needed_from(0) == 0) links.erase(links.begin());
 }
 
 void Chain::check(std::optional<Step> anchor) const {
   const auto step_of = [](const Link& link) { return link.id.step; };
   const bool is_sound =
-      empty() ? own == 0
-              : links.back().id.step == anchor && (needed_from(0) & ~links[0].slices) == 0 &&
-                    std::ranges::adjacent_find(links, std::greater_equal(), step_of) == links.end();
+      empty() || (links.back().id.step == anchor && (needed_from(0) & ~links[0].slices) == 0 &&
+                  std::ranges::adjacent_find(links, std::greater_equal(), step_of) == links.end());
   if (!is_sound) throw FormatError("its list of earlier checkpoints is wrong");
 }
 
 Bytes Chain::to_bytes() const {
   Bytes bytes;
-  ByteWriter(bytes).put(own);
   ByteWriter(bytes).array(links);
   return bytes;
 }
 
-Chain Chain::from_bytes(ByteView bytes) {
-  ByteReader input(bytes);
-  return {input.get<Slices>(), input.array<Link>()};
-}
+Chain Chain::from_bytes(ByteView bytes) { return {ByteReader(bytes).array<Link>()}; }
 
 }  // namespace spikemux::checkpoint

@@ -71,20 +71,22 @@ void transfer(const Context& context, const Path& folder, const PartSurvey& part
     PartReader(context.disk, copy.unfinished_path()).verify();
     copy.publish();
   }
-  for (const Path& each : {folder, folder.parent_path()}) context.disk.sync_folder(each);
+  for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
+    context.disk.sync_folder(each);
 }
 
 void mend_links(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
   context.communicator.barrier(checkpoint_channel);  // every folder now has a mark
   for (std::size_t nth = 0; nth < links.size(); ++nth) {
     const CheckpointId& id = chain.links[nth].id;
+    const StateKind kind = chain.links[nth].kind();
     if (context.sites.count() > 1) {
       for (const std::vector<Transfer>& round : plan_rounds(context, id, links[nth].lone, nth))
-        transfer(context, context.folder_of(id), links[nth], round);
+        transfer(context, context.folder_of(id, kind), links[nth], round);
       continue;
     }
     for (const auto [part, supplier] : links[nth].lone) {
-      if (supplier == context.rank()) keep_anchor_twice(context, id, part);
+      if (supplier == context.rank()) keep_anchor_twice(context, id, part, kind);
     }
   }
 }

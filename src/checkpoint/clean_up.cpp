@@ -22,7 +22,7 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
   // would make four. So too with two bases.
   if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
   // An unsaved one that builds on the last saved one would be lost with that, so the one before must stay.
-  if (mark.saved > 0 && choice.parts.anchor == mark.saved) return;
+  if (mark.saved > 0 && choice.step() > mark.saved && choice.parts.anchor >= mark.saved) return;
   const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,
                         later_than(choice.step())};
   const std::optional<SavedCheckpoint> older = best_before(choice.step());
@@ -46,8 +46,8 @@ void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const 
 
 void CleanUp::remove_outdated(StartingPoint& start) const {
   start.reserve.later = later_than(start.saved);
-  if (start.checkpoint)
-    remove_leftovers(context_, *start.checkpoint, best_before(start.saved), start.reserve);
+  remove_leftovers(context_, start.checkpoint.value_or(SavedCheckpoint()), best_before(start.saved),
+                   start.reserve);
   if (context_.leads() && context_.sites.count() > 1)
     SeriesArchive(context_, Series::copy).give_up(start.held);
 }
@@ -60,11 +60,24 @@ void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mar
     if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
       unsaved.push_back(id);
   }
-  if (unsaved.empty() || !context_.leads()) return;
-  throw_if_overtaken(context_);
-  remove_earlier_checkpoints(context_,
-                             [&](const CheckpointId& id) { return std::ranges::count(unsaved, id) > 0; });
-  context_.disk.sync_folder(checkpoints_in(context_.folder));
+  const std::vector<CheckpointId> all = may_be_brief_ ? list_checkpoints(context_, folders_) : unsaved;
+  if (!context_.leads()) return;
+  // A link is written before its checkpoint.
+  auto links = parse_all<CheckpointId>(
+      list_unless_broken(context_.disk, states_in(context_.folder, StateKind::slices)));
+  std::erase_if(links, [&](const CheckpointId& id) {
+    return id.epoch != mark.epoch || id.step <= choice.step() ||
+           std::ranges::count(all, id) > std::ranges::count(unsaved, id);
+  });
+  const auto remove = [&](const std::vector<CheckpointId>& ids, StateKind kind) {
+    if (ids.empty()) return;
+    throw_if_overtaken(context_);
+    remove_earlier_checkpoints(
+        context_, [&](const CheckpointId& id) { return std::ranges::count(ids, id) > 0; }, kind);
+    context_.disk.sync_folder(states_in(context_.folder, kind));
+  };
+  remove(unsaved, StateKind::checkpoint);
+  remove(links, StateKind::slices);
 }
 
 std::vector<OtherCheckpoint> CleanUp::later_than(Step step) const {

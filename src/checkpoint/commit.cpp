@@ -4,6 +4,7 @@
 #include <deque>
 #include <set>
 
+#include "checkpoint/anchor_copy.hpp"
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/mark.hpp"
 
@@ -20,14 +21,13 @@ Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_sho
 }
 
 /// The disks write while the network copies. False if the checkpoint was given up.
-bool publish_with_copies(const Context& context, const CheckpointId& id, NewFile& own,
-                         const Copying& copying) {
+bool publish_with_copies(const Context& context, NewFile& own, const Copying& copying) {
   std::deque<NewFile> copies;
   if (const Machines& sites = context.sites; sites.count() > 1) {
     const Rank holder = rank_at(sites, context.rank(), distance_of(copying.spacing, sites.count()));
     std::vector<Inflow> inflows;
     for (const Rank rank : copied_to(sites, context.rank(), copying.spacing)) {
-      copies.emplace_back(context.disk, context.folder_of(id) / PartName{rank, true}.name());
+      copies.emplace_back(context.disk, own.unfinished_path().parent_path() / PartName{rank, true}.name());
       inflows.push_back(inflow_to(copies.back().file(), rank));
     }
     const auto writing = context.communicator.scheduler().spawn([&] { own.file().begin_sync(); });
@@ -80,12 +80,21 @@ void store_base(const Context& context, PartWriter& part, Step step) {
     context.disk.sync_folder(each);
 }
 
+void store_link(const Context& context, PartWriter& part, Step step, ChunkWindow window) {
+  part.seal(header_of(context, {step, step}), context.run(), {}, {});
+  publish_with_copies(context, part.output(), {window});
+  const Path folder = context.folder_of(context.id_at(step), StateKind::slices);
+  context.disk.sync_folder(folder);
+  if (context.leads()) context.disk.sync_folder(folder.parent_path());
+  keep_anchor_twice(context, context.id_at(step), context.rank(), StateKind::slices);
+}
+
 std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,
                                        StepRange tail_range, ByteView tail, const Counts& counts,
                                        const Copying& copying) {
   const CheckpointId id = context.id_at(tail_range.last);
   part->seal(header_of(context, tail_range), context.run(), counts, tail);
-  if (!publish_with_copies(context, id, part->output(), copying)) {
+  if (!publish_with_copies(context, part->output(), copying)) {
     part.reset();
     remove_own_files(context, id, StateKind::checkpoint);
     return std::nullopt;
@@ -157,7 +166,7 @@ void remove_unfinished_files(const Context& context) {
     for (const FolderProbe& probe : of_earlier_epochs<FolderProbe>(context, folder))
       discard(disk, folder / probe.name());
   }
-  for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) {
+  for (const StateKind kind : all_state_kinds) {
     for (const auto& id : of_earlier_epochs<CheckpointId>(context, states_in(context.folder, kind))) {
       const Path folder = context.folder_of(id, kind);
       std::vector<std::string> names = list_unless_broken(disk, folder);

@@ -26,6 +26,9 @@ struct Copying {
   Spacing spacing = Spacing::far;
 };
 
+/// Seals a link's part, and makes it durable twice. The checkpoint of that step must follow.
+void store_link(const Context& context, PartWriter& part, Step step, ChunkWindow window);
+
 /// Seals the part, and makes it durable here and on another site. `tail` ends at the checkpoint's step.
 /// Returns nothing, and leaves no file, if the checkpoint was given up.
 std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,

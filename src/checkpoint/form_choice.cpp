@@ -1,5 +1,6 @@
 #include "checkpoint/form_choice.hpp"
 
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -16,6 +17,9 @@ constexpr std::uint64_t least_replayable_bytes = 16 << 20;
 constexpr Duration cost_per_byte = std::chrono::nanoseconds(2);
 /// More slices than are owed shorten the replay, and may take this part of the time.
 constexpr double cheap_share = 0.02;
+/// Those that are owed may take this part. Beyond it the cycle grows, since faults are rare and saves are
+/// not.
+constexpr double dearest_share = 0.04;
 /// Fewer would make the chain long, and each link costs a recovery its rounds.
 constexpr int least_width = 4;
 /// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
@@ -36,10 +40,29 @@ Duration cycle_on(Machine machines) {
   return machines > 2 ? FormChoice::cycle * (machines - 1) / machines : FormChoice::cycle;
 }
 
-std::vector<Link> links_after(const std::optional<SavedCheckpoint>& checkpoint) {
-  if (!checkpoint) return {Link()};
-  if (!checkpoint->chain.empty()) return checkpoint->chain.links_after(checkpoint->id);
-  return {{checkpoint->is_brief ? checkpoint->anchor.value_or(CheckpointId()) : checkpoint->id}};
+Chain chain_after(const std::optional<SavedCheckpoint>& checkpoint) {
+  if (!checkpoint) return {{Link()}};
+  if (!checkpoint->chain.empty()) return checkpoint->chain;
+  return {{Link{checkpoint->is_brief ? checkpoint->anchor.value_or(CheckpointId()) : checkpoint->id}}};
+}
+
+/// A whole checkpoint does not count, since it frees no room until all slices are stored again.
+int slices_in(const Chain& chain) {
+  int count = 0;
+  for (const Link& link : chain.links)
+    count += link.kind() == StateKind::slices ? std::popcount(link.slices) : 0;
+  return count;
+}
+
+/// How many processes like this one its disk stores, with the copies.
+double shares_on_disk(const Context& context) {
+  const Machine sites = context.sites.count();
+  double sources = 0;
+  for (const Machine site :
+       {context.site(), (context.site() + sites - distance_of(Spacing::far, sites)) % sites}) {
+    for (const Rank rank : context.sites.ranks_on(site)) sources += context.placement.count_on(rank);
+  }
+  return sources / std::max<double>(1, context.placement.count_on(context.rank()));
 }
 
 }  // namespace
@@ -63,24 +86,27 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, c
       takes_slices_(host.has_slices() && policy.base_period == 0),
       whole_cost_(replayable_bytes_ * cost_per_byte),
       timed_step_(start.step),
-      links_(links_after(start.checkpoint)),
+      stored_(chain_after(start.checkpoint)),
       chain_(start.checkpoint ? start.checkpoint->chain : Chain()),
+      kept_slices_(slices_in(stored_)),
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
 
-FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base) {
-  const Votes votes = vote(step, log, is_storing_base);
+FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base,
+                                    std::uint64_t brief_bytes) {
+  const Votes votes = vote(step, log, is_storing_base, fitting_width(brief_bytes));
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
   const bool has_own_anchor = !context_.origin || log.anchor() > context_.origin_step();
   const bool leaves_chain = !takes_slices_ && !chain_.empty();
   width_ = has_own_anchor && !leaves_chain ? width_for(votes, ends_run) : slice_count;
+  kept_slices_ = slices_in(stored_) + width_ % slice_count;
   if (width_ == slice_count) {
     chain_ = {};
-    links_ = {{context_.id_at(step)}};
+    stored_ = {{Link{context_.id_at(step)}}};
   } else if (takes_slices_) {
-    chain_ = Chain::following(links_, width_);
-    links_ = chain_.links_after(context_.id_at(step));
+    if (width_ > 0) stored_.extend(context_.id_at(step), width_);
+    chain_ = stored_;
   }
   if (width_ > 0) {
     simulated_ = {};
@@ -90,7 +116,26 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   return width_ == slice_count ? Form::whole : Form::brief;
 }
 
-FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base) const {
+Duration FormChoice::affordable_cycle() const {
+  return chooses_width() ? std::chrono::duration_cast<Duration>(whole_cost_.value() / dearest_share)
+                         : Duration();
+}
+
+/// Beside all slices, a disk holds the link that only the older checkpoint needs, and the new one. So a cycle
+/// that could not be completed is not begun, and leaves the room to the record.
+int FormChoice::fitting_width(std::uint64_t brief_bytes) {
+  if (!chooses_width() || !context_.leads() || replayable_bytes_ == 0) return slice_count;
+  const double shares = shares_on_disk(context_);
+  const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
+  const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) -
+                      2 * shares * static_cast<double>(brief_bytes);
+  const double spare = free / slice_bytes + kept_slices_ - slice_count;
+  lacking_bytes_ = static_cast<std::uint64_t>(std::max(0.0, 2 * least_width - spare) * slice_bytes);
+  return static_cast<int>(std::clamp<double>(std::min(spare / 2, free / slice_bytes), 0, slice_count));
+}
+
+FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base,
+                                   int fitting_width) const {
   // Steps that an earlier epoch has logged count at this one's pace.
   const auto age =
       simulated_ * (static_cast<double>(step - log.anchor()) / std::max<Step>(1, step - timed_step_));
@@ -102,16 +147,22 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
       .log_bytes = log.bytes(),
       .replayable_bytes = replayable_bytes_,
       .owed_width = width_of(age / cycle_on(context_.communicator.machines().count())),
-      .cheap_width = cost <= Cadence::harmless_cost ? slice_count : width_of(simulated_ * cheap_share / cost),
+      .cheap_width = cost <= Cadence::harmless_cost
+                         ? slice_count
+                         : std::min(fitting_width, width_of(simulated_ * cheap_share / cost)),
+      .allowed_width = std::min(fitting_width, width_of(age * dearest_share / std::max(cost, Duration(1)))),
       .storing_bases = is_storing_base ? 1U : 0U};
-  return reduce_lists(
-      context_.communicator, Channel::main, std::vector{own}, [](auto& total, const auto& other) {
-        const Votes& a = total.at(0);
-        const Votes& b = other.at(0);
-        total[0] = {a.log_bytes + b.log_bytes, a.replayable_bytes + b.replayable_bytes,
-                    std::max(a.owed_width, b.owed_width), std::min(a.cheap_width, b.cheap_width),
-                    a.storing_bases + b.storing_bases};
-      })[0];
+  return reduce_lists(context_.communicator, Channel::main, std::vector{own},
+                      [](auto& total, const auto& other) {
+                        const Votes& a = total.at(0);
+                        const Votes& b = other.at(0);
+                        total[0] = {a.log_bytes + b.log_bytes,
+                                    a.replayable_bytes + b.replayable_bytes,
+                                    std::max(a.owed_width, b.owed_width),
+                                    std::min(a.cheap_width, b.cheap_width),
+                                    std::min(a.allowed_width, b.allowed_width),
+                                    a.storing_bases + b.storing_bases};
+                      })[0];
 }
 
 int FormChoice::width_for(const Votes& votes, bool ends_run) const {
@@ -124,9 +175,12 @@ int FormChoice::width_for(const Votes& votes, bool ends_run) const {
     const bool is_old = bounds_recovery(policy_) && votes.owed_width >= slice_count / 2;
     return is_old || (votes.log_bytes > long_log && !ends_run) ? slice_count : 0;
   }
+  // All wait for the last save, so it takes slices only where short commands would otherwise never store any.
+  if (ends_run && std::min(votes.owed_width, votes.allowed_width) <= most_owed_width) return 0;
   int width = votes.owed_width;
   if (policy_.when == CheckpointPolicy::When::automatic) width = std::min(width, most_owed_width);
   if (is_free && !ends_run) width = std::max(width, votes.cheap_width);
+  width = std::min(width, votes.allowed_width);
   return width < least_width ? 0 : width;
 }
 

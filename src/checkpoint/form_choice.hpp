@@ -9,7 +9,8 @@ namespace spikemux::checkpoint {
 
 /// Collective. Whether any checkpoint of the epoch may be brief, so that the spikes must be logged.
 bool needs_log(const Context& context, const CheckpointPolicy& policy, const Replayer* host);
-/// Whether a run that logs keeps its recovery short, whatever saving then costs.
+
+/// Whether a run that logs keeps its recovery short.
 bool bounds_recovery(const CheckpointPolicy& policy);
 
 /// Only an epoch that logs its spikes has a choice.
@@ -17,10 +18,10 @@ class FormChoice {
  public:
   enum class Form { whole, brief, brief_and_base };
 
-  /// Each slice is stored once in so much simulating, and so is half as old on average.
+  /// Unless that is too dear, each slice is stored once in so much simulating.
   static constexpr Duration cycle = std::chrono::seconds(115);
-  /// For a bounded recovery, checkpoints come so often, and the simulation waits for one that takes longer.
-  static constexpr Duration longest_period = std::chrono::seconds(18);
+  /// For a bounded recovery, checkpoints are due at least so often.
+  static constexpr Duration longest_period = std::chrono::seconds(45);
 
   FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
              const StartingPoint& start);
@@ -28,9 +29,15 @@ class FormChoice {
   /// What an interval took. A replay of it is taken to be no slower.
   void on_simulated(Duration time) { simulated_ += time; }
   /// Collective, once the checkpoint before is saved.
-  Form choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base);
+  Form choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base, std::uint64_t brief_bytes);
   /// Of the checkpoint that was chosen last.
   const Chain& chain() const { return chain_; }
+  /// Those of its new link, if it has one.
+  Slices chosen_slices() const { return width_ == 0 || chain_.empty() ? 0 : chain_.links.back().slices; }
+  /// For a site's leader: the room that its disk lacked for any slices to be chosen.
+  std::uint64_t lacking_bytes() const { return lacking_bytes_; }
+  /// The shortest that saving may pay for, or 0 if that does not decide.
+  Duration affordable_cycle() const;
   /// The replayable state in it.
   std::uint64_t chosen_bytes() const { return replayable_bytes_ / slice_count * width_; }
   /// The newest that all processes have stored, as far as the last choose() knew.
@@ -49,10 +56,13 @@ class FormChoice {
     std::uint64_t replayable_bytes;
     int owed_width;
     int cheap_width;
+    int allowed_width;  ///< By the cost and the room.
     std::uint64_t storing_bases;
   };
 
-  Votes vote(Step step, const SpikeLog& log, bool is_storing_base) const;
+  Votes vote(Step step, const SpikeLog& log, bool is_storing_base, int fitting_width) const;
+  int fitting_width(std::uint64_t brief_bytes);
+  bool chooses_width() const { return takes_slices_ && policy_.slices_at_once == 0; }
   int width_for(const Votes& votes, bool ends_run) const;
   bool renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base);
 
@@ -63,8 +73,10 @@ class FormChoice {
   UsualCost whole_cost_;
   Duration simulated_{};  // since timed_step_
   Step timed_step_;       // the later of the anchor and the epoch's start
-  std::vector<Link> links_;
+  Chain stored_;          // what the next checkpoint would build on
   Chain chain_;
+  int kept_slices_;  // in the links of both kept checkpoints
+  std::uint64_t lacking_bytes_ = 0;
   int width_ = 0;
   Step whole_step_;  // of the latest whole items
   std::optional<CheckpointId> base_;

@@ -68,6 +68,7 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       cadence_(
           {scheduler_.now(), start.step}, usual_state_bytes(simulation, start.log.has_value()),
           start.log && bounds_recovery(options.checkpoints) ? FormChoice::longest_period : Cadence::longest),
+      brief_bytes_(usual_state_bytes(simulation, start.log.has_value())),
       step_(start.step),
       cut_step_(start.step),
       checkpoint_step_(start.saved),
@@ -189,7 +190,7 @@ Ballot IntervalLoop::cast_ballot() {
     // A save that hangs must not put the next off for good: only a wait for it meets the timeouts.
     const TimePoint now = scheduler_.now();
     const Duration patience =
-        std::min(cadence_.longest_period(), context_.communicator.impl().member.options().progress_timeout);
+        std::min(Cadence::longest, context_.communicator.impl().member.options().progress_timeout);
     const bool still_saving = so_far_.result.last_saved_step < checkpoint_step_;
     if ((still_saving && now - checkpoint_time_ < patience) || !cadence_.due(now)) ballot.any |= vote_not_yet;
   }
@@ -290,20 +291,26 @@ void IntervalLoop::add_state(SaveJob& job) {
   saver_->await_commit(checkpoint_step_);
   report_saved();
   if (forms_) {
-    form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base());
+    form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base(), brief_bytes_);
     job.base = forms_->base();
   }
+  if (form_ != Form::whole && !job.ends_run) tell_of_lack_of_room();
   checkpoint_step_ = step_;
   checkpoint_time_ = scheduler_.now();
   if (form_ == Form::whole) {
     job.part = begin_part(context_, step_);
     simulation_.save(*job.part);
+    if (log_) log_.emplace(context_.placement, context_.rank(), step_);
   } else {
+    if (const Slices slices = forms_->chosen_slices()) {
+      job.link = begin_part(context_, step_, log_->anchor(), {}, StateKind::slices);
+      log_->save(*simulation_.replayer(), slices, *job.link);
+      log_.emplace(context_.placement, context_.rank(), step_);
+    }
     job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
-    log_->save(*simulation_.replayer(), forms_->chain().own, *job.part);
+    log_->save(*simulation_.replayer(), 0, *job.part);
+    brief_bytes_ = job.part->item_bytes();
   }
-  if (log_ && (form_ == Form::whole || job.part->chain().own != 0))
-    log_.emplace(context_.placement, context_.rank(), step_);
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
   job.totals = simulation_.totals();
@@ -323,9 +330,7 @@ void IntervalLoop::report_saved() {
 /// Of the checkpoint that has just been saved. The cost is split by bytes.
 void IntervalLoop::count_cost() {
   const auto replayable = static_cast<double>(forms_ ? forms_->chosen_bytes() : 0);
-  const double share =
-      replayable > 0 ? replayable / (replayable + static_cast<double>(usual_state_bytes(simulation_, true)))
-                     : 0;
+  const double share = replayable > 0 ? replayable / (replayable + static_cast<double>(brief_bytes_)) : 0;
   const TimePoint now = scheduler_.now();
   so_far_.result.saving_cost -= cadence_.total_cost();
   const Duration cost = cadence_.on_saved({now, step_}, 1 - share);
@@ -333,16 +338,40 @@ void IntervalLoop::count_cost() {
   if (!forms_) return;
   forms_->on_saved(std::chrono::duration_cast<Duration>(cost * share));
 
-  const Duration age = now - so_far_.first_interval.value();
-  if (age < FormChoice::cycle || !bounds_recovery(options_.checkpoints)) return;
+  if (!bounds_recovery(options_.checkpoints) || !is_first_on_machine(context_.communicator)) return;
+  tell_of_cost(now - so_far_.first_interval.value());
+  tell_of_long_replay();
+}
+
+void IntervalLoop::tell_of_cost(Duration age) {
+  if (age < FormChoice::cycle) return;
   const double percent = 100.0 * so_far_.result.saving_cost / age;
   if (percent <= std::max<double>(Cadence::budget_percent, 2 * so_far_.told_percent)) return;
   so_far_.told_percent = percent;
-  if (!is_first_on_machine(context_.communicator)) return;
-  observer_.on_notice(fmt::format(
-      "saving takes about {:.1f}% of the time, to keep a recovery within two minutes; faster disks "
-      "or more machines would lower that",
-      percent));
+  observer_.on_notice(
+      fmt::format("saving takes about {:.1f}% of the time; faster disks, a faster network or more machines "
+                  "would lower that",
+                  percent));
+}
+
+void IntervalLoop::tell_of_long_replay() {
+  // A slice is half a cycle old on average.
+  const auto minutes = std::chrono::round<std::chrono::minutes>(forms_->affordable_cycle() / 2);
+  if (minutes < std::max<Duration>(FormChoice::cycle, 2 * so_far_.told_replay)) return;
+  so_far_.told_replay = minutes;
+  observer_.on_notice(
+      fmt::format("storing what was learned is slow here, and so is done rarely; a recovery may replay {} "
+                  "minutes of simulating",
+                  minutes.count()));
+}
+
+void IntervalLoop::tell_of_lack_of_room() {
+  const std::uint64_t lack = forms_->lacking_bytes();
+  if (lack == 0 || std::exchange(so_far_.has_told_of_room, true)) return;
+  observer_.on_notice(
+      fmt::format("{} lacks about {} MB of room to store what was learned; until it has that, the replay in "
+                  "a recovery grows with the run",
+                  context_.folder.string(), lack / 1'000'000 + 1));
 }
 
 }  // namespace spikemux::checkpoint

@@ -14,6 +14,8 @@ struct RunSoFar {
   TimePoint unsaved_since;  ///< When the state of the last saved checkpoint was taken.
   bool stop_requested = false;
   double told_percent = 0;  ///< The cost of saving, as the user has last heard it.
+  Duration told_replay{};   ///< Likewise.
+  bool has_told_of_room = false;
 };
 
 class IntervalLoop {
@@ -48,6 +50,9 @@ class IntervalLoop {
   void write_base();
   void report_saved();
   void count_cost();
+  void tell_of_cost(Duration age);
+  void tell_of_long_replay();
+  void tell_of_lack_of_room();
 
   const Context& context_;
   Simulation& simulation_;
@@ -59,6 +64,7 @@ class IntervalLoop {
   const std::uint64_t period_steps_;
   const std::size_t spill_spikes_;
   Cadence cadence_;
+  std::uint64_t brief_bytes_;  // a guess until one is written
   Step step_;
   std::vector<Spike> record_;
   SamplePacker samples_;

@@ -17,10 +17,13 @@ namespace spikemux::checkpoint {
 inline Path checkpoints_in(const Path& run_folder) { return run_folder / "checkpoints"; }
 inline Path record_in(const Path& run_folder) { return run_folder / "record"; }
 
-/// Bases have the names and files of checkpoints, in a folder of their own.
-enum class StateKind { checkpoint, base };
+/// Bases and links have the names and files of checkpoints, in folders of their own.
+enum class StateKind { checkpoint, base, slices };
+inline constexpr std::array all_state_kinds = {StateKind::checkpoint, StateKind::base, StateKind::slices};
+
 inline Path states_in(const Path& run_folder, StateKind kind) {
-  return kind == StateKind::base ? checkpoints_in(run_folder) / "bases" : checkpoints_in(run_folder);
+  if (kind == StateKind::checkpoint) return checkpoints_in(run_folder);
+  return checkpoints_in(run_folder) / (kind == StateKind::base ? "bases" : "slices");
 }
 
 /// A checkpoint's folder, with one part for each process that wrote it.

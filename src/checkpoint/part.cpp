@@ -120,8 +120,8 @@ PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKin
     read_ahead_ = std::make_unique<ReadAhead>(index_);
     tail_ = input.array<std::byte>();
     if (!input.empty()) anchor_ = input.get<Step>();
-    if (anchor_ && *anchor_ >= header_.checkpoint.step) throw FormatError("its log begins too late");
     chain_ = description.chain;
+    if (anchor_ > header_.checkpoint.step) throw FormatError("its log begins too late");
     chain_.check(anchor_);
   });
 }

@@ -56,6 +56,7 @@ class PartWriter final : public ItemWriter {
 
   std::optional<Step> anchor() const { return anchor_; }
   const Chain& chain() const { return chain_; }
+  std::uint64_t item_bytes() const { return end_; }  ///< But for the last batches.
   NewFile& output() { return output_; }
 
  private:

@@ -81,11 +81,7 @@ SpikeLog replay_chain(const Context& context, Replayer& host, PartReader& brief,
     replay_up_to(nth, next->reader());
     base = std::move(next);
   }
-  SpikeLog log = replay_up_to(links.size(), brief);
-  if (chain.own == 0) return log;
-  WithoutTrains items(brief);
-  host.replay(chain.own_stage(step, items));
-  return {context.placement, context.rank(), step};
+  return replay_up_to(links.size(), brief);
 }
 
 }  // namespace

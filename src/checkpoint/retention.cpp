@@ -11,7 +11,7 @@ namespace {
 
 bool may_serve_a_later_one(const CheckpointId& id, StateKind kind, Step saved, const Reserve& reserve) {
   return std::ranges::any_of(reserve.later, [&](const OtherCheckpoint& later) {
-    const Step last = kind == StateKind::base ? later.id.step : later.anchor_steps.last;
+    const Step last = kind == StateKind::checkpoint ? later.anchor_steps.last : later.id.step;
     return later.id.step > saved && id.epoch <= later.id.epoch && id.step >= later.anchor_steps.first &&
            id.step <= last;
   });
@@ -25,6 +25,13 @@ bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckp
   const bool is_first = reserve.first ? id == reserve.first : id.step == context.origin_step();
   return id.step > newest.id.step || is_first || needs(newest) || (older && needs(*older)) ||
          may_serve_a_later_one(id, StateKind::checkpoint, newest.id.step, reserve);
+}
+
+bool is_needed_link(const CheckpointId& id, const SavedCheckpoint& newest,
+                    const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+  return newest.chain.contains(id, StateKind::slices) ||
+         (older && older->chain.contains(id, StateKind::slices)) ||
+         may_serve_a_later_one(id, StateKind::slices, newest.id.step, reserve);
 }
 
 void remove_other_bases(const Context& context, const SavedCheckpoint& newest, const Reserve& reserve) {
@@ -50,6 +57,9 @@ void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
   remove_earlier_checkpoints(
       context, [&](const CheckpointId& id) { return !is_needed(context, id, newest, older, reserve); });
+  remove_earlier_checkpoints(
+      context, [&](const CheckpointId& id) { return !is_needed_link(id, newest, older, reserve); },
+      StateKind::slices);
   remove_other_bases(context, newest, reserve);
   remove_passed_notes(context, newest.id.step);
 }
@@ -75,6 +85,12 @@ void Retention::keep(const SavedCheckpoint& newest) {
   std::erase_if(own_, [&](const CheckpointId& id) {
     if (is_needed(context_, id, newest, older, reserve_)) return false;
     remove_own_files(context_, id, StateKind::checkpoint, has_anchors_);
+    return true;
+  });
+  if (newest.chain.contains(newest.id, StateKind::slices)) own_links_.push_back(newest.id);
+  std::erase_if(own_links_, [&](const CheckpointId& id) {
+    if (is_needed_link(id, newest, older, reserve_)) return false;
+    remove_own_files(context_, id, StateKind::slices, true);
     return true;
   });
   if (older && older->base && older->base != newest.base && older->base->epoch == context_.epoch) {

@@ -54,7 +54,8 @@ class Retention {
   const Context& context_;
   std::optional<SavedCheckpoint> newest_;
   Reserve reserve_;
-  std::vector<CheckpointId> own_;  // of this epoch, and not yet removed
+  std::vector<CheckpointId> own_;        // of this epoch, and not yet removed
+  std::vector<CheckpointId> own_links_;  // likewise
   bool has_anchors_ = false;
 };
 

@@ -235,11 +235,10 @@ void Saver::commit(Commit commit) {
       return (tail = backlog_through(job.step, max_tail_bytes)).bytes < max_tail_bytes;
     };
     if (!await(committer, has_short_tail)) return;
-    Copying copying{job.ends_run ? ChunkWindow::full_speed : ChunkWindow::beside_spikes};
-    // All links are needed together, so as few pairs of sites as possible should be able to take one with
-    // them.
-    if (chain.own == 0 && holders == holders_of(context_.sites, Spacing::far))
-      copying.spacing = Spacing::nearer;
+    const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : ChunkWindow::with_slices;
+    Copying copying{job.ends_run ? ChunkWindow::full_speed : beside};
+    if (job.link) store_link(context_, *job.link, job.step, copying.window);
+    if (holders == holders_of(context_.sites, Spacing::far)) copying.spacing = Spacing::nearer;
     holders = holders_of(context_.sites, copying.spacing);
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =

@@ -24,6 +24,7 @@ struct SaveJob {
   std::vector<Spike> spikes = {};         ///< Recorded since the previous job.
   PackedEntries samples = {};             ///< Likewise.
   std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
+  std::unique_ptr<PartWriter> link = {};  ///< Likewise, if its chain has a new one.
   Totals totals = {};                     ///< Since the epoch began.
   std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
   bool ends_run = false;

@@ -165,11 +165,9 @@ struct BriefCheckpoint {
     // The oldest first, since a run that goes on removes that first.
     for (const Link& link : chain.links) {
       if (link.id.step > 0 &&
-          !earlier.emplace_front(disk, run, link.id, StateKind::checkpoint, most_open_parts(chain))
-               .has_all_parts())
+          !earlier.emplace_front(disk, run, link.id, link.kind(), most_open_parts(chain)).has_all_parts())
         return false;
     }
-    if (chain.own != 0) add_first_stage(chain.own_stage(step, sliced.emplace_back(*stored)), *stored);
     for (std::size_t age = 0; age < chain.links.size(); ++age) {
       Past past = chain.stage(chain.links.size() - 1 - age, step);
       if (age < earlier.size()) {

@@ -25,7 +25,7 @@ void add_files(Disk& disk, const Path& folder, std::map<Epoch, std::vector<Store
     if (const auto mark = Mark::parse(name); newest && mark == newest->mark)
       by_epoch[mark->epoch].push_back({mark->reached(), FileKind::mark, path});
   }
-  for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) {
+  for (const StateKind kind : all_state_kinds) {
     const Path states = states_in(folder, kind);
     for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, states)))
       by_epoch[id.epoch].push_back({id.step, FileKind::part, states / id.name()});

@@ -13,7 +13,9 @@ namespace spikemux::checkpoint {
 inline constexpr std::size_t stream_chunk_bytes = 128 << 10;
 
 /// How many chunks may be under way. Spike frames share the link, and queue behind them.
-enum class ChunkWindow : unsigned { beside_spikes = 2, full_speed = 32 };
+/// A process with slices has so much state that its intervals are long, and its copies would take longer
+/// still.
+enum class ChunkWindow : unsigned { beside_spikes = 2, with_slices = 8, full_speed = 32 };
 
 struct Outflow {
   Rank to = 0;

@@ -159,6 +159,12 @@ class SystemDisk final : public Disk {
            own.st_dev != parent.st_dev;
   }
 
+  std::uint64_t free_bytes(const Path& folder) override {
+    std::error_code error;
+    const std::filesystem::space_info room = space(folder, error);
+    return error || room.capacity == 0 ? Disk::free_bytes(folder) : room.available;
+  }
+
   bool link(const Path& file, const Path& name) override {
     return ::linkat(AT_FDCWD, file.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
   }

@@ -136,7 +136,7 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
   if (own && theirs) require_own_run(*own, *theirs, other);
   Intake intake(disk, folder, other, own ? own : theirs);
   intake.take_segments();
-  for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) intake.take_states(kind);
+  for (const StateKind kind : all_state_kinds) intake.take_states(kind);
   if (kinship == Kinship::same_run) intake.take_progress();
   return std::move(intake).result();
 }

@@ -1,6 +1,8 @@
 // Which checkpoints are brief, by what they cost.
 #include "checkpoint/form_choice.hpp"
 
+#include <map>
+
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {
@@ -37,7 +39,7 @@ class Forms : public testing::Test {
 
   FormChoice::Form after(Duration time, bool ends_run = false, bool is_storing_base = false) {
     choice->on_simulated(time);
-    const FormChoice::Form form = choice->choose(step += time / 1s, log, ends_run, is_storing_base);
+    const FormChoice::Form form = choice->choose(step += time / 1s, log, ends_run, is_storing_base, 0);
     if (choice->chosen_bytes() > 0) log = checkpoint::SpikeLog(context.placement, 0, step);
     return form;
   }
@@ -57,8 +59,8 @@ class Forms : public testing::Test {
   std::unique_ptr<Transport> transport = network.attach(0);
   SkippingScheduler scheduler;
   Communicator communicator{*transport, scheduler, {}};
-  std::unique_ptr<Disk> disk = make_system_disk();
-  checkpoint::Context context{communicator,       *disk, "unused", Placement::round_robin(1, 1), 1, 0,
+  WatchedDisk disk{[](std::string_view, const Path&) {}};
+  checkpoint::Context context{communicator,       disk, "unused", Placement::round_robin(1, 1), 1, 0,
                               make_machines(2, 2)};
   CheckpointPolicy policy;
   SizedHost host;
@@ -93,16 +95,62 @@ TEST_F(Forms, KeepTheReplayAndTheRoomBoundedForADay) {
   begin(8700);
   for (std::uint64_t turn = 0; step < 86'400; ++turn) {
     ASSERT_EQ(after(std::chrono::seconds(turn < 100 ? 9 : 1 + mix(turn) % 18)), brief);
-    choice->on_saved(3s);
+    choice->on_saved(50ms * std::popcount(choice->chosen_slices()));
     const checkpoint::Chain& chain = choice->chain();
-    int stored = std::popcount(chain.own);
+    int stored = 0;
     for (const checkpoint::Link& link : chain.links)
       stored += link.id.step > 0 ? std::popcount(link.slices) : 0;
     ASSERT_LE(stored, slice_count + 12);
     ASSERT_LE(chain.links.size(), 16U);
     ASSERT_LE(choice->chosen_bytes(), host.bytes / 5);
-    ASSERT_LE(mean_age_s(), 65);
+    ASSERT_LE(mean_age_s(), step < 300 ? 100 : 65);  // At first it takes the slices for dearer.
   }
+}
+
+TEST_F(Forms, TakeFewerSlicesWhereThoseAreDear) {
+  host.is_sliced = true;
+  begin(8700);
+  Duration cost{};
+  while (step < 10'000) {
+    after(9s);
+    cost += 500ms * std::popcount(choice->chosen_slices());
+    choice->on_saved(500ms * std::popcount(choice->chosen_slices()));
+  }
+  EXPECT_NEAR(cost / 1.0s, 400, 50);
+  EXPECT_NEAR(mean_age_s(), choice->affordable_cycle() / 2.0s, 80);
+}
+
+TEST_F(Forms, KeepToTheRoomOfTheDisk) {
+  host.is_sliced = true;
+  constexpr std::uint64_t slice_bytes = 2 * 6'400'000'000 / slice_count;  // with a copy
+  context.placement = Placement::round_robin(2, 2);
+  for (const int room : {71, 72, 77, 100}) {
+    log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+    begin(6400);
+    checkpoint::Chain older;
+    SCOPED_TRACE(room);
+    for (std::uint64_t turn = 0; turn < 200; ++turn) {
+      std::map<Step, int> kept;
+      for (const checkpoint::Chain& chain : {std::exchange(older, choice->chain()), choice->chain()}) {
+        for (const auto& [id, slices] : chain.links) kept[id.step] = id.step > 0 ? std::popcount(slices) : 0;
+      }
+      int free = room;
+      for (const auto& [link, slices] : kept) free -= slices;
+      disk.room = free * slice_bytes;
+      after(std::chrono::seconds(9 + mix(turn) % 20));
+      choice->on_saved(50ms * std::popcount(choice->chosen_slices()));
+      ASSERT_LE(std::popcount(choice->chosen_slices()), room == 71 ? 0 : free);
+      ASSERT_EQ(choice->lacking_bytes(), room == 71 ? slice_bytes : 0);
+    }
+    EXPECT_EQ(mean_age_s() < 200, room > 71);
+  }
+}
+
+TEST_F(Forms, LeaveTheLastSaveWithoutSlices) {
+  host.is_sliced = true;
+  begin(870);
+  EXPECT_EQ(after(15s, true), brief);
+  EXPECT_EQ(choice->chosen_slices(), 0U);
 }
 
 TEST_F(Forms, TakeMoreSlicesWhereThoseAreCheap) {
@@ -117,7 +165,7 @@ TEST_F(Forms, CatchUpOnALongLogWithoutAWholeCheckpointThoughEachRunIsShort) {
   step = 5000;
   begin(8700);
   EXPECT_EQ(after(1s, true), brief);
-  EXPECT_EQ(std::popcount(choice->chain().own), 12);
+  EXPECT_EQ(std::popcount(choice->chosen_slices()), 12);
 }
 
 TEST_F(Forms, CountABaseOnlyOnceItIsStored) {

@@ -214,15 +214,41 @@ TEST_F(Running, SavesWhatItLearnsOftenOnASlowDiskAndSaysWhatThatCosts) {
   using namespace std::chrono_literals;
   model.replays = true;
   policy = {When::automatic, 0, CheckpointPolicy::Replayable::replayed};
-  after_interval = [&](Communicator&, Step) { scheduler.skip(1s); };
+  std::atomic<bool> is_saving = false;
+  after_interval = [&](Communicator&, Step) {
+    while (is_saving) std::this_thread::sleep_for(1ms);  // or this clock would leave the save far behind
+    scheduler.skip(1s);
+  };
+  disk.is_broken = [&](const Path& path) {
+    if (path.filename() == "slices") is_saving = false;  // It looks for what is outdated.
+    return false;
+  };
   before_disk = [&](std::string_view operation, const Path& path) {
-    if (operation == "create" && path.filename() == "part0.state.tmp") scheduler.skip(3s);
+    if (operation != "create" || path.filename() != "part0.state.tmp") return;
+    is_saving = true;
+    scheduler.skip(3s);
   };
   const Outcome outcome = finish(1, 1, 300 * model.interval_steps);
   for (Step before = 0; const Step saved : outcome.saved)
-    EXPECT_LE(saved - std::exchange(before, saved), 18 * model.interval_steps);
-  EXPECT_GE(outcome.result.saving_cost, 45s);
+    EXPECT_LE(saved - std::exchange(before, saved), 45 * model.interval_steps);
+  EXPECT_GE(outcome.result.saving_cost, 18s);
   EXPECT_THAT(outcome.notices, testing::HasSubstr("saving takes about"));
+}
+
+TEST_F(Running, GoesOnLearningBesideASaveThatTakesMinutes) {
+  using namespace std::chrono_literals;
+  model.replays = true;
+  policy = {When::automatic, 0, CheckpointPolicy::Replayable::replayed};
+  std::atomic<Step> reached = 0;
+  after_interval = [&](Communicator&, Step step) {
+    scheduler.skip(1s);
+    reached = step;
+  };
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "rename" || !path.filename().string().starts_with("part0.state")) return;
+    while (reached < 130 * model.interval_steps) std::this_thread::sleep_for(1ms);
+  };
+  EXPECT_LE(finish(1, 1, 140 * model.interval_steps).saved.front(), 10 * model.interval_steps);
 }
 
 TEST(Cadence, CountsTheTimeThatCopyingTakesFromTheSimulationButNotASingleHiccup) {

@@ -59,6 +59,10 @@ class WatchedDisk final : public Disk {
     disk_->remove(reach(path));
   }
 
+  std::uint64_t free_bytes(const Path& /*folder*/) override { return room; }
+
+  std::uint64_t room = ~std::uint64_t{0};
+
  private:
   /// Syncs are left out: these tests cut no power, and should not depend on the speed of the disk.
   class WatchedFile final : public File {

@@ -135,16 +135,18 @@ def test_slices_outlast_each_disk_in_turn(lab):
 def test_with_slices_neither_the_replay_nor_the_folder_grows(lab):
     lab.call("run", MODEL, "--out", "run", "--duration", 150, "--audit", *BRIEF, "4checkpoints")
     for end, processes in ((300, 2), (330, 3), (600, 3)):
-        oldest_needed = sorted(lab.path.glob("run/checkpoints/step*"))[1]
+        oldest_needed = sorted(lab.path.glob("run/checkpoints/slices/step*"))[1]
         (oldest_needed / "part0.state").unlink()
         lab.call("resume", "run", "--duration", end, "--processes", processes)
         assert saving(lab)["replayed_steps"] == 900
-        assert checkpoint_steps(lab, "run") == list(range(10 * end - 1200, 10 * end + 1, 300))
+        assert checkpoint_steps(lab, "run") == [10 * end - 300, 10 * end]
+        links = sorted(int(link.name[4:14]) for link in lab.path.glob("run/checkpoints/slices/step*"))
+        assert links == list(range(10 * end - 1200, 10 * end + 1, 300))
     lab.check()
     lab.call("run", MODEL, "--out", "whole", "--duration", 600)
     assert weights(lab, "run") == weights(lab, "whole")
 
-    for file in lab.path.glob("run/checkpoints/step0000005400*/*1.state"):
+    for file in lab.path.glob("run/checkpoints/slices/step0000005400*/*1.state"):
         file.unlink()
     assert "missing or damaged" in lab.call("weights", "run", "--synapse-type", "learning", expect=2).stderr
     assert "builds on that of step 5400" in lab.call("resume", "run", "--duration", 630).stderr

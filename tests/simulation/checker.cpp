@@ -140,12 +140,13 @@ void Checker::check_links(const std::set<const Volume*>& all, const Volume& own,
     synced.lose_power(nullptr);
     for (const Path& file : synced.files_in(checkpoint::checkpoints_in(run_folder))) {
       if (const auto name = checkpoint::PartName::parse(file.filename().string()))
-        places[{file.parent_path().filename(), name->part}].emplace(volume, all.size() == 1 && name->copy);
+        places[{file.parent_path(), name->part}].emplace(volume, all.size() == 1 && name->copy);
     }
   }
   for (const checkpoint::Link& link : chain.links) {
     for (Rank part = 0; part < link.id.parts; ++part) {
-      if (places[{link.id.name(), part}].size() >= 2) continue;
+      if (places[{checkpoint::states_in(run_folder, link.kind()) / link.id.name(), part}].size() >= 2)
+        continue;
       return timeline_.fail(
           fmt::format("resume: a recovery leaves part {} of {} without a copy", part, link.id.name()));
     }
@@ -174,8 +175,8 @@ void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
     while (chains.size() > most) chains.erase(chains.begin());
     for (const auto& [key, chain] : chains) {
       for (const checkpoint::Link& link : chain.links) {
-        if (!chains.contains({link.id.step, link.id.epoch}))
-          checkpoints.erase(checkpoint::checkpoints_in(run_folder) / link.id.name());
+        if (link.kind() == checkpoint::StateKind::slices || !chains.contains({link.id.step, link.id.epoch}))
+          checkpoints.erase(checkpoint::states_in(run_folder, link.kind()) / link.id.name());
       }
     }
   }

@@ -36,8 +36,11 @@ constexpr Duration wait_for_dying = 2s;
 
 Path lock_file(const Path& folder) { return folder / "lock"; }
 
-/// A thousand members may wait for their turn, and must leave the cores and the file server to the one that has it.
-Duration longer(Duration pause) { return pause < 25ms ? 2 * pause : std::min<Duration>(pause + pause / 8, 400ms); }
+/// A thousand members may wait for their turn, and must leave the cores and the file server to the one that
+/// has it.
+Duration longer(Duration pause) {
+  return pause < 25ms ? 2 * pause : std::min<Duration>(pause + pause / 8, 400ms);
+}
 
 bool keep_trying(Duration limit, const std::function<bool()>& attempt) {
   const auto deadline = std::chrono::steady_clock::now() + limit;

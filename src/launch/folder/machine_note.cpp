@@ -60,7 +60,8 @@ void remove_oldest_notes() {
   std::error_code ignored;
   for (const Path& note : notes) by_time.emplace(last_write_time(note, ignored), note);
   // With room to spare, or each further note would cost a look at all.
-  for (; by_time.size() > most_notes / 2; by_time.erase(by_time.begin())) unlink(by_time.begin()->second.c_str());
+  for (; by_time.size() > most_notes / 2; by_time.erase(by_time.begin()))
+    unlink(by_time.begin()->second.c_str());
 }
 
 Descriptor open_private(const Path& file, int flags) {

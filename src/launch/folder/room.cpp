@@ -69,11 +69,7 @@ std::uintmax_t bytes_in(const Path& folder, std::string_view ending) {
   return sum;
 }
 
-std::uintmax_t free_bytes(const Path& folder) {
-  std::error_code error;
-  const std::filesystem::space_info room = space(folder, error);
-  return error || room.capacity == 0 ? UINTMAX_MAX : room.available;
-}
+std::uintmax_t free_bytes(const Path& folder) { return make_system_disk()->free_bytes(folder); }
 
 // Of a file and not of the folder: it never changes, so no machine has cached an older time.
 Digest record_identity(const Path& folder) try {

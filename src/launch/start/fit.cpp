@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "launch/folder/room.hpp"
 #include "launch/status/console.hpp"
 #include "launch/system/cores.hpp"
 #include "launch/system/limits.hpp"
@@ -24,6 +25,8 @@ constexpr double typical_rate_hz = 5;
 /// machine's.
 constexpr double most_growth = 1.5;
 constexpr double most_of_memory = 0.85;
+/// Two copies of a chain, and some checkpoints beside them.
+constexpr double room_per_weight_byte = 2.6;
 
 /// A launcher's ranks share its cores. A rank without one may be bound to cores of its own.
 unsigned cores_per_rank(Rank processes, const Group& group) {
@@ -45,10 +48,23 @@ double load_here(const sim::Model& model, const Settings& settings, const Group&
   return std::min(neurons, static_cast<double>(placement.sources())) / placement.largest_count();
 }
 
-double largest_peak_rss(const sim::Model& model, const Settings& settings, const Group& group) {
+sim::Plan largest_plan(const sim::Model& model, const Settings& settings, const Group& group) {
   const Worker workers =
       workers_for(settings.engine.threads, cores_per_rank(settings.processes, group), settings.workers);
-  return sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz).peak_rss;
+  return sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz);
+}
+
+/// Of this machine and of the one whose copies it stores, if their slices are to fit its disk. A disk that is
+/// too small even for equal shares sets no limit.
+int most_tenths_by_room(const sim::Model& model, const Settings& settings, const Group& group,
+                        const Path& folder) {
+  const sim::Plan plan = largest_plan(model, settings, group);
+  const double needed = group.ranks_here(settings.processes) * room_per_weight_byte * plan.weight_bytes;
+  auto room = static_cast<double>(free_bytes(folder));
+  if (room < 2 * needed) room += static_cast<double>(bytes_in(folder / "checkpoints"));
+  return room < needed * 2 / room_per_weight_byte || room >= 2 * needed
+             ? 19
+             : static_cast<int>(10 * room / needed);
 }
 
 /// Empty unless the model would fit if its synapses were drawn at each spike.
@@ -58,7 +74,7 @@ std::string advice_to_draw(sim::Model model, Settings settings, const Group& gro
                           settings.engine.compression == Compression::off;
   settings.engine.compression = usual.compression;
   sim::wire_by_source(model);
-  const double needed = largest_peak_rss(model, settings, group) * load_here(model, settings, group);
+  const double needed = largest_plan(model, settings, group).peak_rss * load_here(model, settings, group);
   if (needed > usable || std::ranges::none_of(model.projections, &sim::Projection::by_source)) return {};
   return fmt::format(
       ". It would need {} if its static synapses were drawn at each spike, which gives another network for "
@@ -81,7 +97,7 @@ Thread default_threads(const sim::Model& model, Rank processes, const Group& gro
 
 std::string find_misfit(const sim::Model& model, const Settings& settings, const Group& group) {
   const auto usable = static_cast<double>(usable_memory_bytes());
-  const double needed = largest_peak_rss(model, settings, group) * load_here(model, settings, group);
+  const double needed = largest_plan(model, settings, group).peak_rss * load_here(model, settings, group);
   if (needed <= usable) return {};
   return fmt::format(
       "the model is too large for this machine's memory: its {} neurons and their synapses need about {} in "
@@ -96,19 +112,20 @@ void check_memory(const sim::Model& model, const Path& model_file, const Setting
   if (!misfit.empty()) throw InputError(model_file.string() + ": " + misfit);
 }
 
-double largest_share(const sim::Model& model, const Settings& settings, const Group& group) {
+double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
+                     const Path& folder) {
   if (!settings.balances || group.members == 1) return 1;
   const double allowed = std::min(
-      most_growth * largest_peak_rss(model, settings, group),
+      most_growth * largest_plan(model, settings, group).peak_rss,
       most_of_memory * static_cast<double>(usable_memory_bytes()) / group.ranks_here(settings.processes));
   const double others = settings.processes - 1;
   Settings trial = settings;
-  for (int tenths = 19; tenths > 10; --tenths) {
+  for (int tenths = most_tenths_by_room(model, settings, group, folder); tenths > 10; --tenths) {
     const double share = tenths / 10.0;
     trial.engine.shares.assign(settings.processes, (settings.processes - share) / others);
     trial.engine.shares.front() = share;
     try {
-      if (largest_peak_rss(model, trial, group) <= allowed) return share;
+      if (largest_plan(model, trial, group).peak_rss <= allowed) return share;
     } catch (const InputError&) {  // so large a share passes a limit of the engine
     }
   }

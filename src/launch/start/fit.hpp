@@ -16,6 +16,7 @@ void check_memory(const sim::Model& model, const Path& model_file, const Setting
                   const Group& group);
 
 /// The largest share that --shares auto may give each rank here, as a multiple of an equal one.
-double largest_share(const sim::Model& model, const Settings& settings, const Group& group);
+double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
+                     const Path& folder);
 
 }  // namespace spikemux::launch

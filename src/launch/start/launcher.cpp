@@ -247,7 +247,7 @@ class Launcher {
     job.lacks_machines = true;
     try {
       job.misfit = find_misfit(job.model, job.settings, group);
-      job.largest_share = largest_share(job.model, job.settings, group);
+      job.largest_share = largest_share(job.model, job.settings, group, job.folder);
     } catch (const InputError& limit) {  // of the engine, which the user's own layout has kept
       job.misfit = limit.what();
     }

@@ -272,7 +272,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   job_.note_epochs =
       std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
-  job_.largest_share = largest_share(job_.model, job_.settings, group_);
+  job_.largest_share = largest_share(job_.model, job_.settings, group_, job_.folder);
   const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});
   if (saved > job_.model.last_step && !job_.is_served) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",

@@ -19,6 +19,7 @@ NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, P
 
 void NeuronItems::save(ItemWriter& items, Slices slices) {
   const Step now = input_.now();
+  saves_link_ = slices != 0 && slices != all_slices;
   saved_volleys_.reset();
   if (keeps_spikes_ && now - std::min(now, network_.longest_delay()) >= sums_loaded_at_)
     saved_volleys_ = neurons_.in_flight().list(now);
@@ -42,7 +43,7 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   out.array(weights);
   neurons_.tile_at(position).save(in_tile, out);
   const Port ports = population_of(network_.model(), neuron).ports;
-  if (saved_volleys_) {
+  if (saved_volleys_ || saves_link_) {
     StoredInput::save_nothing(ports, out);
   } else {
     if (in_tile == 0) {

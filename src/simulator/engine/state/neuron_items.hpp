@@ -2,7 +2,7 @@
 //
 // An item is the neuron's learning weights, its state, each port's pending sums, its traces and its history.
 // If its spikes in flight follow, they stand for all pending input, and there are no sums. A brief item has
-// no weights.
+// no weights. One with only some slices serves a replay, and has no sums.
 #pragma once
 
 #include <atomic>
@@ -39,6 +39,7 @@ class NeuronItems {
   PortInputs& input_;
   std::vector<StoredInput> stored_input_;  // by port
   bool keeps_spikes_;
+  bool saves_link_ = false;
   std::atomic<Step> sums_loaded_at_ = 0;  // the spikes before that step are not known
   std::optional<std::vector<Volley>> saved_volleys_;
   std::vector<Scratch> scratch_;  // by worker
