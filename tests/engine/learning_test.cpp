@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/harness.hpp"
+#include "simulator/numerics/vector_targets.hpp"
 
 namespace spikemux::sim::test {
 namespace {
@@ -64,6 +65,27 @@ TEST(Learning, EqualsTheReferenceWithSeveralTypesAndRepeatedSpikes) {
   EXPECT_EQ(
       Trial(model).run_to(400, short_runs).run_to(800, shared_rows).run_to(model.last_step, own_rows).outcome,
       expected);
+}
+
+// A batch for one tile is halved until each part has one window, of which these delays span 1, 3 and 14.
+TEST(Learning, QueuesLongRowsOfOneBlockByWindowAtEveryVectorWidth) {
+  for (const char* longest : {"1.5", "4.5", "20.0"}) {
+    std::string wiring = projection("targets", "any", 2000, 1.5);
+    wiring.replace(wiring.find("1.0"), 3, "20.0");  // so that the weights decide when the targets fire
+    wiring.replace(wiring.find("1.5"), 3,
+                   fmt::format(R"({{ distribution = "uniform", min = 1.49, max = {} }})", longest));
+    const Model model = model_from(
+        learning_type("any") + population("targets", 50, 100) + population("sources", 1000, 30) + wiring, 50);
+    const Outcome expected = reference_outcome(model);
+    for (const std::string& target : available_vector_targets()) {
+      use_vector_target(target);
+      EXPECT_EQ(
+          simulate(model, {.threads = 2, .workers = 2, .delivery = {.ring_bytes = 0, .block_neurons = 64}}),
+          expected)
+          << longest << ' ' << target;
+    }
+    use_vector_target("");
+  }
 }
 
 const Layout in_blocks{.threads = 3, .workers = 3, .delivery = {.block_neurons = 4000}};

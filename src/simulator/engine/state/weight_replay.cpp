@@ -45,9 +45,9 @@ std::optional<std::vector<double>> common_first_weights(const Model& model) {
   return weights;
 }
 
-/// Collective. A source's traces are in its own item, and every process needs those of `traced`.
+/// Collective. A source's traces are in its own item, and every process needs them.
 void load_base(const Model& model, Network& network, Communicator& communicator, Workers& workers,
-               const Past& past, Slices traced, ReplaySources& sources, ReplayTargets& targets,
+               const Past& past, ReplaySources& sources, ReplayTargets& targets,
                LargeArray<double>& list_room) {
   if (spikes_give_input(model)) return;  // No synapse learns, and items hold no traces.
   std::vector<Bytes> buffers(workers.size());
@@ -59,12 +59,12 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
     const StoredNeuron stored(model, neuron, buffers[worker]);
     stored.copy_weights(weights);
     targets.load(position, stored.history);
-    if (!is_in(traced, neuron)) return;
+    if (!is_in(past.stored & past.needed, neuron)) return;
     ByteWriter(traces[worker]).put(neuron);
     ByteWriter(traces[worker]).raw(stored.traces);
   };
   write_learned_weights(network, workers, load, past.stored, &list_room);
-  if (traced == 0) return;
+  if (past.base_step == past.step) return;
   Bytes own;
   for (const Bytes& part : traces) ByteWriter(own).raw(part);
   const std::vector<Bytes> all = communicator.all_gather(Channel::main, std::move(own));
@@ -103,20 +103,15 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
 void WeightReplay::run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
                              bool are_first) {
   const auto& origin = network.model().origin;
-  const auto model_until = [&](Step step) {
-    return origin && step <= origin->step ? &origin->model : &network.model();
-  };
-  const Model& model = *model_until(past.step);
-  Slices traced = past.base_step == past.step ? 0 : past.needed;
-  const bool goes_on =
-      past.base != nullptr && (traced & ~past.stored) != 0 && model_until(past.base_step) == &model;
-  if (goes_on) traced &= past.stored;
-  ReplaySources sources = goes_on ? std::move(sources_.value()) : ReplaySources(model);
+  const Model& model = origin && past.step <= origin->step ? origin->model : network.model();
+  // All stages have one model, since a branch begins with a whole checkpoint.
+  const bool is_first = past.base == nullptr || (past.needed & ~past.stored) == 0;
+  ReplaySources sources = is_first ? ReplaySources(model) : std::move(sources_.value());
   sources_.reset();
   const bool is_last = past.needed == all_slices;
   ReplayTargets targets(model, network.share().neurons(), workers.size());
   if (past.base != nullptr) {
-    load_base(model, network, communicator, workers, past, traced, sources, targets, list_room_);
+    load_base(model, network, communicator, workers, past, sources, targets, list_room_);
   } else if (!are_first || &model != &network.model()) {
     draw_first_weights(model, network, workers);
   }
