@@ -57,6 +57,9 @@ void time_rank(const Shape& shape) {
     });
   }
 
+  print_cost("  drawing the first ones again", synapses,
+             [&] { draw_first_weights(model, network, *workers); });
+
   fmt::print("core-ns for each delivery\n");
   for (std::mt19937_64 random(1); const double mean : shape.spikes) {
     const auto steps = static_cast<Step>(mean / spikes_a_step);

@@ -150,6 +150,19 @@ TEST_F(Replaying, StartsFromTheFirstWeightsAtEveryVectorWidth) {
   EXPECT_EQ(run_to(3100, {.processes = 2}), 3003U);
 }
 
+TEST_F(Replaying, TakesDecaysFromATableIfAllTargetsHaveOneTauMinus) {
+  std::string text = learning_model("1.3");
+  for (std::size_t at = 0; (at = text.find("tau_minus = {")) != std::string::npos;)
+    text.replace(at, text.find('}', at) + 1 - at, "tau_minus = 20.0");
+  model = model_from(text, 500);
+  run_to(3003, {});
+  for (const std::string& target : available_vector_targets()) {
+    use_vector_target(target);
+    EXPECT_EQ(run_to(3003, {.threads = 2, .workers = 2}), 3003U) << target;
+  }
+  use_vector_target("");
+}
+
 TEST_F(Replaying, StartsFromABaseOnAnyLayoutOrFromDrawnWeightsIfThatIsLost) {
   model = model_from(learning_model(R"({ distribution = "uniform", min = 0.0, max = 3.0 })"), 500);
   run_to(3003, {.processes = 2}, 2000);
