@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "spikemux/prefetch.hpp"
@@ -28,6 +27,8 @@ namespace {
 /// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
 /// host's state, and more would push what it knows of its own sources out of the cache.
 constexpr std::uint64_t train_bytes_at_once = 24;
+/// So many fit a second-level cache.
+constexpr std::size_t trains_per_group = 4096;
 
 }  // namespace
 
@@ -35,7 +36,8 @@ SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor)
     : placement_(std::move(placement)),
       rank_(rank),
       anchor_(anchor),
-      trains_(placement_.count_on(rank), {{}, anchor}) {}
+      trains_(placement_.count_on(rank), {{}, anchor}),
+      unfiled_(trains_.size() / trains_per_group + 1) {}
 
 SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor, ItemReader& stored)
     : SpikeLog(std::move(placement), rank, anchor) {
@@ -50,32 +52,41 @@ SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor, ItemReader& stor
   }
 }
 
+void SpikeLog::refuse(SourceId source) const {
+  throw UsageError(
+      fmt::format("rank {} fired a spike of source {} that is out of order or not its own", rank_, source));
+}
+
 void SpikeLog::add(std::span<const Spike> spikes) {
-  const auto refuse = [&](Spike spike) {
-    throw UsageError(fmt::format("rank {} fired a spike of source {} that is out of order or not its own",
-                                 rank_, spike.source));
-  };
-  // All workers wait meanwhile, and each spike has up to two cache misses. So many spikes' are taken side by
-  // side.
-  std::array<Train*, 128> trains{};
-  while (!spikes.empty()) {
-    const std::span some = spikes.first(std::min(spikes.size(), trains.size()));
-    spikes = spikes.subspan(some.size());
-    for (std::size_t i = 0; i < some.size(); ++i) {
-      if (some[i].source >= placement_.sources() || placement_.rank_of(some[i].source) != rank_)
-        refuse(some[i]);
-      prefetch_to_write(trains[i] = &trains_[placement_.index_of(some[i].source)]);
-    }
-    for (std::size_t i = 0; i < some.size(); ++i) prefetch_to_write(std::to_address(trains[i]->gaps.end()));
-    for (std::size_t i = 0; i < some.size(); ++i) {
-      auto& [gaps, last] = *trains[i];
-      if (some[i].step < last) refuse(some[i]);
-      gap_.clear();
-      ByteWriter(gap_).varint(some[i].step - std::exchange(last, some[i].step));
-      for (const std::byte byte : gap_) gaps.push_back(static_cast<char>(byte));
-      bytes_ += gap_.size();
-    }
+  for (const Spike spike : spikes) {
+    if (spike.source >= placement_.sources() || placement_.rank_of(spike.source) != rank_)
+      refuse(spike.source);
+    const std::uint32_t index = placement_.index_of(spike.source);
+    unfiled_[index / trains_per_group].push_back({index, spike.step});
   }
+  unfiled_count_ += spikes.size();
+  while (unfiled_count_ > trains_.size() / 2) file_next_group();
+}
+
+void SpikeLog::file_next_group() const {
+  std::vector<Unfiled>& group = unfiled_[next_group_++ % unfiled_.size()];
+  Bytes gap;
+  for (std::size_t i = 0; i < group.size(); ++i) {
+    constexpr std::size_t lead = 16;
+    if (i + 2 * lead < group.size()) prefetch_to_write(&trains_[group[i + 2 * lead].index]);
+    if (i + lead < group.size())
+      prefetch_to_write(std::to_address(trains_[group[i + lead].index].gaps.end()));
+    const auto [index, step] = group[i];
+    auto& [gaps, last] = trains_[index];
+    if (step < last) refuse(placement_.source_at(rank_, index));
+    gap.clear();
+    ByteWriter(gap).varint(step - std::exchange(last, step));
+    for (const std::byte byte : gap) gaps.push_back(static_cast<char>(byte));
+    bytes_ += gap.size();
+  }
+  unfiled_count_ -= group.size();
+  group.clear();
+  if (group.capacity() > 2 * trains_per_group) group.shrink_to_fit();
 }
 
 void SpikeLog::save(Replayer& host, Slices slices, ItemWriter& stored) const {
@@ -96,6 +107,7 @@ void SpikeLog::save(Replayer& host, Slices slices, ItemWriter& stored) const {
     const SpikeLog& log;
     ItemWriter& stored;
   } items(*this, stored);
+  file_all();
   slices == 0 ? host.save_brief(items) : host.save_slices(slices, items);
 }
 

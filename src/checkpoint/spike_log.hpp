@@ -20,8 +20,14 @@ class SpikeLog {
   SpikeLog(Placement placement, Rank rank, Step anchor, ItemReader& stored);
 
   Step anchor() const { return anchor_; }
-  std::uint64_t bytes() const { return bytes_; }
-  ByteView train(std::uint32_t index) const { return text_bytes(trains_[index].gaps); }
+  std::uint64_t bytes() const {
+    file_all();
+    return bytes_;
+  }
+  ByteView train(std::uint32_t index) const {
+    file_all();
+    return text_bytes(trains_[index].gaps);
+  }
 
   void add(std::span<const Spike> spikes);
   /// Has the host save its brief items, and passes them on with their trains.
@@ -32,13 +38,27 @@ class SpikeLog {
     std::string gaps;  ///< It holds the first few in place.
     Step last = 0;
   };
+  struct Unfiled {
+    std::uint32_t index;
+    Step step;
+  };
+
+  [[noreturn]] void refuse(SourceId source) const;
+  void file_next_group() const;
+  void file_all() const {
+    while (unfiled_count_ > 0) file_next_group();
+  }
 
   Placement placement_;
   Rank rank_;
   Step anchor_;
-  std::vector<Train> trains_;
-  Bytes gap_;
-  std::uint64_t bytes_ = 0;
+  // All workers wait during add(), and a train is never in the cache. So spikes first gather by groups of
+  // trains, which take turns to be filed.
+  mutable std::vector<Train> trains_;
+  mutable std::vector<std::vector<Unfiled>> unfiled_;
+  mutable std::size_t unfiled_count_ = 0;
+  mutable std::size_t next_group_ = 0;
+  mutable std::uint64_t bytes_ = 0;
 };
 
 /// The host's bytes of stored brief items.
