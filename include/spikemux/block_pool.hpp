@@ -1,9 +1,9 @@
 // Equal blocks of memory that workers take and give back.
 #pragma once
 
-#include <mutex>
 #include <vector>
 
+#include "spikemux/brief_mutex.hpp"
 #include "spikemux/large_array.hpp"
 
 namespace spikemux {
@@ -25,7 +25,7 @@ class BlockPool {
   std::byte* take_new();
 
   std::size_t block_bytes_;
-  mutable std::mutex mutex_;
+  mutable BriefMutex mutex_;
   std::vector<LargeArray<std::byte>> slabs_;
   std::span<std::byte> unused_;  // of the last slab
   std::vector<std::byte*> given_;
