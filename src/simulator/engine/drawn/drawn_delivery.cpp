@@ -8,18 +8,51 @@
 
 namespace spikemux::sim {
 
+namespace {
+
+/// Deals out the ring that a worker needs next, so that it comes from memory while another block is drawn.
+class NextRing {
+ public:
+  /// `ring` may be null. The block that begins is taken to get as many deliveries as the last one.
+  void begin_block(SumBlock* ring, std::size_t cells) {
+    rest_ = {};
+    if (ring != nullptr)
+      ring->add_all(true, [&](const auto* sums, auto) { rest_ = std::as_bytes(std::span(sums, cells)); });
+    bytes_per_delivery_ = rest_.size() / (std::exchange(deliveries_, 0) + 1) + 1;
+    if (bytes_per_delivery_ > most_bytes_per_delivery) rest_ = {};
+  }
+  ByteView part_for(std::size_t deliveries) {
+    deliveries_ += deliveries;
+    const std::size_t size = std::min(rest_.size(), deliveries * bytes_per_delivery_);
+    return std::exchange(rest_, rest_.subspan(size)).first(size);
+  }
+
+ private:
+  /// With more, many of the lines would get no delivery.
+  static constexpr std::size_t most_bytes_per_delivery = 32;
+
+  ByteView rest_;
+  std::size_t bytes_per_delivery_ = 0;
+  std::size_t deliveries_ = 0;
+};
+
+}  // namespace
+
 struct DrawnDelivery::Piece {
   SourceRange sources;
   const DrawnFeed* feed;
   std::uint32_t to_position;  ///< What a target's number lacks of being its position.
   bool reaches_parrots;
   std::optional<double> double_weight;  ///< If the weight is delivered as a double.
+  std::optional<std::uint32_t> next_tile =
+      {};  ///< In a block's first piece: that of its worker's next block.
 };
 
 struct DrawnDelivery::PerWorker {
   TileDrawer drawer;
   std::vector<Piece> pieces;
   alignas(64) DeliveryBatch batch;
+  NextRing next_ring;
   std::uint64_t deliveries = 0;
   Digest digest = 0;
 };
@@ -41,12 +74,15 @@ DrawnDelivery::~DrawnDelivery() = default;
 void DrawnDelivery::cut(std::uint32_t block, double synapses_per_piece) {
   const Model& model = network_.model();
   const InputGrid& grid = network_.grid();
+  const Share& share = network_.share();
+  std::vector<Piece>& pieces = workers_[share.home_of(block, 0)]->pieces;
+  const std::size_t earlier_pieces = pieces.size();
   for (const DrawnFeed& feed : network_.drawn()->feeds(block)) {
     const Projection& projection = feed.drawn->projection();
     const std::size_t population = find_population(model.populations, feed.targets.first);
     Piece piece = {{},
                    &feed,
-                   network_.share().position_of(feed.targets.first) - feed.targets.first,
+                   share.position_of(feed.targets.first) - feed.targets.first,
                    model.populations[population].model->counts_spikes,
                    {}};
     if (grid.has_doubles(projection.type) && has_doubles_onto(projection, population))
@@ -60,9 +96,12 @@ void DrawnDelivery::cut(std::uint32_t block, double synapses_per_piece) {
     };
     for (std::uint64_t part = 0; part < parts; ++part) {
       piece.sources = {start(part), start(part + 1)};
-      workers_[network_.share().home_of(block, 0)]->pieces.push_back(piece);
+      pieces.push_back(piece);
     }
   }
+  if (const std::uint32_t next = block + share.workers();
+      pieces.size() > earlier_pieces && next < share.blocks())
+    pieces[earlier_pieces].next_tile = share.position_of_block(next) >> network_.geometry().tile_bits;
 }
 
 void DrawnDelivery::offer(Worker worker) { claims_.offer(worker, workers_[worker]->pieces.size()); }
@@ -70,6 +109,11 @@ void DrawnDelivery::offer(Worker worker) { claims_.offer(worker, workers_[worker
 void DrawnDelivery::deliver(Worker worker, const PulledSpikes& spikes) {
   while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
     const Piece& piece = workers_[claim->owner]->pieces[claim->piece];
+    if (piece.next_tile) {
+      PendingInput& input = input_[0];
+      workers_[worker]->next_ring.begin_block(input.ring_for(worker, *piece.next_tile, 0),
+                                              input.ring_geometry().block_cells());
+    }
     draw(worker, piece, spikes.of(piece.sources), true);
   }
 }
@@ -118,7 +162,9 @@ void DrawnDelivery::draw(Worker worker, const Piece& piece, std::span<const Spik
     const std::uint32_t ring_tile =
         (piece.feed->targets.first + piece.to_position) >> input.geometry().tile_bits;
     SumBlock* ring = input.ring_for(worker, ring_tile, std::uint64_t{input.now()} + delays.last);
-    if (ring != nullptr && is_plain) return add_to_ring(input, *ring, drawn, first_position, delays.first);
+    if (ring != nullptr && is_plain)
+      return add_to_ring(input, *ring, drawn, first_position, delays.first,
+                         own.next_ring.part_for(drawn.synapses));
 
     DeliveryBatch& batch = own.batch;
     list_deliveries(input, drawn, first_position, delays.first, batch);

@@ -19,7 +19,7 @@ HWY_INLINE Lanes whole_parts(const float* values) {
 }
 
 void add_to_ring(const PendingInput& input, SumBlock& ring, const Candidates& drawn,
-                 std::uint32_t first_position, Step shortest_delay) {
+                 std::uint32_t first_position, Step shortest_delay, ByteView ahead) {
   const InputGeometry& geometry = input.ring_geometry();
   const TargetCells target_cells(geometry);
   const float per_unit = per_unit_of(input.grid()), quantum = static_cast<float>(input.grid().quantum());
@@ -30,19 +30,21 @@ void add_to_ring(const PendingInput& input, SumBlock& ring, const Candidates& dr
   const std::size_t size = drawn.synapses;
   Column<Cell> cells;
   Column<Amount> amounts;
-  for (std::size_t i = 0, at = 0; at < size; i += lanes) {
+  const std::size_t bytes_per_vector = ahead.size() / ((drawn.size + lanes - 1) / lanes);
+  for (std::size_t i = 0, at = 0, asked = 0, due = 0; at < size; i += lanes) {
+    for (due += bytes_per_vector; asked < due; asked += 64) __builtin_prefetch(ahead.data() + asked, 0, 2);
     const Lanes target = hn::Load(du, &drawn.targets[i]);
     const Reals weight = to_grid(df, hn::Load(df, &drawn.weights[i]), quantum);
-    const Lanes ahead = first_row + whole_parts(&drawn.delays[i]) - (hn::LoadU(du, codes + i) & age_mask);
-    const Lanes row = hn::Min(ahead, ahead - rows);  // the smaller has not wrapped around 0
+    const Lanes unwrapped = first_row + whole_parts(&drawn.delays[i]) - (hn::LoadU(du, codes + i) & age_mask);
+    const Lanes row = hn::Min(unwrapped, unwrapped - rows);  // the smaller has not wrapped around 0
     const Selection synapses(hn::Ne(target, each(Candidates::no_target)));
     synapses.store(row * row_cells + target_cells(target + each(first_position), weight), &cells[at]);
     synapses.store(amounts_of(weight, per_unit), &amounts[at]);
     at += synapses.size();
   }
-  ring.add_all(are_coarse(input.grid(), amounts.data(), size), [&](const auto* /*sums*/, auto add) {
-#pragma GCC unroll 8
-    for (std::size_t i = 0; i < size; ++i) add(cells[i], amounts[i]);
+  ring.add_all(are_coarse(input.grid(), amounts.data(), size), [&](const auto* /*sums*/, auto add) HWY_ATTR {
+    for_each_place(cells.data(), size,
+                   [add, &amounts](std::size_t cell, std::size_t i) { add(cell, amounts[i]); });
   });
 }
 
@@ -74,8 +76,8 @@ HWY_EXPORT(add_to_ring);
 HWY_EXPORT(list_deliveries);
 
 void add_to_ring(const PendingInput& input, SumBlock& ring, const Candidates& drawn,
-                 std::uint32_t first_position, Step shortest_delay) {
-  HWY_DYNAMIC_DISPATCH(add_to_ring)(input, ring, drawn, first_position, shortest_delay);
+                 std::uint32_t first_position, Step shortest_delay, ByteView ahead) {
+  HWY_DYNAMIC_DISPATCH(add_to_ring)(input, ring, drawn, first_position, shortest_delay, ahead);
 }
 
 void list_deliveries(const PendingInput& input, const Candidates& drawn, std::uint32_t first_position,

@@ -7,9 +7,9 @@
 
 namespace spikemux::sim {
 
-/// `first_position` is where the tile's first target would be.
+/// `first_position` is where the tile's first target would be. Meanwhile it asks for the memory `ahead`.
 void add_to_ring(const PendingInput& input, SumBlock& ring, const Candidates& drawn,
-                 std::uint32_t first_position, Step shortest_delay);
+                 std::uint32_t first_position, Step shortest_delay, ByteView ahead);
 
 /// Leaves out the candidates without a target.
 void list_deliveries(const PendingInput& input, const Candidates& drawn, std::uint32_t first_position,

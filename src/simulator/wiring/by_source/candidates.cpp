@@ -149,11 +149,11 @@ void drop_high_marks(const TargetTile& tile, Candidates& batch) {
     return;
   }
   const std::uint32_t* const highest = tile.highest_marks.data();
-  for (const std::uint32_t i : doubtful) {
+  for_each_place(doubtful.data(), doubtful.size(), [&](std::size_t i, std::size_t) {
     const std::uint32_t place = batch.targets[i];
     const auto is_high = static_cast<std::uint32_t>(batch.marks[i] > highest[place % TargetTile::width]);
     batch.targets[i] = place + is_high * Candidates::no_target;
-  }
+  });
 }
 
 void keep_synapses(const TargetTile& tile, NeuronRange wanted, std::optional<std::uint32_t> own_source,

@@ -30,6 +30,25 @@ HWY_INLINE Lanes places_from(std::size_t first) {
   return hn::Iota(du, 0) + each(static_cast<std::uint32_t>(first));
 }
 
+/// Calls `change(places[i], i)`, which stores to an address that depends on the place. Processors may make
+/// every load wait until the addresses of all earlier stores are known, so it loads several places at once.
+template <class Change>
+HWY_INLINE void for_each_place(const std::uint32_t* places, std::size_t size, Change change) {
+  constexpr std::size_t at_once = 8;
+  std::size_t i = 0;
+  for (; i + at_once <= size; i += at_once) {
+    std::size_t loaded[at_once];
+#pragma GCC unroll 8
+    for (std::size_t n = 0; n < at_once; ++n) {
+      loaded[n] = places[i + n];
+      asm volatile("" : "+r"(loaded[n]));  // or the compiler moves the load to its use
+    }
+#pragma GCC unroll 8
+    for (std::size_t n = 0; n < at_once; ++n) change(loaded[n], i + n);
+  }
+  for (; i < size; ++i) change(places[i], i);
+}
+
 /// Packs the same lanes of several vectors. Highway's CompressStore is slow on AMD's processors.
 class Selection {
  public:
