@@ -121,6 +121,7 @@ HWY_NOINLINE void draw_blocks_with(const AesGenerator& generator, const TargetTi
     hn::Store(block[2], du, &batch.value_words[0][i]);
     hn::Store(block[3], du, &batch.value_words[1][i]);
   }
+  batch.synapses = batch.size;
 }
 
 void draw_blocks(const AesGenerator& generator, const TargetTile& tile, Candidates& batch) {
@@ -139,34 +140,40 @@ std::size_t list_marks_from(const Candidates& batch, std::uint32_t lowest, std::
   return count;
 }
 
-/// Most marks count for every target, so the others are listed first. That is faster than a gather.
-void drop_high_marks(const TargetTile& tile, Candidates& batch) {
-  if (tile.sure_mark == TargetTile::any_mark) return;
+/// Returns how many. Most marks count for every target, so the others are listed first. That is faster than a
+/// gather.
+std::size_t drop_high_marks(const TargetTile& tile, Candidates& batch) {
+  if (tile.sure_mark == TargetTile::any_mark) return 0;
   Column<std::uint32_t> positions;
   const std::span doubtful(positions.data(), list_marks_from(batch, tile.sure_mark + 1, positions.data()));
   if (tile.highest_marks.empty()) {
     for (const std::uint32_t i : doubtful) batch.targets[i] = Candidates::no_target;
-    return;
+    return doubtful.size();
   }
   const std::uint32_t* const highest = tile.highest_marks.data();
+  std::size_t dropped = 0;
   for_each_place(doubtful.data(), doubtful.size(), [&](std::size_t i, std::size_t) {
     const std::uint32_t place = batch.targets[i];
     const auto is_high = static_cast<std::uint32_t>(batch.marks[i] > highest[place % TargetTile::width]);
-    batch.targets[i] = place + is_high * Candidates::no_target;
+    batch.targets[i] = std::max(place, is_high * Candidates::no_target);
+    dropped += is_high;
   });
+  return dropped;
 }
 
 void keep_synapses(const TargetTile& tile, NeuronRange wanted, std::optional<std::uint32_t> own_source,
                    Candidates& batch) {
   const std::size_t size = batch.size;
+  const bool only_marks_decide = batch.synapses == size && wanted.size == tile.places() && !own_source;
+  batch.synapses = size - drop_high_marks(tile, batch);
   const Lanes none = each(Candidates::no_target);
-  drop_high_marks(tile, batch);
+  hn::StoreU(none, du, &batch.targets[size]);
+  if (only_marks_decide) return;
   for (std::size_t i = 0; own_source && i < size; i += lanes) {
     const Lanes place = hn::Load(du, &batch.targets[i]);
     const auto is_own = hn::Eq(sources_of(batch.coding, batch.codes + i), place + each(*own_source));
     hn::Store(hn::IfThenElse(is_own, none, place), du, &batch.targets[i]);
   }
-  hn::StoreU(none, du, &batch.targets[size]);
   std::size_t synapses = 0;
   for (std::size_t i = 0; i < size; i += lanes) {
     const Lanes place = hn::Load(du, &batch.targets[i]);

@@ -31,6 +31,7 @@ struct Candidates {
   const std::uint32_t* codes = nullptr;
   const std::uint32_t* ordinals = nullptr;  ///< The second word of the counter.
   SpikeCoding coding;
+  ValueRange weight_range;  ///< No weight lies outside.
   std::size_t size = 0;
   std::size_t synapses = 0;  ///< Those that have a target.
 };

@@ -79,6 +79,7 @@ void TileDrawer::draw_list(const DrawnFeed& feed, const TargetTile& tile, bool h
   std::optional<std::uint32_t> own_source;
   if (has_own_sources && !projection.allow_autapses)
     own_source = tile.targets.first - projection.sources.first;
+  batch_.weight_range = {drawn.weights().low, drawn.weights().high};
   for (std::size_t first = 0; first < list_.size; first += candidates_in_a_batch) {
     batch_.size = std::min(candidates_in_a_batch, list_.size - first);
     batch_.codes = &list_.codes[first];
@@ -95,12 +96,15 @@ void TileDrawer::draw_list(const DrawnFeed& feed, const TargetTile& tile, bool h
 
 void TileDrawer::drop_repeats() {
   std::uint64_t spike = spike_number_;
+  std::size_t dropped = 0;
   for (std::size_t i = 0, size = batch_.size; i < size; ++i) {
     spike += batch_.ordinals[i] == 0 ? 1 : 0;
     const std::uint32_t place = batch_.targets[i];
     const auto repeats = static_cast<std::uint32_t>(std::exchange(last_spikes_[place], spike) == spike);
-    batch_.targets[i] = place + repeats * Candidates::no_target;
+    batch_.targets[i] = std::max(place, repeats * Candidates::no_target);
+    dropped += repeats;
   }
+  batch_.synapses -= dropped;
   spike_number_ = spike;
 }
 

@@ -30,6 +30,17 @@ HWY_INLINE Lanes places_from(std::size_t first) {
   return hn::Iota(du, 0) + each(static_cast<std::uint32_t>(first));
 }
 
+/// For values from 0 to below 2^31. Highway's conversion spends three more instructions on larger ones.
+HWY_INLINE Lanes whole_parts(Reals values) {
+#if HWY_TARGET == HWY_AVX2
+  return {_mm256_cvttps_epi32(values.raw)};
+#elif HWY_TARGET == HWY_AVX3
+  return {_mm512_maskz_cvttps_epi32(0xffff, values.raw)};
+#else
+  return hn::BitCast(du, hn::ConvertTo(di, values));
+#endif
+}
+
 /// Calls `change(places[i], i)`, which stores to an address that depends on the place. Processors may make
 /// every load wait until the addresses of all earlier stores are known, so it loads several places at once.
 template <class Change>
