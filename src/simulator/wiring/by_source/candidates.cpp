@@ -13,6 +13,9 @@ namespace {
 
 using namespace by_source;  // NOLINT(google-build-using-namespace)
 
+/// So many are loaded before any is packed, for the reason that for_each_place() gives.
+constexpr std::size_t vectors_at_once = lanes == 16 ? 8 : 4;
+
 HWY_INLINE Lanes sources_of(SpikeCoding coding, const std::uint32_t* codes) {
   return (hn::LoadU(du, codes) >> each(coding.age_bits)) + each(coding.first_source);
 }
@@ -47,14 +50,12 @@ HWY_INLINE void append_below(std::uint32_t limit, const std::uint32_t* codes, co
   std::uint32_t* const out_codes = list.codes.data();
   std::uint32_t* const out_words = list.count_words.data();
   std::size_t end = list.size, i = 0;
-  // A load may have to wait until the places of earlier stores are known, so several come before those.
-  constexpr std::size_t at_once = 4;
-  for (; i + at_once * lanes <= size; i += at_once * lanes) {
-    Lanes code[at_once], word[at_once];
-    for (std::size_t n = 0; n < at_once; ++n)
+  for (; i + vectors_at_once * lanes <= size; i += vectors_at_once * lanes) {
+    Lanes code[vectors_at_once], word[vectors_at_once];
+    for (std::size_t n = 0; n < vectors_at_once; ++n)
       code[n] = hn::LoadU(du, codes + i + n * lanes), word[n] = hn::LoadU(du, words + i + n * lanes);
-#pragma GCC unroll 4
-    for (std::size_t n = 0; n < at_once; ++n) {
+#pragma GCC unroll 8
+    for (std::size_t n = 0; n < vectors_at_once; ++n) {
       const Selection below(hn::Lt(word[n], each(limit)));
       below.store(code[n], out_codes + end);
       below.store(word[n], out_words + end);
@@ -129,13 +130,22 @@ void draw_blocks(const AesGenerator& generator, const TargetTile& tile, Candidat
 }
 
 std::size_t list_marks_from(const Candidates& batch, std::uint32_t lowest, std::uint32_t* positions) {
-  std::size_t count = 0;
+  std::size_t count = 0, i = 0;
+  const std::size_t size = batch.size;
   Lanes places = places_from(0);
-  for (std::size_t i = 0, size = batch.size; i < size; i += lanes, places = places + each(lanes)) {
-    const Selection high(hn::Not(hn::Lt(hn::Load(du, &batch.marks[i]), each(lowest))));
+  const auto append = [&](Lanes marks) HWY_ATTR {
+    const Selection high(hn::Eq(hn::Max(marks, each(lowest)), marks));
     high.store(places, positions + count);
     count += high.size();
+    places = places + each(lanes);
+  };
+  for (; i + vectors_at_once * lanes <= size; i += vectors_at_once * lanes) {
+    Lanes marks[vectors_at_once];
+    for (std::size_t n = 0; n < vectors_at_once; ++n) marks[n] = hn::Load(du, &batch.marks[i + n * lanes]);
+#pragma GCC unroll 8
+    for (const Lanes& some : marks) append(some);
   }
+  for (; i < size; i += lanes) append(hn::Load(du, &batch.marks[i]));
   while (count > 0 && positions[count - 1] >= batch.size) --count;
   return count;
 }
