@@ -36,6 +36,8 @@ void read_simulation(const Table& document, Model& model) {
   }
 }
 
+/// It saves nearly all memory of static synapses, and suits large models. It is off by default, since a seed
+/// must keep its network. See journal/drawn-synapses.md.
 bool asks_for_wiring_by_source(const Table& document) {
   constexpr Named<bool> ways[] = {{"by-target", false}, {"by-source", true}};
   const auto wiring = document.get("simulation").table().find("wiring");

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "simulator/model/by_source.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -15,12 +16,13 @@ constexpr std::uint32_t next_try = 1024;
 constexpr double candidates_in_a_list = 1536;
 constexpr std::size_t candidates_in_a_batch = 512;
 constexpr double highest_mean_by_ordinal = 4;
-constexpr std::size_t fewest_spikes_by_ordinal = 64;
+constexpr double spikes_by_ordinal = 32;  ///< At least, for a mean of 1.
 
 }  // namespace
 
 void TileDrawer::draw(const DrawnFeed& feed, std::span<const Spike> spikes, Step now, Detail detail,
                       const Take& take) {
+  for (const TargetTile* tile : feed.tiles) prefetch(tile);
   const unsigned age_bits = std::bit_width(feed.drawn->delay_range().last);
   while (!spikes.empty()) {
     const SourceId first = spikes.front().source;
@@ -60,12 +62,12 @@ void TileDrawer::draw_codes(const DrawnFeed& feed, std::size_t size, Detail deta
     const std::uint32_t* words = &count_words_[tile->number % 4 * words_stride];
     const CountTable& counts = *tile->counts;
     const bool by_ordinal = may_repeat_pairs(projection) && counts.mean() <= highest_mean_by_ordinal &&
-                            size >= fewest_spikes_by_ordinal;
+                            static_cast<double>(size) >= spikes_by_ordinal * counts.mean();
     const auto at_once = static_cast<std::size_t>(candidates_in_a_list / counts.mean());
     for (std::size_t first = 0; first < size; first += at_once) {
       const std::span some = codes.subspan(first, std::min(at_once, size - first));
       (by_ordinal ? list_by_ordinal : list_by_spike)(counts, some, words + first, list_);
-      draw_list(feed, *tile, overlap(sources, tile->targets) > 0, detail, take);
+      if (list_.size > 0) draw_list(feed, *tile, overlap(sources, tile->targets) > 0, detail, take);
     }
   }
 }
