@@ -1,5 +1,7 @@
 # Learning on blocks
 
+[Learning rows in whole vectors](learning-rows-in-vectors.md) and [gathering and replaying weights](gathering-and-replaying.md) go on from here.
+
 ## The problem
 
 In a learning cortex of 32 areas, 63% of the deliveries learn. A block of 326 targets gets about 890 rows of 18 synapses from its own area in

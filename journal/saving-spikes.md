@@ -67,6 +67,8 @@ late in a long run whose weights are too large to copy. `RowReplayer` can comput
 
 ## The replay
 
+This is the replay up to 0.6.0. [Gathering and replaying weights](gathering-and-replaying.md) has the one that replaced it.
+
 The simulation takes a spike through many synapses. The replay takes a synapse through many spikes, one synapse in each lane. In each
 turn a lane passes the earlier of its two neurons' next spikes, and one exponential serves both kinds of turn. Synapses are grouped by
 their number of turns. `bench_replay`, in core-ns a delivery, as the least and the mean median of eight turns:

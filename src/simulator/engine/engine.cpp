@@ -107,10 +107,7 @@ class Engine::Impl final : public Replayer {
   void save_brief(ItemWriter& items) override { save(items, 0); }
   bool has_slices() const override { return true; }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices); }
-  void load_brief(Step step, ItemReader& items) override {
-    WithoutWeights rest(items);
-    load(step, rest, true);
-  }
+  void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
   void replay(const Past& past) override {
     weight_replay_.run_stage(network_, communicator_, workers_, past, !std::exchange(changed_, true));
   }

@@ -26,7 +26,8 @@ void NeuronItems::save(ItemWriter& items, Slices slices) {
   const auto save = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     save_neuron(worker, index, weights, items);
   };
-  read_learned_weights(network_, workers_, save, slices);
+  read_learned_weights(network_, workers_, save, slices, &list_room_);
+  if (slices == all_slices) list_room_ = {};
   saved_volleys_.reset();
   for (Scratch& scratch : scratch_) scratch.tile_input.clear();
 }

@@ -43,6 +43,7 @@ class NeuronItems {
   std::atomic<Step> sums_loaded_at_ = 0;  // the spikes before that step are not known
   std::optional<std::vector<Volley>> saved_volleys_;
   std::vector<Scratch> scratch_;  // by worker
+  LargeArray<double> list_room_;
 };
 
 }  // namespace spikemux::sim

@@ -136,7 +136,7 @@ void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief,
   read_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     const SourceId neuron = network.share().neurons()[position_of(network, worker, index)];
     Bytes without;
-    WithoutWeights(brief).read(neuron, without);
+    brief.read(neuron, without);
     ByteReader in(without);
     read_weight_list(in, {});
     Bytes item;
@@ -144,14 +144,6 @@ void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief,
     ByteWriter(item).raw(in.rest());
     whole.add(neuron, item);
   });
-}
-
-void WithoutWeights::read(SourceId id, Bytes& item) {
-  brief_.read(id, item);
-  ByteReader in(item);
-  in.raw(in.count(sizeof(double)) * sizeof(double));
-  item.erase(item.begin() + 1, item.end() - static_cast<std::ptrdiff_t>(in.rest().size()));
-  item[0] = {};
 }
 
 Digest digest_of_weights(Network& network, Workers& workers) {

@@ -22,18 +22,8 @@ class WeightReplay {
   LargeArray<double> list_room_;
 };
 
-/// A brief item is a whole one whose list has the weights of only some slices, or none.
+/// A brief item is a whole one whose list of weights is empty.
 void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole);
-
-/// Gives brief items with an empty list, since their weights are the replay's to load.
-class WithoutWeights final : public ItemReader {
- public:
-  explicit WithoutWeights(ItemReader& brief) : brief_(brief) {}
-  void read(SourceId id, Bytes& item) override;
-
- private:
-  ItemReader& brief_;
-};
 
 /// This process's term of the sum of weight_digest() over all learning synapses.
 Digest digest_of_weights(Network& network, Workers& workers);
