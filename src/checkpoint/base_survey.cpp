@@ -1,5 +1,6 @@
 #include "checkpoint/base_survey.hpp"
 
+#include "checkpoint/collectives.hpp"
 #include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
@@ -43,10 +44,16 @@ std::optional<ReplayStart> find_links(const Context& context, const SearchPath& 
                                       const std::set<Path>& distrusted, RunObserver& observer, Step& lost) {
   const Path slices = states_in(context.folder, StateKind::slices);
   if (context.leads() && !list_unless_broken(context.disk, slices).empty()) context.disk.sync_folder(slices);
+  // Reading all links takes as long as a good part of the replay, so at the first try it goes on beside that.
+  const bool has_met_damage = holds_anywhere(context.communicator, Channel::main, !distrusted.empty());
   ReplayStart start;
   for (const Link& link : chain.links) {
     PartSurvey& parts = start.links.emplace_back();
-    if (link.id.step > 0) parts = survey_parts(context, folders, link.id, distrusted, observer, link.kind());
+    if (link.id.step > context.origin_step() && !has_met_damage) {
+      parts = survey_headers(context, folders, link, observer);
+    } else if (link.id.step > 0) {
+      parts = survey_parts(context, folders, link.id, distrusted, observer, link.kind());
+    }
     if (parts.missing.empty()) continue;
     lost = link.id.step;
     return std::nullopt;

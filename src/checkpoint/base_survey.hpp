@@ -30,6 +30,7 @@ std::optional<ReplayStart> find_replay_start(const Context& context, const Searc
                                              RunObserver& observer);
 
 /// Collective. For a checkpoint with a chain. None if a link lacks a part, and `lost` is then its step.
+/// mend_chain() checks the files that this leaves unchecked.
 std::optional<ReplayStart> find_links(const Context& context, const SearchPath& folders, const Chain& chain,
                                       const std::set<Path>& distrusted, RunObserver& observer, Step& lost);
 

@@ -1,6 +1,7 @@
 #include "checkpoint/chain_mending.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -10,6 +11,7 @@
 #include "checkpoint/failure.hpp"
 #include "checkpoint/part.hpp"
 #include "checkpoint/streaming.hpp"
+#include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -20,17 +22,22 @@ struct Transfer {
   Rank to = 0;
 };
 
+/// Those that go to the process which wrote them come first, since its replay waits for them.
+enum class Way { home, elsewhere };
+
 /// In each round, a process sends at most one file.
 std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const CheckpointId& id,
-                                               std::span<const LonePart> lone, std::size_t nth_link) {
+                                               std::span<const LonePart> lone, std::size_t nth_link,
+                                               Way way) {
   const Machines& sites = context.sites;
   const bool has_same_ranks = id.parts == context.communicator.size();
   std::vector<std::vector<Transfer>> rounds;
   std::map<Rank, std::size_t> sent;
   for (const auto [part, from] : lone) {
     // What a machine has left behind goes to several, since one disk may lack the room.
-    const auto nearer = static_cast<Machine>(has_same_ranks ? 0 : nth_link % (1 + sites.count() / 8));
+    const auto nearer = static_cast<Machine>(has_same_ranks ? 0 : nth_link % (1 + sites.count() / 4));
     const bool goes_home = has_same_ranks && sites.of(part) != sites.of(from);
+    if (goes_home != (way == Way::home)) continue;
     const std::size_t round = sent[from]++;
     if (round == rounds.size()) rounds.emplace_back();
     rounds[round].push_back(
@@ -75,47 +82,97 @@ void transfer(const Context& context, const Path& folder, const PartSurvey& part
     context.disk.sync_folder(each);
 }
 
-void mend_links(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
-  context.communicator.barrier(checkpoint_channel);  // every folder now has a mark
-  for (std::size_t nth = 0; nth < links.size(); ++nth) {
-    const CheckpointId& id = chain.links[nth].id;
-    const StateKind kind = chain.links[nth].kind();
-    if (context.sites.count() > 1) {
-      for (const std::vector<Transfer>& round : plan_rounds(context, id, links[nth].lone, nth))
-        transfer(context, context.folder_of(id, kind), links[nth], round);
-      continue;
-    }
-    for (const auto [part, supplier] : links[nth].lone) {
-      if (supplier == context.rank()) keep_anchor_twice(context, id, part, kind);
+void mend_link(const Context& context, const Link& link, const PartSurvey& parts, std::size_t nth, Way way) {
+  if (context.sites.count() > 1) {
+    for (const std::vector<Transfer>& round : plan_rounds(context, link.id, parts.lone, nth, way))
+      transfer(context, context.folder_of(link.id, link.kind()), parts, round);
+  } else if (way == Way::elsewhere) {
+    for (const auto [part, supplier] : parts.lone) {
+      if (supplier == context.rank()) keep_anchor_twice(context, link.id, part, link.kind());
     }
   }
 }
 
-}  // namespace
+/// The jobs that go on side by side. An error of one ends the others, which may be waiting for peers.
+class Mending {
+ public:
+  Mending(const Context& context, const Chain& chain, std::span<const PartSurvey> links)
+      : context_(context), chain_(chain), links_(links) {}
 
-void mend_chain(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
-                const std::function<void()>& meanwhile) {
-  if (std::ranges::all_of(links, [](const PartSurvey& parts) { return parts.lone.empty(); }))
-    return meanwhile();
-  std::mutex mutex;
-  std::exception_ptr first_error;
-  // An error of one job must end the other, which may be waiting for peers.
-  const auto attempt = [&](const std::function<void()>& job) {
+  void run(const std::function<void(const LinkFiles&)>& replay) {
+    Scheduler& scheduler = context_.communicator.scheduler();
+    std::array tasks{scheduler.spawn([&] { attempt([&] { copy_files(); }); }),
+                     scheduler.spawn([&] { attempt([&] { check_files(); }); })};
+    attempt([&] { replay(std::bind_front(&Mending::await_link, this)); });
+    tasks = {};
+    rethrow_error();
+  }
+
+ private:
+  void attempt(const std::function<void()>& job) {
     std::exception_ptr error;
     try {
       return job();
     } catch (...) {
       error = std::current_exception();
     }
-    error = unless_overtaken(context, error);
-    if (const std::lock_guard lock(mutex); !first_error) first_error = error;
-    spread_failure(context.communicator, error);
-  };
-  auto task =
-      context.communicator.scheduler().spawn([&] { attempt([&] { mend_links(context, chain, links); }); });
-  attempt(meanwhile);
-  task.reset();
-  if (first_error) std::rethrow_exception(first_error);
+    error = unless_overtaken(context_, error);
+    if (const std::lock_guard lock(mutex_); !first_error_) first_error_ = error;
+    news_->notify();
+    spread_failure(context_.communicator, error);
+  }
+
+  void rethrow_error() {
+    if (const std::lock_guard lock(mutex_); first_error_) std::rethrow_exception(first_error_);
+  }
+
+  void copy_files() {
+    context_.communicator.barrier(checkpoint_channel);  // every folder now has a mark
+    for (const Way way : {Way::home, Way::elsewhere}) {
+      for (std::size_t nth = 0; nth < links_.size(); ++nth) {
+        mend_link(context_, chain_.links[nth], links_[nth], nth, way);
+        ++mended_;
+        news_->notify();
+      }
+    }
+  }
+
+  void check_files() {
+    for (const PartSurvey& parts : links_) {
+      for (const Path& file : parts.unchecked) {
+        rethrow_error();
+        verify_and_sync(context_.disk, file);
+      }
+    }
+  }
+
+  PartSurvey await_link(std::size_t nth) {
+    PartSurvey parts = links_[nth];
+    // A peer that goes on into a call of the host's could shut out the task that sends the file.
+    if (!parts.can_come_home || context_.communicator.impl().member.can_be_shut_out()) return parts;
+    if (!parts.own) {
+      for (; mended_ <= nth; news_->wait(std::chrono::hours(1))) rethrow_error();
+      const Link& link = chain_.links[nth];
+      parts.own = context_.folder_of(link.id, link.kind()) / PartName{context_.rank()}.name();
+    }
+    parts.supplied = {*parts.own};
+    return parts;
+  }
+
+  const Context& context_;
+  const Chain& chain_;
+  std::span<const PartSurvey> links_;
+  std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
+  std::atomic<std::size_t> mended_ = 0;
+  std::mutex mutex_;
+  std::exception_ptr first_error_;
+};
+
+}  // namespace
+
+void mend_chain(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
+                const std::function<void(const LinkFiles&)>& replay) {
+  links.empty() ? replay({}) : Mending(context, chain, links).run(replay);
 }
 
 }  // namespace spikemux::checkpoint

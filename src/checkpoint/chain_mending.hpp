@@ -8,9 +8,9 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective. `links` are the surveys of the chain's. The files are copied while `meanwhile` runs, which may
-/// use Channel::main. Each folder's leader must have seen to its mark.
+/// Collective. `links` are the surveys of the chain's. The files are checked and copied while `replay` runs,
+/// which may use Channel::main. Each folder's leader must have seen to its mark. Throws Damage.
 void mend_chain(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
-                const std::function<void()>& meanwhile);
+                const std::function<void(const LinkFiles&)>& replay);
 
 }  // namespace spikemux::checkpoint

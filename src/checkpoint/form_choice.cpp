@@ -131,7 +131,9 @@ int FormChoice::fitting_width(std::uint64_t brief_bytes) {
                       2 * shares * static_cast<double>(brief_bytes);
   const double spare = free / slice_bytes + kept_slices_ - slice_count;
   lacking_bytes_ = static_cast<std::uint64_t>(std::max(0.0, 2 * least_width - spare) * slice_bytes);
-  return static_cast<int>(std::clamp<double>(std::min(spare / 2, free / slice_bytes), 0, slice_count));
+  // Wider links leave half of the spare room to a recovery on fewer machines.
+  const double width = std::min({spare / 2, std::max<double>(least_width, spare / 4), free / slice_bytes});
+  return static_cast<int>(std::clamp<double>(width, 0, slice_count));
 }
 
 FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base,

@@ -77,13 +77,9 @@ bool read_header(const Context& context, const CheckpointId& id, PartFile& file)
   return fits;
 }
 
-bool verify_and_sync(const Context& context, const PartFile& file) {
-  const PartReader part(context.disk, file.path);
-  part.verify();
-  if (!file.folder.of_origin) {
-    part.file().sync();
-    context.disk.sync_folder(file.path.parent_path());
-  }
+bool verify(const Context& context, const PartFile& file) {
+  file.folder.of_origin ? PartReader(context.disk, file.path).verify()
+                        : verify_and_sync(context.disk, file.path);
   return true;
 }
 
@@ -120,6 +116,7 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
 
   PartSurvey survey;
   survey.at_hand = survey.is_safe = survey.is_doubled = true;
+  survey.can_come_home = std::ranges::count(holdings, 0U, &Holding::supplier) > 0;
   for (Rank part = 0; part < id.parts; ++part) {
     const Holding& holding = holdings[part];
     if (holding.supplier == Holding::none) survey.missing.push_back(part);
@@ -133,6 +130,9 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     if (context.sites.count() > 1) survey.holders.push_back({holding.first_site, holding.last_site});
     if (!safe || holding.own_files < 2)
       survey.lone.push_back({part, holding.supplier == 0 ? part : holding.supplier - 1});
+    survey.can_come_home =
+        survey.can_come_home && (holding.supplier == 0 || (holding.first_site == holding.last_site &&
+                                                           holding.first_site != context.sites.of(part)));
   }
   if (std::ranges::max(holdings, {}, &Holding::links).links > 0) {
     survey.chain = Chain::from_bytes(
@@ -182,17 +182,31 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
   PartSurvey survey = tally(context, id, files);
   if (!survey.missing.empty()) return survey;
   const std::size_t before = files.size();
-  keep_passing(files, observer, [&](const PartFile& file) { return verify_and_sync(context, file); });
+  keep_passing(files, observer, [&](const PartFile& file) { return verify(context, file); });
   if (holds_anywhere(context.communicator, Channel::main, files.size() < before))
     survey = tally(context, id, files);
   return survey;
 }
 
+PartSurvey survey_headers(const Context& context, const SearchPath& folders, const Link& link,
+                          RunObserver& observer) {
+  std::vector<PartFile> files = files_to_examine(context, folders, link.id, link.kind());
+  keep_passing(files, observer, [&](PartFile& file) { return read_header(context, link.id, file); });
+  PartSurvey survey = tally(context, link.id, files);
+  for (const PartFile& file : files) survey.unchecked.push_back(file.path);
+  return survey;
+}
+
+void verify_and_sync(Disk& disk, const Path& part) {
+  const PartReader reader(disk, part);
+  reader.verify();
+  reader.file().sync();
+  disk.sync_folder(part.parent_path());
+}
+
 Ancestry ancestry_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
-  std::vector<PartFile> files = files_to_examine(context, folders, id, StateKind::checkpoint);
   RunObserver unheard;
-  keep_passing(files, unheard, [&](PartFile& file) { return read_header(context, id, file); });
-  const PartSurvey survey = tally(context, id, files);
+  const PartSurvey survey = survey_headers(context, folders, {id}, unheard);
   if (survey.missing.size() == id.parts) return {{0, id.step - 1}};
   if (!survey.anchor) return {{id.step + 1, id.step}};
   return {{survey.chain.empty() ? *survey.anchor : survey.chain.links[0].id.step, *survey.anchor},

@@ -34,12 +34,25 @@ struct PartSurvey {
   Chain chain;
   std::vector<Holders> holders;  ///< By part, on several sites.
   std::vector<LonePart> lone;
+  /// Today's layout wrote it, and each part is at hand, or lone on another site than its process.
+  bool can_come_home = false;
+  std::vector<Path> unchecked;  ///< This process's files of which only the header was read.
 };
+
+/// Gives the files of a chain's `nth` link, and may wait for them.
+using LinkFiles = std::function<PartSurvey(std::size_t nth)>;
 
 /// Collective. Reads every file of the checkpoint but the `distrusted`, and changes nothing.
 PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
                         const std::set<Path>& distrusted, RunObserver& observer,
                         StateKind kind = StateKind::checkpoint);
+
+/// Collective. As survey_parts(), but it reads only the headers.
+PartSurvey survey_headers(const Context& context, const SearchPath& folders, const Link& link,
+                          RunObserver& observer);
+
+/// Throws Damage. Makes the file durable, since someone may have copied it here.
+void verify_and_sync(Disk& disk, const Path& part);
 
 /// What a checkpoint builds on, as far as the descriptions that are left tell.
 struct Ancestry {

@@ -166,7 +166,7 @@ void restore_first(const Context& context, const CleanUp& clean_up, const Replay
 }
 
 void load(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
-          StartingPoint& start) {
+          const LinkFiles& links, StartingPoint& start) {
   const CheckpointId id = start.checkpoint.value().id;
   PartReader part(context.disk, id == choice.id ? choice.parts.supplied.at(0)
                                                 : context.folder_of(id) / PartName{context.rank()}.name());
@@ -174,7 +174,7 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
   if (!part.anchor()) return simulation.load(id.step, part);
   Replayer& host = replayer_of(simulation);
   time_replay(context, choice, start,
-              [&] { start.log = replay_log(context, host, part, part.chain(), choice.replay); });
+              [&] { start.log = replay_log(context, host, part, part.chain(), choice.replay, links); });
   WithoutTrains items(part);
   host.load_brief(id.step, items);
 }
@@ -223,8 +223,8 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   if (start.checkpoint) {
     const Chain& chain = start.checkpoint->chain;
     mend_chain(context, chain, std::span(choice.replay.links).first(chain.links.size()),
-               [&, &chosen = choice] {
-                 if (needs_state) load(context, simulation, chosen, start);
+               [&, &chosen = choice](const LinkFiles& links) {
+                 if (needs_state) load(context, simulation, chosen, links, start);
                });
   } else if (needs_state) {
     simulation.reset();
@@ -243,7 +243,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
 
 }  // namespace
 
-StartingPoint recover(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOptions& options,
                       RunObserver& observer) {
   const Mark stored = stored_mark(context);
   const Mark mark = agree_on_mark(context, stored);
@@ -261,6 +261,12 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   doubt_single_witness(context, stored, reported, observer);
   const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});
   auto [start, first] = find_start(context, simulation, options, newest, mark.held, observer);
+  // A link's file is mended under its old name.
+  for (const Link& link : start.checkpoint ? start.checkpoint->chain.links : std::vector<Link>()) {
+    std::erase_if(options.distrusted, [&](const Path& file) {
+      return file.parent_path() == context.folder_of(link.id, link.kind());
+    });
+  }
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   const bool has_sample_digests =
       start.counts.sample_digest && start.repeats_from.value_or(Counts()).sample_digest;

@@ -18,7 +18,7 @@ struct RecoveryOptions {
   bool needs_final_state = true;
   std::uint64_t recoveries = 0;  ///< As far as this process knows.
   Mark reported;                 ///< The epoch and step that it last knew to be saved, if any.
-  std::set<Path> distrusted;     ///< Files that failed when they were last read.
+  std::set<Path> distrusted;     ///< Files that failed when they were last read, and are not yet mended.
 };
 
 struct StartingPoint {
@@ -39,7 +39,7 @@ struct StartingPoint {
 
 /// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:
 /// it and the record up to its step are on two sites, if there are two.
-StartingPoint recover(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOptions& options,
                       RunObserver& observer);
 
 }  // namespace spikemux::checkpoint

@@ -64,31 +64,31 @@ SpikeLog replay_stage(const Context& context, Replayer& host, Past past, PartRea
 
 /// Holds two links at a time: one for its slices, and the next for its spikes.
 SpikeLog replay_chain(const Context& context, Replayer& host, PartReader& brief, const Chain& chain,
-                      std::span<const PartSurvey> links) {
+                      const LinkFiles& links) {
   if (!host.has_slices())
     throw InputError("the checkpoint is stored in slices, which this program cannot replay");
   const Step step = brief.header().checkpoint.step;
   const auto open = [&](std::size_t nth) {
     if (chain.links[nth].id.step == 0) return std::unique_ptr<OwnItems>();
-    return std::make_unique<OwnItems>(context, step, links[nth], "base", nth);
+    return std::make_unique<OwnItems>(context, step, links(nth), "base", nth);
   };
   std::unique_ptr<OwnItems> base = open(0);
   const auto replay_up_to = [&](std::size_t nth, PartReader& logged) {
     return replay_stage(context, host, chain.stage(nth - 1, step), base ? &base->reader() : nullptr, logged);
   };
-  for (std::size_t nth = 1; nth < links.size(); ++nth) {
+  for (std::size_t nth = 1; nth < chain.links.size(); ++nth) {
     std::unique_ptr<OwnItems> next = open(nth);
     replay_up_to(nth, next->reader());
     base = std::move(next);
   }
-  return replay_up_to(links.size(), brief);
+  return replay_up_to(chain.links.size(), brief);
 }
 
 }  // namespace
 
 SpikeLog replay_log(const Context& context, Replayer& host, PartReader& brief, const Chain& chain,
-                    const ReplayStart& start) {
-  if (!chain.empty()) return replay_chain(context, host, brief, chain, start.links);
+                    const ReplayStart& start, const LinkFiles& links) {
+  if (!chain.empty()) return replay_chain(context, host, brief, chain, links);
   const Step step = brief.header().checkpoint.step;
   std::optional<OwnItems> base;
   if (start.id) base.emplace(context, start.step(), start.parts, "base");
@@ -99,7 +99,8 @@ SpikeLog replay_log(const Context& context, Replayer& host, PartReader& brief, c
 CheckpointId make_checkpoint_whole(const Context& context, Replayer& host, Step step, const PartSurvey& parts,
                                    const ReplayStart& start) {
   OwnItems brief(context, step, parts, "brief");
-  replay_log(context, host, brief.reader(), parts.chain, start);
+  replay_log(context, host, brief.reader(), parts.chain, start,
+             [&](std::size_t nth) { return start.links[nth]; });
   std::unique_ptr<PartWriter> whole = begin_part(context, step);
   WithoutTrains items(brief.reader());
   host.make_whole(items, *whole);

@@ -10,7 +10,7 @@ namespace spikemux::checkpoint {
 /// Collective. Has the host replay the log of `brief`, this process's part, and returns the log that the run
 /// goes on with.
 SpikeLog replay_log(const Context& context, Replayer& host, PartReader& brief, const Chain& chain,
-                    const ReplayStart& start);
+                    const ReplayStart& start, const LinkFiles& links);
 
 /// Collective. Stores the brief checkpoint of `step` anew as a whole one, which needs no earlier files. The
 /// keepers must hold the record up to `step`.

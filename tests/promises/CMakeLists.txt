@@ -21,6 +21,7 @@ if(NOT SPIKEMUX_SANITIZE)
   add_promise_test(direct scenario.py direct ${program})
   add_promise_test(uneven scenario.py uneven ${program})
   add_promise_test(replaying scenario.py replaying ${program})
+  add_promise_test(slices scenario.py slices ${program})
   add_promise_test(delays scenario.py delays --no-audit --traces ${program})
 endif()
 

@@ -138,16 +138,17 @@ class Faults:
 
     def fault_in_a_replay(self) -> None:
         """A crash takes the bases, so that the replay is long. The second fault strikes once it is said."""
-        machine = self._any_machine()
-        said = machine.times_said("replaying")
-        self._crash("crash", lambda _: _remove(machine.folder / "checkpoints" / "bases"), machine)
-        saved = self._site.saved_step()
-
-        def has_begun() -> bool:  # After a whole checkpoint there is nothing to replay.
-            return machine.times_said("replaying") > said or self._site.saved_step() > saved
-
-        wait_until(has_begun, "a replay", 0.002)
+        self._crash_until_a_replay("crash", self._any_machine(), "checkpoints/bases")
         self._random.choice([self.kill, self.crash, self.pause])()
+
+    def damaged_slices(self) -> None:
+        self._crash("damaged_disk", lambda machine: self._damage(machine.folder / "checkpoints" / "slices"))
+
+    def lost_disk_in_a_replay(self) -> None:
+        """A machine loses its disk, and again once it has begun to fetch its share."""
+        machine = self._any_machine()
+        self._crash_until_a_replay("empty_disk", machine, "")
+        self._crash("empty_disk", lambda _: _remove(machine.folder), machine)
 
     def crash_all(self) -> None:
         """Like `stop`, this leaves the run down."""
@@ -393,6 +394,16 @@ class Faults:
             for machine in machines:
                 disks.remount(machine.folder.parent)
             time.sleep(seconds)
+
+    def _crash_until_a_replay(self, kind: str, machine: Machine, lost: str) -> None:
+        said = machine.times_said("replaying")
+        self._crash(kind, lambda _: _remove(machine.folder / lost), machine)
+        saved = self._site.saved_step()
+
+        def has_begun() -> bool:  # After a whole checkpoint there is nothing to replay.
+            return machine.times_said("replaying") > said or self._site.saved_step() > saved
+
+        wait_until(has_begun, "a replay", 0.002)
 
     def _stall_in_turns(self) -> None:
         threads, deadline = threads_of(self._site.ranks()), time.monotonic() + self._hold_s

@@ -3,6 +3,9 @@
 import random
 from dataclasses import dataclass, fields, replace
 
+SLICED = ("2checkpoints", "3checkpoints", "8checkpoints", "16checkpoints")
+UNSLICED = ("10", "100", "1000000", "checkpoint")
+
 
 @dataclass(frozen=True)
 class Layout:
@@ -35,5 +38,6 @@ class Layout:
             compression=draws.choice(["auto", "auto", "on", "off"]),
             sharing=draws.choice(["by-source", "by-source", "by-target"]),
             shares=draws.choice([uneven, uneven, uneven, "equal"]),
-            weights_every=self.weights_every and draws.choice(["10", "100", "1000000", "checkpoint"]),
+            weights_every=self.weights_every
+            and draws.choice(SLICED if self.weights_every in SLICED else UNSLICED),
         )

@@ -62,6 +62,8 @@ TILED = (Layout(2, 6, 3, sharing="by-source"), Layout(3, 5, 5, sharing="by-sourc
 STALLS = ("stall_threads", "kill_in_a_stall", "stop_in_a_stall")
 BRIEF = (Layout(4, 2, 2, sharing="by-source", weights_every="30"), Layout(5, 2, weights_every="1000000"))
 REPLAYS = ("lost_bases", "damaged_log", "fault_in_a_replay", "empty_disk", "crash_and_change")
+SLICED = (Layout(5, 2, 2, weights_every="8checkpoints"), Layout(4, 2, weights_every="3checkpoints"))
+BROKEN_LINKS = ("kill", "damaged_slices", "lost_disk_in_a_replay", "old_disk", "crash_and_change")
 LOSSES = ("eviction", "damaged_disk")
 SCENARIOS = {
     "one_machine": Scenario(1, *plain((4, 3), "auto"), (*PROCESS_FAULTS, "garbage", "second_command"), ALONE),
@@ -82,6 +84,7 @@ SCENARIOS = {
     "replaying": Scenario(
         3, *BRIEF, REPLAYS, (*JOINED, *UNSETTLING, *STALLS, *REPLAYS), checkpoint_every="6"
     ),
+    "slices": Scenario(4, *SLICED, BROKEN_LINKS, (*JOINED, *UNSETTLING, *BROKEN_LINKS), checkpoint_every="6"),
     "mpi": Scenario(1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="mpirun"),
     "slurm": Scenario(
         1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="srun --mpi=none --kill-on-bad-exit"
