@@ -184,6 +184,15 @@ TEST(Blocks, AProcessHearsOnlyTheAreasOfItsFeedsAsPlanned) {
   EXPECT_NEAR(planned.synapse_bytes / trial.stats[0].synapse_bytes, 1, 0.01);
 }
 
+TEST(Blocks, APlanKnowsThePoolAndTheTraces) {
+  const Model model = Cortex{.areas = 2, .size = 5000, .distant_type = "stdp_pl_synapse_hom"}.model();
+  const DeliveryLimits limits = {.block_neurons = 250, .own_row_ns = 1e30};
+  const EngineStats built = Trial(model, false).run_to(15, {.delivery = limits}).stats[0];
+  const Plan planned = plan(model, 1, 1, {.delivery = limits}, 10);
+  EXPECT_NEAR(planned.synapse_bytes / built.synapse_bytes, 1, 0.01);
+  EXPECT_NEAR(planned.table_bytes / built.exchange.table_bytes, 1, 0.2);
+}
+
 TEST(Blocks, OverlappingProjectionsMakeOneFeed) {
   const Model model = Cortex{.size = 5000}.model();
   const RowTypes row_types(model, {}, false, Placement::blocks(model.neurons(), 1, 30), 1);

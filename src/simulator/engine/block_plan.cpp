@@ -2,14 +2,14 @@
 
 #include <map>
 
-#include "simulator/engine/layout/feeds.hpp"
+#include "simulator/engine/layout/pool.hpp"
 #include "simulator/engine/rows/row_index.hpp"
 
 namespace spikemux::sim {
 namespace {
 
 /// So many evenly spaced ones stand for all.
-constexpr std::uint64_t most_sampled_blocks = 256;
+constexpr std::uint64_t most_sampled_blocks = 1024;
 /// A pulled spike, in two exchanges' arrays and indices and while it is sorted.
 constexpr double pulled_spike_bytes = 48;
 
@@ -25,45 +25,64 @@ double size_of_union(std::vector<SourceRange>& ranges) {
 
 }  // namespace
 
-BlockPlan::BlockPlan(const Model& model, const RowTypes& row_types, const InputGeometry& geometry,
-                     const EngineOptions& options, const Placement& placement, Rank rank) {
+BlockPlan::BlockPlan(const Model& model, const RowTypes& row_types, const InputGeometry::Process& process,
+                     const EngineOptions& options, const Placement& placement, Rank rank)
+    : types(row_types.size()) {
+  const InputGrid grid(model);
+  const InputGeometry geometry(process, options.sharing, grid, options.delivery);
+  std::vector<SourceRange> heard;
+  double delay_steps = 0;
+  const auto hear = [&](const Feed& feed, bool is_queued) {
+    heard.push_back(feed.sources);
+    const double steps = feed.synapses * (feed.delays.first + feed.delays.last) / 2;
+    delay_steps += steps;
+    queued_share += is_queued ? steps : 0;
+  };
+
   const std::uint32_t size = placement.block_size();
   const std::uint64_t blocks = (placement.count_on(rank) + size - 1) / size;
   const std::uint64_t sampled = std::min(blocks, most_sampled_blocks);
-  std::vector<SourceRange> heard;
-  std::map<SynapseType, std::vector<SourceRange>> traced;
-  double delay_steps = 0;
+  std::vector<std::vector<Feed>> feeds;
   for (std::uint64_t nth = 0; nth < sampled; ++nth) {
-    const SourceId first =
-        placement.source_at(rank, static_cast<std::uint32_t>(nth * blocks / sampled * size));
-    const auto hear = [&](const Feed& feed, bool is_kept) {
-      heard.push_back(feed.sources);
-      const double steps = feed.synapses * (feed.delays.first + feed.delays.last) / 2;
-      delay_steps += steps;
-      queued_share += is_kept || geometry.fits_ring(feed.max_delay) ? 0 : steps;
-    };
+    const NeuronRange block = {
+        placement.source_at(rank, static_cast<std::uint32_t>(nth * blocks / sampled * size)), size};
+    feeds.push_back(feeds_of(model, row_types, block));
     for (const Projection& projection : model.projections) {
-      if (projection.by_source && overlap(projection.targets, {first, size}) > 0)
-        hear(feed_of(model, projection, {first, size}), false);
+      if (!projection.by_source || overlap(projection.targets, block) == 0) continue;
+      const Feed drawn = feed_of(model, projection, block);
+      hear(drawn, !geometry.fits_ring(drawn.max_delay));
     }
-    double counters = 0;
-    for (const Feed& feed : feeds_of(model, row_types, {first, size})) {
-      const double sources = feed.sources.end - feed.sources.first;
-      const bool is_traced = has_trace(model.synapse_types[row_types.model_type(feed.type)]);
-      index_bytes += RowIndex::predict_bytes(sources, feed.mean_row()) + sizeof(Feed) + sizeof(RowIndex);
-      counters += sources;
-      if (is_traced) traced[feed.type].push_back(feed.sources);
-
-      hear(feed, geometry.may_keep_rows() && !is_traced && !options.audit &&
-                     feed.mean_part_due(model.interval_steps) >= options.delivery.shortest_part_due);
-    }
-    counter_bytes = std::max(counter_bytes, counters * sizeof(std::uint32_t));
   }
-  if (delay_steps == 0) return;
-  queued_share /= delay_steps;
-  index_bytes *= static_cast<double>(blocks) / static_cast<double>(sampled);
+  const std::vector<Feed> pool = pool_feeds(row_types, process, grid, options.delivery, feeds);
+
+  std::map<SynapseType, std::vector<SourceRange>> covered;
+  // Returns the bytes of its counters.
+  const auto add = [&](std::span<const Feed> of_block, double times) {
+    double counters = 0;
+    for (const Feed& feed : of_block) {
+      const double sources = feed.sources.end - feed.sources.first;
+      const SynapseType whole = row_types.whole_of(feed.type);
+      index_bytes +=
+          times * (RowIndex::predict_bytes(sources, feed.longest_row) + sizeof(Feed) + sizeof(RowIndex));
+      counters += sources;
+      covered[whole].push_back(feed.sources);
+      types[feed.type].synapses += feed.synapses;
+      all_feeds.push_back(feed);
+      const bool is_kept = geometry.may_keep_rows() &&
+                           !has_trace(model.synapse_types[row_types.model_type(whole)]) && !options.audit &&
+                           feed.mean_part_due(model.interval_steps) >= options.delivery.shortest_part_due;
+      hear(feed, feed.type != whole || !(is_kept || geometry.fits_ring(feed.max_delay)));
+    }
+    return counters * sizeof(std::uint32_t);
+  };
+  for (const std::vector<Feed>& own : feeds)
+    counter_bytes = std::max(counter_bytes, process.workers * add(own, static_cast<double>(blocks) /
+                                                                           static_cast<double>(sampled)));
+  counter_bytes += add(pool, 1);
+  has_pool = !pool.empty();
+  if (delay_steps > 0) queued_share /= delay_steps;
   heard_sources = size_of_union(heard);
-  for (auto& [type, ranges] : traced) traced_sources += size_of_union(ranges);
+  for (auto& [type, ranges] : covered) types[type].sources = size_of_union(ranges);
 }
 
 double BlockPlan::buffer_bytes(double firing_share) const {

@@ -21,7 +21,7 @@ namespace spikemux::sim {
 namespace {
 
 /// The program, its libraries and its connections, and each worker's stack and scratch space.
-constexpr double process_bytes = 10e6;
+constexpr double process_bytes = 13e6;
 constexpr double worker_bytes = 0.5e6;
 /// A worker's StdpKernel.
 constexpr double learner_bytes = 0.9e6;
@@ -42,6 +42,8 @@ constexpr double read_edge_bytes = 34;
 constexpr double kept_edge_bytes = 10;
 /// A neuron's learned weights are saved in one piece: as a list, as its item, and in the file's block.
 constexpr double saved_list_bytes = 3 * sizeof(double);
+/// Measured: the buffers of a save with many weights.
+constexpr double most_saving_bytes = 5e6;
 /// A spike history holds a horizon after each source's last spike, and no plan can know when those are.
 constexpr double history_s = 2;
 
@@ -262,6 +264,18 @@ std::vector<TypeSize> sizes_by_type(const Census& census, const ExchangeOptions&
   return sizes;
 }
 
+/// Moves the pool's share of each type's synapses to its pooled part.
+void split_sizes(const BlockPlan& blocks, const RowTypes& row_types, std::span<TypeSize> sizes) {
+  for (SynapseType type = 0; type < sizes.size(); ++type) {
+    const auto [synapses, sources] = blocks.types[type];
+    const SynapseType whole = row_types.whole_of(type);
+    sizes[type].rows = sources;
+    if (type == whole || synapses == 0) continue;
+    sizes[type].synapses = sizes[whole].synapses * synapses / (synapses + blocks.types[whole].synapses);
+    sizes[whole].synapses = std::max(0.0, sizes[whole].synapses - sizes[type].synapses);
+  }
+}
+
 /// The synapses' arrays, as used and with the rest of their last huge pages.
 struct StoreBytes {
   double used = 0;
@@ -359,19 +373,27 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const PortCounts ports(model);
   const Step near = near_delay(model);
   const double ring_allowance = drawn_queue_bytes(model);
-  const auto geometry_for = [&](Step longest_delay) {
-    return InputGeometry(
-        {Share::largest(most_neurons, placement.block_size(), options.threads, workers), workers,
-         model.interval_steps, longest_delay, ports, placement.block_size(), near, ring_allowance},
-        exchange.sharing, grid, options.delivery);
+  const auto process_for = [&](Step longest_delay) {
+    return InputGeometry::Process{
+        Share::largest(most_neurons, placement.block_size(), options.threads, workers),
+        workers,
+        model.interval_steps,
+        longest_delay,
+        ports,
+        placement.block_size(),
+        near,
+        ring_allowance};
   };
-  const InputGeometry geometry = geometry_for(delay_bound(model));
+  const auto geometry_for = [&](Step longest_delay) {
+    return InputGeometry(process_for(longest_delay), exchange.sharing, grid, options.delivery);
+  };
+  InputGeometry geometry = geometry_for(delay_bound(model));
   // A run goes by the delays that it has drawn. If they stay short, it may have rings, which take more than
   // queues.
   Step ring_steps = delay_reached(model, parts);
   while (ring_steps < geometry.max_delay && geometry_for(ring_steps + 1).is_direct) ++ring_steps;
   const InputGeometry shorter = geometry_for(ring_steps);
-  const std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);
+  std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);
   std::vector<TypeSize> sizes = sizes_by_type(census, settings, workers);
   const auto input_bytes = [&](double queued) {
     double bytes = 0;
@@ -388,12 +410,15 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
   double entries = entries_of_all_sources(model, processes, patches, row_types, options);
   if (placement.block_size() > 1) {
-    const BlockPlan blocks(model, row_types, geometry, options, placement, fullest.rank);
-    exchange.table_bytes = blocks.index_bytes + blocks.traced_sources * sizeof(SourceTrace);
-    exchange.setup_bytes = workers * blocks.counter_bytes;
+    const BlockPlan blocks(model, row_types, process_for(geometry.max_delay), options, placement,
+                           fullest.rank);
+    exchange.table_bytes = blocks.index_bytes;
+    exchange.setup_bytes = blocks.counter_bytes;
     exchange.buffer_bytes = blocks.buffer_bytes(firing_share);
     burst_exchange_bytes = blocks.buffer_bytes(std::max(1.0, firing_share));
-    for (TypeSize& size : sizes) size.rows = 0;
+    split_sizes(blocks, row_types, sizes);
+    narrow_delays(blocks.all_feeds, bounds);
+    geometry.has_pool = blocks.has_pool;
     queued *= blocks.queued_share;
     entries = blocks.heard_sources * processes;
   }
@@ -415,7 +440,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
                                SourceTraces::predict_bytes(traces) + sample_bytes(model, parts) +
                                workers * weight_list_bytes(census.learning / workers) +
                                (census.learning > 0 ? workers * learner_bytes : 0) +
-                               largest_learning_indegree(model) * saved_list_bytes;
+                               largest_learning_indegree(model) * saved_list_bytes +
+                               std::min(most_saving_bytes, census.learning * sizeof(double));
   const double built =
       census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
   result.peak_rss =

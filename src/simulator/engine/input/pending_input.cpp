@@ -10,14 +10,23 @@ namespace {
 /// A queue may take this many times the memory of its block. Beyond that, its writers add it up.
 constexpr std::size_t queue_allowance = 6;
 
+/// Those that usually append to one queue.
+Worker writers_of(const InputGeometry& geometry, Worker workers) {
+  return geometry.shares_rows || geometry.has_pool ? workers : 1;
+}
+
+std::size_t long_lane_bytes(const InputGeometry& geometry, Worker writers) {
+  return queue_allowance * geometry.block_cells() * sizeof(double) / writers;
+}
+
 QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synapses) {
-  const Worker writers = geometry.shares_rows ? workers : 1;
+  const Worker writers = writers_of(geometry, workers);
   const double per_step = usual_activity * synapses;
   return {.workers = workers,
           .queues = geometry.is_direct ? 0 : geometry.queues(),
           .items_per_lane = per_step * geometry.window_steps / geometry.used_tiles / writers,
           .items_per_worker = per_step * geometry.min_delay / workers,
-          .long_lane_bytes = queue_allowance * geometry.block_cells() * sizeof(double) / writers};
+          .long_lane_bytes = long_lane_bytes(geometry, writers)};
 }
 
 }  // namespace
@@ -45,7 +54,7 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const QueueShape shape = shape_for(geometry, workers, synapses);
   const double open_windows =
       std::min<double>(geometry.windows(), 1.0 * geometry.max_delay / geometry.window_steps + 1);
-  const double lanes = geometry.used_tiles * open_windows * (geometry.shares_rows ? workers : 1);
+  const double lanes = geometry.used_tiles * open_windows * writers_of(geometry, workers);
   const double wanted = queued * QueuedDelivery::bytes / lanes;
   const auto allowed = static_cast<double>(shape.long_lane_bytes);
   const double blocks = wanted > allowed || grid.has_tiny_planes() ? geometry.used_tiles * geometry.windows()
@@ -139,6 +148,13 @@ SumBlock& PendingInput::block_of(Worker worker, std::uint32_t queue) {
 void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue) {
   const std::lock_guard lock(tiles_[queue >> geometry_.window_bits].mutex);
   add_queued(worker, block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, use); });
+}
+
+void PendingInput::add_if_long(Worker worker, std::uint32_t queue) {
+  // A block's own worker may write more than all that read the pool.
+  const auto workers = static_cast<Worker>(workers_.size());
+  if (!geometry_.has_pool || queues_.full_bytes(queue) >= (workers - 1) * long_lane_bytes(geometry_, workers))
+    add_full_chunks(worker, queue);
 }
 
 void PendingInput::add_unqueued(Worker worker, std::uint32_t position, Step arrival, double digits) {

@@ -62,7 +62,7 @@ class PendingInput {
     while (known < until && !fine_until_.compare_exchange_weak(known, until)) continue;
   }
   void bound_queues(Worker worker) {
-    for (const std::uint32_t queue : queues_.take_long_queues(worker)) add_full_chunks(worker, queue);
+    for (const std::uint32_t queue : queues_.take_long_queues(worker)) add_if_long(worker, queue);
   }
   /// Off the direct way, for digits that are too small for a queue's float32.
   void add_unqueued(Worker worker, std::uint32_t position, Step arrival, double digits);
@@ -124,6 +124,7 @@ class PendingInput {
   template <class Read>
   void add_queued(Worker worker, SumBlock& block, Read read, Cell first = 0) const;
   void move_to_ring(Worker worker, std::uint32_t tile, Step step);
+  void add_if_long(Worker worker, std::uint32_t queue);
   void add_full_chunks(Worker worker, std::uint32_t queue);
 
   const InputGeometry& geometry_;

@@ -22,6 +22,8 @@ std::vector<Feed> joined(std::span<const Feed> all, Belongs belongs) {
       continue;
     }
     Feed& last = feeds.back();
+    last.longest_row = next.sources.first < last.sources.end ? last.longest_row + next.longest_row
+                                                             : std::max(last.longest_row, next.longest_row);
     last.sources.end = std::max(last.sources.end, next.sources.end);
     last.delays = {std::min(last.delays.first, next.delays.first),
                    std::max(last.delays.last, next.delays.last)};
@@ -57,6 +59,7 @@ std::vector<Feed> feeds_of(const Model& model, const RowTypes& row_types, Neuron
     if (const Feed feed = feed_of(model, projection, block); feed.synapses > 0 && !projection.by_source)
       all.emplace_back(feed).type = row_types.of(projection);
   }
+  for (Feed& feed : all) feed.longest_row = feed.mean_row();
   all = without_overlaps(std::move(all));
   return joined(all, [late = RowTypes::late_delay(model)](const Feed& a, const Feed& b) {
     const bool are_alike = a.delays == b.delays || std::min(a.delays.first, b.delays.first) >= late;

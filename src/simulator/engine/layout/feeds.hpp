@@ -12,7 +12,8 @@ struct Feed {
   /// From the shortest, to one that few exceed.
   Interval delays;
   Step max_delay = 0;
-  double synapses = 0;  ///< Expected.
+  double synapses = 0;     ///< Expected.
+  double longest_row = 0;  ///< No source expects more.
 
   double mean_row() const { return synapses / (sources.end - sources.first); }
   /// How many of a row's synapses fall due in one interval.

@@ -83,6 +83,8 @@ struct InputGeometry {
 
   /// If not 0, each tile has a ring of sums for so many steps beside its queues. They are whole windows.
   Step ring_steps = 0;
+  /// Whether some of its blocks' feeds are pooled. Set once they are known.
+  bool has_pool = false;
 
   /// The layout of such a ring, or of that of the direct way.
   InputGeometry of_ring() const;

@@ -64,6 +64,14 @@ std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_t
   return all;
 }
 
+void narrow_delays(std::span<const Feed> feeds, std::span<TypeBounds> bounds) {
+  for (TypeBounds& type : bounds) {
+    type.min_delay = max_step;
+    type.max_delay = 0;
+  }
+  for (const Feed& feed : feeds) bounds[feed.type].widen_delays(feed.delays.first, feed.max_delay);
+}
+
 RecordFormat::RecordFormat(const SynapseTypeSpec& type, const TypeBounds& bounds, const InputGrid& grid,
                            const InputGeometry& geometry) {
   target_bits = bounds.is_pooled ? geometry.position_bits() : geometry.target_bits;

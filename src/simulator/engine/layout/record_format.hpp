@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "simulator/dynamics/input_grid.hpp"
+#include "simulator/engine/layout/feeds.hpp"
 #include "simulator/engine/layout/input_geometry.hpp"
-#include "simulator/engine/layout/row_types.hpp"
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
@@ -35,6 +35,8 @@ struct TypeBounds {
 
 /// By row type.
 std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_types);
+/// To those of the feeds that a process has.
+void narrow_delays(std::span<const Feed> feeds, std::span<TypeBounds> bounds);
 
 struct AddressFormat {
   std::uint32_t address(Step delay, std::uint32_t target) const {

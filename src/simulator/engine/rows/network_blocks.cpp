@@ -44,14 +44,12 @@ void Network::build_blocks(Workers& workers, const EngineOptions& options,
   std::vector<SourceCounters> counters(workers.size() + 1);  // The last is the pool's.
   const Step longest_delay = count_in_blocks(workers, find_feeds(workers, options), counters);
   blocks_->assign_slots(workers);
-  std::vector<SourceRange> sources;
-  for (TypeBounds& bounds : bounds_) std::tie(bounds.min_delay, bounds.max_delay) = std::pair(max_step, 0);
-  for (std::uint32_t block = 0; block <= blocks_->pool(); ++block) {
-    for (const Feed& feed : blocks_->feeds(block)) {
-      sources.push_back(feed.sources);
-      bounds_[feed.type].widen_delays(feed.delays.first, feed.max_delay);
-    }
-  }
+  std::vector<Feed> feeds;
+  for (std::uint32_t block = 0; block <= blocks_->pool(); ++block)
+    std::ranges::copy(blocks_->feeds(block), std::back_inserter(feeds));
+  narrow_delays(feeds, bounds_);
+  std::vector<SourceRange> sources(feeds.size());
+  std::ranges::transform(feeds, sources.begin(), &Feed::sources);
   exchange_.subscribe(sources);
   if (has_drawn_synapses(model_)) {
     drawn_ = std::make_shared<DrawnSynapses>(model_, share_, workers);
@@ -59,6 +57,7 @@ void Network::build_blocks(Workers& workers, const EngineOptions& options,
   }
   exchange_.assign_slots();
   make_stores(std::max(longest_delay, drawn_ ? drawn_->longest_delay() : 0), options);
+  geometry_->has_pool = !blocks_->feeds(blocks_->pool()).empty();
   if (!options.audit && geometry_->may_keep_rows()) shortest_part_due_ = options.delivery.shortest_part_due;
   counters.back().start(blocks_->feeds(blocks_->pool()));
   workers.run([&](Worker worker) {
