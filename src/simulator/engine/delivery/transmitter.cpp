@@ -48,6 +48,7 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows, con
   }
   RowBatches batches(store, rows);
   for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next()) {
+    fetch_all(batches.list_lines());
     network_.unpack(worker_, type, some, batch_);
     releases_.resize(has_trace(store.type()) ? some.size() : 0);
     if (has_trace(store.type())) {

@@ -27,10 +27,10 @@ constexpr std::size_t cached_ring_bytes = 1 << 20;
 constexpr std::size_t cell_lead = 32;
 
 /// The two ways have the same calls. stager() gives a function that takes vectors of deliveries to the place
-/// `at` in the first-level cache, and flush() takes them from there one by one.
+/// `at` in the first-level cache, and flush() takes them from there one by one, while it asks for the `lines` of later rows.
 class Direct {
  public:
-  /// For static rows, which gain from prefetches even if the ring is small.
+  /// For static rows, which gain from prefetches even if a worker's ring is small, but not in a block's.
   Direct(PendingInput& input, Worker worker, SumBlock& ring) : input_(input), worker_(worker), ring_(ring) {}
   /// Learning has prefetches of its own under way, and loses by those for a cached ring.
   Direct(PendingInput& input, Worker worker, SumBlock& ring, DeliveryBatch& batch)
@@ -54,12 +54,22 @@ class Direct {
     };
   }
 
-  HWY_NOINLINE void flush(std::size_t size) {
+  HWY_NOINLINE void flush(std::size_t size, Lines lines = {}) {
     if (doubles_ != nullptr)
       return ring_.add_doubles({std::exchange(doubles_, doubles_ + size), size}, cells_.data());
     ring_.add_all(are_coarse(input_.grid(), amounts_.data(), size), [&](const auto* sums, auto add) {
       std::size_t i = 0;
-      if (prefetches_) {
+      if (!prefetches_) {
+        const Lines spread = lines.first(std::min(lines.size(), size / 8));
+        for (const std::byte* line : spread) {
+          prefetch(line);
+#pragma GCC unroll 8
+          for (std::size_t nth = 0; nth < 8; ++nth) add(cells_[i + nth], amounts_[i + nth]);
+          i += 8;
+        }
+        fetch_all(lines.subspan(spread.size()));
+      } else {
+        fetch_all(lines);
         for (const Cell cell : std::span(cells_).first(std::min(size, cell_lead)))
           prefetch_to_write(sums + cell);
 #pragma GCC unroll 8
@@ -78,7 +88,7 @@ class Direct {
   Worker worker_;
   SumBlock& ring_;
   double* doubles_ = nullptr;  // if not null, those that are to be added next in place of the weights
-  bool prefetches_ = true;
+  bool prefetches_ = input_.geometry().is_direct;
   alignas(64) std::array<Cell, most_staged + most_lanes> cells_;
   alignas(64) std::array<Amount, most_staged + most_lanes> amounts_;
 };
@@ -120,26 +130,36 @@ class Queued {
     };
   }
 
-  HWY_NOINLINE void flush(std::size_t size) {
+  HWY_NOINLINE void flush(std::size_t size, Lines lines = {}) {
     if (!are_coarse(input_.grid(), items_.data(), size)) input_.expect_fine_weights(worker_);
-    in_stretches_ ? append_stretches(size) : append_each(0, size);
+    const std::size_t lines_a_part = 1 + lines.size() * part / size;
+    if (in_stretches_) {
+      append_stretches(size, lines, lines_a_part);
+    } else {
+      std::size_t first = 0;
+      for (; !(lines = fetch_first(lines, lines_a_part)).empty(); first += part) append_each(first, first + part);
+      append_each(first, size);
+    }
     input_.bound_queues(worker_);
   }
 
  private:
   /// A stretch is copied in so many items at a time, whose excess the next one overwrites.
   static constexpr std::size_t copied = 8;
+  /// Some lines are asked for before each part of so many deliveries.
+  static constexpr std::size_t part = 64;
 
   HWY_NOINLINE void append_each(std::size_t first, std::size_t end) {
     input_.writer(worker_).append(&queues_[first],
                                   std::span<const QueuedDelivery>(&items_[first], end - first));
   }
 
-  HWY_INLINE void append_stretches(std::size_t size) {
+  HWY_INLINE void append_stretches(std::size_t size, Lines lines, std::size_t lines_a_part) {
     const auto writer = input_.writer(worker_);
     const ItemPacker pack{};
     queues_[size] = ~0U;
     for (std::size_t first = 0, word = 0; word < size; word += 64) {
+      lines = fetch_first(lines, lines_a_part);
       std::uint64_t lasts = 0;
       for (std::size_t i = 0; i < 64; i += hn::Lanes(words)) {
         const auto differs =
@@ -188,9 +208,12 @@ template <class Way>
 void write_rows_through(Way&& way, const SynapseStore& store, std::span<const RowSpike> rows,
                         std::uint32_t first_target) {
   const auto write = [&](std::span<const RowSpike> pieces) {
-    RowBatches batches(store, pieces);
-    for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next())
-      way.flush(stage_rows(way, store, some, first_target));
+    RowBatches batches(store, pieces, hn::Lanes(words));
+    for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next()) {
+      Lines lines = batches.list_lines();
+      lines = fetch_first(lines, lines.size() / 3);
+      way.flush(stage_rows(way, store, some, first_target), lines);
+    }
   };
   if (std::ranges::all_of(rows, [](const RowSpike& row) { return row.count <= longest_piece; }))
     return write(rows);
