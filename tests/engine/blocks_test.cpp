@@ -118,15 +118,17 @@ TEST(Blocks, PoolTheShortRowsThatSeveralOfThemHave) {
   const Model model = Cortex{.areas = 8, .size = 125'000, .indegree = 4000}.model();
   const RowTypes row_types(model, {}, false, Placement::blocks(model.neurons(), 500, 500), 4);
   std::vector<std::vector<Feed>> feeds;
-  for (const SourceId first : {0, 1000, 2000, 500'000})
+  for (const SourceId first : {0, 1000, 2000, 500'000, 249'999})
     feeds.push_back(feeds_of(model, row_types, {first, 500}));
   const std::vector<Feed> pool =
-      pool_feeds(row_types, {500, 4, 15, 140, {}, 500, 45}, InputGrid(model), {}, feeds);
+      pool_feeds(model, row_types, {500, 4, 15, 140, {}, 500, 45}, InputGrid(model), {}, feeds);
   ASSERT_EQ(pool.size(), 1U);
   EXPECT_EQ(pool[0].sources, (SourceRange{125'000, 250'000}));
   EXPECT_DOUBLE_EQ(pool[0].synapses, 3 * 500 * 1000);
   EXPECT_EQ(feeds[0].size(), 1U);
   EXPECT_EQ(feeds[3].size(), 2U);
+  // The last block has one neuron of the pooled area, whose short delays must stay out.
+  EXPECT_EQ(pool[0].delays.first, 30U);
 }
 
 TEST(Blocks, KeepTheOrderOfLearnedWeightsWherePooledSourcesLieAmongTheirOwn) {

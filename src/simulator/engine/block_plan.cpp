@@ -53,7 +53,7 @@ BlockPlan::BlockPlan(const Model& model, const RowTypes& row_types, const InputG
       hear(drawn, !geometry.fits_ring(drawn.max_delay));
     }
   }
-  const std::vector<Feed> pool = pool_feeds(row_types, process, grid, options.delivery, feeds);
+  const std::vector<Feed> pool = pool_feeds(model, row_types, process, grid, options.delivery, feeds);
 
   std::map<SynapseType, std::vector<SourceRange>> covered;
   // Returns the bytes of its counters.
