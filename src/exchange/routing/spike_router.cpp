@@ -11,8 +11,8 @@ namespace {
 
 /// Up to here a relay would save no message worth its delay.
 constexpr Rank most_direct_processes = 4;
-/// Cutting a block for each link costs more than a tenth of its bytes does.
-constexpr double relay_slack = 0.1;
+/// Cutting a block for each link costs more than a third of its bytes does.
+constexpr double relay_slack = 1.0 / 3;
 
 bool is_direct(const group::Member& member) {
   const Routing routing = member.options().routing;

@@ -104,7 +104,11 @@ void Needs::add(group::Arc origins, std::span<const SourceSet> wishes) {
 
 bool Needs::is_nearly(const SourceSet& offered, const SourceSet& wish, group::Position position) const {
   const std::uint32_t sources = sources_at(position);
-  return static_cast<double>(offered.count(sources) - wish.count(sources)) <= slack_ * sources;
+  const auto wished = static_cast<double>(wish.count(sources));
+  // What passes of a block that is already cut adds up from relay to relay, so it gets less slack.
+  constexpr double part_if_cut = 0.3;
+  return sources - wished <= slack_ * sources ||
+         static_cast<double>(offered.count(sources)) - wished <= part_if_cut * slack_ * sources;
 }
 
 Filter Needs::filter_for(group::Arc origins, std::vector<SourceSet> wishes, bool has_whole_blocks) const {

@@ -27,7 +27,8 @@ constexpr std::size_t cached_ring_bytes = 1 << 20;
 constexpr std::size_t cell_lead = 32;
 
 /// The two ways have the same calls. stager() gives a function that takes vectors of deliveries to the place
-/// `at` in the first-level cache, and flush() takes them from there one by one, while it asks for the `lines` of later rows.
+/// `at` in the first-level cache, and flush() takes them from there one by one, while it asks for the `lines`
+/// of later rows.
 class Direct {
  public:
   /// For static rows, which gain from prefetches even if a worker's ring is small, but not in a block's.
@@ -137,7 +138,8 @@ class Queued {
       append_stretches(size, lines, lines_a_part);
     } else {
       std::size_t first = 0;
-      for (; !(lines = fetch_first(lines, lines_a_part)).empty(); first += part) append_each(first, first + part);
+      for (; !(lines = fetch_first(lines, lines_a_part)).empty(); first += part)
+        append_each(first, first + part);
       append_each(first, size);
     }
     input_.bound_queues(worker_);

@@ -37,9 +37,9 @@ class Listeners {
 
 }  // namespace
 
-std::vector<Feed> pool_feeds(const Model& model, const RowTypes& row_types, const InputGeometry::Process& process,
-                             const InputGrid& grid, const DeliveryLimits& limits,
-                             std::span<std::vector<Feed>> by_block) {
+std::vector<Feed> pool_feeds(const Model& model, const RowTypes& row_types,
+                             const InputGeometry::Process& process, const InputGrid& grid,
+                             const DeliveryLimits& limits, std::span<std::vector<Feed>> by_block) {
   if (!process.may_share_rows()) return {};
   const InputGeometry geometry(process, Sharing::automatic, grid, limits);
   // While each source fires once.
@@ -54,13 +54,17 @@ std::vector<Feed> pool_feeds(const Model& model, const RowTypes& row_types, cons
                          [&](const Feed& feed) { return saving(feed, infinity) > 0; });
   }
   // A few short delays would make whole rows early, which could have filled the wait for an exchange.
-  const auto is_late = [late = RowTypes::late_delay(model)](const Feed& feed) { return feed.delays.first >= late; };
+  const auto is_late = [late = RowTypes::late_delay(model)](const Feed& feed) {
+    return feed.delays.first >= late;
+  };
   double lead_of_late = 0;
   for (const Feed& feed : candidates) lead_of_late += (is_late(feed) ? 1 : -1) * saving(feed, infinity);
   const auto is_barred = [&](const Feed& feed) { return lead_of_late > 0 && !is_late(feed); };
   std::erase_if(candidates, is_barred);
   const Listeners listeners(candidates);
-  const auto gains = [&](const Feed& feed) { return !is_barred(feed) && saving(feed, listeners.amid(feed)) > 0; };
+  const auto gains = [&](const Feed& feed) {
+    return !is_barred(feed) && saving(feed, listeners.amid(feed)) > 0;
+  };
 
   std::vector<Feed> pool;
   double saved = 0, synapses = 0, delay_steps = 0;

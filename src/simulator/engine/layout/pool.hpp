@@ -11,8 +11,8 @@ namespace spikemux::sim {
 
 /// Takes the feeds that are cheaper in the pool out of the lists of the process's blocks.
 /// Returns the pool's feeds, by type and then by source.
-std::vector<Feed> pool_feeds(const Model& model, const RowTypes& row_types, const InputGeometry::Process& process,
-                             const InputGrid& grid, const DeliveryLimits& limits,
-                             std::span<std::vector<Feed>> by_block);
+std::vector<Feed> pool_feeds(const Model& model, const RowTypes& row_types,
+                             const InputGeometry::Process& process, const InputGrid& grid,
+                             const DeliveryLimits& limits, std::span<std::vector<Feed>> by_block);
 
 }  // namespace spikemux::sim

@@ -83,7 +83,8 @@ std::vector<std::vector<Feed>> Network::find_feeds(Workers& workers, const Engin
           feeds_of(model_, row_types_, {neurons.front(), static_cast<std::uint32_t>(neurons.size())});
     }
   });
-  feeds.push_back(pool_feeds(model_, row_types_, process(delay_bound(model_)), grid_, options.delivery, feeds));
+  feeds.push_back(
+      pool_feeds(model_, row_types_, process(delay_bound(model_)), grid_, options.delivery, feeds));
   return feeds;
 }
 

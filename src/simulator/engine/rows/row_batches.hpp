@@ -48,7 +48,8 @@ class RowBatches {
     return {first, row};
   }
 
-  /// Those of later batches. Ask for a few at a time while this one is read: all at once would stall the core.
+  /// Those of later batches. Ask for a few at a time while this one is read: all at once would stall the
+  /// core.
   [[gnu::always_inline]] Lines list_lines() {
     const std::byte** out = lines_.data();
     const RowSpike* row = listed_;
@@ -56,7 +57,8 @@ class RowBatches {
     for (; ahead < lead_synapses && row != end_ && out < &lines_[most_lines]; ahead += row++->count) {
       if (paged_ - row < rows_of_pages / 2) find_pages();
       const std::byte* at = records_ + row->first * record_bytes_;
-      const std::size_t further = (reinterpret_cast<std::uintptr_t>(at) % line_bytes + bytes_read(*row) - 1) / line_bytes;
+      const std::size_t further =
+          (reinterpret_cast<std::uintptr_t>(at) % line_bytes + bytes_read(*row) - 1) / line_bytes;
       // Eight at a time, though some are spare: that costs less than a branch that nothing can predict.
       std::size_t done = 0;
       do {
@@ -80,7 +82,8 @@ class RowBatches {
 
   /// The loads are wider than the records that they open.
   std::size_t bytes_read(const Row& row) const {
-    return std::min(most_row_bytes, (std::max<std::size_t>(row.count, lanes_) - lanes_ / 2) * record_bytes_ + 4 * lanes_);
+    return std::min(most_row_bytes,
+                    (std::max<std::size_t>(row.count, lanes_) - lanes_ / 2) * record_bytes_ + 4 * lanes_);
   }
 
   /// Asks for the first line of each.
