@@ -22,11 +22,14 @@ std::size_t long_lane_bytes(const InputGeometry& geometry, Worker writers) {
 QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synapses) {
   const Worker writers = writers_of(geometry, workers);
   const double per_step = usual_activity * synapses;
-  return {.workers = workers,
-          .queues = geometry.is_direct ? 0 : geometry.queues(),
-          .items_per_lane = per_step * geometry.window_steps / geometry.used_tiles / writers,
-          .items_per_worker = per_step * geometry.min_delay / workers,
-          .long_lane_bytes = long_lane_bytes(geometry, writers)};
+  // A pool's lanes have left the caches when they are read, so each further chunk costs a miss.
+  const double for_longer_chunks = geometry.has_pool ? 2 : 1;
+  return {
+      .workers = workers,
+      .queues = geometry.is_direct ? 0 : geometry.queues(),
+      .items_per_lane = for_longer_chunks * per_step * geometry.window_steps / geometry.used_tiles / writers,
+      .items_per_worker = per_step * geometry.min_delay / workers,
+      .long_lane_bytes = long_lane_bytes(geometry, writers)};
 }
 
 }  // namespace
