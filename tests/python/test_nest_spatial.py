@@ -216,5 +216,5 @@ def test_a_plot_shows_the_targets_within_the_mask_above_the_kernel(mask):
     nodes, targets, source = (np.array(each.get_offsets()) for each in axes.collections)
     assert source.tolist() == [nest.GetPosition(middle)]
     assert nodes[axes.patches[1].get_path().contains_points(nodes)].tolist() == targets.tolist() != []
-    assert axes.images[0].get_array()[0, [0, -1]].tolist() == pytest.approx([0, 0.55])
+    assert axes.images[0].get_array()[0, [0, -1]].tolist() == pytest.approx([0, 1])
     plt.close(figure)

@@ -134,7 +134,7 @@ def _underlay(
     axes: Any, node: NodeCollection, layer: NodeCollection, parameter: Any, mask: Any, colours: Any
 ) -> None:
     if _is_flat(layer) and not (parameter is None and mask is None):
-        PlotProbabilityParameter(node, parameter, mask, _edges(layer, MARGIN), (100, 100), axes, *colours)
+        PlotProbabilityParameter(node, parameter, mask, _edges(layer, 0.5), (100, 100), axes, *colours)
     _frame(axes, layer)
 
 
