@@ -119,6 +119,16 @@ def test_collocated_synapses_share_their_pairs_but_not_their_values():
     assert abs(np.corrcoef(first.weight, second.weight)[0, 1]) < 0.25
 
 
+def test_collocated_synapses_are_refused_where_they_would_get_different_pairs():
+    kernel.start(Options(wiring="by-source"))
+    layer, specs = sheet(50), nest.CollocatedSynapses({"weight": distance}, {"weight": 2.0})
+    with pytest.raises(spikemux.UnsupportedError, match="by-source"):
+        nest.Connect(layer, layer, {"rule": "pairwise_bernoulli", "p": 0.5}, specs)
+    nest.Connect(layer, layer, {"rule": "pairwise_bernoulli", "p": nest.random.uniform()}, specs)
+    found = sorted(pairs(nest.GetConnections()))
+    assert found[::2] == found[1::2] != []
+
+
 @pytest.mark.parametrize("keys", [{}, {"mask": DISC}])
 @pytest.mark.parametrize("degree, end", [("indegree", "target"), ("outdegree", "source")])
 def test_each_node_draws_its_own_degree(keys, degree, end):

@@ -101,6 +101,11 @@ class Connector:
     ) -> None:
         """Collocated synapses share the draws of their pairs, and so need others for their values."""
         settings, line = self._settings, script_line()
+        is_even = "mask" not in rule and not any(isinstance(each, Parameter) for each in rule.values())
+        if (
+            len(syn_specs) > 1 and is_even and settings.wiring == "by-source"
+        ):  # Values would decide the pairs.
+            raise unsupported("CollocatedSynapses without a mask or a kernel under --wiring by-source")
         simulation = {"step_ms": settings.file_ms(1), "seed": settings.model_seed()}
         sketch = Sketch(layers, ids, rule, settings.draws("wiring", 1), simulation)
         is_tried = sketch.expected <= (MOST_TRIED if RULES[rule["rule"]] in DEGREES else 0)
