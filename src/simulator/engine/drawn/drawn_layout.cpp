@@ -11,11 +11,11 @@ std::optional<std::uint32_t> block_size_for_drawing(const Model& model, std::uin
   for (const Projection& projection : model.projections)
     surplus += (projection.by_source ? 1 : -1) * bounds_of(model, projection).expected_connections;
   if (surplus <= 0) return {};
-  // Four tiles share their random counts, but the threads need about equal numbers of neurons too.
-  constexpr std::uint64_t fewest_blocks = 4;
-  std::uint32_t size = 4 * TargetTile::width;
-  while (size > TargetTile::width && model.neurons() < fewest_blocks * size * threads) size /= 2;
-  return size;
+  // The tiles of a block share some work, but the thread with the most neurons holds up the others.
+  constexpr std::uint32_t neurons_worth_a_block = 64, width = TargetTile::width;
+  return std::ranges::min({4 * width, 3 * width, 2 * width, width}, {}, [&](std::uint32_t size) {
+    return ((model.neurons() - 1) / (size * threads) + 1) * (size + neurons_worth_a_block);
+  });
 }
 
 double drawn_queue_bytes(const Model& model) {

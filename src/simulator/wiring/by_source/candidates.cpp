@@ -22,8 +22,9 @@ HWY_INLINE Lanes sources_of(SpikeCoding coding, const std::uint32_t* codes) {
 
 void encode_spikes(std::span<const Spike> spikes, SourceId first, unsigned age_bits, Step now,
                    std::uint32_t* HWY_RESTRICT codes) {
+  const std::uint32_t offset = now - (first << age_bits);
   for (std::size_t i = 0; i < spikes.size(); ++i)
-    codes[i] = (spikes[i].source - first) << age_bits | (now - spikes[i].step);
+    codes[i] = (spikes[i].source << age_bits) - spikes[i].step + offset;
 }
 
 template <bool is_wide>
