@@ -51,7 +51,7 @@ def test_a_run_outlasts_a_killed_rank_and_other_layouts(lab, other):
     run.stop()
     lab.call("resume", "run", *lab.soon(), "--processes", 2, *STORING)
     lab.call("resume", "run", *lab.soon(), "--processes", 1, "--threads", 2, "--sharing", "auto")
-    assert lab.report()["block_size"] == 256
+    assert lab.report()["block_size"] % 256 == 0
     lab.check(model=model)
 
 

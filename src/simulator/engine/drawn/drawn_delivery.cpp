@@ -10,6 +10,9 @@ namespace spikemux::sim {
 
 namespace {
 
+/// For each worker. With so many, whole blocks even out the load.
+constexpr std::uint32_t many_blocks = 8;
+
 /// Deals out the ring that a worker needs next, so that it comes from memory while another block is drawn.
 class NextRing {
  public:
@@ -44,13 +47,20 @@ struct DrawnDelivery::Piece {
   std::uint32_t to_position;  ///< What a target's number lacks of being its position.
   bool reaches_parrots;
   std::optional<double> double_weight;  ///< If the weight is delivered as a double.
-  std::optional<std::uint32_t> next_tile =
-      {};  ///< In a block's first piece: that of its worker's next block.
+};
+
+/// The pieces of one claim.
+struct DrawnDelivery::Job {
+  std::size_t first;
+  std::size_t size;
+  std::optional<std::uint32_t> next_tile;  ///< If it begins a block: that of its worker's next one.
 };
 
 struct DrawnDelivery::PerWorker {
   TileDrawer drawer;
   std::vector<Piece> pieces;
+  std::vector<Job> jobs;
+  std::atomic<bool> lends_rings = false;  ///< Once it adds no more stored synapses to them.
   alignas(64) DeliveryBatch batch;
   NextRing next_ring;
   std::uint64_t deliveries = 0;
@@ -62,6 +72,7 @@ DrawnDelivery::DrawnDelivery(const Network& network, PortInputs& input, Workers&
     : network_(network),
       input_(input),
       audit_(options.audit),
+      claims_blocks_(network.share().blocks() >= many_blocks * workers.size()),
       workers_(workers.size()),
       claims_(workers.size(), true) {
   workers.run([&](Worker worker) { workers_[worker] = std::make_unique<PerWorker>(); });
@@ -75,7 +86,8 @@ void DrawnDelivery::cut(std::uint32_t block, double synapses_per_piece) {
   const Model& model = network_.model();
   const InputGrid& grid = network_.grid();
   const Share& share = network_.share();
-  std::vector<Piece>& pieces = workers_[share.home_of(block, 0)]->pieces;
+  PerWorker& home = *workers_[share.home_of(block, 0)];
+  std::vector<Piece>& pieces = home.pieces;
   const std::size_t earlier_pieces = pieces.size();
   for (const DrawnFeed& feed : network_.drawn()->feeds(block)) {
     const Projection& projection = feed.drawn->projection();
@@ -99,22 +111,31 @@ void DrawnDelivery::cut(std::uint32_t block, double synapses_per_piece) {
       pieces.push_back(piece);
     }
   }
-  if (const std::uint32_t next = block + share.workers();
-      pieces.size() > earlier_pieces && next < share.blocks())
-    pieces[earlier_pieces].next_tile = share.position_of_block(next) >> network_.geometry().tile_bits;
+  std::optional<std::uint32_t> next_tile;
+  if (const std::uint32_t next = block + share.workers(); next < share.blocks())
+    next_tile = share.position_of_block(next) >> network_.geometry().tile_bits;
+  const std::size_t size = claims_blocks_ ? pieces.size() - earlier_pieces : 1;
+  for (std::size_t first = earlier_pieces; first < pieces.size(); first += size)
+    home.jobs.push_back({first, size, std::exchange(next_tile, {})});
 }
 
-void DrawnDelivery::offer(Worker worker) { claims_.offer(worker, workers_[worker]->pieces.size()); }
+void DrawnDelivery::offer(Worker worker) {
+  workers_[worker]->lends_rings.store(false, std::memory_order_relaxed);
+  claims_.offer(worker, workers_[worker]->jobs.size());
+}
 
 void DrawnDelivery::deliver(Worker worker, const PulledSpikes& spikes) {
+  workers_[worker]->lends_rings.store(claims_blocks_, std::memory_order_release);
   while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
-    const Piece& piece = workers_[claim->owner]->pieces[claim->piece];
-    if (piece.next_tile) {
-      PendingInput& input = input_[0];
-      workers_[worker]->next_ring.begin_block(input.ring_for(worker, *piece.next_tile, 0),
-                                              input.ring_geometry().block_cells());
+    const PerWorker& home = *workers_[claim->owner];
+    const Job& job = home.jobs[claim->piece];
+    const Worker ring_owner = home.lends_rings.load(std::memory_order_acquire) ? claim->owner : worker;
+    if (job.next_tile) {
+      workers_[worker]->next_ring.begin_block(input_[0].ring_for(ring_owner, *job.next_tile, 0),
+                                              input_[0].ring_geometry().block_cells());
     }
-    draw(worker, piece, spikes.of(piece.sources), true);
+    for (const Piece& piece : std::span(home.pieces).subspan(job.first, job.size))
+      draw(worker, ring_owner, piece, spikes.of(piece.sources), true);
   }
 }
 
@@ -123,7 +144,7 @@ void DrawnDelivery::pass_again(Worker worker, std::span<const Volley> volleys) {
   std::vector<Spike> spikes;
   for (const Piece& piece : workers_[worker]->pieces) {
     const auto pass = [&] {
-      draw(worker, piece, spikes, false);
+      draw(worker, worker, piece, spikes, false);
       spikes.clear();
     };
     auto volley = std::ranges::lower_bound(volleys, piece.sources.first, {}, &Volley::source);
@@ -138,7 +159,8 @@ void DrawnDelivery::pass_again(Worker worker, std::span<const Volley> volleys) {
   }
 }
 
-void DrawnDelivery::draw(Worker worker, const Piece& piece, std::span<const Spike> spikes, bool are_new) {
+void DrawnDelivery::draw(Worker worker, Worker ring_owner, const Piece& piece, std::span<const Spike> spikes,
+                         bool are_new) {
   if (spikes.empty()) return;
   PerWorker& own = *workers_[worker];
   const Projection& projection = piece.feed->drawn->projection();
@@ -161,7 +183,7 @@ void DrawnDelivery::draw(Worker worker, const Piece& piece, std::span<const Spik
     own.deliveries += are_new ? drawn.synapses : 0;
     const std::uint32_t ring_tile =
         (piece.feed->targets.first + piece.to_position) >> input.geometry().tile_bits;
-    SumBlock* ring = input.ring_for(worker, ring_tile, std::uint64_t{input.now()} + delays.last);
+    SumBlock* ring = input.ring_for(ring_owner, ring_tile, std::uint64_t{input.now()} + delays.last);
     if (ring != nullptr && is_plain)
       return add_to_ring(input, *ring, drawn, first_position, delays.first,
                          own.next_ring.part_for(drawn.synapses));

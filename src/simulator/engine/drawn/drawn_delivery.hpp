@@ -1,7 +1,8 @@
 // Draws the synapses of the spikes that blocks pull, and adds them to the pending input.
 //
 // A block's feeds are cut into *pieces*, as BlockReader does. A worker draws those of its own blocks straight
-// into their rings, and then any that are left into queues.
+// into their rings, and then any that are left into queues. Where blocks are many, it claims whole ones, and
+// so has their rings to itself.
 #pragma once
 
 #include <memory>
@@ -32,15 +33,18 @@ class DrawnDelivery {
 
  private:
   struct Piece;
+  struct Job;
   struct PerWorker;
 
   void cut(std::uint32_t block, double synapses_per_piece);
   /// If they `are_new`, they count. If not, only the input that has yet to arrive is added.
-  void draw(Worker worker, const Piece& piece, std::span<const Spike> spikes, bool are_new);
+  void draw(Worker worker, Worker ring_owner, const Piece& piece, std::span<const Spike> spikes,
+            bool are_new);
 
   const Network& network_;
   PortInputs& input_;
   bool audit_;
+  bool claims_blocks_;
   std::vector<std::unique_ptr<PerWorker>> workers_;
   Claims claims_;
 };

@@ -30,7 +30,7 @@ double drawn_queue_bytes(const Model& model) {
 double drawn_bytes(const Projection& projection, double targets) {
   constexpr double tile_bytes = sizeof(TargetTile) + 100;  // with its places in a map and in a feed
   const double mark_bytes = projection.rule == Rule::fixed_indegree ? sizeof(std::uint32_t) : 0;
-  return targets * mark_bytes + std::ceil(targets / TargetTile::width) * tile_bytes;
+  return targets * mark_bytes + std::ceil(std::round(targets) / TargetTile::width) * tile_bytes;
 }
 
 }  // namespace spikemux::sim
