@@ -22,7 +22,9 @@ It would spare the copying, which the profile below puts at 2 to 3% of a core. T
 
 Slices are on average half a cycle old. So they are written half as often as a whole checkpoint for the same replay, and the replay is equally long whenever the fault comes.
 
-## The design
+## The first design
+
+[A slow network](slices-on-a-slow-network.md) later changed where the slices lie, and how often they are stored.
 
 - A slice travels inside an ordinary brief checkpoint, so copies, checks and other layouts needed no new files. Each has only the spikes since the one before, so the log no longer grows.
 - A part names the exact checkpoints that it builds on. A step would not do, since another epoch may have stored other slices at that step.

@@ -33,5 +33,5 @@ These are the calls of 16 machines that share a folder, as `strace` counted them
 | Calls on names in a save, for each rank | 60 | 42 |
 
 Items are now read by the megabyte, and only the first machine lists a checkpoint's parts. Part of the drop in entries came from the end of `generation-N.json`.
-Two things still grow with the square of the machines. Each launcher lists the run's folder, which has a file for each machine. And a recovery sends every rank 28 bytes for each part of each checkpoint that it needs.
+[Two more costs](short-messages.md) grew with the square of the machines, and were ended later.
 Most calls of a save check that the folder has not been moved or linked meanwhile.

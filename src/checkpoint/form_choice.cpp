@@ -20,6 +20,8 @@ constexpr double cheap_share = 0.02;
 /// Those that are owed may take this part. Beyond it the cycle grows, since faults are rare and saves are
 /// not.
 constexpr double dearest_share = 0.04;
+/// Two saves that have met a pause look very dear, and only later ones can correct that.
+constexpr Duration longest_cycle = std::chrono::minutes(30);
 /// Fewer would make the chain long, and each link costs a recovery its rounds.
 constexpr int least_width = 4;
 /// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
@@ -117,8 +119,8 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
 }
 
 Duration FormChoice::affordable_cycle() const {
-  return chooses_width() ? std::chrono::duration_cast<Duration>(whole_cost_.value() / dearest_share)
-                         : Duration();
+  if (!chooses_width()) return {};
+  return std::min(longest_cycle, std::chrono::duration_cast<Duration>(whole_cost_.value() / dearest_share));
 }
 
 /// Beside all slices, a disk holds the link that only the older checkpoint needs, and the new one. So a cycle
@@ -152,7 +154,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
       .cheap_width = cost <= Cadence::harmless_cost
                          ? slice_count
                          : std::min(fitting_width, width_of(simulated_ * cheap_share / cost)),
-      .allowed_width = std::min(fitting_width, width_of(age * dearest_share / std::max(cost, Duration(1)))),
+      .allowed_width = std::min(fitting_width, width_of(age / std::max(affordable_cycle(), Duration(1)))),
       .storing_bases = is_storing_base ? 1U : 0U};
   return reduce_lists(context_.communicator, Channel::main, std::vector{own},
                       [](auto& total, const auto& other) {

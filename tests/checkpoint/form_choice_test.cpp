@@ -120,6 +120,16 @@ TEST_F(Forms, TakeFewerSlicesWhereThoseAreDear) {
   EXPECT_NEAR(mean_age_s(), choice->affordable_cycle() / 2.0s, 80);
 }
 
+TEST_F(Forms, SoonForgetTwoSavesThatMetAPause) {
+  host.is_sliced = true;
+  begin(8700);
+  for (int paused = 0; step < 600;) {
+    after(9s);
+    if (choice->chosen_slices() != 0) choice->on_saved(paused++ < 2 ? 60s : 200ms);
+  }
+  EXPECT_LE(mean_age_s(), 65);
+}
+
 TEST_F(Forms, KeepToTheRoomOfTheDisk) {
   host.is_sliced = true;
   constexpr std::uint64_t slice_bytes = 2 * 6'400'000'000 / slice_count;  // with a copy

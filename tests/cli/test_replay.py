@@ -132,6 +132,16 @@ def test_slices_outlast_each_disk_in_turn(lab):
     assert saving(lab)["whole_checkpoints"] == 0
 
 
+def test_a_new_disk_replays_from_the_files_that_it_gets_back(lab):
+    cluster = Cluster(lab, 3)
+    commands = cluster.start_endless(3, "--weights-every", "16checkpoints", "--shares", "equal")
+    commands[0].when_saved_again()
+    cluster.stop(commands)
+    shutil.rmtree(lab.path / cluster.folders[1])
+    cluster.finish()
+    assert not list(lab.path.glob("*/checkpoints/bases")), "items have come through a scratch file too"
+
+
 def test_with_slices_neither_the_replay_nor_the_folder_grows(lab):
     lab.call("run", MODEL, "--out", "run", "--duration", 150, "--audit", *BRIEF, "4checkpoints")
     for end, processes in ((300, 2), (330, 3), (600, 3)):

@@ -27,6 +27,13 @@ std::map<std::pair<Step, Epoch>, checkpoint::Chain> chains_on(const Volume& volu
   return chains;
 }
 
+bool is_intact(Disk& disk, const Path& part) try {
+  checkpoint::PartReader(disk, part).verify();
+  return true;
+} catch (const checkpoint::Damage&) {
+  return false;
+}
+
 }  // namespace
 
 void Checker::check_state(Step step, SourceId id, std::uint64_t state) {
@@ -136,10 +143,12 @@ void Checker::check_links(const std::set<const Volume*>& all, const Volume& own,
   }
   std::map<std::pair<Path, Rank>, std::set<std::pair<const Volume*, bool>>> places;
   for (const Volume* volume : all) {
-    Volume synced = volume->clone();
-    synced.lose_power(nullptr);
-    for (const Path& file : synced.files_in(checkpoint::checkpoints_in(run_folder))) {
-      if (const auto name = checkpoint::PartName::parse(file.filename().string()))
+    const auto synced = std::make_shared<Volume>(volume->clone());
+    synced->lose_power(nullptr);
+    const auto disk = make_disk(synced, 0, nullptr);
+    for (const Path& file : synced->files_in(checkpoint::checkpoints_in(run_folder))) {
+      if (const auto name = checkpoint::PartName::parse(file.filename().string());
+          name && is_intact(*disk, file))
         places[{file.parent_path(), name->part}].emplace(volume, all.size() == 1 && name->copy);
     }
   }
