@@ -7,13 +7,23 @@ Their network gave about 100 MB/s for more than a core, and their disks had 24 G
 
 | What was seen | Cause | Change |
 | --- | --- | --- |
-| A real-time factor of 57 to 71, where 0.5.1 had 19. One interval took 66 s. | The simulation waited for any save that took over 18 s, and the slices needed 87 MB/s. | It waits only after 270 s. Slices take at most 4% of the time, by their measured cost. |
+| A real-time factor of 57 to 71, where 0.5.1 had 19. One interval took 66 s. | The simulation waited for any save that took over 18 s, and the slices needed 87 MB/s. | It waits only after 270 s. The cycle is the longest that a recovery allows. |
 | Copies ran at 25 to 45 MB/s, and the final save took 38 s. | Only 256 kB were under way, with a round trip of 2 ms. | 1 MB is under way. The final save takes no slices unless many are owed. |
 | A disk was full after 5.5 minutes. | Each of up to 16 links was a checkpoint, with 230 MB of pending input that no replay reads, and a copy of that. Shares were uneven too. | Links have files of their own. Their width and the shares follow the free room. |
 
 With links of 4 slices, a disk holds 72 slices twice, which is 2.25 times the weights. A chain that could not be completed is not begun, since it would only take the record's room.
 
-So the 120 s no longer win over the cost. On that network they cannot be had: a new disk needs 87 s for its own share, and as long again for the copies that it is to hold.
+## The cycle
+
+| Rule | Verdict |
+| --- | --- |
+| 115 s of wall time, since a replay may be as slow as the simulation | It counts the waiting and the neurons, which a replay has not. |
+| Slices take at most 4% of the time, by their measured cost | Built, and dropped. On the real machines it gave a cycle of 26 minutes, and even a small run stored too little. Two saves that met a pause would have set the cycle for long. |
+| The longest whose recovery fits 120 s | **Chosen.** |
+
+The 120 s hold 10 s for noticing the fault, the measured build, 30 s of unsaved steps, and the replay. The simulator takes a replay for 0.6 of its time of delivering. The measured ratios were about 0.45 on real machines, and 0.7 on three local ones of one core.
+
+On the network above, a lost disk still takes longer: a new one needs 87 s for its own share, and as long again for the copies that it is to hold.
 
 ## The recovery
 

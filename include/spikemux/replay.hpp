@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -76,6 +77,10 @@ class Replayer {
   virtual void load_brief(Step step, ItemReader& items) = 0;
   /// Gives the items that Simulation::save() would have given in place of `brief`.
   virtual void make_whole(ItemReader& brief, ItemWriter& whole) = 0;
+
+  /// Roughly how long it would take to replay all that this process has ever advanced. Without it, a replay
+  /// is taken to be as slow as the simulation.
+  virtual std::optional<Duration> replay_time() const { return {}; }
 
   /// Alike on all processes. Without slices, a run keeps its replay short with whole checkpoints.
   virtual bool has_slices() const { return false; }

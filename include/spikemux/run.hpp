@@ -117,8 +117,8 @@ struct CheckpointPolicy {
   /// Unless it is 0, the first brief checkpoint after each multiple of it comes with a base, and none has
   /// slices. With `replayed`, a replay after a lost disk is then as long as the log.
   Step base_period = 0;
-  /// For a host with slices: so many go into each checkpoint. With 0, enough go in to keep a replay below
-  /// a minute's simulation, as far as 4% of the time and the disks' room allow.
+  /// For a host with slices: so many go into each checkpoint. With 0, enough go in to keep a recovery within
+  /// two minutes, as far as the disks allow.
   int slices_at_once = 0;
 };
 

@@ -17,11 +17,10 @@ constexpr std::uint64_t least_replayable_bytes = 16 << 20;
 constexpr Duration cost_per_byte = std::chrono::nanoseconds(2);
 /// More slices than are owed shorten the replay, and may take this part of the time.
 constexpr double cheap_share = 0.02;
-/// Those that are owed may take this part. Beyond it the cycle grows, since faults are rare and saves are
-/// not.
-constexpr double dearest_share = 0.04;
-/// Two saves that have met a pause look very dear, and only later ones can correct that.
-constexpr Duration longest_cycle = std::chrono::minutes(30);
+/// For noticing a fault, and for starting a process.
+constexpr Duration time_to_notice = std::chrono::seconds(10);
+/// However long the build takes, since saving would otherwise take all the time.
+constexpr Duration least_replay = std::chrono::seconds(30);
 /// Fewer would make the chain long, and each link costs a recovery its rounds.
 constexpr int least_width = 4;
 /// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
@@ -37,9 +36,22 @@ bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) {
   return checkpoint && !checkpoint->is_brief;
 }
 
-/// After an eviction, fewer machines replay what all have simulated. One of two is never evicted.
-Duration cycle_on(Machine machines) {
-  return machines > 2 ? FormChoice::cycle * (machines - 1) / machines : FormChoice::cycle;
+/// What the build and the steps since the last save leave of a recovery.
+Duration longest_replay_on(Machine machines, Duration build) {
+  const Duration left = std::max(
+      least_replay, FormChoice::longest_recovery - time_to_notice - build - FormChoice::longest_period);
+  // After an eviction, fewer machines replay what all have simulated. One of two is never evicted.
+  return machines > 2 ? left * (machines - 1) / machines : left;
+}
+
+/// In steps, over all slices.
+double mean_age(const Chain& chain, Step step) {
+  double sum = 0;
+  for (std::size_t nth = 0; nth < chain.links.size(); ++nth) {
+    const Past stage = chain.stage(nth, step);
+    sum += std::popcount(stage.needed) * static_cast<double>(stage.step - stage.base_step);
+  }
+  return sum / slice_count;
 }
 
 Chain chain_after(const std::optional<SavedCheckpoint>& checkpoint) {
@@ -81,12 +93,14 @@ bool bounds_recovery(const CheckpointPolicy& policy) {
 }
 
 FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
-                       const StartingPoint& start)
+                       const StartingPoint& start, Duration build)
     : context_(context),
       policy_(policy),
       replayable_bytes_(host.replayable_bytes()),
       takes_slices_(host.has_slices() && policy.base_period == 0),
+      longest_replay_(longest_replay_on(context.communicator.machines().count(), build)),
       whole_cost_(replayable_bytes_ * cost_per_byte),
+      timed_replay_time_(host.replay_time().value_or(Duration())),
       timed_step_(start.step),
       stored_(chain_after(start.checkpoint)),
       chain_(start.checkpoint ? start.checkpoint->chain : Chain()),
@@ -110,17 +124,20 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
     if (width_ > 0) stored_.extend(context_.id_at(step), width_);
     chain_ = stored_;
   }
+  expected_replay_ = std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, step), step));
   if (width_ > 0) {
     simulated_ = {};
+    timed_replay_time_ = replay_time_.value_or(Duration());
     timed_step_ = step;
   }
   if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
   return width_ == slice_count ? Form::whole : Form::brief;
 }
 
-Duration FormChoice::affordable_cycle() const {
-  if (!chooses_width()) return {};
-  return std::min(longest_cycle, std::chrono::duration_cast<Duration>(whole_cost_.value() / dearest_share));
+std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) const {
+  const Duration timed =
+      replay_time_ > timed_replay_time_ ? replay_time_.value() - timed_replay_time_ : simulated_;
+  return timed * (steps / std::max<Step>(1, now - timed_step_));
 }
 
 /// Beside all slices, a disk holds the link that only the older checkpoint needs, and the new one. So a cycle
@@ -140,22 +157,19 @@ int FormChoice::fitting_width(std::uint64_t brief_bytes) {
 
 FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base,
                                    int fitting_width) const {
-  // Steps that an earlier epoch has logged count at this one's pace.
-  const auto age =
-      simulated_ * (static_cast<double>(step - log.anchor()) / std::max<Step>(1, step - timed_step_));
   const auto width_of = [](double share) {
     return static_cast<int>(std::lround(std::min(share, 1.0) * slice_count));
   };
   const Duration cost = whole_cost_.value();
-  const Votes own{
-      .log_bytes = log.bytes(),
-      .replayable_bytes = replayable_bytes_,
-      .owed_width = width_of(age / cycle_on(context_.communicator.machines().count())),
-      .cheap_width = cost <= Cadence::harmless_cost
-                         ? slice_count
-                         : std::min(fitting_width, width_of(simulated_ * cheap_share / cost)),
-      .allowed_width = std::min(fitting_width, width_of(age / std::max(affordable_cycle(), Duration(1)))),
-      .storing_bases = is_storing_base ? 1U : 0U};
+  const Votes own{.log_bytes = log.bytes(),
+                  .replayable_bytes = replayable_bytes_,
+                  .owed_width = width_of(replay_of(step - log.anchor(), step) /
+                                         (2 * longest_replay_)),  // the oldest slice's
+                  .cheap_width = cost <= Cadence::harmless_cost
+                                     ? slice_count
+                                     : std::min(fitting_width, width_of(simulated_ * cheap_share / cost)),
+                  .fitting_width = fitting_width,
+                  .storing_bases = is_storing_base ? 1U : 0U};
   return reduce_lists(context_.communicator, Channel::main, std::vector{own},
                       [](auto& total, const auto& other) {
                         const Votes& a = total.at(0);
@@ -164,7 +178,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
                                     a.replayable_bytes + b.replayable_bytes,
                                     std::max(a.owed_width, b.owed_width),
                                     std::min(a.cheap_width, b.cheap_width),
-                                    std::min(a.allowed_width, b.allowed_width),
+                                    std::min(a.fitting_width, b.fitting_width),
                                     a.storing_bases + b.storing_bases};
                       })[0];
 }
@@ -180,11 +194,11 @@ int FormChoice::width_for(const Votes& votes, bool ends_run) const {
     return is_old || (votes.log_bytes > long_log && !ends_run) ? slice_count : 0;
   }
   // All wait for the last save, so it takes slices only where short commands would otherwise never store any.
-  if (ends_run && std::min(votes.owed_width, votes.allowed_width) <= most_owed_width) return 0;
+  if (ends_run && std::min(votes.owed_width, votes.fitting_width) <= most_owed_width) return 0;
   int width = votes.owed_width;
   if (policy_.when == CheckpointPolicy::When::automatic) width = std::min(width, most_owed_width);
   if (is_free && !ends_run) width = std::max(width, votes.cheap_width);
-  width = std::min(width, votes.allowed_width);
+  width = std::min(width, votes.fitting_width);
   return width < least_width ? 0 : width;
 }
 

@@ -18,16 +18,19 @@ class FormChoice {
  public:
   enum class Form { whole, brief, brief_and_base };
 
-  /// Unless that is too dear, each slice is stored once in so much simulating.
-  static constexpr Duration cycle = std::chrono::seconds(115);
+  /// What a fault should cost at most.
+  static constexpr Duration longest_recovery = std::chrono::seconds(120);
   /// For a bounded recovery, checkpoints are due at least so often.
-  static constexpr Duration longest_period = std::chrono::seconds(45);
+  static constexpr Duration longest_period = std::chrono::seconds(30);
 
+  /// `build` is what a new process takes until it can replay.
   FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
-             const StartingPoint& start);
+             const StartingPoint& start, Duration build = {});
 
-  /// What an interval took. A replay of it is taken to be no slower.
+  /// What an interval took.
   void on_simulated(Duration time) { simulated_ += time; }
+  /// Before each choose(), with Replayer::replay_time().
+  void on_estimate(std::optional<Duration> replay_time) { replay_time_ = replay_time; }
   /// Collective, once the checkpoint before is saved.
   Form choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base, std::uint64_t brief_bytes);
   /// Of the checkpoint that was chosen last.
@@ -36,8 +39,8 @@ class FormChoice {
   Slices chosen_slices() const { return width_ == 0 || chain_.empty() ? 0 : chain_.links.back().slices; }
   /// For a site's leader: the room that its disk lacked for any slices to be chosen.
   std::uint64_t lacking_bytes() const { return lacking_bytes_; }
-  /// The shortest that saving may pay for, or 0 if that does not decide.
-  Duration affordable_cycle() const;
+  /// Of its chain.
+  Duration expected_replay() const { return expected_replay_; }
   /// The replayable state in it.
   std::uint64_t chosen_bytes() const { return replayable_bytes_ / slice_count * width_; }
   /// The newest that all processes have stored, as far as the last choose() knew.
@@ -56,11 +59,13 @@ class FormChoice {
     std::uint64_t replayable_bytes;
     int owed_width;
     int cheap_width;
-    int allowed_width;  ///< By the cost and the room.
+    int fitting_width;
     std::uint64_t storing_bases;
   };
 
   Votes vote(Step step, const SpikeLog& log, bool is_storing_base, int fitting_width) const;
+  /// For so many steps, at the latest pace.
+  std::chrono::duration<double> replay_of(double steps, Step now) const;
   int fitting_width(std::uint64_t brief_bytes);
   bool chooses_width() const { return takes_slices_ && policy_.slices_at_once == 0; }
   int width_for(const Votes& votes, bool ends_run) const;
@@ -70,7 +75,11 @@ class FormChoice {
   const CheckpointPolicy& policy_;
   const std::uint64_t replayable_bytes_;
   const bool takes_slices_;
+  const Duration longest_replay_;
   UsualCost whole_cost_;
+  std::optional<Duration> replay_time_;
+  Duration timed_replay_time_;  // at timed_step_
+  Duration expected_replay_{};
   Duration simulated_{};  // since timed_step_
   Step timed_step_;       // the later of the anchor and the epoch's start
   Chain stored_;          // what the next checkpoint would build on

@@ -74,7 +74,7 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       checkpoint_step_(start.saved),
       log_(std::move(start.log)),
       saver_(std::make_unique<Saver>(context, start)) {
-  if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start);
+  if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start, so_far.build);
 }
 
 IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule({}); }
@@ -291,6 +291,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   saver_->await_commit(checkpoint_step_);
   report_saved();
   if (forms_) {
+    forms_->on_estimate(simulation_.replayer()->replay_time());
     form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base(), brief_bytes_);
     job.base = forms_->base();
   }
@@ -344,25 +345,23 @@ void IntervalLoop::count_cost() {
 }
 
 void IntervalLoop::tell_of_cost(Duration age) {
-  if (age < FormChoice::cycle) return;
+  if (age < FormChoice::longest_recovery) return;
   const double percent = 100.0 * so_far_.result.saving_cost / age;
   if (percent <= std::max<double>(Cadence::budget_percent, 2 * so_far_.told_percent)) return;
   so_far_.told_percent = percent;
   observer_.on_notice(
-      fmt::format("saving takes about {:.1f}% of the time; faster disks, a faster network or more machines "
-                  "would lower that",
+      fmt::format("saving takes about {:.1f}% of the time, to keep a recovery within two minutes; faster "
+                  "disks, a faster network or more machines would lower that",
                   percent));
 }
 
 void IntervalLoop::tell_of_long_replay() {
-  // A slice is half a cycle old on average.
-  const auto minutes = std::chrono::round<std::chrono::minutes>(forms_->affordable_cycle() / 2);
-  if (minutes < std::max<Duration>(FormChoice::cycle, 2 * so_far_.told_replay)) return;
+  const auto minutes = std::chrono::floor<std::chrono::minutes>(forms_->expected_replay());
+  if (minutes < std::max(FormChoice::longest_recovery, 2 * so_far_.told_replay)) return;
   so_far_.told_replay = minutes;
-  observer_.on_notice(
-      fmt::format("storing what was learned is slow here, and so is done rarely; a recovery may replay {} "
-                  "minutes of simulating",
-                  minutes.count()));
+  observer_.on_notice(fmt::format(
+      "storing what is learned does not keep up, so a recovery would now replay for about {} minutes",
+      minutes.count()));
 }
 
 void IntervalLoop::tell_of_lack_of_room() {

@@ -12,6 +12,7 @@ struct RunSoFar {
   RunResult result;
   std::optional<TimePoint> first_interval;
   TimePoint unsaved_since;  ///< When the state of the last saved checkpoint was taken.
+  Duration build{};         ///< The first Simulation::connect().
   bool stop_requested = false;
   double told_percent = 0;  ///< The cost of saving, as the user has last heard it.
   Duration told_replay{};   ///< Likewise.

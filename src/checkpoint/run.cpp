@@ -113,7 +113,9 @@ class Runner {
 
   Context join() {
     const Epoch epoch = call_.join();
+    const TimePoint joined = communicator_.scheduler().now();
     model_ = simulation_.connect();
+    if (so_far_.build == Duration()) so_far_.build = communicator_.scheduler().now() - joined;
     const Placement placement = simulation_.placement().value_or(options_.placement);
     std::optional<Origin> origin;
     if (options_.origin) {

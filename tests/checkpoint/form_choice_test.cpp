@@ -81,10 +81,10 @@ TEST_F(Forms, AreWholeWhileThatIsCheap) {
   EXPECT_EQ(after(9s), brief);
 }
 
-TEST_F(Forms, WithoutSlicesAreWholeEveryMinuteWhateverThatCosts) {
+TEST_F(Forms, WithoutSlicesAreWholeInTimeWhateverThatCosts) {
   begin(9000);
   for (int turn = 0; turn < 3; ++turn) {
-    EXPECT_EQ(after(50s), brief);
+    EXPECT_EQ(after(71s), brief);
     EXPECT_EQ(after(9s), whole);
     choice->on_saved(30s);
   }
@@ -103,31 +103,25 @@ TEST_F(Forms, KeepTheReplayAndTheRoomBoundedForADay) {
     ASSERT_LE(stored, slice_count + 12);
     ASSERT_LE(chain.links.size(), 16U);
     ASSERT_LE(choice->chosen_bytes(), host.bytes / 5);
-    ASSERT_LE(mean_age_s(), step < 300 ? 100 : 65);  // At first it takes the slices for dearer.
+    ASSERT_LE(mean_age_s(), 90);
   }
 }
 
-TEST_F(Forms, TakeFewerSlicesWhereThoseAreDear) {
+TEST_F(Forms, TakeAsFewDearSlicesAsTheBuildAndTheReplayAllow) {
   host.is_sliced = true;
-  begin(8700);
-  Duration cost{};
-  while (step < 10'000) {
-    after(9s);
-    cost += 500ms * std::popcount(choice->chosen_slices());
-    choice->on_saved(500ms * std::popcount(choice->chosen_slices()));
+  host.bytes = 8'700'000'000;
+  for (const auto& [build, replay] : {std::pair(0s, 80s), std::pair(20s, 60s), std::pair(200s, 30s)}) {
+    log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+    choice.emplace(context, policy, host, checkpoint::StartingPoint(), build);
+    while (step < 3000) {
+      choice->on_estimate((step + 9) * 250ms);
+      after(9s);
+      choice->on_saved(1s * std::popcount(choice->chosen_slices()));
+      ASSERT_LE(choice->expected_replay(), replay);
+    }
+    EXPECT_NEAR(choice->expected_replay() / 1.0s, mean_age_s() / 4, 0.01);
+    EXPECT_GE(choice->expected_replay(), replay * 0.8);
   }
-  EXPECT_NEAR(cost / 1.0s, 400, 50);
-  EXPECT_NEAR(mean_age_s(), choice->affordable_cycle() / 2.0s, 80);
-}
-
-TEST_F(Forms, SoonForgetTwoSavesThatMetAPause) {
-  host.is_sliced = true;
-  begin(8700);
-  for (int paused = 0; step < 600;) {
-    after(9s);
-    if (choice->chosen_slices() != 0) choice->on_saved(paused++ < 2 ? 60s : 200ms);
-  }
-  EXPECT_LE(mean_age_s(), 65);
 }
 
 TEST_F(Forms, KeepToTheRoomOfTheDisk) {

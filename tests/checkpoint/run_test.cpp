@@ -230,8 +230,8 @@ TEST_F(Running, SavesWhatItLearnsOftenOnASlowDiskAndSaysWhatThatCosts) {
   };
   const Outcome outcome = finish(1, 1, 300 * model.interval_steps);
   for (Step before = 0; const Step saved : outcome.saved)
-    EXPECT_LE(saved - std::exchange(before, saved), 45 * model.interval_steps);
-  EXPECT_GE(outcome.result.saving_cost, 18s);
+    EXPECT_LE(saved - std::exchange(before, saved), 30 * model.interval_steps);
+  EXPECT_GE(outcome.result.saving_cost, 27s);
   EXPECT_THAT(outcome.notices, testing::HasSubstr("saving takes about"));
 }
 

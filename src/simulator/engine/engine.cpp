@@ -105,6 +105,8 @@ class Engine::Impl final : public Replayer {
   std::uint64_t replayable_bytes() const override { return learned_weight_bytes(network_); }
   std::span<const Spike> fired() const override { return fired_in_interval_; }
   void save_brief(ItemWriter& items) override { save(items, 0); }
+  /// journal/slices-on-a-slow-network.md has the measured ratios.
+  std::optional<Duration> replay_time() const override { return stats().deliver * 3 / 5; }
   bool has_slices() const override { return true; }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices); }
   void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
