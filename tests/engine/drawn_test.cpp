@@ -49,7 +49,7 @@ TEST(DrawnSynapses, TakeThePlannedMemory) {
   const EngineStats stats = Trial(model, false).run_to(15, {}).stats.front();
   const Plan planned = plan(model, 1, 1, {}, 6);
   EXPECT_LT(stats.synapse_bytes, stats.synapses / 20);
-  EXPECT_NEAR(static_cast<double>(stats.synapse_bytes) / planned.synapse_bytes, 1, 0.05);
+  EXPECT_NEAR(static_cast<double>(stats.synapse_bytes), planned.synapse_bytes, 600);  // an empty store
 }
 
 TEST(DrawnSynapses, GetTheLargestBlocksThatLeaveTheThreadsEven) {
