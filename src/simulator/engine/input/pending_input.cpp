@@ -80,6 +80,7 @@ PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid,
       block_memory_(SumBlock::bytes_for(geometry, grid)),
       ring_memory_(SumBlock::bytes_for(ring_geometry_, grid)) {
   for (Tile& tile : tiles_) tile.blocks.resize(geometry.windows());
+  for (Worker worker = 0; worker < workers.size(); ++worker) sharings_.emplace_back(geometry, grid);
   // A fresh page can take milliseconds in a virtual machine, for which all processes would wait.
   const double queued_steps = std::min((geometry.max_delay + 2.0 * geometry.min_delay) / 2, 64.0);
   const double queued = usual_activity * synapses / workers.size() * queued_steps;
@@ -212,12 +213,25 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
   const bool borrows = !geometry_.cuts_windows() && !ends_window(steps) && !slot_of(queue);
   tiles_[tile].borrows_block = borrows;
   SumBlock& block = block_of(worker, queue);
-  add_queued(worker, block, [&](auto use) {
-    borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
-  });
+  const auto add_queue = [&] {
+    add_queued(worker, block, [&](auto use) {
+      borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
+    });
+  };
   const std::lock_guard lock(tiles_[tile].mutex);  // Another worker may be keeping late rows.
-  for (KeptRows& rows : tiles_[tile].kept) rows.add_due(geometry_, grid_, steps, block);
+  sharings_[worker].add_due(tiles_[tile].kept, steps, block, std::cref(add_queue));
   return block.take(steps, neurons, with_rests);
+}
+
+void PendingInput::help_taking(Worker worker) {
+  if (!geometry_.shares_work || geometry_.shares_rows || !geometry_.may_keep_rows()) return;
+  for (std::size_t distance = 1; distance < sharings_.size(); ++distance) {
+    KeptSharing& other = sharings_[(worker + distance) % sharings_.size()];
+    if (!other.wants_help()) continue;
+    std::unique_ptr<SumBlock> scratch = zero_block(worker);
+    other.help(*scratch);
+    keep_spare(worker, std::move(scratch));
+  }
 }
 
 void PendingInput::end_taking(Worker worker, std::uint32_t tile, Interval steps) {

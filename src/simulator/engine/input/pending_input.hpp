@@ -6,12 +6,12 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <vector>
 
-#include "simulator/engine/input/kept_rows.hpp"
+#include "simulator/engine/input/kept_sharing.hpp"
 #include "simulator/engine/input/sum_block.hpp"
 #include "spikemux/shared_queues.hpp"
 
@@ -83,6 +83,8 @@ class PendingInput {
                  bool with_rests = false);
   /// ... and then calls this.
   void end_taking(Worker worker, std::uint32_t tile, Interval steps);
+  /// For a worker that has no tile left: helps with those that others are taking.
+  void help_taking(Worker worker);
 
   /// Shows a tile's sums for the window of `step`, unless it has none, and changes nothing.
   void peek(Worker worker, std::uint32_t tile, Step step, const std::function<void(SumBlock&)>& visit);
@@ -94,7 +96,7 @@ class PendingInput {
 
  private:
   struct alignas(64) Tile {
-    std::mutex mutex;                               // for adding before the update
+    BriefMutex mutex;                               // for adding before the update
     std::vector<std::unique_ptr<SumBlock>> blocks;  // by window; most are null
     std::vector<KeptRows> kept;
     bool borrows_block = false;    // for one take() alone
@@ -134,9 +136,10 @@ class PendingInput {
   std::vector<Tile> tiles_;
   std::vector<Ring> rings_;  // by tile
   std::vector<PerWorker> workers_;
+  std::deque<KeptSharing> sharings_;  // by worker
   alignas(64) std::atomic<Step> fine_until_ = 0;
 
-  alignas(64) std::mutex spare_mutex_;
+  BriefMutex spare_mutex_;
   std::vector<std::unique_ptr<SumBlock>> spare_blocks_;
   BlockPool block_memory_;
   BlockPool ring_memory_;

@@ -34,6 +34,9 @@ class PortInputs {
   void begin_taking(Worker worker) {
     for (const auto& input : inputs_) input->begin_taking(worker);
   }
+  void help_taking(Worker worker) {
+    for (const auto& input : inputs_) input->help_taking(worker);
+  }
   std::size_t bytes() const {
     std::size_t sum = 0;
     for (const auto& input : inputs_) sum += input->bytes();

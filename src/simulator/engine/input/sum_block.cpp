@@ -1,5 +1,7 @@
 #include "simulator/engine/input/sum_block.hpp"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace spikemux::sim {
@@ -143,6 +145,34 @@ void SumBlock::add_steps(SumBlock& other, Interval steps) {
         if (sums[cell] != 0) add_sum(first + cell, plane, sums[cell]);
       }
     }
+  }
+}
+
+void SumBlock::add_block(const SumBlock& other) {
+  const auto cells = static_cast<Cell>(plane_cells_);
+  double* const sums = doubles_.data();
+  const double* const terms = other.doubles_.data();
+  has_wide_weights_ |= other.has_wide_weights_;
+  if (!counts_.empty()) {
+    add_all(true, [&, counts = other.counts_.data()](const auto* /*sums*/, auto add) {
+      for (Cell cell = 0; cell < cells; ++cell) add(cell, counts[cell]);
+    });
+  } else if (has_wide_weights_) {
+    for (Cell cell = 0; cell < cells; ++cell) add_wide(sums, cell, terms[cell]);
+  } else {
+    std::transform(sums, sums + cells, terms, sums, std::plus());
+  }
+
+  const auto add_row = [&, row_cells = 2 * geometry_.sign_cells](std::uint32_t row, std::size_t plane) {
+    for (Cell cell = row * row_cells; cell < (row + 1) * row_cells; ++cell) {
+      if (const double sum = terms[plane * plane_cells_ + cell]; sum != 0) add_sum(cell, plane, sum);
+    }
+  };
+  for (const std::uint32_t row : other.carried_rows_) add_row(row, 0);
+  for (std::uint32_t row = 0; counts_.empty() && row < geometry_.window_steps; ++row) {
+    const bool is_usual = fine_cells_.empty() || other.fine_cells_[row].empty();
+    for (std::size_t plane = 1; plane < (is_usual ? usual_planes_ : grid_.planes()); ++plane)
+      add_row(row, plane);
   }
 }
 

@@ -66,14 +66,8 @@ class SumBlock {
         sums[cell] += weight;
       });
     }
-    for_each(sums, [this, sums](Cell cell, Amount amount) {
-      const double weight = std::bit_cast<float>(amount), before = sums[cell], after = before + weight;
-      // Taking the larger term away again is exact, and shows what the smaller has lost.
-      if (std::islessgreater(after - before, weight) || std::islessgreater(after - weight, before))
-          [[unlikely]]
-        return deal_out(cell, weight);
-      sums[cell] = after;
-    });
+    for_each(sums,
+             [this, sums](Cell cell, Amount amount) { add_wide(sums, cell, std::bit_cast<float>(amount)); });
   }
   /// For InputGrid::has_doubles(). It overwrites the weights.
   void add_doubles(std::span<double> weights, const Cell* cells);
@@ -91,10 +85,19 @@ class SumBlock {
   }
   /// Adds the sums of `steps` in a block that may have other rows, and settles those.
   void add_steps(SumBlock& other, Interval steps);
+  /// For a block of the same geometry.
+  void add_block(const SumBlock& other);
   void copy_from(const SumBlock& other);
   void clear();
 
  private:
+  [[gnu::always_inline]] void add_wide(double* sums, Cell cell, double weight) {
+    const double before = sums[cell], after = before + weight;
+    // Taking the larger term away again is exact, and shows what the smaller has lost.
+    if (std::islessgreater(after - before, weight) || std::islessgreater(after - weight, before)) [[unlikely]]
+      return deal_out(cell, weight);
+    sums[cell] = after;
+  }
   [[gnu::cold]] void carry(const std::uint32_t* count);
   /// Before a row of doubles is changed or read, if there are counts.
   void use_doubles(std::uint32_t row);

@@ -107,6 +107,7 @@ void Neurons::update(Worker worker, Interval interval, bool are_held) {
         time > 2 * longest)
       longest = time, workers_[worker].slowest = claim->piece;
   }
+  input_.help_taking(worker);
   input_.advance_to(worker, interval.last);
   if (!are_held) note_sent(worker, results.fired, interval.last);
   workers_[worker].lacks_history = history_ != nullptr;
