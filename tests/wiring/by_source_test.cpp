@@ -195,6 +195,8 @@ TEST(BySource, SomeProjectionsStayAsTheyAre) {
   EXPECT_FALSE(is_drawn([](Projection& p) { p.rule = Rule::pairwise_bernoulli, p.probability = 9e-7; }));
   EXPECT_FALSE(is_drawn([](Projection& p) { p.rule = Rule::fixed_outdegree; }));
   EXPECT_FALSE(is_drawn([](Projection& p) { p.type = 1; }));
+  for (const double min : {1.25, 1.3})
+    EXPECT_EQ(is_drawn([&](Projection& p) { p.weight_before_gain = {Kind::normal, 0, 1, min}; }), min < 1.3);
   EXPECT_FALSE(is_drawn([](Projection& p) { p.weight_before_gain.draws.emplace(); }));
   EXPECT_FALSE(is_drawn([](Projection& p) { p.delay_ms = {.kind = Kind::normal, .mean = 5, .std = 1}; }));
   EXPECT_TRUE(is_drawn([](Projection& p) { p.delay_ms = {.kind = Kind::normal, .mean = 7, .std = 1}; }));

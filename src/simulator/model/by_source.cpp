@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t fewest_sources = 32;
 /// Below it, a spike would visit thousands of tiles for each synapse.
 constexpr double least_density = 1e-6;
+/// The others are drawn again at every spike.
+constexpr double fewest_good_tries = 0.1;
 /// With far more, nearly every tile would have a tie between marks.
 constexpr std::uint64_t largest_indegree = 1000000;
 
@@ -22,7 +24,10 @@ double density_of(const Projection& projection) {
   return projection.rule == Rule::pairwise_bernoulli ? projection.probability : 0;
 }
 
-bool is_plain(const Distribution& distribution) { return !distribution.expression && !distribution.draws; }
+bool is_plain(const Distribution& distribution) {
+  return !distribution.expression && !distribution.draws &&
+         share_of_good_tries(distribution) >= fewest_good_tries;
+}
 
 /// A delay out of range would otherwise stop the run at some spike, and not at its start.
 bool has_safe_delays(const Model& model, const Projection& projection) {

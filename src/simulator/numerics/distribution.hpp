@@ -36,6 +36,9 @@ void random_words(const RandomKey& key, const Sites& sites, std::array<Column<st
 /// No draw lies outside it.
 ValueRange range_of(const Distribution& distribution);
 
+/// The share of the tries that are not drawn again, within 1e-6 and with the same bits on every processor.
+double share_of_good_tries(const Distribution& distribution);
+
 /// A magnitude that 99.9% of the draws reach, but for those that are clipped to 0. 0 only if all draws are.
 double small_magnitude_of(const Distribution& distribution);
 /// One that 99.9% of the draws keep below, or infinity. An unbounded tail need not be provided for 2^16

@@ -59,6 +59,13 @@ ValueRange range_of(const Distribution& distribution) {
   return {std::min(first, second), std::max(first, second)};
 }
 
+double share_of_good_tries(const Distribution& distribution) {
+  const bool may_miss = distribution.kind == Kind::normal || distribution.kind == Kind::lognormal;
+  const ValueRange range = unscaled_range(distribution);
+  if (!may_miss || distribution.clips || range.low == range.high) return 1;
+  return mass_below(distribution, range.high) - mass_below(distribution, range.low);
+}
+
 double large_magnitude_of(const Distribution& distribution) {
   constexpr double z = 3.1;
   const double scale = std::abs(distribution.scale);
