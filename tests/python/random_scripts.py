@@ -127,6 +127,19 @@ class Script:
     def scale_fixed(self):
         self.nest.GetConnections(synapse_model="fixed").weight = self.pick(0.0, -16.0, -128.0) * self.unit
 
+    def cut_fixed(self):
+        chosen = self.pick({"source": self.some(self.second)}, {"target": self.some(self.neurons)})
+        synapses = self.nest.GetConnections(
+            **chosen, synapse_model=self.pick("fixed", "fixed", "tsodyks2_synapse")
+        )
+        if len(synapses) > 1 and self.pick(True, False):
+            synapses.weight = (
+                np.multiply(synapses.weight, np.add(synapses.source, synapses.target) % 3) / 2
+            ).tolist()
+        elif len(synapses) > 0:
+            synapses.weight = self.pick(0.0, 0.0, -300.0, 24.0) * self.unit
+        self.readings.append(sum(self.nest.GetConnections(synapse_model="fixed").weight))
+
     def read_learned(self):
         chosen = {
             key: self.some(self.first) for key in self.pick([], ["source"], ["target"], ["source", "target"])
@@ -156,7 +169,9 @@ class Script:
     def play(self, calls=14, between=lambda: None):
         actions = [self.set_current, self.set_train, self.set_neurons, self.set_neurons, self.set_rule]
         actions += [self.set_window, self.record_more, self.scale_fixed, self.read_learned, self.set_learned]
-        actions += [self.read_state, self.set_bank] + [self.set_noise] * self.noisy
+        actions += [self.read_state, self.set_bank, self.cut_fixed, self.cut_fixed] + [
+            self.set_noise
+        ] * self.noisy
         for _ in range(calls):
             self.nest.Simulate(self.pick(0.1, 0.2, 1.0, 3.0, 4.7, 12.0, 25.0))
             self.readings += [self.recorder.n_events, self.meter.n_events, self.nest.local_spike_counter]

@@ -188,7 +188,6 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Simulate(1), nest.Connect(a, a)", "new connections between neurons after Simulate"),
         ("nest.Simulate(1), nest.set(biological_time=0)", "biological_time"),
         ("nest.Connect(a, a), nest.Simulate(1), nest.GetConnections().set(delay=2)", "a new delay"),
-        ("nest.Connect(a, a), nest.Simulate(1), nest.GetConnections(a[0]).set(weight=2)", "one factor"),
     ],
 )
 def test_what_it_cannot_do_is_refused_by_name(call, named):

@@ -27,7 +27,7 @@ def fresh_kernel():
         (0, {"delay": [0.5, 1.0, 0.01]}),
         (0, [{"weight": 20.0}, {"delay": 3.0}, {"tau_plus": 1.0}]),
         (5, {"weight": 0.0, "delay": 2.0}),
-        (5, {"weight": 20.0}),
+        (5, {"weight": 20.0, "delay": 2.0}),
     ],
 )
 def test_a_refused_set_of_connections_changes_none_of_them(warm_up_ms, values):

@@ -15,8 +15,11 @@ STILL = {"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "V_th": 1e9}
 
 
 @pytest.fixture(autouse=True)
-def fresh_kernel():
+def fresh_kernel(tmp_path):
+    """A kept run must end before its folder goes."""
     kernel.start(Options(accepts_any_order=True))
+    yield
+    kernel.start(Options())
 
 
 def firing_at(times):
@@ -43,12 +46,13 @@ def test_each_trial_delivers_the_very_weights_that_were_set_however_they_were_co
         assert list(targets.V_m) == synapses.weight == weights.tolist()
 
 
-def test_equal_weights_cannot_come_to_differ_by_a_bit():
-    source = firing_at([1.0])
-    nest.Connect(source, nest.Create("iaf_psc_delta", 3), syn_spec={"weight": [[1.1], [1.1], [2.0]]})
+def test_equal_weights_can_come_to_differ_by_a_bit():
+    source, targets = firing_at([7.0]), nest.Create("iaf_psc_delta", 3, STILL)
+    nest.Connect(source, targets, syn_spec={"weight": [[1.1], [1.1], [2.0]]})
     nest.Simulate(5)
-    with pytest.raises(spikemux.errors.UnsupportedError, match="change by one factor"):
-        nest.GetConnections(source).weight = [2.2, np.nextafter(2.2, 3), 4.0]
+    nest.GetConnections(source).weight = weights = [2.2, np.nextafter(2.2, 3), 4.0]
+    nest.Simulate(4)
+    assert list(targets.V_m) == weights
 
 
 def test_many_lists_share_one_file_and_each_can_still_be_scaled(tmp_path):

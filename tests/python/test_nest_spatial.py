@@ -83,6 +83,7 @@ def test_some_connections_of_a_rule_that_is_too_large_to_list_can_be_read(rule, 
     with monkeypatch.context() as patch:
         patch.setattr(listing, "MOST_LISTED", 1000)
         found = [nest.GetConnections(*query) for query in queries]
+        assert all(map(len, found))
     assert [each.get() for each in found] == [nest.GetConnections(*query).get() for query in queries]
     with pytest.raises(spikemux.UnsupportedError, match="setting only some"):
         found[0].weight = 2.0

@@ -60,7 +60,11 @@ class Description:
             memo.get("meters", [probes], partial(self.meters.update, probes, passed_step))
         types = self.wiring.synapse_types()
         self._note_tau_plus(types)
-        scalings = [each for link in self._links("neuron", "neuron") for each in (link.gain, link.scaling)]
+        scalings = [
+            each
+            for link in self._links("neuron", "neuron")
+            for each in (link.gain, link.scaling, link.overrides)
+        ]
         return {
             "simulation": {
                 "seed": settings.model_seed(),

@@ -9,13 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
+from . import static_weights
 from .errors import NESTError, unaccessed, unsupported
 from .kernel import Kernel
 from .learned import whole_of
-from .links import Link, Scaling
+from .links import Link
 from .nodes import Ids
 from .parameters import Parameter
-from .ratio import ratio_between
 
 Rows = NDArray[Any] | None  # Positions in the link's list. None stands for all, and may spare the listing.
 
@@ -62,7 +62,7 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
         learned = kernel.learned if _is_live(kernel, link) else None
         if learned and (_has_learned(kernel, link) or learned.were_set(link)):
             return learned.get(link, rows)
-        return np.asarray(_weights(kernel, link)[rows])
+        return np.asarray(static_weights.weights_of(kernel, link)[rows])
     values = listed.column(key)[rows]
     return np.asarray(
         kernel.settings.delay_ms(kernel.settings.delay_steps(values)) if key == "delay" else values
@@ -87,6 +87,17 @@ def all_or_nothing(kernel: Kernel, links: list[Link]) -> Iterator[None]:
         raise
 
 
+def set_without_list(kernel: Kernel, link: Link, ends: tuple[Ids, Ids], key: str, value: Any) -> bool:
+    """For all connections between these sources and targets. False if they must be listed for that."""
+    is_static = link.joins_neurons and not link.learns and kernel.settings.step > 0
+    if not is_static or not static_weights.takes_overrides(kernel, link):
+        return False
+    if key != "weight" or key in link.rules.common or isinstance(value, Parameter):
+        return False
+    static_weights.set_between(kernel, link, *ends, link.synapse.checked({key: value})[key])
+    return True
+
+
 def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> None:
     """`value` is a number, a Parameter, or an array beside `rows`."""
     if key in link.rules.common:
@@ -107,8 +118,10 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
                     kernel.settings.rng, kernel.listing.count(link) if rows is None else len(rows)
                 )
             kernel.learned.set(link, rows, value)
+        elif rows is None and isinstance(value, float):
+            static_weights.set_all(kernel, link, value)
         else:
-            _scale(kernel, link, rows, value)
+            static_weights.set_rows(kernel, link, slice(None) if rows is None else rows, value)
         return
     if key == "delay":
         kernel.delays.keep(link)
@@ -138,65 +151,9 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
 
 def _might_rewire(kernel: Kernel, link: Link, key: str, value: Any) -> bool:
     """Whether a rule is drawn by source depends on its random values, and so then do its pairs."""
-    return (
-        kernel.settings.wiring == "by-source"
-        and link.rule is not None
-        and (link.pairing, link.rules.model) == ("random", "static_synapse")
-        and (isinstance(value, Parameter) or isinstance(link.values[key], Parameter))
-    )
+    is_random = isinstance(value, Parameter) or isinstance(link.values[key], Parameter)
+    return is_random and link.may_go_by_source(kernel.settings.wiring)
 
 
 def _has_learned(kernel: Kernel, link: Link) -> bool:
     return link.learns and link.joins_neurons and kernel.passed_step > 0
-
-
-def _unscaled_weights(kernel: Kernel, link: Link) -> NDArray[Any]:
-    if _has_learned(kernel, link):
-        kernel.require_results()
-    return kernel.listing.listed(link).column("weight")
-
-
-def _pending_scaling(kernel: Kernel, link: Link) -> Scaling | None:
-    """Unless the run's learned weights have it already."""
-    scaling = link.scaling
-    return None if scaling and link.learns and scaling.step < kernel.passed_step else scaling
-
-
-def _weights(kernel: Kernel, link: Link) -> NDArray[Any]:
-    weights, scaling = _unscaled_weights(kernel, link), _pending_scaling(kernel, link)
-    if scaling is None:
-        return weights
-    return scaling.ratio.times(weights) if scaling.weights is None else scaling.weights
-
-
-def _precision(kernel: Kernel, link: Link) -> type | None:
-    """In which its weights are delivered. None if the program scales them before it has rounded its draws."""
-    if isinstance(link.value("weight"), Parameter):
-        return np.float32 if _has_learned(kernel, link) else None
-    return np.float64 if kernel.nodes.take_jumps(link.targets) else np.float32
-
-
-def _scale(kernel: Kernel, link: Link, rows: Rows, value: Any) -> None:
-    """The program can only scale a projection's weights."""
-    refusal = unsupported(
-        f"new weights after Simulate, unless all of one Connect ({link.line}) change by one factor >= 0"
-    )
-    if isinstance(value, Parameter):
-        raise refusal
-    is_one_number = rows is None and np.ndim(value) == 0
-    if is_one_number and value == 0:
-        old, new = np.ones(1), np.zeros(1)
-    elif is_one_number and not _has_learned(kernel, link) and isinstance(link.value("weight"), float):
-        old, new = np.array([link.value("weight")]), np.array([value])
-    else:
-        old, new = _unscaled_weights(kernel, link), np.array(_weights(kernel, link))
-        new[slice(None) if rows is None else rows] = value
-    ratio = ratio_between(old, new)
-    if ratio and (precision := _precision(kernel, link)):
-        pending = _pending_scaling(kernel, link)
-        ratio = ratio.exact_for(old, new, precision, pending.ratio if pending else None)
-    if ratio is None:
-        raise refusal
-    link.scaling = Scaling(ratio, kernel.passed_step, None if np.array_equal(ratio.times(old), new) else new)
-    if not _has_learned(kernel, link):
-        link.gain = ratio

@@ -11,6 +11,7 @@ from ..nest_rules.synapses import SynapseRules, synapse_rules
 from .catalog import NestModel
 from .errors import NESTError
 from .nodes import Ids
+from .overrides import Overrides
 from .pairs import expected_count
 from .parameters import Parameter
 from .ratio import Ratio
@@ -54,6 +55,7 @@ class Link:
     pieces: list[Piece] = field(default_factory=list)
     gain: Ratio = field(default_factory=Ratio)
     scaling: Scaling | None = None  # The latest.
+    overrides: Overrides = ()
 
     @property
     def joins_neurons(self) -> bool:
@@ -88,6 +90,10 @@ class Link:
         """Only with a rescaling, even by 1, may a branch change how far weights of 0 can grow."""
         if self.scaling is None or self.scaling.step < step:
             self.scaling = Scaling(Ratio(), step, None)
+
+    def may_go_by_source(self, wiring: str | None) -> bool:
+        is_drawn = self.rule is not None and self.pairing == "random"
+        return wiring == "by-source" and is_drawn and self.rules.model == "static_synapse"
 
     def check_signs(self, rows: Any, weights: Any) -> None:
         """NEST does so where a connection has its own Wmax, and counts 0 as positive."""

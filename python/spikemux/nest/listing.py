@@ -33,8 +33,7 @@ class Snapshot(Link):
     values_then: Table
 
     def is_stale(self, has_simulated: bool) -> bool:
-        is_changed = self.whole.values is not self.values_then or self.whole.scaling is not self.scaling
-        return is_changed or (self.learns and has_simulated)
+        return self.whole.values is not self.values_then or (self.learns and has_simulated)
 
 
 class Listing:

@@ -26,13 +26,39 @@ from .status import Status
 MOST_PRINTED = 34
 
 
+class Asked:
+    """A link's connections between some of its sources and targets, or without `ends` all of them."""
+
+    def __init__(self, kernel: Kernel, link: Link, ends: tuple[Ids, Ids] | None) -> None:
+        self._kernel, self.link, self.ends = kernel, link, ends
+
+    @cached_property
+    def parts(self) -> list[tuple[Link, Rows]]:
+        """One, unless there is no such connection."""
+        kernel, link = self._kernel, self.link
+        if self.ends is None:
+            return [(link, None)]
+        if some := link_status.excerpt(kernel, link, *self.ends) or kernel.listing.snapshot(link, *self.ends):
+            return [(some, None)] if len(some.sources) > 0 else []
+        is_source, is_target = np.zeros((2, kernel.nodes.size + 1), bool)
+        is_source[self.ends[0]] = is_target[self.ends[1]] = True
+        listed = kernel.listing.listed(link)
+        rows = np.flatnonzero(is_source[listed.sources] & is_target[listed.targets])
+        return [(link, rows)] if len(rows) > 0 else []
+
+
 class Found:
     """The answer of one GetConnections. A rule's connections are listed only when something needs them."""
 
-    def __init__(self, kernel: Kernel, parts: list[tuple[Link, Rows]], query: Query) -> None:
+    def __init__(self, kernel: Kernel, asked: list[Asked], query: Query) -> None:
         self.kernel = kernel
-        self.parts = parts
+        # Those that learn come from the simulation, which may end before the script looks at them.
+        self.asked = [each for each in asked if not each.link.learns or each.parts]
         self._query = query
+
+    @cached_property
+    def parts(self) -> list[tuple[Link, Rows]]:
+        return [part for each in self.asked for part in each.parts]
 
     @cached_property
     def order(self) -> Order:
@@ -189,13 +215,14 @@ class SynapseCollection:
     def set(self, params: Any = None, **kwargs: Any) -> None:
         """Takes a dict, keywords, or a dict for each connection."""
         given = one_of(params, kwargs)
-        for link in (link for link, _ in self._parts if isinstance(link, Snapshot)):
-            raise unsupported(
-                f"setting only some of the more than {MOST_LISTED:,} connections of {link.line}"
-            )
-        with link_status.all_or_nothing(self._kernel, [link for link, _ in self._parts]):
+        links = (
+            [each.link for each in self._found.asked]
+            if self._chosen is None
+            else [link for link, _ in self._parts]
+        )
+        with link_status.all_or_nothing(self._kernel, links):
             if isinstance(given, Mapping):
-                for key, value in given.items() if self._parts else ():
+                for key, value in given.items() if links else ():
                     self._set(key, by_position(value))
             else:
                 self._set_each(given)
@@ -209,18 +236,34 @@ class SynapseCollection:
             SynapseCollection(self._found, self._positions[own])._set(key, values)
 
     def _set(self, key: str, value: Any) -> None:
-        if not is_sequence(value):
-            if self._chosen is not None:
-                self._found.require_known(self._chosen, np.zeros(len(self._chosen)))
-            for link, rows in self._parts:
-                link_status.set_values(self._kernel, link, rows, key, value)
-            return
+        if not is_sequence(value) and self._chosen is None:
+            for each in self._found.asked:
+                if not (
+                    each.ends and link_status.set_without_list(self._kernel, each.link, each.ends, key, value)
+                ):
+                    self._set_parts(each.parts, key, value)
+        elif not is_sequence(value):
+            self._found.require_known(self._positions, np.zeros(len(self)))
+            self._set_parts(self._parts, key, value)
+        elif self._parts:
+            self._set_list(key, value)
+
+    def _set_parts(self, parts: list[tuple[Link, Rows]], key: str, value: Any) -> None:
+        for link, rows in parts:
+            if isinstance(link, Snapshot):
+                raise unsupported(
+                    f"setting only some of the more than {MOST_LISTED:,} connections of {link.line}, "
+                    "but to one weight after Simulate"
+                )
+            link_status.set_values(self._kernel, link, rows, key, value)
+
+    def _set_list(self, key: str, value: Any) -> None:
         if len(value) != len(self):
             problem = f"{len(value)} values of {key} for {len(self)} connections"
             raise NESTError(f"there are {problem}") if len(value) < len(self) else unsupported(problem)
         values = np.asarray(value)
         for link, positions, rows in self._by_part():
-            link_status.set_values(self._kernel, link, rows, key, values[positions])
+            self._set_parts([(link, rows)], key, values[positions])
         self._found.require_known(self._positions, np.unique(values, return_inverse=True)[1])
 
     def _keys(self) -> frozenset[str]:
@@ -263,22 +306,17 @@ def find_connections(
         return is_source[link.sources] & has_label, is_target[link.targets]
 
     synapse = None if model is None else kernel.catalog.synapse(model)
-    parts: list[tuple[Link, Rows]] = []
+    asked = []
     for link in kernel.connector.links:
         if synapse not in (None, link.synapse):
             continue
         masks = inside(link)
         ends = link.sources[masks[0]], link.targets[masks[1]]
         if (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets)):
-            parts.append((link, None))
-        elif 0 in map(len, ends):
-            continue
-        elif excerpt := link_status.excerpt(kernel, link, *ends) or kernel.listing.snapshot(link, *ends):
-            parts += [(excerpt, None)] if len(excerpt.sources) > 0 else []
-        else:
-            rows = np.flatnonzero(np.logical_and(*inside(kernel.listing.listed(link))))
-            parts += [(link, rows)] if len(rows) > 0 else []
+            asked.append(Asked(kernel, link, None))
+        elif 0 not in map(len, ends):
+            asked.append(Asked(kernel, link, ends))
     settings, links = kernel.settings, len(kernel.connector.links)
     filters = sources is not None, targets is not None
     query = Query(*filters, settings.values["use_compressed_spikes"], settings.step > 0, links)
-    return SynapseCollection(Found(kernel, parts, query))
+    return SynapseCollection(Found(kernel, asked, query))

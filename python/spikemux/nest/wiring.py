@@ -35,7 +35,7 @@ class Wiring:
     """Made at the first Simulate. From then on only gains and a model's common parameters can change."""
 
     def __init__(self, links: list[Link], nodes: Nodes, settings: Settings) -> None:
-        self._settings = settings
+        self._nodes, self._settings = nodes, settings
         kinds: dict[Kind, list[Part]] = defaultdict(list)
         for link in links:
             for params, rows in _own_parameter_sets(link):
@@ -54,14 +54,14 @@ class Wiring:
 
         type_of = {part.link: name for name, parts in self.parts.items() for part in parts}
         self._projections = [
-            (link, projection_of(link, piece, nodes) | _routing(type_of[link], link.receptors))
+            (link, slice(None), projection_of(link, piece, nodes) | _routing(type_of[link], link.receptors))
             for link in links
             for piece in range(len(link.pieces))
         ]
         for name, parts in self.parts.items():
             for part in (part for part in parts if part.link.rule is None):
                 keys = {"rule": "from_file", "file": _edges(part, nodes), **_routing(name, part.receptor)}
-                self._projections.append((part.link, {COMMENT: part.link.line, **keys}))
+                self._projections.append((part.link, part.rows, {COMMENT: part.link.line, **keys}))
 
     def synapse_types(self) -> list[Table]:
         types = []
@@ -80,10 +80,14 @@ class Wiring:
         return [parts for name, parts in self.parts.items() if name != "static_synapse"]
 
     def projections(self) -> list[Table]:
-        return [keys | self._scaling_keys(link) for link, keys in self._projections]
+        return [keys | self._scaling_keys(link, rows) for link, rows, keys in self._projections]
 
-    def _scaling_keys(self, link: Link) -> Table:
+    def _scaling_keys(self, link: Link, rows: Any) -> Table:
         keys: Table = {"gain": link.gain.as_gain()}
+        if link.overrides:
+            keys["gain"] = link.gain.table() | {
+                "set": [each.table(self._nodes, rows) for each in link.overrides]
+            }
         scaling = link.scaling
         if link.learns and scaling and scaling.step > 0:
             keys["rescale"] = {"at": self._settings.file_ms(scaling.step), **scaling.ratio.table()}

@@ -36,6 +36,8 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   Needs needs = {
       listed ? bounds.largest_weight : std::min(bounds.largest_weight, large_magnitude_of(projection.weight)),
       bounds.largest_weight, small_weight_of(projection)};
+  for (const double weight : set_weights_of(projection))
+    needs.large = std::max(needs.large, std::abs(weight));
   const SynapseTypeSpec& type = model.synapse_types[projection.type];
   if (const auto* rule = std::get_if<StdpSynapse>(&type.model);
       rule != nullptr && rule->mu == 0 && needs.largest == 0) {

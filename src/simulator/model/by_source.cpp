@@ -49,7 +49,10 @@ bool can_be_drawn(const Model& model, const Projection& projection) {
 }  // namespace
 
 void wire_by_source(Model& model) {
-  for (Projection& projection : model.projections) projection.by_source = can_be_drawn(model, projection);
+  for (Projection& projection : model.projections) {
+    projection.by_source = can_be_drawn(model, projection);
+    if (projection.by_source) note_set_weights(model, projection);  // which refuses any
+  }
 }
 
 }  // namespace spikemux::sim

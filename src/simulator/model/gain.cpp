@@ -48,6 +48,7 @@ Projection with_gain(const Model& model, Projection projection, const Gain& gain
   projection.gain = gain;
   projection.given.clear();
   projection.rule == Rule::from_file ? survey_edges(model, projection) : apply_gain(model, projection);
+  note_set_weights(model, projection);
   return projection;
 }
 

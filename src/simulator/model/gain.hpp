@@ -1,4 +1,4 @@
-// A projection's `gain`. It is folded into the weights as the model is read, so nothing else knows of it.
+// A projection's `gain`. Its factor is folded into the weights as the model is read.
 #pragma once
 
 #include "simulator/model/model.hpp"

@@ -19,6 +19,7 @@
 #include "simulator/model/edge_rows.hpp"
 #include "simulator/model/neuron_range.hpp"
 #include "simulator/model/recorder.hpp"
+#include "simulator/model/set_weights.hpp"
 #include "simulator/model/sum_keys.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
@@ -133,6 +134,8 @@ struct Gain {
   // These settle the last digits, which the ratio would miss.
   std::vector<Pair> steps;  ///< Ratios that act one after another, in its place.
   std::vector<Pair> exact;  ///< Ascending magnitudes, and what they become.
+
+  std::vector<SetWeights> set;  ///< The factor does not act on these. A later one wins.
 };
 
 /// A branch that begins after `step` multiplies the learned weights by this, whatever becomes of the gain.

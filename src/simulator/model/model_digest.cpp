@@ -71,7 +71,10 @@ class Digester {
     if (gain.from != 1) (*this)(std::string_view("from"), gain.from);
     for (const Gain::Pair& each : gain.steps) (*this)(std::string_view("step"), each.from, each.to);
     for (const Gain::Pair& each : gain.exact) (*this)(std::string_view("exact"), each.from, each.to);
+    for (const SetWeights& each : gain.set)
+      (*this)(std::string_view("set"), each.are_columns, each.sources, each.targets, each.weights);
   }
+  void add(SetWeights::Ids ids) { (*this)(ids.first, ids.last); }
   void add(const SynapseTypeSpec& type) {
     constexpr std::size_t released_parameters = 5;  // No model of release 0.2.1 has more.
     add(type.model.index());

@@ -268,6 +268,7 @@ void read_projections(const Table& document, std::span<const Projection> surveye
     check_receptors(tables[index], model, projection);
   }
   if (!pools.indexes.empty()) model.last_patches = std::make_shared<LastPatches>();
+  for (Projection& projection : model.projections) note_set_weights(model, projection);
   model.interval_steps = interval_of(model);
 }
 

@@ -203,8 +203,11 @@ void require_one_for_each(const Field& field, std::size_t values, std::uint32_t 
 
 Gain read_gain(const Field& field) {
   if (!field.node().is_table()) return read_factor(field);
-  field.table().allow_only({"from", "to", "steps", "exact"});
-  return read_ratio(field.table());
+  field.table().allow_only({"from", "to", "steps", "exact", "set"});
+  const auto set = field.table().find("set");
+  Gain gain = set && field.node().as_table()->size() == 1 ? Gain() : read_ratio(field.table());
+  if (set) gain.set = read_set_weights(*set);
+  return gain;
 }
 
 Rescaling read_rescaling(const Field& field, double step_ms) {

@@ -40,6 +40,12 @@ class BatchWriter {
     return &doubles_[size_ - count];
   }
 
+  /// Hands over another writer's batch, after its own connections so far.
+  void pass_on(const ConnectionBatch& batch) {
+    flush();
+    take_(batch);
+  }
+
   void flush() {
     if (size_ == 0) return;
     take_({type_,

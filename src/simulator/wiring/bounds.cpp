@@ -48,9 +48,7 @@ double expected_connections(const Projection& projection) {
   return static_cast<double>(projection.file.rows);
 }
 
-}  // namespace
-
-ProjectionBounds bounds_of(const Model& model, const Projection& projection) {
+ProjectionBounds bounds_before_set(const Model& model, const Projection& projection) {
   const double connections = expected_connections(projection);
   if (projection.rule == Rule::from_file) {
     const EdgeFile& file = projection.file;
@@ -74,9 +72,27 @@ ProjectionBounds bounds_of(const Model& model, const Projection& projection) {
           {weights.low - rounding * std::abs(weights.low), weights.high + rounding * std::abs(weights.high)}};
 }
 
+}  // namespace
+
+ProjectionBounds bounds_of(const Model& model, const Projection& projection) {
+  ProjectionBounds bounds = bounds_before_set(model, projection);
+  for (const double given : set_weights_of(projection)) {
+    for (const double weight : {given, double{static_cast<float>(given)}}) {
+      bounds.largest_weight = std::max(bounds.largest_weight, std::abs(weight));
+      bounds.weights = {std::min(bounds.weights.low, weight), std::max(bounds.weights.high, weight)};
+    }
+  }
+  return bounds;
+}
+
 double small_weight_of(const Projection& projection) {
-  return projection.rule == Rule::from_file ? projection.file.smallest_weight
-                                            : small_magnitude_of(projection.weight);
+  double small = projection.rule == Rule::from_file ? projection.file.smallest_weight
+                                                    : small_magnitude_of(projection.weight);
+  for (const double given : set_weights_of(projection)) {
+    const double size = std::abs(static_cast<float>(given));
+    if (size > 0 && (small == 0 || size < small)) small = size;
+  }
+  return small;
 }
 
 }  // namespace spikemux::sim

@@ -251,7 +251,8 @@ void RuleDrawer::write_doubles() {
           targets.begin();
     if (!has_doubles_onto(*projection_, position)) continue;
     if (!projection_->weight.expression) {
-      std::fill(doubles + first, doubles + end, listed_double(projection_->weight.mean));
+      if (projection_->weight.kind == Distribution::Kind::constant)
+        std::fill(doubles + first, doubles + end, listed_double(projection_->weight.mean));
       continue;
     }
     for (std::size_t i = first; i < end; ++i)

@@ -3,6 +3,7 @@
 #include "simulator/wiring/by_source/by_target.hpp"
 #include "simulator/wiring/kept_edges.hpp"
 #include "simulator/wiring/rule_drawer.hpp"
+#include "simulator/wiring/weight_setter.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -49,7 +50,9 @@ class Wiring::Impl {
         continue;
       const TargetSlice slice = slice_of(targets, entry.targets);
       if (slice.neurons.empty()) continue;
-      if (entry.edges) {
+      if (detail == Detail::all && !model_.projections[index].gain.set.empty()) {
+        draw_and_set(index, targets, slice, out);
+      } else if (entry.edges) {
         entry.edges->write(slice, out);
       } else if (entry.drawn) {
         if (!tile_drawer) tile_drawer = std::make_unique<TileDrawer>();
@@ -61,6 +64,20 @@ class Wiring::Impl {
   }
 
  private:
+  void draw_and_set(std::uint32_t index, std::span<const SourceId> targets, const TargetSlice& slice,
+                    BatchWriter& out) const {
+    WeightSetter setter(model_, model_.projections[index], targets);
+    const std::function take = [&](const ConnectionBatch& batch) { out.pass_on(setter.apply(batch)); };
+    const auto own = std::make_unique<BatchWriter>(Detail::all, take);
+    if (const Entry& entry = entries_[index]; entry.edges) {
+      entry.edges->write(slice, *own);
+    } else {
+      std::make_unique<RuleDrawer>(model_, *own)
+          ->draw(index, entry.outdegree.get(), entry.choices.get(), slice);
+    }
+    own->flush();
+  }
+
   /// Small, since every call looks at every projection's.
   struct Entry {
     NeuronRange targets;

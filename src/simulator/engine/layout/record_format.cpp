@@ -43,6 +43,8 @@ std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_t
     type.reaches_parrots = type.reaches_parrots || reaches_parrots(model, projection.targets);
     if (projection.rule != Rule::from_file && projection.weight.kind == Distribution::Kind::constant) {
       type.given_weights.push_back(static_cast<float>(projection.weight.mean));
+      for (const double weight : set_weights_of(projection))
+        type.given_weights.push_back(static_cast<float>(weight));
     } else {
       type.weights_are_given = false;
     }

@@ -1,0 +1,113 @@
+"""Reads and sets, after a Simulate, the weights that the program makes from the model.
+
+Those are all that do not learn, and with --write-model the others too.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import unsupported
+from .kernel import Kernel
+from .links import Link, Scaling
+from .listing import Snapshot
+from .nodes import Ids
+from .overrides import Block, Pairs, with_block
+from .parameters import Parameter
+from .ratio import ratio_between
+
+MOST_SET_ONE_BY_ONE = 1_000_000  # Of one link. Every process reads them as text.
+
+
+def weights_of(kernel: Kernel, link: Link) -> NDArray[Any]:
+    if isinstance(link, Snapshot):
+        link.scaling, link.overrides = link.whole.scaling, link.whole.overrides
+    listed, weights = kernel.listing.listed(link), _scaled(kernel, link)
+    weights = np.array(weights) if link.overrides else weights
+    for each in link.overrides:
+        weights[each.among(listed.sources, listed.targets)] = each.weight
+    return weights
+
+
+def set_all(kernel: Kernel, link: Link, weight: float) -> None:
+    old = link.value("weight")
+    if link.learns and weight != 0 and kernel.passed_step > 0:
+        kernel.require_results()
+    if weight == 0 or isinstance(old, float):
+        old = np.array([old if weight else 1.0])
+    if isinstance(old, np.ndarray) and _scale(kernel, link, old, np.full(len(old), weight), slice(None)):
+        link.overrides = ()
+    else:
+        set_between(kernel, link, link.sources, link.targets, weight)
+
+
+def set_between(kernel: Kernel, link: Link, sources: Ids, targets: Ids, weight: float) -> None:
+    _require_overrides(kernel, link)
+    block = Block(kernel.nodes.present(sources), kernel.nodes.present(targets), weight)
+    link.overrides = with_block(link.overrides, block)
+
+
+def set_rows(kernel: Kernel, link: Link, rows: Any, weights: Any) -> None:
+    """As few as possible are listed: the rest keep their factor, or get a new one."""
+    listed, new = kernel.listing.listed(link), np.array(weights_of(kernel, link))
+    if isinstance(weights, Parameter):
+        weights = weights.draw(kernel.settings.rng, len(new[rows]))
+    new[rows] = weights
+    is_plain = np.ones(len(new), bool)
+    for each in link.overrides:
+        is_plain[each.among(listed.sources, listed.targets)] = False
+    if not _scale(kernel, link, listed.column("weight"), new, slice(None)) and link.overrides:
+        _scale(kernel, link, listed.column("weight"), new, is_plain)
+    link.overrides = ()
+    if not (differs := new != _scaled(kernel, link)).any():
+        return
+    _require_overrides(kernel, link)
+    pairs = listed.targets.astype(np.int64) << 32 | listed.sources
+    own = np.flatnonzero(np.isin(pairs, pairs[differs]))
+    if len(own) > MOST_SET_ONE_BY_ONE:
+        raise unsupported(
+            f"more than {MOST_SET_ONE_BY_ONE:,} single weights of one Connect ({link.line}) after Simulate; "
+            "set one number for all from some sources or onto some targets"
+        )
+    own = own[np.argsort(pairs[own], kind="stable")]
+    link.overrides = (Pairs(listed.sources[own], listed.targets[own], new[own], own),)
+
+
+def takes_overrides(kernel: Kernel, link: Link) -> bool:
+    return not (kernel.writer or link.may_go_by_source(kernel.settings.wiring))
+
+
+def _require_overrides(kernel: Kernel, link: Link) -> None:
+    if not takes_overrides(kernel, link):
+        raise unsupported(
+            f"new weights after Simulate with {'--write-model' if kernel.writer else '--wiring by-source'}, "
+            f"unless all of one Connect ({link.line}) change by one factor >= 0"
+        )
+
+
+def _scaled(kernel: Kernel, link: Link) -> NDArray[Any]:
+    if link.learns and link.joins_neurons and kernel.passed_step > 0:
+        kernel.require_results()
+    weights, scaling = kernel.listing.listed(link).column("weight"), link.scaling
+    if scaling is None:
+        return weights
+    return scaling.ratio.times(weights) if scaling.weights is None else scaling.weights
+
+
+def _scale(kernel: Kernel, link: Link, old: NDArray[Any], new: NDArray[Any], rows: Any) -> bool:
+    """False if no factor gives these rows their new weights."""
+    ratio = ratio_between(old[rows], new[rows])
+    # The program scales drawn weights before it rounds them, so their last digits are not known here.
+    if ratio and not isinstance(link.value("weight"), Parameter):
+        precision = np.float64 if kernel.nodes.take_jumps(link.targets) else np.float32
+        ratio = ratio.exact_for(old[rows], new[rows], precision, link.scaling.ratio if link.scaling else None)
+    if ratio is None:
+        return False
+    seen = ratio.times(old)
+    is_exact = np.array_equal(seen[rows], new[rows])
+    seen[rows] = new[rows]
+    link.scaling = Scaling(ratio, kernel.passed_step, None if is_exact else seen)
+    if not (link.learns and kernel.passed_step > 0):
+        link.gain = ratio
+    return True

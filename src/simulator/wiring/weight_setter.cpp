@@ -1,0 +1,53 @@
+#include "simulator/wiring/weight_setter.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using Ids = SetWeights::Ids;
+
+bool has(const std::vector<Ids>& all, std::uint32_t id) {
+  const auto found = std::ranges::lower_bound(all, id, {}, &Ids::last);
+  return found != all.end() && found->first <= id;
+}
+
+}  // namespace
+
+ConnectionBatch WeightSetter::apply(ConnectionBatch batch) {
+  weights_.assign(batch.weights.begin(), batch.weights.end());
+  doubles_.assign(batch.doubles.begin(), batch.doubles.end());
+  if (has_doubles(projection_)) doubles_.resize(weights_.size());
+  for (std::size_t i = 0; i < weights_.size(); ++i) {
+    const SourceId target = targets_[batch.targets[i]];
+    const Population& population = population_of(model_, target);
+    const std::uint32_t source_id = id_of(model_, batch.sources[i]);
+    for (const SetWeights& set : projection_.gain.set) {
+      const double* weight = find(set, source_id, population.id_of(target));
+      if (weight == nullptr) continue;
+      weights_[i] = static_cast<float>(*weight);
+      if (!doubles_.empty())
+        doubles_[i] =
+            stays_double(model_, projection_.type, population, *weight) ? listed_double(*weight) : 0;
+    }
+  }
+  batch.weights = weights_;
+  batch.doubles = doubles_;
+  return batch;
+}
+
+const double* WeightSetter::find(const SetWeights& set, std::uint32_t source_id, std::uint32_t target_id) {
+  if (!set.are_columns)
+    return has(set.targets, target_id) && has(set.sources, source_id) ? set.weights.data() : nullptr;
+  const auto beside = [&](std::uint32_t id) {
+    return set.sources.begin() +
+           (std::ranges::lower_bound(set.targets, id, {}, &Ids::first) - set.targets.begin());
+  };
+  const auto end = beside(target_id + 1);
+  const auto first = std::ranges::lower_bound(beside(target_id), end, source_id, {}, &Ids::first);
+  const std::size_t rows = std::ranges::upper_bound(first, end, source_id, {}, &Ids::first) - first;
+  if (rows == 0) return nullptr;
+  const double* weights = &set.weights[first - set.sources.begin()];
+  const std::size_t turn = turns_[weights]++;
+  return turn < rows ? weights + turn : nullptr;
+}
+
+}  // namespace spikemux::sim

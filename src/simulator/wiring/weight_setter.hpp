@@ -1,0 +1,31 @@
+// Gives one projection's connections the weights that its gain sets.
+#pragma once
+
+#include <unordered_map>
+
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::sim {
+
+/// It must see all of a target's connections, in their order, and only once.
+class WeightSetter {
+ public:
+  /// The batches' targets are positions in `targets`. Keeps all three by reference.
+  WeightSetter(const Model& model, const Projection& projection, std::span<const SourceId> targets)
+      : model_(model), projection_(projection), targets_(targets) {}
+
+  /// The result is valid until the next call.
+  ConnectionBatch apply(ConnectionBatch batch);
+
+ private:
+  const double* find(const SetWeights& set, std::uint32_t source_id, std::uint32_t target_id);
+
+  const Model& model_;
+  const Projection& projection_;
+  std::span<const SourceId> targets_;
+  std::vector<float> weights_;
+  std::vector<double> doubles_;
+  std::unordered_map<const double*, std::size_t> turns_;  // by a pair's first weight
+};
+
+}  // namespace spikemux::sim
