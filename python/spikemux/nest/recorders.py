@@ -8,7 +8,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain
 from typing import Any
 
@@ -22,10 +22,12 @@ from .links import Link
 from .memo import Memo
 from .meters import MeterSection
 from .nodes import Ids, Nodes
-from .recording import Events, Recording
+from .recording import Events, Recording, in_slices
 from .settings import Settings
 from .taps import Tap, samples_of, spikes_of, taps_of
 from .windows import Window, window_of
+
+MOST_LOOKED_UP = 8  # For more spike recorders, it pays to sort the spikes once.
 
 
 @dataclass(frozen=True)
@@ -47,19 +49,33 @@ class Observed:
         self.nodes = nodes[self.turns].astype(int)
         self.links = links[self.turns]  # Their positions.
 
-    def match(self, senders: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
-        """The positions of all equal pairs, among these ascending senders and among the nodes."""
-        if len(senders) < len(self.nodes):
-            return _equal_pairs(senders, self.nodes)
-        own, theirs = _equal_pairs(self.nodes, senders)
+    @cached_property
+    def _firsts(self) -> NDArray[Any]:
+        """For each id from one below its nodes to two above, how many of them are lower."""
+        return np.cumsum(
+            np.bincount(self.nodes - self.nodes[0] + 2, minlength=np.ptp(self.nodes) + 4), dtype=np.int32
+        )
+
+    def look_up(self, senders: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The positions of all equal pairs, among the senders and among the nodes."""
+        at = np.clip(senders - (self.nodes[0] - 1), 0, len(self._firsts) - 2)
+        return _pairs_within(self._firsts[at], self._firsts[at + 1])
+
+    def search(self, senders: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The same among senders that ascend."""
+        own, theirs = _pairs_within(
+            senders.searchsorted(self.nodes), senders.searchsorted(self.nodes, "right")
+        )
         return theirs, own
 
 
-def _equal_pairs(few: NDArray[Any], many: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
-    firsts = many.searchsorted(few)
-    counts = many.searchsorted(few, "right") - firsts
+def _pairs_within(firsts: NDArray[Any], ends: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+    """For each number in each of these ranges: the range's position, and the number."""
+    counts = ends - firsts
+    if counts.max(initial=0) <= 1:
+        return (filled := np.flatnonzero(counts)), firsts[filled]
     places = (firsts + counts - counts.cumsum()).repeat(counts)
-    return np.arange(len(few)).repeat(counts), places + np.arange(len(places))
+    return np.arange(len(firsts)).repeat(counts), places + np.arange(len(places))
 
 
 class Recorders:
@@ -111,15 +127,17 @@ class Recorders:
         ):
             parts[node].append(events)
         spikes = {node: _within(harvest.windows[node], _joined(own)) for node, own in parts.items()}
-        ordered = {node: _in_slices(own, own["senders"], harvest.slice_steps) for node, own in spikes.items()}
-        return ordered | dict(self._samples(harvest, record, sections))
+        for node, own in spikes.items():
+            if self.of_node[node].values["record_to"] != "memory":
+                spikes[node] = in_slices(own, own["senders"], harvest.slice_steps)
+        return spikes | dict(self._samples(harvest, record, sections))
 
     def hand_out(self, events: dict[int, Events], slice_steps: int) -> None:
         lines: list[str] = []
         keys = []
         for node, own in events.items():
             recording = self.of_node[node]
-            recording.add(own)
+            recording.add(own, slice_steps)
             if recording.values["record_to"] == "screen":
                 lines += recording.lines(own)
                 keys.append(self._screen_order(node, own, slice_steps))
@@ -155,10 +173,13 @@ class Recorders:
         if not (connected := self._connected("spike_recorder", "neuron")):
             return
         steps, ids = record.spikes(harvest.spikes.start + 1, harvest.spikes.stop)
-        order = np.argsort(ids, kind="stable")
-        senders, steps = self._nodes.nest_ids(ids[order]), steps[order]
+        senders = self._nodes.nest_ids(ids)
+        has_many = len(connected) > MOST_LOOKED_UP
+        if has_many:
+            order = np.argsort(senders, kind="stable")
+            senders, steps = senders[order], steps[order]
         for node, observed in connected.items():
-            rows, places = observed.match(senders)
+            rows, places = observed.search(senders) if has_many else observed.look_up(senders)
             events = {"senders": senders[rows], "steps": steps[rows]}
             if self.of_node[node].values["record_to"] == "screen":
                 events["links"] = observed.links[places]
@@ -212,7 +233,7 @@ class Recorders:
         for node, own in parts.items():
             events = _joined(own)
             turns = connected[node].turns[connected[node].nodes.searchsorted(events["senders"])]
-            yield node, _in_slices(events, turns, harvest.slice_steps)
+            yield node, in_slices(events, turns, harvest.slice_steps)
 
 
 def _joined(parts: list[Events]) -> Events:
@@ -226,8 +247,3 @@ def _joined(parts: list[Events]) -> Events:
 def _within(window: Window, events: Events) -> Events:
     kept = (events["steps"] > window.start) & (events["steps"] <= window.stop)
     return events if kept.all() else {key: values[kept] for key, values in events.items()}
-
-
-def _in_slices(events: Events, turns: NDArray[Any], slice_steps: int) -> Events:
-    order = np.lexsort([events["steps"], turns, (events["steps"] - 1) // slice_steps])
-    return {key: values[order] for key, values in events.items()}

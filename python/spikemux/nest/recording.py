@@ -28,6 +28,7 @@ class Recording:
         self._nodes = nodes
         self._settings = settings
         self._kept: list[Events] = []
+        self._unordered: list[tuple[Events, int]] = []  # Later spikes. Many loops only count them.
         self._files: EventFiles | None = None  # Of the last Prepare.
         self._id_digits = 0
         self._has_names = False  # NEST's events get a multimeter's names with the next Prepare.
@@ -39,15 +40,17 @@ class Recording:
 
     def clear(self) -> None:
         self.count = 0
-        self._kept = []
+        self._kept, self._unordered = [], []
 
     def note_backend(self, nodes: int) -> None:
         """A backend that is left forgets its events. A file's id is padded for the nodes of that time."""
         self._id_digits = (self._id_digits or len(str(nodes))) if self.values["record_to"] == "ascii" else 0
         if self.values["record_to"] != "memory":
-            self._kept, self._has_names = [], False
+            self._kept, self._unordered, self._has_names = [], [], False
 
     def events(self) -> Table:
+        ordered = [in_slices(own, own["senders"], slice_steps) for own, slice_steps in self._unordered]
+        self._kept, self._unordered = self._kept + ordered, []
         names = self.values.get("record_from", [])
         empty = {"senders": np.empty(0, int), "steps": np.empty(0, int)} | {
             name: np.empty(0) for name in names
@@ -84,9 +87,12 @@ class Recording:
         titles = "\t".join(["sender", *times, *self.values.get("record_from", [])])
         return f"# NEST version: {NEST_VERSION}\n# RecordingBackendASCII version: 2\n{titles}\n"
 
-    def add(self, events: Events) -> None:
+    def add(self, events: Events, slice_steps: int) -> None:
+        """They are in NEST's order, but for spikes that stay in memory."""
         self.count += len(events["senders"])
-        if self.values["record_to"] == "memory":
+        if self.values["record_to"] == "memory" and self._devices.model.rules.role == "spike_recorder":
+            self._unordered.append((events, slice_steps))
+        elif self.values["record_to"] == "memory":
             self._kept.append(events)
         if self._files:
             threads = self._thread_of(events["senders"])
@@ -122,6 +128,11 @@ class Recording:
         for first in range(0, len(events["steps"]), ROWS_PER_WRITE):
             rows = zip(*(column[first : first + ROWS_PER_WRITE].tolist() for column in columns), strict=True)
             yield from map(row.__mod__, rows)
+
+
+def in_slices(events: Events, turns: NDArray[Any], slice_steps: int) -> Events:
+    order = np.lexsort([events["steps"], turns, (events["steps"] - 1) // slice_steps])
+    return {key: values[order] for key, values in events.items()}
 
 
 def read_files(names: str | list[str]) -> NDArray[Any]:
