@@ -170,6 +170,24 @@ TEST(RouterTraffic, RangesCostNeitherForEachSourceNorForDistantGroups) {
   EXPECT_EQ(costs_of_areas(32, 1'000'000).second, kept);
 }
 
+TEST(RouterTraffic, ABlockIsCutOnlyIfOverAThirdOfItIsUnwanted) {
+  for (const SourceId wanted : {3000, 2000}) {
+    run_group(make_machines(4, 4), {.routing = Routing::routed}, [&](Communicator& group) {
+      SpikeRouter router(group, Placement::round_robin(4000, 4), {.radix = 2});
+      const std::vector<SourceRange> ranges = {{0, wanted}};
+      router.subscribe({.ranges = ranges});
+      std::vector<Spike> received;
+      router.exchange({1, 15}, std::vector<Spike>{{1, group.rank()}, {1, 3996 + group.rank()}}, {}, received);
+      std::size_t packed = 0;
+      for (std::size_t block = 0; block < router.packed_blocks(); ++block)
+        packed += router.packed_count(block);
+      router.close();
+      EXPECT_EQ(received.size(), 4U);
+      EXPECT_EQ(packed, wanted == 3000 ? 8U : 5U);  // Its own block is never cut.
+    });
+  }
+}
+
 TEST(RouterStages, TakeTheFramesOfLaterOnesWhileAnEarlierOneIsLate) {
   // Two stages, in pairs: 0 swaps with the late 1, and then with 2, which brings the blocks of 2 and 3.
   std::atomic<bool> has_all_others = false;
