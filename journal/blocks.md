@@ -134,7 +134,7 @@ and `many_areas` 1.10, the worst. After the change, and with another seed, those
 
 ## What remains
 
-- **The sparse feeds.** Their rows could serve several neighbouring blocks, while each block keeps its dense ones. That should save about a seventh.
+- **The sparse feeds** have since been [pooled](pooled-feeds.md), and the static 32 areas of 256 × 48 take blocks again.
 - **A busy block's update is serial,** and so is the reading of its kept rows. Other workers only look up and queue for it, and take its worker's other blocks.
 - **Weights that stay doubles** are not given blocks by default, since a queue takes them in three parts.
 - **Intervals of one step** lose by the second meeting of the workers, so the cost model rarely gives them blocks.
