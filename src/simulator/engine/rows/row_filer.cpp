@@ -56,7 +56,8 @@ HWY_EXPORT(select_by_delay);
 
 void RowFiler::split_off_pool(SynapseType row_type, SynapseType pooled, const ConnectionBatch& batch,
                               const Take& take) const {
-  const std::span<const Feed> own = std::ranges::equal_range(feeds_, row_type, {}, &Feed::type);
+  const std::span<const Feed> own(std::ranges::lower_bound(feeds_, row_type, {}, &Feed::type),
+                                  std::ranges::upper_bound(feeds_, row_type, {}, &Feed::type));
   std::size_t first = 0, end = 0;
   bool is_own = false;
   const auto take_run = [&] {
