@@ -44,6 +44,46 @@ TEST(DrawnSynapses, EqualTheReferenceIfWorkersAddToTheRingsOfOthers) {
   }
 }
 
+TEST(DrawnSynapses, KeepAllDigitsOfAGivenJumpWhetherTheyAreDrawnOrStored) {
+  const Model model = model_from(R"(wiring = "by-source"
+    [[population]]
+    name = "sources"
+    size = 40
+    model = "iaf_psc_exp"
+    params = { V_m = 0.0 }
+    [[population]]
+    name = "jumping"
+    size = 30
+    model = "iaf_psc_delta"
+    params = { V_m = 0.0, E_L = 0.0, V_th = 9.0, tau_m = 1e100 }
+    [[projection]]
+    source = "sources"
+    target = { first = 1, last = 70 }
+    rule = "fixed_indegree"
+    indegree = 1
+    weight = 0.3
+    [[projection]]
+    source = "sources"
+    target = "jumping"
+    rule = "fixed_indegree"
+    indegree = 1
+    weight = 0.7
+    delay = 3
+    [[recorder]]
+    name = "V"
+    model = "multimeter"
+    target = "jumping"
+    record_from = ["V_m"]
+    interval = 2
+  )",
+                                 2);
+  const Outcome expected = reference_outcome(model);
+  ASSERT_EQ(expected.samples.size(), 30U);
+  for (const Sample& sample : expected.samples) ASSERT_EQ(sample.value, 0.3);
+  for (const std::uint32_t block : {1, 256})
+    EXPECT_EQ(simulate(model, {.delivery = {.block_neurons = block}}), expected);
+}
+
 TEST(DrawnSynapses, TakeThePlannedMemory) {
   const Model model = lopsided_model("2.0");
   const EngineStats stats = Trial(model, false).run_to(15, {}).stats.front();

@@ -56,7 +56,7 @@ class Wiring::Impl {
         entry.edges->write(slice, out);
       } else if (entry.drawn) {
         if (!tile_drawer) tile_drawer = std::make_unique<TileDrawer>();
-        write_by_target(*entry.drawn, slice, sources, detail, *tile_drawer, out);
+        write_by_target(model_, *entry.drawn, slice, sources, detail, *tile_drawer, out);
       } else {
         drawer.draw(index, entry.outdegree.get(), entry.choices.get(), slice);
       }

@@ -2,14 +2,14 @@
 
 namespace spikemux::sim {
 
-void write_by_target(const DrawnProjection& drawn, const TargetSlice& slice,
+void write_by_target(const Model& model, const DrawnProjection& drawn, const TargetSlice& slice,
                      std::optional<std::span<const SourceId>> sources, Detail detail, TileDrawer& drawer,
                      BatchWriter& out) {
   constexpr std::uint32_t unwanted = ~0U;
   const Projection& projection = drawn.projection();
   std::array<std::uint32_t, Candidates::no_target + 1> positions;  // by place in the tile
   Column<std::uint32_t> chosen;
-  const TileDrawer::Take write = [&](const TargetTile&, const Candidates& batch) {
+  const TileDrawer::Take write = [&](const TargetTile& tile, const Candidates& batch) {
     std::size_t count = 0;
     for (std::uint32_t i = 0; i < batch.size; ++i) {
       chosen[count] = i;
@@ -23,6 +23,13 @@ void write_by_target(const DrawnProjection& drawn, const TargetSlice& slice,
       if (room.weights != nullptr) room.weights[at] = batch.weights[i] + 0.0F;  // Processors differ in -0.
       if (room.delays != nullptr)
         room.delays[at] = drawn.delay_range().first + static_cast<Step>(batch.delays[i]);
+    }
+    if (count == 0 || room.weights == nullptr || !has_doubles(projection)) return;
+    double* doubles = out.doubles_of_last(count);
+    for (std::size_t at = 0; at < count; ++at) {
+      const SourceId target = tile.targets.first + batch.targets[chosen[at]];
+      if (has_doubles_onto(projection, find_population(model.populations, target)))
+        doubles[at] = listed_double(projection.weight.mean);
     }
   };
 

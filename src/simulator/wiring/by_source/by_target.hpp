@@ -7,7 +7,7 @@
 namespace spikemux::sim {
 
 /// Given `sources`, which ascend, it writes only theirs.
-void write_by_target(const DrawnProjection& drawn, const TargetSlice& slice,
+void write_by_target(const Model& model, const DrawnProjection& drawn, const TargetSlice& slice,
                      std::optional<std::span<const SourceId>> sources, Detail detail, TileDrawer& drawer,
                      BatchWriter& out);
 
