@@ -7,6 +7,7 @@
 #include "engine/harness.hpp"
 #include "simulator/engine/rows/connection_digest.hpp"
 #include "simulator/engine/rows/source_bins.hpp"
+#include "simulator/engine/state/chosen_synapses.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "support/local_network.hpp"
 
@@ -161,6 +162,40 @@ TEST(SourceBins, ABinHasAtMostTwoRunsOfSlots) {
   EXPECT_EQ(slots.at(5), 20U);
   EXPECT_FALSE(slots.add({.first = 50, .count = 1}));
   EXPECT_FALSE(slots.add({.first = 105, .count = UINT32_MAX - 9}));
+}
+
+TEST(Network, ChosenSynapsesAreFoundInThePoolToo) {
+  const Model model = model_from(R"(
+    [[synapse_type]]
+    name = "learning"
+    model = "stdp_pl_synapse_hom"
+    [[population]]
+    name = "A"
+    size = 100
+    model = "iaf_psc_exp"
+    [[projection]]
+    source = "A"
+    target = "A"
+    rule = "fixed_indegree"
+    indegree = 7
+    synapse_type = "learning"
+    weight = 2.0
+    delay = 3.0
+  )",
+                                 10);
+  spikemux::test::run_ranks(spikemux::test::make_machines(1, 1), [&](Transport& transport) {
+    const auto scheduler = make_system_scheduler();
+    const auto workers = make_thread_pool(3);
+    Communicator communicator(transport, *scheduler, {});
+    Network network(model, communicator, *workers,
+                    {.threads = 3, .delivery = {.block_neurons = 20, .own_row_ns = 1e30}});
+    ASSERT_TRUE(network.geometry().has_pool);
+    std::atomic<int> found = 0;
+    visit_chosen(network, *workers,
+                 {model.projections[0].type, NeuronSet{NeuronRange{0, 100}}, NeuronSet{NeuronRange{30, 25}}},
+                 [&](Worker, const LearningSynapse&, double&) { ++found; });
+    EXPECT_EQ(found, 25 * 7);
+  });
 }
 
 }  // namespace
