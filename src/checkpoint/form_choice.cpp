@@ -104,6 +104,7 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, c
       timed_step_(start.step),
       stored_(chain_after(start.checkpoint)),
       chain_(start.checkpoint ? start.checkpoint->chain : Chain()),
+      kept_checkpoints_(start.checkpoint ? 2 : 0),
       kept_slices_(slices_in(stored_)),
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
@@ -116,6 +117,7 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   const bool has_own_anchor = !context_.origin || log.anchor() > context_.origin_step();
   const bool leaves_chain = !takes_slices_ && !chain_.empty();
   width_ = has_own_anchor && !leaves_chain ? width_for(votes, ends_run) : slice_count;
+  kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
   kept_slices_ = slices_in(stored_) + width_ % slice_count;
   if (width_ == slice_count) {
     chain_ = {};
@@ -147,7 +149,7 @@ int FormChoice::fitting_width(std::uint64_t brief_bytes) {
   const double shares = shares_on_disk(context_);
   const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
   const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) -
-                      2 * shares * static_cast<double>(brief_bytes);
+                      (3 - kept_checkpoints_) * shares * static_cast<double>(brief_bytes);
   const double spare = free / slice_bytes + kept_slices_ - slice_count;
   lacking_bytes_ = static_cast<std::uint64_t>(std::max(0.0, 2 * least_width - spare) * slice_bytes);
   // Wider links leave half of the spare room to a recovery on fewer machines.

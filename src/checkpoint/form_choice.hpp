@@ -84,7 +84,8 @@ class FormChoice {
   Step timed_step_;       // the later of the anchor and the epoch's start
   Chain stored_;          // what the next checkpoint would build on
   Chain chain_;
-  int kept_slices_;  // in the links of both kept checkpoints
+  int kept_checkpoints_;
+  int kept_slices_;  // in their links
   std::uint64_t lacking_bytes_ = 0;
   int width_ = 0;
   Step whole_step_;  // of the latest whole items
