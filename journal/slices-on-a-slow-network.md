@@ -21,7 +21,11 @@ With links of 4 slices, a disk holds 72 slices twice, which is 2.25 times the we
 | Slices take at most 4% of the time, by their measured cost | Built, and dropped. On the real machines it gave a cycle of 26 minutes, and even a small run stored too little. Two saves that met a pause would have set the cycle for long. |
 | The longest whose recovery fits 120 s | **Chosen.** |
 
-The 120 s hold 10 s for noticing the fault, the measured build, 30 s of unsaved steps, and the replay. The simulator takes a replay for 0.6 of its time of delivering. The measured ratios were about 0.45 on real machines, and 0.7 on three local ones of one core.
+The 120 s hold 10 s for noticing the fault, the measured build, 30 s of unsaved steps, and the replay. The simulator takes a replay for 0.75 of its time of delivering.
+The ratio was about 0.45 on real machines, and 0.7 to 0.9 for small areas.
+
+It was first set to 0.6, and tried once on 10 areas of 5,000 neurons. Three local machines of one core had 0.92 GB of weights each, and disks in memory, on a busy Zen 5. After 7 minutes, a killed rank cost 97 s and a lost disk 102 s.
+But the replay took 85 s of that, where 49 s were planned, so I raised the ratio. The run put saving at 4.2% of its time, of which 1.5 points were pauses. Its folders peaked at 2.66 times the weights.
 
 On the network above, a lost disk still takes longer: a new one needs 87 s for its own share, and as long again for the copies that it is to hold.
 

@@ -106,7 +106,7 @@ class Engine::Impl final : public Replayer {
   std::span<const Spike> fired() const override { return fired_in_interval_; }
   void save_brief(ItemWriter& items) override { save(items, 0); }
   /// journal/slices-on-a-slow-network.md has the measured ratios.
-  std::optional<Duration> replay_time() const override { return stats().deliver * 3 / 5; }
+  std::optional<Duration> replay_time() const override { return stats().deliver * 3 / 4; }
   bool has_slices() const override { return true; }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices); }
   void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
