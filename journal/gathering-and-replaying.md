@@ -25,6 +25,21 @@ Fewer passes, or a copy of the addresses, would raise the peak memory by a tenth
 
 A replay from step 0 draws the first weights again. That took 76 ns a weight, mostly in sorting each neuron's connections by comparisons. By digits it takes 25.
 
+## The pause
+
+On real machines, each brief checkpoint held the run up for 1.3 s, which was 4% of its time. A file takes one write at a time: six threads wrote 800 MB to one file in 0.26 to 0.33 s, and to six files in 0.07 s.
+Larger or aligned writes, reserving the room, reading the pages in first, and `O_DIRECT` gave no reliable gain. In a virtual machine, fresh pages added up to 1.3 core-s for each GB.
+
+So the items now wait in memory, up to a sixth of the weights' size, and the saver writes them. Six workers with 4.3 GB of weights saved six times, with 8 slices each. The figures are from two runs in turn:
+
+| | All pauses, s | Longest interval, s | Simulating, s |
+| --- | --- | --- | --- |
+| Written at once | 3.0, 2.7 | 1.07, 1.03 | 16.4, 16.4 |
+| Held in memory that is kept between saves | 1.4, 1.0 | 0.61, 0.34 | 15.3, 14.4 |
+
+With fresh memory for each save, holding gained nothing. Keeping it adds 1.5 GB to the 17.5 GB of a machine of the target, by calculation.
+In the first version, the last items of the slices went into the room that the brief part had taken. The fault simulation found that in 18 of 3,000 seeds.
+
 ## The replay
 
 A stage of a chain has about 3 spikes of each neuron. The earlier replay gave each spike of either neuron a turn with a logarithm and an exponential, and grouped the synapses by their number of turns.

@@ -25,6 +25,12 @@ using Slices = std::uint64_t;
 inline constexpr int slice_count = 64;
 inline constexpr Slices all_slices = ~Slices{0};
 
+/// So many bytes of a brief checkpoint's items and slices wait in memory, and are written while the run goes
+/// on. A few would not hold it up.
+inline std::uint64_t held_item_bytes(std::uint64_t replayable_bytes) {
+  return replayable_bytes < 400'000'000 ? 0 : replayable_bytes / 6;
+}
+
 /// All sources' spikes of some steps, in about 2 bytes a spike and 17 a source.
 class SpikeTrains {
  public:

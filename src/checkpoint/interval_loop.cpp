@@ -303,12 +303,18 @@ void IntervalLoop::add_state(SaveJob& job) {
     simulation_.save(*job.part);
     if (log_) log_.emplace(context_.placement, context_.rank(), step_);
   } else {
+    if (held_items_.size() == 0)
+      held_items_ = LargeArray<std::byte>(held_item_bytes(simulation_.replayer()->replayable_bytes()));
+    std::span<std::byte> room = held_items_;
     if (const Slices slices = forms_->chosen_slices()) {
       job.link = begin_part(context_, step_, log_->anchor(), {}, StateKind::slices);
+      job.link->hold_in(room);
       log_->save(*simulation_.replayer(), slices, *job.link);
+      room = room.subspan(std::min(room.size(), job.link->item_bytes()));
       log_.emplace(context_.placement, context_.rank(), step_);
     }
     job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
+    job.part->hold_in(room);
     log_->save(*simulation_.replayer(), 0, *job.part);
     brief_bytes_ = job.part->item_bytes();
   }

@@ -4,6 +4,7 @@
 #include "checkpoint/cadence.hpp"
 #include "checkpoint/form_choice.hpp"
 #include "checkpoint/saver.hpp"
+#include "spikemux/large_array.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -75,6 +76,8 @@ class IntervalLoop {
   std::optional<SpikeLog> log_;                      // unless all checkpoints are whole
   std::optional<FormChoice> forms_;                  // likewise
   FormChoice::Form form_ = FormChoice::Form::whole;  // of the latest one begun
+  // Kept, since fresh pages would cost more than writing. The saver reads it until its job is done.
+  LargeArray<std::byte> held_items_;
   std::unique_ptr<Saver> saver_;
 };
 

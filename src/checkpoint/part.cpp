@@ -85,7 +85,10 @@ void PartWriter::flush(ItemBatch& batch) {
 
 std::uint64_t PartWriter::append(ByteView bytes) {
   const std::uint64_t offset = end_.fetch_add(bytes.size());
-  if (!bytes.empty()) output_.file().write(offset, bytes);
+  const std::span room = held_.subspan(std::min(offset - body_offset, held_.size()));
+  const std::size_t held = std::min(room.size(), bytes.size());
+  std::copy_n(bytes.begin(), held, room.begin());
+  if (held < bytes.size()) output_.file().write(offset + held, bytes.subspan(held));
   return offset;
 }
 
@@ -94,6 +97,9 @@ void PartWriter::seal(const PartHeader& header, const StoredRun& run, const Coun
     if (index_[i].id != no_source) continue;
     throw UsageError(fmt::format("no item was saved for source {}", placement_.source_at(rank_, i)));
   }
+  for (std::size_t at = 0, end = std::min(end_ - body_offset, held_.size()); at < end; at += batch_bytes)
+    output_.file().write(body_offset + at, {&held_[at], std::min(batch_bytes, end - at)});
+  held_ = {};
   for (ItemBatch& batch : batches_) {
     flush(batch);
     batch.bytes.shrink_to_fit();

@@ -50,6 +50,10 @@ class PartWriter final : public ItemWriter {
   PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank, std::optional<Step> anchor = {},
              Chain chain = {});
 
+  /// Before the first add(). Items then wait in this room until seal(), as far as it reaches. A file takes
+  /// one write at a time, and any may wait for the disk.
+  /// It uses no more of it than item_bytes() after the last add().
+  void hold_in(std::span<std::byte> room) { held_ = room; }
   void add(SourceId id, ByteView item) override;
   /// After the last add(). `tail` holds blocks of spikes.
   void seal(const PartHeader& header, const StoredRun& run, const Counts& counts, ByteView tail);
@@ -79,6 +83,7 @@ class PartWriter final : public ItemWriter {
   std::vector<ItemEntry> index_;
   std::atomic<std::uint64_t> end_ = body_offset;
   std::array<ItemBatch, 64> batches_;
+  std::span<std::byte> held_;  // from body_offset on
 };
 
 /// Throws Damage.

@@ -47,6 +47,34 @@ TEST_F(Part, TakesAndGivesItemsOnManyWorkersAtOnce) {
   EXPECT_THROW(reader.read(2, item), UsageError);
 }
 
+TEST_F(Part, HoldsItsFirstBytesUntilItIsSealed) {
+  constexpr SourceId sources = 40;
+  const auto large_item = [](SourceId id) {
+    return Bytes(std::size_t{id} * 7001, static_cast<std::byte>(id));
+  };
+  for (const std::size_t held : {1, 1'000'003, 10'000'000}) {
+    PartWriter writer(*disk, path, Placement::round_robin(sources, 1), 0);
+    Bytes room(held);
+    writer.hold_in(room);
+    const std::uint64_t empty_size = writer.output().file().size();
+    make_thread_pool(4)->run([&](Worker worker) {
+      for (SourceId id = worker; id < sources; id += 4) writer.add(id, large_item(id));
+    });
+    EXPECT_EQ(writer.output().file().size() == empty_size, held > writer.item_bytes());
+    const Digest before = checksum(room);
+    writer.seal({.checkpoint = {}, .sources = sources}, {}, {}, {});
+    EXPECT_EQ(checksum(room), before) << "the rest of the room may be another writer's";
+
+    PartReader reader(*disk, writer.output().unfinished_path());
+    reader.verify();
+    Bytes item;
+    for (SourceId id = 0; id < sources; ++id) {
+      reader.read(id, item);
+      EXPECT_TRUE(item == large_item(id)) << held << ' ' << id;
+    }
+  }
+}
+
 TEST_F(Part, IsLoadedInFewReadsInAnyOrderAndAgain) {
   constexpr SourceId sources = 30'011;
   PartWriter writer(*disk, path, Placement::round_robin(sources, 1), 0);

@@ -436,12 +436,13 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   result.burst_buffer_bytes = burst_exchange_bytes + input_bytes(census.queued_items + queued) -
                               input_bytes(0) + neurons * fired_spike_bytes;
 
-  const double while_running = result.buffer_bytes + result.neuron_bytes +
-                               SourceTraces::predict_bytes(traces) + sample_bytes(model, parts) +
-                               workers * weight_list_bytes(census.learning / workers) +
-                               (census.learning > 0 ? workers * learner_bytes : 0) +
-                               largest_learning_indegree(model) * saved_list_bytes +
-                               std::min(most_saving_bytes, census.learning * sizeof(double));
+  const double while_running =
+      result.buffer_bytes + result.neuron_bytes + SourceTraces::predict_bytes(traces) +
+      sample_bytes(model, parts) + workers * weight_list_bytes(census.learning / workers) +
+      static_cast<double>(held_item_bytes(static_cast<std::uint64_t>(census.learning) * sizeof(double))) +
+      (census.learning > 0 ? workers * learner_bytes : 0) +
+      largest_learning_indegree(model) * saved_list_bytes +
+      std::min(most_saving_bytes, census.learning * sizeof(double));
   const double built =
       census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
   result.peak_rss =
