@@ -29,14 +29,14 @@ void Gate::advance() {
 }
 
 void Gate::wait_while(std::uint32_t value) {
-  if (spin_until(longest_spin, [&] { return this->value() != value; })) return;
+  if (spin_before_sleep(longest_spin, [&] { return this->value() != value; })) return;
   sleepers_.fetch_add(1);
   while (value_.load() == value) syscall(SYS_futex, &value_, FUTEX_WAIT_PRIVATE, value, nullptr, nullptr, 0);
   sleepers_.fetch_sub(1);
 }
 
 bool Gate::wait_while(std::uint32_t value, Duration patience) {
-  if (spin_until(longest_spin, [&] { return this->value() != value; })) return true;
+  if (spin_before_sleep(longest_spin, [&] { return this->value() != value; })) return true;
   const std::int64_t ns = std::chrono::nanoseconds(patience).count();
   const timespec timeout{.tv_sec = ns / std::nano::den, .tv_nsec = ns % std::nano::den};
   sleepers_.fetch_add(1);
@@ -165,7 +165,7 @@ class ThreadPool final : public Workers {
     attempt(errors_[0], [&] {
       while (waits != nullptr && waits->idle && !all_done() && waits->idle(0)) continue;
     });
-    if (spin_until(longest_spin, all_done)) return;
+    if (spin_before_sleep(longest_spin, all_done)) return;
     for (const Worker worker : busy_) done_[worker].wait_while(round);
   }
 

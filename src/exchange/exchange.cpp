@@ -512,7 +512,7 @@ void Exchange::read_posted(Worker worker, RowReader& reader) {
 bool Exchange::await_posted(Worker worker) {
   const tables::Postings& postings = impl_->postings_for(worker);
   return !postings.has_read_all(worker) &&
-         spin_until(std::chrono::microseconds(500), [&] { return postings.has_news(worker); });
+         spin_before_sleep(std::chrono::microseconds(500), [&] { return postings.has_news(worker); });
 }
 
 void Exchange::read_all(Worker worker, RowReader& reader, detail::Handover* handover) {

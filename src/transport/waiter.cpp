@@ -30,7 +30,7 @@ void Waiter::pass_on_doorbell() {
 void Waiter::wait(Duration limit, Duration spin, bool busy_sockets) {
   spin = std::min(spin, limit);
   const auto is_ready = [&] { return has_news() || (busy_sockets && poller_.sleep(Duration::zero())); };
-  if (spin <= Duration::zero() || !spin_until(spin, is_ready)) sleep(limit - spin);
+  if (spin <= Duration::zero() || !spin_before_sleep(spin, is_ready)) sleep(limit - spin);
   if (woken_.load()) woken_.exchange(false);
 }
 
