@@ -35,19 +35,18 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
 }  // namespace
 
 template <class Read>
-void PendingInput::add_queued(Worker worker, SumBlock& block, Read read, Cell first) const {
-  block.add_all(now(worker) >= fine_until_.load(std::memory_order_relaxed),
-                [&]<class Sum>(const Sum*, auto add) {
-                  constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
-                  read([add, first](const std::byte* item) {
-                    std::uint32_t front = 0;
-                    std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
-                    std::memcpy(&front, item, sizeof front);
-                    std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
-                    add(first + (back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back))),
-                        front & ~0U >> (32 - amount_bits));
-                  });
-                });
+void PendingInput::add_queued(bool are_coarse, SumBlock& block, Read read, Cell first) {
+  block.add_all(are_coarse, [&]<class Sum>(const Sum*, auto add) {
+    constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
+    read([add, first](const std::byte* item) {
+      std::uint32_t front = 0;
+      std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
+      std::memcpy(&front, item, sizeof front);
+      std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
+      add(first + (back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back))),
+          front & ~0U >> (32 - amount_bits));
+    });
+  });
 }
 
 double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
@@ -151,7 +150,7 @@ SumBlock& PendingInput::block_of(Worker worker, std::uint32_t queue) {
 
 void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue) {
   const std::lock_guard lock(tiles_[queue >> geometry_.window_bits].mutex);
-  add_queued(worker, block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, use); });
+  add_queued(false, block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, use); });
 }
 
 void PendingInput::add_if_long(Worker worker, std::uint32_t queue) {
@@ -193,7 +192,7 @@ void PendingInput::move_to_ring(Worker worker, std::uint32_t tile, Step step) {
   const std::uint32_t queue = geometry_.queue_of(step, tile);
   SumBlock& ring = *rings_[tile].sums;
   add_queued(
-      worker, ring, [&](auto use) { queues_.drain(worker, queue, use); },
+      has_only_coarse(worker), ring, [&](auto use) { queues_.drain(worker, queue, use); },
       ring_geometry_.row_of(step, false) - geometry_.row_of(step, false));
   if (std::unique_ptr<SumBlock> block = std::move(slot_of(queue))) {
     ring.add_steps(*block, rest_of_window(step));
@@ -214,7 +213,7 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
   tiles_[tile].borrows_block = borrows;
   SumBlock& block = block_of(worker, queue);
   const auto add_queue = [&] {
-    add_queued(worker, block, [&](auto use) {
+    add_queued(has_only_coarse(worker), block, [&](auto use) {
       borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
     });
   };
@@ -253,7 +252,7 @@ void PendingInput::peek(Worker worker, std::uint32_t tile, Step step,
   std::unique_ptr<SumBlock> copy = zero_block(worker);
   if (block != nullptr) copy->copy_from(*block);
   if (ring != nullptr) copy->add_steps(*ring, in_ring);
-  add_queued(worker, *copy, [&](auto use) { queues_.peek(worker, queue, use); });
+  add_queued(has_only_coarse(worker), *copy, [&](auto use) { queues_.peek(worker, queue, use); });
   visit(*copy);
   copy->clear();
   keep_spare(worker, std::move(copy));

@@ -122,9 +122,13 @@ class PendingInput {
   Interval rest_of_window(Step step) const {
     return geometry_.part_of_window(step, max_step + geometry_.max_delay);
   }
+  /// Of a queue to which nobody is appending. Otherwise a fine weight may come after the answer.
+  bool has_only_coarse(Worker worker) const {
+    return now(worker) >= fine_until_.load(std::memory_order_relaxed);
+  }
   /// `read(use)` is to call use(item) for queued deliveries, whose window begins at cell `first`.
   template <class Read>
-  void add_queued(Worker worker, SumBlock& block, Read read, Cell first = 0) const;
+  static void add_queued(bool are_coarse, SumBlock& block, Read read, Cell first = 0);
   void move_to_ring(Worker worker, std::uint32_t tile, Step step);
   void add_if_long(Worker worker, std::uint32_t queue);
   void add_full_chunks(Worker worker, std::uint32_t queue);
