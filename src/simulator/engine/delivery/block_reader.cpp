@@ -10,6 +10,8 @@ namespace {
 
 /// Looking a source up costs as much as so many deliveries.
 constexpr double look_up_work = 2;
+/// The same for a delivery through a synapse that learns.
+constexpr double learning_work = 2.5;
 /// The rows of a burst are read so many at a time.
 constexpr std::size_t rows_at_once = 2048;
 
@@ -54,7 +56,8 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
   for (const Feed& feed : network_.blocks()->feeds(block)) {
     const std::uint64_t sources = feed.sources.end - feed.sources.first;
     const auto kept_delays = network_.keeps_rows(feed) ? std::optional(feed.delays) : std::nullopt;
-    const double work = static_cast<double>(kept_delays ? 0 : index->synapses()) +
+    const double each = learns(network_.stores()[feed.type].type()) ? learning_work : 1;
+    const double work = static_cast<double>(kept_delays ? 0 : index->synapses()) * each +
                         look_up_work * static_cast<double>(sources);
     const bool is_late = feed.delays.first >= RowTypes::late_delay(network_.model());
     if (!pieces.empty() && pieces.back().type == feed.type && pieces.back().is_late == is_late &&
