@@ -238,6 +238,7 @@ class Engine::Impl final : public Replayer {
   struct alignas(64) Times {
     Duration update{};
     Duration deliver{};
+    Step expects_waits_until = 0;
   };
 
   ExchangeStats exchange_stats() const {
@@ -366,10 +367,12 @@ class Engine::Impl final : public Replayer {
   void deliver(Worker worker) {
     const TimePoint start = std::chrono::steady_clock::now();
     if (posts_) network_.exchange().read_posted(worker, *deliverers_[worker]);
+    if (interval_.last < times_[worker].expects_waits_until) input_.fill_rings(worker);
     const Duration in_exchange = block_reader_ ? block_reader_->read(worker, *deliverers_[worker])
                                                : network_.exchange().read_rows(worker, *deliverers_[worker]);
     deliverers_[worker]->finish();
     if (drawn_) drawn_->deliver(worker, block_reader_->pulled(worker));
+    if (in_exchange > Duration()) times_[worker].expects_waits_until = interval_.last + 8 * interval_.steps();
     neurons_.offer_tiles(worker);
     times_[worker].deliver += std::chrono::steady_clock::now() - start - in_exchange;
   }

@@ -188,12 +188,24 @@ void PendingInput::add_ahead(Worker worker) {
   if (queues_.full_bytes(queue) > 0) add_full_chunks(worker, queue);
 }
 
+void PendingInput::fill_rings(Worker worker) {
+  const Step next = now(worker) + 1;
+  for (std::uint32_t tile = 0; geometry_.ring_steps > 0 && tile < rings_.size(); ++tile) {
+    SumBlock* ring = ring_for(worker, tile, next);
+    if (ring == nullptr) continue;
+    const std::lock_guard lock(tiles_[tile].mutex);
+    add_queued(
+        false, *ring, [&](auto use) { queues_.drain_full(worker, geometry_.queue_of(next, tile), use); },
+        window_in_ring(next));
+  }
+}
+
 void PendingInput::move_to_ring(Worker worker, std::uint32_t tile, Step step) {
   const std::uint32_t queue = geometry_.queue_of(step, tile);
   SumBlock& ring = *rings_[tile].sums;
   add_queued(
       has_only_coarse(worker), ring, [&](auto use) { queues_.drain(worker, queue, use); },
-      ring_geometry_.row_of(step, false) - geometry_.row_of(step, false));
+      window_in_ring(step));
   if (std::unique_ptr<SumBlock> block = std::move(slot_of(queue))) {
     ring.add_steps(*block, rest_of_window(step));
     block->clear();

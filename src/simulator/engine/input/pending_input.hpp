@@ -75,6 +75,8 @@ class PendingInput {
   /// If the worker has one tile, whose block stays in its cache: adds most of what is queued for the next
   /// update. With more tiles that costs more than it takes off the critical path.
   void add_ahead(Worker worker);
+  /// The same for its tiles that have rings.
+  void fill_rings(Worker worker);
 
   /// Once an interval, before the worker's first take().
   void begin_taking(Worker worker) { queues_.share_spare_chunks(worker); }
@@ -121,6 +123,9 @@ class PendingInput {
   /// From `step` to the end of its window.
   Interval rest_of_window(Step step) const {
     return geometry_.part_of_window(step, max_step + geometry_.max_delay);
+  }
+  Cell window_in_ring(Step step) const {
+    return ring_geometry_.row_of(step, false) - geometry_.row_of(step, false);
   }
   /// Of a queue to which nobody is appending. Otherwise a fine weight may come after the answer.
   bool has_only_coarse(Worker worker) const {

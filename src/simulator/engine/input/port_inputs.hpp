@@ -31,6 +31,9 @@ class PortInputs {
   void add_ahead(Worker worker) {
     for (const auto& input : inputs_) input->add_ahead(worker);
   }
+  void fill_rings(Worker worker) {
+    for (const auto& input : inputs_) input->fill_rings(worker);
+  }
   void begin_taking(Worker worker) {
     for (const auto& input : inputs_) input->begin_taking(worker);
   }
