@@ -135,7 +135,7 @@ and `many_areas` 1.10, the worst. After the change, and with another seed, those
 ## What remains
 
 - **The sparse feeds** have since been [pooled](pooled-feeds.md), and the static 32 areas of 256 × 48 take blocks again.
-- **A busy block's update is serial,** and so is the reading of its kept rows. Other workers only look up and queue for it, and take its worker's other blocks.
+- **A busy block's update is serial,** and so is the adding of its queue. Its kept rows have since been [shared](meetings.md).
 - **Weights that stay doubles** are not given blocks by default, since a queue takes them in three parts.
 - **Intervals of one step** lose by the second meeting of the workers, so the cost model rarely gives them blocks.
-- **`many_areas` as one process** takes 1.5 times as long as with four. Much of that is waiting for workers; the cause was not found.
+- **`many_areas` as one process** took 1.5 times as long as with four. That is [mended](meetings.md).
