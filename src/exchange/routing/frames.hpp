@@ -80,6 +80,7 @@ class Frames {
   /// The blocks that have come, if any of their sources is wanted. While one thread reads frames, others may
   /// unpack blocks that it has counted.
   std::size_t packed_blocks() const { return packed_.size(); }
+  Rank packed_origin(std::size_t block) const { return layout_.rank_at(packed_[block].origin); }
   std::size_t packed_count(std::size_t block) const { return packed_[block].count; }
   void prefetch_blocks(std::size_t first, std::size_t end) const;
   void unpack_block(std::size_t block, std::vector<Spike>& spikes) const;

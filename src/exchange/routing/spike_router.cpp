@@ -306,6 +306,7 @@ Ballot SpikeRouter::exchange(Interval interval, std::span<const Spike> fired, Ba
 
 std::size_t SpikeRouter::packed_blocks() const { return impl_->frames().packed_blocks(); }
 std::size_t SpikeRouter::packed_count(std::size_t block) const { return impl_->frames().packed_count(block); }
+Rank SpikeRouter::packed_origin(std::size_t block) const { return impl_->frames().packed_origin(block); }
 void SpikeRouter::unpack(std::size_t block, std::vector<Spike>& spikes) const {
   impl_->frames().unpack_block(block, spikes);
 }

@@ -57,9 +57,10 @@ class SpikeRouter {
 
   /// Spikes come in one block for each wanted sender that has any, this process included.
   std::size_t packed_blocks() const;
-  /// Any threads may call these two at any time, for blocks that have been counted. Unwanted spikes may be
+  /// Any threads may call these three at any time, for blocks that have been counted. Unwanted spikes may be
   /// among the count.
   std::size_t packed_count(std::size_t block) const;
+  Rank packed_origin(std::size_t block) const;
   /// Appends the block's wanted spikes, by source and then step.
   void unpack(std::size_t block, std::vector<Spike>& spikes) const;
   /// The same for the blocks from `first` up to `end`.

@@ -5,6 +5,7 @@
 // claim is then all spikes, for a band of types.
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <deque>
 
 #include "base/spin.hpp"
@@ -74,7 +75,7 @@ struct alignas(64) SharedBlocks {
   std::atomic<State> state = State::packed;
   std::size_t first = 0;
   std::size_t end = 0;
-  std::size_t count = 0;  ///< Of their spikes, unwanted ones too.
+  std::size_t count = 0;  ///< Of their spikes, unwanted ones too, each as often as it costs.
   std::vector<Spike> spikes;
 };
 
@@ -88,8 +89,8 @@ struct Claim {
 
 class PartBySource final : public AdmittedPart {
  public:
-  PartBySource(const Tables& tables, const SpikeRouter& router)
-      : router_(router),
+  PartBySource(const Tables& tables, const SpikeRouter& router, std::span<const std::uint32_t> costs)
+      : router_(router), costs_(costs),
         workers_(tables.workers),
         fewest_claimed_spikes_(fewest_claimed_spikes(tables)),
         bands_(bands_of_types(tables)) {}
@@ -137,9 +138,14 @@ class PartBySource final : public AdmittedPart {
     return shared;
   }
 
+  std::size_t cost_of(const Blocks& blocks, std::size_t index) const {
+    return blocks.counts[index] * (costs_.empty() ? 1 : costs_[router_.packed_origin(blocks.first + index)]);
+  }
+
   void divide_spikes(const Blocks& blocks) {
-    const std::size_t shortest = std::min(fewest_claimed_spikes_, blocks.spikes / workers_) + 1;
-    std::size_t left = blocks.spikes;
+    std::size_t left = 0;
+    for (std::size_t index = 0; index < blocks.counts.size(); ++index) left += cost_of(blocks, index);
+    const std::size_t shortest = std::min(fewest_claimed_spikes_, left / workers_) + 1;
     // A claim for each worker takes about half of what is left.
     const auto length = [&] {
       return std::max(shortest, std::min(left / (2 * workers_), most_claimed_spikes));
@@ -147,7 +153,7 @@ class PartBySource final : public AdmittedPart {
     std::size_t room = 0;  // in the last claim, if that is of whole blocks
     for (std::size_t index = 0; index < blocks.counts.size(); ++index) {
       const std::size_t block = blocks.first + index;
-      const std::size_t count = blocks.counts[index];
+      const std::size_t count = cost_of(blocks, index);
       const std::size_t left_after = left - count;
       if (count / 2 < room) {
         ++claims_.back().end;
@@ -190,6 +196,7 @@ class PartBySource final : public AdmittedPart {
   }
 
   const SpikeRouter& router_;
+  std::span<const std::uint32_t> costs_;
   std::size_t workers_;
   std::size_t fewest_claimed_spikes_;
   std::vector<TypeRange> bands_;
@@ -201,8 +208,22 @@ class PartBySource final : public AdmittedPart {
 
 }  // namespace
 
-std::unique_ptr<AdmittedPart> make_part_by_source(const Tables& tables, const SpikeRouter& router) {
-  return std::make_unique<PartBySource>(tables, router);
+std::unique_ptr<AdmittedPart> make_part_by_source(const Tables& tables, const SpikeRouter& router, std::span<const std::uint32_t> costs) {
+  return std::make_unique<PartBySource>(tables, router, costs);
+}
+
+std::vector<std::uint32_t> spike_costs(const Tables& tables, const Placement& placement) {
+  if (!tables.hands_over() || tables.wanted_sources > placement.sources() / 4 * 3) return {};
+  std::vector<double> synapses(placement.processes());
+  for (const Section& section : tables.rows[0].sections()) {
+    tables.rows[0].for_each_row(
+        section, [&](const Row& row, bool /*is_dense*/) { synapses[placement.rank_of(row.source)] += row.count; });
+  }
+  const double mean = tables.synapses_per_source();
+  std::vector<std::uint32_t> costs(synapses.size());
+  for (Rank rank = 0; rank < costs.size(); ++rank)
+    costs[rank] = std::max(1L, std::lround(synapses[rank] / (placement.count_on(rank) + 1) / mean));
+  return costs;
 }
 
 }  // namespace spikemux::tables

@@ -24,6 +24,7 @@ class CompressedInbox final : public Inbox {
         spikes_per_lookup_(spikes_per_lookup(tables)),
         sources_(options.placement.sources()),
         fewest_early_spikes_(spikes_for(options.fewest_early_deliveries, tables, options.placement)),
+        spike_costs_(spike_costs(tables, options.placement)),
         workers_(workers),
         subscribed_(subscribed),
         parts_(options.placement.processes()) {}
@@ -64,7 +65,7 @@ class CompressedInbox final : public Inbox {
     const std::size_t index = admitted_.load(std::memory_order_relaxed);
     std::unique_ptr<AdmittedPart>& part = parts_[index];
     if (!part)
-      part = tables_.hands_over() ? make_part_by_source(tables_, router_)
+      part = tables_.hands_over() ? make_part_by_source(tables_, router_, spike_costs_)
                                   : make_part_by_target(tables_, router_, sources_);
     const std::size_t first = std::exchange(admitted_blocks_, counts_.size());
     admitted_spikes_ = counted_spikes_;
@@ -141,6 +142,7 @@ class CompressedInbox final : public Inbox {
   std::size_t spikes_per_lookup_;
   std::uint64_t sources_;
   double fewest_early_spikes_;
+  std::vector<std::uint32_t> spike_costs_;
   Workers& workers_;
   const routing::SourceRanges& subscribed_;
   PulledPart* pulled_ = nullptr;  // the only part, if there are subscriptions
