@@ -67,10 +67,10 @@ TEST(Patches, EachStretchOfTheCurveIsCompact) {
 }
 
 TEST(Patches, AreChosenOnlyForAShortReachAndKeepTheShares) {
-  EXPECT_FALSE(patches_pay(sheet(0.4), 8));
+  EXPECT_FALSE(patches_pay(sheet(0.4), 8, 2));
   const Model model = sheet(0.05);
-  EXPECT_FALSE(patches_pay(model, 1));
-  EXPECT_TRUE(patches_pay(model, 8));
+  EXPECT_FALSE(patches_pay(model, 1, 2));
+  EXPECT_TRUE(patches_pay(model, 8, 2));
   const Placement in_turn = Placement::weighted(model.neurons(), std::vector{1.0, 3.0, 0.5, 1.0});
   const Placement placement = in_patches(model, in_turn);
   EXPECT_NE(placement.digest(), in_turn.digest());
@@ -92,6 +92,7 @@ TEST(Patches, HearOnlySourcesInReachAndChangeNoResult) {
   const double planned = plan(model, 8, 1, {}, all_firing_hz).entries / 1900;
   EXPECT_GT(planned, per_spike);
   EXPECT_LT(planned, 2);
+  trial.run_to(250, {.processes = 4, .threads = 3, .workers = 3, .sharing = Sharing::by_source});
   trial.run_to(model.last_step, {.processes = 2, .threads = 3, .workers = 2});
   EXPECT_EQ(trial.outcome, reference_outcome(model));
 }

@@ -262,6 +262,25 @@ TEST(Space, ANeuronLooksAtFewOfTheCandidates) {
   EXPECT_TRUE(surroundings.certain().empty());
 }
 
+TEST(Space, DistantClustersGetSmallCells) {
+  const Model model =
+      sheet(4000, "x = 'uniform() + 900 * uniform_int(2)', y = 'uniform() + 900 * uniform_int(2)'",
+            "rule = 'pairwise_bernoulli'\nmask.circular.radius = 0.05");
+  const Incoming incoming = draw_all(model);
+  Surroundings surroundings;
+  for (SourceId target = 0; target < 4000; target += 10) {
+    std::vector<SourceId> expected;
+    for (SourceId source = 0; source < 4000; ++source) {
+      if (length(offset_of(model, source, target)) <= 0.05) expected.push_back(source);
+    }
+    EXPECT_THAT(sources_of(incoming[target]), testing::UnorderedElementsAreArray(expected));
+    surroundings.look_around(*search_of(model.projections[0]), target);
+    std::size_t candidates = 0;
+    for (const Surroundings::Stretch& stretch : surroundings.certain()) candidates += stretch.count;
+    EXPECT_LT(candidates, 50U);
+  }
+}
+
 TEST(Space, TwinsMayStandAnywhere) {
   for (const std::string& rule : rules) {
     const auto pairs = [&](int before) {

@@ -362,7 +362,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const RowTypes row_types(model, options, false, placement, workers);
   const InputGrid grid(model);
   const Fullest fullest = find_fullest(model, placement, parts);
-  const double patches = placement.block_size() == 1 && patches_pay(model, processes) ? processes : 1;
+  const double patches =
+      placement.block_size() == 1 && patches_pay(model, processes, options.threads) ? processes : 1;
   const Census census(model, fullest.synapses, row_types, grid, patches, placement.block_size() > 1);
   ExchangeOptions settings = exchange_options(model, placement, workers, row_types, options);
   ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);

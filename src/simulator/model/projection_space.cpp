@@ -21,6 +21,7 @@ double space_bytes(const Model& model) {
       count(search->pool().points->coordinates());
       count(std::span(search->index().neurons));
       count(std::span(search->index().starts));
+      count(std::span(search->index().listed));
     }
   }
   return static_cast<double>(bytes);

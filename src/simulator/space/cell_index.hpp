@@ -33,8 +33,13 @@ struct CellIndex {
   /// The points begin with the neuron `first`. `members` ascend, and so do the neurons of each cell.
   CellIndex(const Points& points, SourceId first, std::span<const SourceId> members, int level);
 
+  /// The mean over the neurons of how many their cell has.
+  double crowding() const;
+
   CellGrid grid;
-  LargeArray<SourceId> neurons;        ///< Cell by cell. A position in it is a slot.
+  LargeArray<SourceId> neurons;  ///< Cell by cell. A position in it is a slot.
+  std::vector<std::uint64_t>
+      listed;  ///< If there are more cells than neurons, only these occupied ones count.
   std::vector<std::uint32_t> starts;   ///< The first slot of each cell, and the end of the last.
   std::optional<Quadrants> quadrants;  ///< Only for masks, and positions that are not drawn.
 };

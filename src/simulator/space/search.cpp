@@ -8,6 +8,8 @@ namespace {
 constexpr double bins_per_column = 2;
 /// From this bound on, it is faster to try every neuron than to draw which.
 constexpr double likely = 0.6;
+/// With so many neurons in their cells, clusters get smaller ones, however many that leaves empty.
+constexpr double crowded = 32;
 /// Without a mask, a seeker asks each column whether it is near.
 constexpr int finest_level_without_mask = 9;
 constexpr int finest_level = 20;
@@ -30,7 +32,8 @@ Search::Search(SearchTask task, const KernelBound& kernel_bound, const IndexOfLe
   const double reach = choose_reach(kernel_bound);
   for (ValueRange& side : near_) side.high = std::min(side.high, side.low + reach);
   const double partners = kernel == Kernel::relative_chance ? degree : partners_within(kernel_bound);
-  index_ = index_of_level(choose_level(partners));
+  index_ = index_of_level(choose_level(partners, pool_size / 2));
+  if (index_->crowding() > crowded) index_ = index_of_level(choose_level(partners, SIZE_MAX));
   fill_table(kernel_bound);
   far_bound_ = with_rate(bound_beyond(kernel_bound, reach));
 }
@@ -110,14 +113,14 @@ double Search::partners_within(const KernelBound& kernel_bound) const {
 }
 
 // Smaller cells have tighter bounds, but a seeker must list more of them.
-int Search::choose_level(double partners) const {
+int Search::choose_level(double partners, std::size_t most_cells) const {
   const double most_listed = std::min(64 + 2 * partners, 4096.0);
   int level = 0;
   for (; geometry.axes() > 0 && level < (mask ? finest_level : finest_level_without_mask); ++level) {
     const CellGrid finer(pool().points->box(), level + 1);
     double listed = 1;
     for (std::size_t axis = 0; axis < geometry.axes(); ++axis) listed *= window(axis) / finer.width + 1;
-    if (listed > most_listed || finer.cells() > pool_size / 2) break;
+    if (listed > most_listed || finer.cells() > most_cells) break;
   }
   return level;
 }

@@ -71,7 +71,7 @@ class Search : public SearchTask {
   double partners_within(const KernelBound& kernel_bound) const;
   /// How much of the pool's side a seeker looks at.
   double window(std::size_t axis) const;
-  int choose_level(double partners) const;
+  int choose_level(double partners, std::size_t most_cells) const;
   void fill_table(const KernelBound& kernel_bound);
   Bound with_rate(double bound) const;
 

@@ -35,7 +35,7 @@ void Surroundings::look_around(const Search& search, SourceId seeker) {
       list_columns(axis, {own + mask[axis].low - slack, own + mask[axis].high + slack});
     }
     make_room(columns_[0].size() * columns_[1].size() * columns_[2].size() + 1);
-    add_near_cells(image);
+    search.index().listed.empty() ? add_near_cells(image) : add_listed_near_cells(image);
     double length = line_length();
     add({{0, image, true, &search.far_bound()}, search.pool_size}, size_, length);
   }
@@ -63,7 +63,7 @@ std::size_t Surroundings::place_images(const Box& mask) {
 
 void Surroundings::list_columns(std::size_t axis, ValueRange coordinates) {
   const CellGrid& grid = search_->index().grid;
-  const auto stride = static_cast<std::uint32_t>(grid.stride(axis));
+  const std::size_t stride = grid.stride(axis);
   columns_[axis].clear();
   const std::uint32_t last = grid.column_of(coordinates.high, axis);
   for (std::uint32_t column = grid.column_of(coordinates.low, axis); column <= last; ++column) {
@@ -86,6 +86,23 @@ void Surroundings::add_near_cells(std::uint16_t image) {
     }
   }
   size_ = size;
+}
+
+void Surroundings::add_listed_near_cells(std::uint16_t image) {
+  const CellIndex& index = search_->index();
+  double length = line_length();
+  for (const NearColumn z : columns_[2]) {
+    for (const NearColumn y : columns_[1]) {
+      for (const NearColumn x : columns_[0]) {
+        const std::size_t cell = z.cell_offset + y.cell_offset + x.cell_offset;
+        const auto found = std::ranges::lower_bound(index.listed, cell);
+        if (found == index.listed.end() || *found != cell) continue;
+        const std::uint32_t* slots = &index.starts[found - index.listed.begin()];
+        const Search::Bound& bound = search_->near_bounds()[z.bound_offset + y.bound_offset + x.bound_offset];
+        add({{slots[0], image, false, &bound}, slots[1] - slots[0]}, size_, length);
+      }
+    }
+  }
 }
 
 bool Surroundings::is_far(SourceId neuron) const {

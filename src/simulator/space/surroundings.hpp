@@ -43,13 +43,14 @@ class Surroundings {
 
  private:
   struct NearColumn {
-    std::uint32_t cell_offset;
+    std::size_t cell_offset;
     std::uint32_t bound_offset;
   };
 
   std::size_t place_images(const Box& mask);
   void list_columns(std::size_t axis, ValueRange coordinates);
   void add_near_cells(std::uint16_t image);
+  void add_listed_near_cells(std::uint16_t image);
   /// Each lies in one of `count` stretches from the `first` on.
   void find_stretches(std::span<const double> points, std::uint32_t first, std::uint32_t count,
                       std::uint32_t* at) const;

@@ -90,7 +90,8 @@ struct Claim {
 class PartBySource final : public AdmittedPart {
  public:
   PartBySource(const Tables& tables, const SpikeRouter& router, std::span<const std::uint32_t> costs)
-      : router_(router), costs_(costs),
+      : router_(router),
+        costs_(costs),
         workers_(tables.workers),
         fewest_claimed_spikes_(fewest_claimed_spikes(tables)),
         bands_(bands_of_types(tables)) {}
@@ -208,7 +209,8 @@ class PartBySource final : public AdmittedPart {
 
 }  // namespace
 
-std::unique_ptr<AdmittedPart> make_part_by_source(const Tables& tables, const SpikeRouter& router, std::span<const std::uint32_t> costs) {
+std::unique_ptr<AdmittedPart> make_part_by_source(const Tables& tables, const SpikeRouter& router,
+                                                  std::span<const std::uint32_t> costs) {
   return std::make_unique<PartBySource>(tables, router, costs);
 }
 
@@ -216,8 +218,9 @@ std::vector<std::uint32_t> spike_costs(const Tables& tables, const Placement& pl
   if (!tables.hands_over() || tables.wanted_sources > placement.sources() / 4 * 3) return {};
   std::vector<double> synapses(placement.processes());
   for (const Section& section : tables.rows[0].sections()) {
-    tables.rows[0].for_each_row(
-        section, [&](const Row& row, bool /*is_dense*/) { synapses[placement.rank_of(row.source)] += row.count; });
+    tables.rows[0].for_each_row(section, [&](const Row& row, bool /*is_dense*/) {
+      synapses[placement.rank_of(row.source)] += row.count;
+    });
   }
   const double mean = tables.synapses_per_source();
   std::vector<std::uint32_t> costs(synapses.size());

@@ -72,7 +72,8 @@ std::unique_ptr<AdmittedPart> make_part_by_target(const Tables& tables, const Sp
                                                   std::uint64_t sources);
 /// For one table that several workers share: each spike is read by whichever worker is free. It keeps
 /// the spike_costs() by reference.
-std::unique_ptr<AdmittedPart> make_part_by_source(const Tables& tables, const SpikeRouter& router, std::span<const std::uint32_t> costs);
+std::unique_ptr<AdmittedPart> make_part_by_source(const Tables& tables, const SpikeRouter& router,
+                                                  std::span<const std::uint32_t> costs);
 
 /// For such a table, by rank: for how many mean spikes one of its own counts, and at least 1. Where processes
 /// hold patches of a sheet, a few neighbours bring most of the work. Empty if nearly all sources are heard.

@@ -141,7 +141,8 @@ std::uint32_t choose_block_size(const Model& model, Rank processes, const Engine
   if (for_drawing && options.sharing == Sharing::automatic) return *for_drawing;
   const std::uint32_t size = block_size_for(model, processes, options.threads);
   if (options.always_blocks) return size;
-  if (options.sharing != Sharing::automatic || size < smallest_block || patches_pay(model, processes))
+  if (options.sharing != Sharing::automatic || size < smallest_block ||
+      patches_pay(model, processes, options.threads))
     return 1;
   const Costs costs(model, processes, options);
   constexpr double margin = 0.9;
@@ -157,7 +158,7 @@ Placement EngineOptions::placement(const Model& model, Rank processes) const {
   }
   const Placement in_turn = shares.empty() ? Placement::round_robin(model.neurons(), processes)
                                            : Placement::weighted(model.neurons(), shares);
-  return patches_pay(model, processes) ? in_patches(model, in_turn) : in_turn;
+  return patches_pay(model, processes, threads) ? in_patches(model, in_turn) : in_turn;
 }
 
 }  // namespace spikemux::sim

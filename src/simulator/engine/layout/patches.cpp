@@ -8,7 +8,8 @@ namespace {
 
 /// A row of so many synapses hardly gets cheaper by being longer.
 constexpr double long_row = 64;
-constexpr double most_share_heard = 0.5;
+/// So many spend much of their time in meetings, which patches do not shorten.
+constexpr Thread many_threads = 9;
 
 double share_in_reach(const Projection& projection, double patches) {
   const Search* search = search_of(projection);
@@ -34,7 +35,8 @@ double share_heard(const Model& model, const Projection& projection, double patc
   return std::min(share_in_reach(projection, patches), synapses / std::max(1U, projection.sources.size));
 }
 
-bool patches_pay(const Model& model, Rank processes) {
+bool patches_pay(const Model& model, Rank processes, Thread threads) {
+  const double most_share_heard = threads >= many_threads ? 0.25 : 0.5;
   struct Senders {
     double synapses = 0;
     double share_heard = 0;

@@ -11,7 +11,7 @@ namespace spikemux::sim {
 double share_heard(const Model& model, const Projection& projection, double patches);
 
 /// Whether they gain enough to give up the even load of neurons that are dealt out in turn.
-bool patches_pay(const Model& model, Rank processes);
+bool patches_pay(const Model& model, Rank processes, Thread threads);
 
 /// For a model with a search. Each process keeps its number of each population's neurons in `in_turn`, which
 /// has no blocks.
