@@ -27,7 +27,7 @@ The choice of cells decides which random numbers a pair gets, so a test pins the
 
 ## The edge of a mask
 
-Round lengths on a grid put many neurons exactly on an edge, and rounding decides. So positions, wrapping and masks have NEST's order of operations. That was not enough: 4 of the first 62 drawn grids with a spacing
+Round lengths on a grid put many neurons exactly on an edge, and rounding decides. So positions, wrapping and masks have NEST's order of operations. That was not enough: 4 of about 80 drawn grids with a spacing
 such as 0.1 differed. NEST takes or leaves a whole quadrant of its tree by the corners, and the middle row of an odd grid lies on a quadrant's edge. `quadrants.cpp` repeats that decision for just those neurons. Then all 254 comparable cases agreed.
 For a turned box NEST looks at only two corners, and connects neurons well outside the mask. That is not copied.
 
