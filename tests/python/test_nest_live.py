@@ -165,6 +165,20 @@ def test_changes_and_readings_start_no_further_program_and_save_nothing(tmp_path
     assert not list(tmp_path.glob("*/checkpoints/step*"))
 
 
+def test_a_recorders_short_delay_does_not_shorten_every_exchange(tmp_path):
+    neuron, _ = driven_neuron(tmp_path, checkpoint_every=1)
+    nest.Connect(neuron, neuron, syn_spec={"synapse_model": LEARNING, "delay": 1.5})
+    nest.Simulate(50.5)
+    run = spikemux.Run(tmp_path / "run-1")
+    while run.status().last_saved_step < 480:
+        continue
+    assert run.status().last_saved_step == 480  # Three slices make two exchanges.
+    os.kill(ranks()[0], signal.SIGKILL)
+    nest.Simulate(50)
+    nest.ResetKernel()
+    assert_equals_reference(run.folder)
+
+
 def test_the_program_outlives_the_thread_that_started_it():
     _, recorder = driven_neuron()
     thread = Thread(target=nest.Simulate, args=[50])

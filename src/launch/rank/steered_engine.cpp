@@ -1,5 +1,7 @@
 #include "launch/rank/steered_engine.hpp"
 
+#include <numeric>
+
 #include "launch/folder/label.hpp"
 #include "launch/serving/items_in_memory.hpp"
 #include "simulator/changes/weight_edit.hpp"
@@ -11,6 +13,7 @@ namespace {
 
 /// In Ballot::any: some rank has enough events to send.
 constexpr std::uint32_t vote_to_send = 1U << 30;
+constexpr std::uint64_t most_exchanges_in_an_interval = 10;
 /// How often a run that advances looks whether its script is still there.
 constexpr std::chrono::milliseconds look_period(100);
 
@@ -58,7 +61,11 @@ SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, Workers
 
 void SteeredEngine::adjust(RunOptions& options) const {
   const Step slice = job_.manifest.slice_steps;
-  options.interval_steps = std::max(slice, first_.interval_steps / slice * slice);
+  // A device's delay may make the slice shorter than an exchange can be. A common multiple wastes none.
+  const std::uint64_t common = std::lcm<std::uint64_t>(slice, first_.interval_steps);
+  options.interval_steps = common <= most_exchanges_in_an_interval * first_.interval_steps
+                               ? static_cast<Step>(common)
+                               : std::max(slice, first_.interval_steps / slice * slice);
   if (job_.is_served) options.last_step = max_step;
 }
 
