@@ -292,6 +292,16 @@ def test_a_signal_handler_runs_after_the_call_as_in_nest(number, monkeypatch):
     assert seen == [(100, neuron.V_m, 8), (100, neuron.V_m, 0)]
 
 
+def test_setting_all_neurons_overrules_an_earlier_set_of_one():
+    start()
+    neurons = nest.Create("iaf_psc_exp", 3)
+    for some, potential in ((neurons[1], -60.0), (neurons, -70.0)):
+        nest.Simulate(1)
+        some.V_m = potential
+    nest.Simulate(1)
+    assert neurons.V_m == (-70, -70, -70)
+
+
 def test_a_recorder_of_one_neuron_may_get_all_others():
     start()
     neurons, recorder = nest.Create("iaf_psc_exp", 3, {"I_e": 600.0}), nest.Create("spike_recorder")

@@ -20,11 +20,11 @@ NEW = -1
 
 
 def edit_between(old: Table, new: Table, state: Table, settings: Settings, is_brief: bool) -> str:
-    """Empty if nothing has changed. `state` has the edit's `restart` and `values` for the neurons' state.
+    """Empty if nothing has changed. `state` has the edit's `restart` and `state`.
 
     A brief one is far quicker to write and to read, but its refusal does not name the script's lines.
     """
-    edit: Table = defaultdict(list, restart=state["restart"], values=list(state["values"]))
+    edit: Table = defaultdict(list, state)
     if is_brief:
         new = new | {
             "population": [

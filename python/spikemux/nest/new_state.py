@@ -32,11 +32,11 @@ class NewState:
         return np.array(list(map(own.get, places.tolist(), simulated.tolist()))) if own else simulated
 
     def edit(self) -> Table:
-        edit: Table = {"restart": [], "values": []}
+        edit: Table = {"restart": [], "state": []}
         for (population, key), own in self._values.items():
             head = {COMMENT: ", ".join(population.lines), "population": population.name, "name": key}
             if own is None:
                 edit["restart"].append(head)
             else:
-                edit["values"].append(head | {"neurons": list(own), "values": list(own.values())})
+                edit["state"].append(head | {"neurons": list(own), "values": list(own.values())})
         return edit

@@ -27,7 +27,6 @@ bool records_more(toml::table& edit, toml::table& document) {
                              sections_of(edit, "population"), is_alike);
 }
 
-/// An initial value that is no array stays as it is, since a branch takes the state from a checkpoint.
 void apply_values(const Table& values, toml::table& document) {
   for (toml::table* population : sections_of(document, "population")) {
     if ((*population)["name"].value<std::string>() != values.get("population").text()) continue;
@@ -39,7 +38,7 @@ void apply_values(const Table& values, toml::table& document) {
       params.insert_or_assign(name, std::move(equal));
     }
     toml::array* all = params[name].as_array();
-    if (all == nullptr) return;
+    if (all == nullptr) values.get("name").must_be("a parameter that is an array");
     const std::vector<Field> given = values.get("values").elements();
     std::size_t nth = 0;
     for (const Field& neuron : values.get("neurons").elements()) {

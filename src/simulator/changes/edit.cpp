@@ -4,6 +4,7 @@
 #include "simulator/changes/variants.hpp"
 #include "simulator/dynamics/grid_change.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/document.hpp"
 #include "simulator/model/gain.hpp"
 #include "simulator/model/limits.hpp"
@@ -68,6 +69,30 @@ std::size_t variable_of(const Population& population, const Field& name) {
   return name.choice("variable", variables);
 }
 
+const NeuronParameter& parameter_of(const Population& population, const Field& name, bool is_initial) {
+  std::vector<Named<const NeuronParameter*>> parameters;
+  for (const NeuronParameter& each : population.model->parameters) {
+    if (each.is_initial == is_initial) parameters.emplace_back(each.name, &each);
+  }
+  return *name.choice("parameter", parameters);
+}
+
+/// Puts the table's values into the parameter's array. Returns their neurons, ascending.
+std::vector<SourceId> take_listed(const Table& table, const NeuronParameter& parameter, double step_ms,
+                                  Population& population) {
+  const std::vector<Field> places = table.get("neurons").elements(), values = table.get("values").elements();
+  if (values.size() != places.size()) table.get("values").must_be("as many as the neurons");
+  auto& all = std::get<std::vector<double>>(population.parameters.at(parameter.key));
+  std::vector<SourceId> neurons;
+  for (std::size_t nth = 0; nth < places.size(); ++nth) {
+    const auto place = static_cast<SourceId>(places[nth].whole_number(0, population.neurons.size - 1));
+    all[place] = read_parameter(values[nth], parameter, step_ms);
+    neurons.push_back(population.neurons.first + place);
+  }
+  std::ranges::sort(neurons);
+  return neurons;
+}
+
 std::vector<Stimulus> read_variants(const Table& edit, const Model& model) {
   std::vector<Stimulus> variants;
   for_each_variant(edit, model.stimuli.size(), [&](std::size_t old, const toml::table& keys) {
@@ -99,7 +124,7 @@ struct Edit::Sections {
 Edit::Edit(const Model& model, ByteView text) : sections_(std::make_unique<Sections>(model, text)) {
   const Table& table = sections_->table;
   table.allow_only({"order", "restart", "synapse_type", "population", "projection", "stimulus", "recorder",
-                    "values", "ending", "variants"});
+                    "values", "state", "ending", "variants"});
   for_each_ending(table, model.stimuli.size(), [&](std::size_t at, const Table& ending) {
     const Step stop = read_window(ending, model.step_ms).second;
     if (stop < model.stimuli[at].settings.start) ending.get("stop").must_be("at least start");
@@ -113,6 +138,8 @@ Edit::Edit(const Model& model, ByteView text) : sections_(std::make_unique<Secti
       table.find("values"))
     read_network(model);
   read_restarts(model);
+  const std::optional<Model>& edited = sections_->network;
+  for (const Table& state : table.tables("state")) read_state(state, edited ? *edited : model);
 }
 
 Edit::~Edit() = default;
@@ -157,28 +184,29 @@ void Edit::read_values(const Table& table, Model& network) {
   table.allow_only({"population", "name", "neurons", "values", "others"});
   Population& population =
       network.populations[sections_->devices.populations.position_of(table.get("population"))];
-  std::vector<Named<const NeuronParameter*>> parameters;
-  for (const NeuronParameter& each : population.model->parameters) parameters.emplace_back(each.name, &each);
-  const Field name = table.get("name");
-  const NeuronParameter& parameter = *name.choice("parameter", parameters);
+  const NeuronParameter& parameter = parameter_of(population, table.get("name"), false);
   NeuronValue& all = population.parameters.at(parameter.key);
   if (const auto others = table.find("others"))
     all = std::vector(population.neurons.size, read_parameter(*others, parameter, network.step_ms));
-  if (std::holds_alternative<Distribution>(all)) {
-    if (!parameter.is_initial) name.must_be("an initial value, or a parameter that is an array");
-    all = std::vector(population.neurons.size, parameter.default_value);  // The others keep their state.
-  }
-  const std::vector<Field> neurons = table.get("neurons").elements(), values = table.get("values").elements();
-  if (values.size() != neurons.size()) table.get("values").must_be("as many as the neurons");
-  const std::size_t variable = parameter.is_initial ? variable_of(population, name) : 0;
-  for (std::size_t nth = 0; nth < neurons.size(); ++nth) {
-    const std::uint64_t place = neurons[nth].whole_number(0, population.neurons.size - 1);
-    std::get<std::vector<double>>(all)[place] = read_parameter(values[nth], parameter, network.step_ms);
-    std::vector<std::size_t>& restarted = renewal_.neurons[population.neurons.first + place];
-    if (parameter.is_initial) restarted.push_back(variable);
-  }
+  if (std::holds_alternative<Distribution>(all)) table.get("name").must_be("a parameter that is an array");
+  for (const SourceId neuron : take_listed(table, parameter, network.step_ms, population))
+    renewal_.neurons[neuron];
   if (parameter.key == CommonParameters::tau_minus.key) renewal_.tau_minus = true;
   population.origin = table.origin();
+}
+
+void Edit::read_state(const Table& table, const Model& edited) {
+  table.allow_only({"population", "name", "neurons", "values"});
+  // A copy, since a later restart of all its neurons must find the initial values as they were.
+  Population population =
+      edited.populations[sections_->devices.populations.position_of(table.get("population"))];
+  const NeuronParameter& parameter = parameter_of(population, table.get("name"), true);
+  population.parameters.at(parameter.key) = std::vector<double>(population.neurons.size);
+  const std::vector<SourceId> neurons = take_listed(table, parameter, edited.step_ms, population);
+  const std::vector<NeuronSetup> setups = set_up_neurons(edited, population, neurons);
+  const std::size_t variable = variable_of(population, table.get("name"));
+  for (std::size_t nth = 0; nth < neurons.size(); ++nth)
+    renewal_.neurons[neurons[nth]][variable] = setups[nth].state[variable];
 }
 
 void Edit::read_restarts(const Model& model) {

@@ -34,6 +34,7 @@ class Edit {
 
   void read_network(const Model& model);
   void read_values(const Table& table, Model& network);
+  void read_state(const Table& table, const Model& edited);
   void read_restarts(const Model& model);
 
   std::unique_ptr<Sections> sections_;

@@ -99,16 +99,19 @@ class NeuronGroup::Impl {
     for (std::uint32_t index = 0; index < neurons_.size(); ++index) states[index] = state_of(index);
     reset();
     for (std::uint32_t index = 0; index < neurons_.size(); ++index) {
-      const auto restart = [&](const auto& lists, auto key) {
-        const auto own = lists.find(key);
-        if (own == lists.end() || own->second.empty()) return;
+      const auto renewed = renewal.populations.find(find_population(model_.populations, neurons_[index]));
+      if (renewed != renewal.populations.end() && !renewed->second.empty()) {
         const SavedNeuron initial = state_of(index);
         if (initial.resting) states[index].set_resting(*initial.resting);
-        for (const std::size_t each : own->second) states[index].variables[each] = initial.variables[each];
-      };
-      restart(renewal.populations, find_population(model_.populations, neurons_[index]));
-      restart(renewal.neurons, neurons_[index]);
+        for (const std::size_t each : renewed->second)
+          states[index].variables[each] = initial.variables[each];
+      }
       set_state(index, std::move(states[index]));
+      if (const auto own = renewal.neurons.find(neurons_[index]); own != renewal.neurons.end()) {
+        SavedNeuron state = state_of(index);
+        for (const auto& [variable, value] : own->second) state.variables[variable] = value;
+        set_state(index, std::move(state));
+      }
     }
   }
 

@@ -15,8 +15,8 @@ struct Renewal {
   bool recorders = false;
   /// Those with new values, by position. Each has the variables that go back to their initial values.
   std::map<std::size_t, std::vector<std::size_t>> populations = {};
-  /// The same for single neurons.
-  std::map<SourceId, std::vector<std::size_t>> neurons = {};
+  /// Single neurons with new values. Each has the variables that are set, as the neuron holds them.
+  std::map<SourceId, std::map<std::size_t, double>> neurons = {};
 };
 
 }  // namespace spikemux::sim

@@ -100,12 +100,12 @@ void Neurons::take_state(const Neurons& old, const Model& model, const Subset& s
     const double shift =
         before.coefficients[coefficient::resting] - neuron.coefficients[coefficient::resting];
     if (shift != 0) neuron.state[variable::potential] += shift;
-    const auto restart = [&](const auto& lists, auto key) {
-      if (!lists.contains(key)) return;
-      for (const std::size_t each : lists.at(key)) neuron.state[each] = initial[each];
-    };
-    restart(renewal.populations, find_population(model.populations, subset[position]));
-    restart(renewal.neurons, subset[position]);
+    const auto restarted = renewal.populations.find(find_population(model.populations, subset[position]));
+    if (restarted != renewal.populations.end()) {
+      for (const std::size_t each : restarted->second) neuron.state[each] = initial[each];
+    }
+    if (!renewal.neurons.contains(subset[position])) continue;
+    for (const auto& [each, value] : renewal.neurons.at(subset[position])) neuron.state[each] = value;
   }
 }
 
