@@ -57,8 +57,24 @@ runs for forked workers. It is dearer than before after a Ctrl-C late in a scrip
 Learned weights are doubles in rows by source. For few targets, the wiring is drawn for just those, and tells which rows to read. Setting them needs no gain any more, so they are exactly
 the script's. The old factor could miss their last digits, and within the first slice it rounded them to float32.
 
-A static weight may have no bits at all in its record, and the grid of the sums follows the weights. So those can still only be scaled, by building the synapses again from state in memory.
-Setting single ones would need exceptions in the wiring that the bounds, the grid and the record's format all know of. That was not built.
+A static weight may have no bits at all in its record, and the grid of the sums follows the weights. So a change of those builds the synapses again, from state in memory.
+There were three ways to set only some of them.
+
+| Option | Against |
+| --- | --- |
+| Start anew with those synapses as learning ones whose `lambda` is 0 | The past is simulated again on another grid, so it could differ from what the script has seen. Each synapse takes eight more bytes. |
+| Leave cut synapses out of the wiring | No bound changes, but it can only give 0, and the exports would lack them. |
+| A list of exceptions inside the projection's gain (chosen) | The bounds, the grid, the record's format and the wiring must all know of it. |
+
+The log, branches and spikes in flight already follow the gain, so they needed nothing. An exception names sources and targets, so a lesion lists no connection.
+
+## New neurons and connections
+
+`Create` and `Connect` of neurons stay refused after a `Simulate`, since NEST has no single result there. Four parrots were given one connection, from the second to the third, and a call
+ended with a spike of the second still held. After a `Connect` from the first to the fourth, NEST 3.11 delivered that spike to the third, and NEST 3.10 to the fourth.
+
+A part of it would be cheap: start anew with the final network, and give later static connections a gain of 0 until their time. But each addition would then repeat the whole past, and later
+neurons and plastic synapses would need their state reset. Doing it in place needs a placement that changes within an epoch. Neither was built.
 
 ## What the random scripts found
 
@@ -79,5 +95,25 @@ Two threads of a script that read at the same time mixed up their answers on the
 The aim for the second was 10. A loop without changes took 17 (11–52) there, and the slowest run's vCPUs waited 118 s for real ones. On three cores of a Zen 5, one run took
 19.6 ms a call, against 18.1 for the same time within one long `Simulate`. So the calls cost about 1.5 ms, and the rest is the simulation on 32 threads, which was not looked into.
 
-Python's part is mostly the writing of a changed generator as TOML. New rates for 784 generators took 124 ms a call, and 48 in NEST, in one run each. A stimulus with a rate for
-each target would mend that, but would change the scripts' noise.
+## Making calls cheaper
+
+These are milliseconds a call in single runs on a busy Zen 5, on 4,000 neurons in calls of 2 ms unless a row says otherwise.
+
+| Change | Loop | Before | After | NEST 3.11 |
+| --- | --- | ---: | ---: | ---: |
+| An edit names single neurons, and no longer repeats their population. | One neuron's `V_m` and `I_e` | 6.7 | 1.6 | 3.1 |
+| A generator's connections are described once, and an edit has its new values in columns. | New rates for 784 generators | 104 | 17 | 9.4 |
+| The same | One rate among those | 6.8 | 2.5 | 4.5 |
+| Spikes are matched by a table, and ordered only when they are read. | Python's part in the spikes of 100,000 neurons in 10 ms | 2.2 | 0.4 | |
+| The run's interval is a common multiple of the slice and the shortest delay. | 20,000 neurons, calls of 10 ms, two cores, two runs | 7.2, 7.4 | 6.0, 6.0 | |
+
+The last was a surprise. A `spike_recorder`'s default delay of 1 ms sets NEST's slice, so a network with delays from 1.5 ms made an exchange every millisecond.
+
+Hundreds of new rates remain slower than in NEST. Each generator still gets a section of its own, which costs about 14 µs in Python and 8 in the program. A stimulus with a rate for each
+target would mend that, but would change the scripts' noise.
+
+The short edits first had two wrong results. Python took `record = true` for equal to `record = 1`, which a comparison of random scripts with the long form showed. And a single neuron's new
+potential was written among the model's initial values, so a later reset of all gave it that potential again. Only other random scripts, compared with NEST, showed that.
+
+On a quiet Zen 3 of 32 vCPUs, the closed loop of 100,000 neurons took 12.5 ms (11.6–15.9) before the last two changes. In further runs it took 11.9 ms with 32 threads, and 10.3 with 30, which leave
+the script a core. With the spikes' table it took 10.5 ms with the default threads, in one run.
