@@ -49,6 +49,7 @@ void print_binary(const sim::Population& population) {
       {"size", population.neurons.size}, {"dimensions", layer.points.axes()}, {"edge_wrap", layer.edge_wrap}};
   for (std::size_t axis = 0; axis < layer.points.axes(); ++axis) {
     json["extent"].push_back(layer.extent[axis]);
+    json["lower_left"].push_back(layer.lower_left[axis]);
     json["center"].push_back(layer.lower_left[axis] + layer.extent[axis] / 2);
     if (layer.shape) json["shape"].push_back((*layer.shape)[axis]);
   }

@@ -64,6 +64,24 @@ def test_a_run_has_the_connections_and_positions_that_the_script_reads(tmp_path)
     assert sorted(((row["source"], row["target"]), row["weight"]) for row in rows) == read != []
 
 
+@pytest.mark.parametrize("model", ["spike_generator", "parrot_neuron"])
+def test_a_mask_folds_the_positions_of_sources_beyond_the_targets_period(model):
+    targets = nest.Create("iaf_psc_exp", positions=grid([3, 1], edge_wrap=True))
+    sources = nest.Create(model, positions=grid([3, 1], extent=[2, 1]))
+    drive = sources if model == "spike_generator" else nest.Create("spike_generator")
+    drive.set([{"spike_times": [1.0]}] * len(drive))
+    if drive is not sources:
+        nest.Connect(drive, sources)
+    twin = nest.Create("iaf_psc_exp")
+    nest.Connect(sources[0], twin, syn_spec={"weight": -2.0})
+    rule = IN_DISC | {"mask": {"circular": {"radius": 0.4}}}
+    nest.Connect(sources, targets, rule, {"weight": nest.spatial.source_pos.x})
+    assert nest.GetConnections(sources, targets[0]).weight == pytest.approx([-2 / 3, -1, -1 / 3])  # NEST's.
+    nest.Simulate(6)
+    assert twin.V_m < -70.001
+    assert targets.V_m == pytest.approx([twin.V_m] * 3, abs=1e-6)
+
+
 def test_billions_of_connections_stay_a_rule(tmp_path):
     kernel.start(Options(write_model=tmp_path / "model.toml"))
     nest.set(min_delay=0.5, max_delay=5)
@@ -137,6 +155,13 @@ def test_each_node_draws_its_own_degree(keys, degree, end):
     nest.Connect(layer, layer, {"rule": f"fixed_{degree}", degree: nest.random.uniform(0, 2), **keys})
     degrees = np.bincount(nest.GetConnections().get(end), minlength=201)[1:]
     assert np.bincount(degrees) == pytest.approx([50, 100, 50], abs=25)
+
+
+def test_an_indegree_under_a_mask_may_depend_on_the_targets_position():
+    layer = nest.Create("iaf_psc_exp", positions=grid([4, 4]))
+    rule = {"rule": "fixed_indegree", "indegree": 3 + 4 * nest.spatial.target_pos.x, "mask": DISC}
+    nest.Connect(layer, layer, rule)
+    assert np.bincount(nest.GetConnections().target)[1:].tolist() == np.repeat([2, 3, 4, 5], 4).tolist()
 
 
 def test_a_kernel_may_have_a_pole():

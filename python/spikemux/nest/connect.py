@@ -78,7 +78,8 @@ class Connector:
             yield (sources, targets), rule
             return
         nodes = targets if key == "indegree" else sources
-        degrees = np.floor(self._nodes.draw(rule[key], nodes, self._settings.rng) + 0.5)
+        prefix = "target_" if key == "indegree" and "mask" in rule else ""  # Only there does NEST know it.
+        degrees = np.floor(self._nodes.draw(rule[key], nodes, self._settings.rng, prefix) + 0.5)
         for degree in np.unique(degrees[degrees > 0]):
             own = nodes[degrees == degree]
             yield (sources, own) if key == "indegree" else (own, targets), rule | {key: int(degree)}

@@ -38,7 +38,7 @@ class Layer:
 
     @property
     def frame(self) -> Table:
-        """Its `extent`, `center` and `edge_wrap`, and a grid's `shape`."""
+        """Its `extent`, `lower_left`, `center` and `edge_wrap`, and a grid's `shape`."""
         return self._answer[0]
 
     @property
@@ -73,8 +73,19 @@ class Layer:
         """Each axis that wraps, with its extent."""
         return [each for each in enumerate(self.frame["extent"]) if self.frame["edge_wrap"] and each[1] > 0]
 
-    def at(self, ids: NDArray[Any]) -> Places:
-        return Places(len(ids), _columns("", self.points(ids)))
+    def folded(self, layer: "Layer", ids: NDArray[Any]) -> Points:
+        """Some nodes of any layer, within one period of this one from their own layer's lower left corner."""
+        points = layer.points(ids)
+        for axis, period in self._periods():
+            low = layer.frame["lower_left"][axis]
+            moved = low + np.fmod(points[:, axis] - low, period)
+            points[:, axis] = np.where(moved < low, moved + period, moved)
+        return points
+
+    def at(self, ids: NDArray[Any], prefix: str = "") -> Places:
+        """Their coordinates also have names with the prefix."""
+        points = self.points(ids)
+        return Places(len(ids), _columns("", points) | _columns(prefix, points))
 
     def between(self, sources: Points, targets: Points) -> Places:
         """The pairs of any points, as far apart as this layer's edges make them."""

@@ -79,10 +79,10 @@ class Nodes:
         for creation, part in self.split(ids[order]):
             yield creation, order[part]
 
-    def draw(self, value: Parameter, ids: Ids, rng: np.random.Generator) -> NDArray[Any]:
+    def draw(self, value: Parameter, ids: Ids, rng: np.random.Generator, prefix: str = "") -> NDArray[Any]:
         """For each of some ascending nodes, at its position if it has one."""
         parts = [(creation.layer, ids[part]) for creation, part in self.split(ids)]
-        places = (layer.at(own) if layer else Places(len(own)) for layer, own in parts)
+        places = (layer.at(own, prefix) if layer else Places(len(own)) for layer, own in parts)
         return np.concatenate([value.draw_at(rng, each) for each in places])
 
     def take_jumps(self, ids: Ids) -> bool:

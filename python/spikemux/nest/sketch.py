@@ -104,7 +104,11 @@ class Sketch:
         source, target = self._layers
         in_targets = self.rule["rule"] in ("pairwise_bernoulli", "fixed_outdegree")
         pool = target if in_targets and not self.rule.get("use_on_source") else source
-        return pool.between(source.points(sources), target.points(targets))
+        if "mask" not in self.rule:
+            return pool.between(source.points(sources), target.points(targets))
+        if "outdegree" in self.rule:
+            return pool.between(source.points(sources), pool.folded(target, targets))
+        return pool.between(pool.folded(source, sources), target.points(targets))
 
     def _census(self, keys: Table, *options: str) -> Table:
         with temporary_folder() as folder:
