@@ -1,5 +1,8 @@
 """nest.spatial: random draws, large sizes, errors and plots. data/pynest/spatial.py has the rest."""
 
+from itertools import product
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 import spikemux
@@ -108,6 +111,22 @@ def test_some_connections_of_a_rule_that_is_too_large_to_list_can_be_read(rule, 
     nest.GetConnections().weight = 2.0
     with pytest.raises(spikemux.UnsupportedError, match="changed since"):
         found[0].get("weight")
+
+
+@pytest.mark.parametrize("wiring", [None, "by-source"])
+def test_many_rules_are_counted_together_and_only_once(wiring, monkeypatch):
+    kernel.start(Options(wiring=wiring))
+    monkeypatch.setattr(listing, "call", Mock(wraps=listing.call))
+    layers, totals = [sheet(40), sheet(30), sheet(50)], []
+    for targets in layers:
+        for sources, model in product(layers, ("static_synapse", "stdp_synapse")):
+            nest.Connect(sources, targets, IN_DISC | {"p": 0.5}, model)
+            nest.Connect(sources, targets, {"rule": "pairwise_bernoulli", "p": 0.3}, model)
+        nest.Connect(targets, targets, "one_to_one")
+        totals.append(nest.num_connections)
+    assert len(nest.GetConnections()) == totals[-1]
+    assert listing.call.call_count == 2 * len(layers)
+    assert [np.sum(np.array(nest.GetConnections().target) <= last) for last in (40, 70, 120)] == totals
 
 
 def test_each_connect_draws_anew_and_a_seed_repeats_all():

@@ -38,7 +38,7 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
     "prepared": lambda kernel: kernel.preparation is not None,
     "to_do": lambda _: 0,
     "network_size": lambda kernel: kernel.nodes.size,
-    "num_connections": lambda kernel: sum(map(kernel.listing.count, kernel.connector.links)),
+    "num_connections": lambda kernel: kernel.listing.total(kernel.connector.links),
     "num_processes": lambda _: 1,  # However many simulate, one script sees all nodes and all spikes.
     "mpi_rank": lambda _: 0,
     "total_num_virtual_procs": lambda kernel: kernel.settings.values["local_num_threads"],

@@ -131,7 +131,7 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
         values |= {"synapse_model": model, "has_delay": True, "element_type": "synapse"}
         if names is None or "num_connections" in names:
             links = [link for link in kernel.connector.links if link.synapse is found]
-            values["num_connections"] = sum(map(kernel.listing.count, links))
+            values["num_connections"] = kernel.listing.total(links)
 
     def refuse(key: str) -> NoReturn:
         raise missing_name(f"reading the default {key} of {model}", found.rules.knows(key))

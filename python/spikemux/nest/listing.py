@@ -1,6 +1,7 @@
 """Lists the connections of a link, as the program draws them."""
 
 import json
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -42,6 +43,7 @@ class Listing:
         self._settings = settings
         self._drawn: dict[Link, Link] = {}
         self._counted: dict[Link, Census] = {}
+        self._totals: dict[frozenset[Link], int] = {}  # Of rules that were counted together.
 
     def listed(self, link: Link) -> Link:
         """The link itself if the program draws nothing of it, or else a copy with what it draws."""
@@ -61,21 +63,43 @@ class Listing:
         """After its values have changed."""
         self._drawn.pop(link, None)
         self._counted.pop(link, None)
+        self._totals = {links: total for links, total in self._totals.items() if link not in links}
 
     def census(self, link: Link) -> Census:
         """Of a rule. The program keeps none of its connections, so there may be any number."""
         if link not in self._counted:
-            with temporary_folder() as folder:
-                file = self._model_of(link).save(folder / "model.toml")
-                self._counted[link] = Census(**json.loads(call("census", file)))
+            self._counted[link] = self._census_of([link])
         return self._counted[link]
+
+    def total(self, links: Iterable[Link]) -> int:
+        """The sum of their counts. The program draws the rules together, and their positions only once."""
+        left, total = dict.fromkeys(links), 0
+        for counted, connections in self._totals.items():
+            if counted <= left.keys():
+                total += connections
+                for link in counted:
+                    del left[link]
+        unknown: dict[bool, list[Link]] = {}
+        for link in left:
+            if _has_random_count(link) and link not in self._drawn and link not in self._counted:
+                unknown.setdefault(_is_static(link), []).append(link)
+            else:
+                total += self.count(link)
+        for alike in unknown.values():
+            census = self.census(alike[0]) if len(alike) == 1 else self._census_of(alike)
+            total += self._totals.setdefault(frozenset(alike), census.connections)
+        return total
+
+    def _census_of(self, links: list[Link]) -> Census:
+        with temporary_folder() as folder:
+            return Census(**json.loads(call("census", self._model_of(links).save(folder / "model.toml"))))
 
     def count(self, link: Link) -> int:
         link = self._drawn.get(link, link)
         if link.rule is None:
             return len(link.sources)
         name, expected = link.rule["rule"], link.expected
-        if name in ("pairwise_bernoulli", "pairwise_poisson"):
+        if _has_random_count(link):
             return self.census(link).connections
         if not link.rule["allow_autapses"] and name == "all_to_all":
             expected -= len(np.intersect1d(link.sources, link.targets))
@@ -93,25 +117,28 @@ class Listing:
         }
         return replace(link, values=link.values | drawn)
 
-    def _model_of(self, link: Link) -> Model:
-        """Each piece names its draws, so the link can be drawn alone."""
+    def _model_of(self, links: list[Link]) -> Model:
+        """All of them are static, or none. Each piece names its draws, so it needs no other link."""
         model = Model(0, step_ms=self._settings.file_ms(1), seed=self._settings.model_seed())
-        if link.rules.model == "static_synapse":  # Others stand as static ones here, and go by target.
+        if _is_static(links[0]):  # Others stand as static ones here, and go by target.
             model.document["simulation"]["wiring"] = self._settings.wiring
-        ends = [self._nodes.creation_of(int(ids[0])) for ids in (link.sources, link.targets) if link.sketch]
+        ends = (ids for link in links if link.sketch for ids in (link.sources, link.targets))
+        layers = {self._nodes.creation_of(int(ids[0])).layer for ids in ends}
         for each in self._nodes.populations:
-            positions = each.layer.keys if each.layer and each in ends else None
+            positions = each.layer.keys if each.layer and each.layer in layers else None
             model.add_population(each.name, each.size, each.model.original, positions=positions)
-        receptor = {"receptor_type": min(link.receptors, 1)}  # These populations have the default ports.
         model.document["projection"] = [
-            projection_of(link, piece, self._nodes) | receptor for piece in range(len(link.pieces))
+            # These populations have the default ports.
+            projection_of(link, piece, self._nodes) | {"receptor_type": min(link.receptors, 1)}
+            for link in links
+            for piece in range(len(link.pieces))
         ]
         return model
 
     def _draw(self, link: Link, sources: Ids, targets: Ids) -> Link:
         if link.expected * len(sources) / len(link.sources) * len(targets) / len(link.targets) > MOST_LISTED:
             raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
-        rows = drawn_rows(self._model_of(link), *map(self._nodes.model_ids, (sources, targets)))
+        rows = drawn_rows(self._model_of([link]), *map(self._nodes.model_ids, (sources, targets)))
         sources, targets = (self._nodes.nest_ids(rows[key]).astype(np.int32) for key in ("source", "target"))
         values = {
             key: rows[key] if isinstance(value, Parameter) else value for key, value in link.values.items()
@@ -122,3 +149,11 @@ class Listing:
         ):  # With all digits, like a number.
             values["weight"] = weight.draw_at(self._settings.rng, link.sketch.places(sources, targets))
         return replace(link, sources=sources, targets=targets, values=values, rule=None, pieces=[])
+
+
+def _has_random_count(link: Link) -> bool:
+    return link.rule is not None and link.rule["rule"] in ("pairwise_bernoulli", "pairwise_poisson")
+
+
+def _is_static(link: Link) -> bool:
+    return link.rules.model == "static_synapse"

@@ -127,8 +127,8 @@ class SynapseCollection:
     def __len__(self) -> int:
         if self._chosen is not None:
             return len(self._chosen)
-        count = self._found.kernel.listing.count
-        return sum(count(link) if rows is None else len(rows) for link, rows in self._parts)
+        whole = self._found.kernel.listing.total(link for link, rows in self._parts if rows is None)
+        return whole + sum(len(rows) for _, rows in self._parts if rows is not None)
 
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, SynapseCollection):
