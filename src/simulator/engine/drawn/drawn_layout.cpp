@@ -13,7 +13,7 @@ std::optional<std::uint32_t> block_size_for_drawing(const Model& model, std::uin
   if (surplus <= 0) return {};
   // The tiles of a block share some work, but the thread with the most neurons holds up the others.
   constexpr std::uint32_t neurons_worth_a_block = 64, width = TargetTile::width;
-  return std::ranges::min({4 * width, 3 * width, 2 * width, width}, {}, [&](std::uint32_t size) {
+  return std::ranges::min(std::array{4 * width, 3 * width, 2 * width, width}, {}, [&](std::uint32_t size) {
     return ((model.neurons() - 1) / (size * threads) + 1) * (size + neurons_worth_a_block);
   });
 }
