@@ -76,7 +76,7 @@ void transfer(const Context& context, const Path& folder, const PartSurvey& part
   if (copies.empty()) return;
   for (NewFile& copy : copies) {
     PartReader(context.disk, copy.unfinished_path()).verify();
-    copy.publish();
+    copy.replace();
   }
   for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
     context.disk.sync_folder(each);

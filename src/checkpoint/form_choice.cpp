@@ -105,19 +105,21 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, c
       stored_(chain_after(start.checkpoint)),
       chain_(start.checkpoint ? start.checkpoint->chain : Chain()),
       kept_checkpoints_(start.checkpoint ? 2 : 0),
+      kept_wholes_(is_whole(start.checkpoint) ? 2 : 0),
       kept_slices_(slices_in(stored_)),
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
 
 FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base,
                                     std::uint64_t brief_bytes) {
-  const Votes votes = vote(step, log, is_storing_base, fitting_width(brief_bytes));
+  const Votes votes = vote(step, log, is_storing_base, find_room(brief_bytes));
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
   const bool has_own_anchor = !context_.origin || log.anchor() > context_.origin_step();
   const bool leaves_chain = !takes_slices_ && !chain_.empty();
   width_ = has_own_anchor && !leaves_chain ? width_for(votes, ends_run) : slice_count;
   kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
+  kept_wholes_ = width_ == slice_count ? std::min(kept_wholes_ + 1, 2) : 0;
   kept_slices_ = slices_in(stored_) + width_ % slice_count;
   if (width_ == slice_count) {
     chain_ = {};
@@ -144,8 +146,8 @@ std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) cons
 
 /// Beside all slices, a disk holds the link that only the older checkpoint needs, and the new one. So a cycle
 /// that could not be completed is not begun, and leaves the room to the record.
-int FormChoice::fitting_width(std::uint64_t brief_bytes) {
-  if (!chooses_width() || !context_.leads() || replayable_bytes_ == 0) return slice_count;
+FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
+  if (!chooses_width() || !context_.leads() || replayable_bytes_ == 0) return {};
   const double shares = shares_on_disk(context_);
   const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
   const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) -
@@ -154,11 +156,12 @@ int FormChoice::fitting_width(std::uint64_t brief_bytes) {
   lacking_bytes_ = static_cast<std::uint64_t>(std::max(0.0, 2 * least_width - spare) * slice_bytes);
   // Wider links leave half of the spare room to a recovery on fewer machines.
   const double width = std::min({spare / 2, std::max<double>(least_width, spare / 4), free / slice_bytes});
-  return static_cast<int>(std::clamp<double>(width, 0, slice_count));
+  const double whole_bytes = slice_bytes * slice_count / (context_.sites.count() > 1 ? 1 : 2);
+  return {static_cast<int>(std::clamp<double>(width, 0, slice_count)),
+          free >= (3 - kept_wholes_) * whole_bytes};
 }
 
-FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base,
-                                   int fitting_width) const {
+FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const {
   const auto width_of = [](double share) {
     return static_cast<int>(std::lround(std::min(share, 1.0) * slice_count));
   };
@@ -167,10 +170,10 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
                   .replayable_bytes = replayable_bytes_,
                   .owed_width = width_of(replay_of(step - log.anchor(), step) /
                                          (2 * longest_replay_)),  // the oldest slice's
-                  .cheap_width = cost <= Cadence::harmless_cost
+                  .cheap_width = cost <= Cadence::harmless_cost && room.for_whole_checkpoints
                                      ? slice_count
-                                     : std::min(fitting_width, width_of(simulated_ * cheap_share / cost)),
-                  .fitting_width = fitting_width,
+                                     : std::min(room.width, width_of(simulated_ * cheap_share / cost)),
+                  .fitting_width = room.width,
                   .storing_bases = is_storing_base ? 1U : 0U};
   return reduce_lists(context_.communicator, Channel::main, std::vector{own},
                       [](auto& total, const auto& other) {

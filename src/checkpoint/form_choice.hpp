@@ -63,10 +63,16 @@ class FormChoice {
     std::uint64_t storing_bases;
   };
 
-  Votes vote(Step step, const SpikeLog& log, bool is_storing_base, int fitting_width) const;
+  /// What this process's disk has room for.
+  struct Room {
+    int width = slice_count;
+    bool for_whole_checkpoints = true;
+  };
+
+  Votes vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const;
   /// For so many steps, at the latest pace.
   std::chrono::duration<double> replay_of(double steps, Step now) const;
-  int fitting_width(std::uint64_t brief_bytes);
+  Room find_room(std::uint64_t brief_bytes);
   bool chooses_width() const { return takes_slices_ && policy_.slices_at_once == 0; }
   int width_for(const Votes& votes, bool ends_run) const;
   bool renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base);
@@ -85,6 +91,7 @@ class FormChoice {
   Chain stored_;          // what the next checkpoint would build on
   Chain chain_;
   int kept_checkpoints_;
+  int kept_wholes_;  // of those, since the last brief one
   int kept_slices_;  // in their links
   std::uint64_t lacking_bytes_ = 0;
   int width_ = 0;

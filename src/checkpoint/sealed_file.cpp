@@ -111,6 +111,11 @@ void NewFile::publish() {
   published_ = true;
 }
 
+void NewFile::replace() {
+  if (disk_.is_folder(path_)) discard(disk_, path_);
+  publish();
+}
+
 SealedFile::SealedFile(Disk& disk, Path path, FileKind kind)
     : path_(std::move(path)), file_(damage_if_broken(path_, [&] { return disk.open(path_); })) {
   if (!file_) throw Damage(path_, "it is missing");

@@ -68,6 +68,8 @@ class NewFile {
   const Path& unfinished_path() const { return unfinished_; }
   /// The name is durable once the caller has synced the folder.
   void publish();
+  /// Likewise, in place of a damaged file, which may have become an empty folder.
+  void replace();
 
  private:
   Disk& disk_;

@@ -150,6 +150,20 @@ TEST_F(Forms, KeepToTheRoomOfTheDisk) {
   }
 }
 
+TEST_F(Forms, AreWholeOnlyIfThreeFitWithTheirCopies) {
+  host.is_sliced = true;
+  context.placement = Placement::round_robin(2, 2);
+  disk.room = 590'000'000;
+  begin(100);
+  EXPECT_EQ(after(9s), brief);
+  EXPECT_NE(choice->chosen_slices(), 0U);
+  begin(100);
+  for (const std::uint64_t megabytes : {610, 410, 210, 210}) {
+    disk.room = megabytes * 1'000'000;
+    EXPECT_EQ(after(9s), whole);
+  }
+}
+
 TEST_F(Forms, LeaveTheLastSaveWithoutSlices) {
   host.is_sliced = true;
   begin(870);

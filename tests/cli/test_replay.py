@@ -147,6 +147,8 @@ def test_with_slices_neither_the_replay_nor_the_folder_grows(lab):
     for end, processes in ((300, 2), (330, 3), (600, 3)):
         oldest_needed = sorted(lab.path.glob("run/checkpoints/slices/step*"))[1]
         (oldest_needed / "part0.state").unlink()
+        if end == 330:
+            (oldest_needed / "part0.state").mkdir()
         lab.call("resume", "run", "--duration", end, "--processes", processes)
         assert saving(lab)["replayed_steps"] == 900
         assert checkpoint_steps(lab, "run") == [10 * end - 300, 10 * end]
