@@ -97,13 +97,13 @@ The aim for the second was 10. A loop without changes took 17 (11–52) there, a
 
 ## Making calls cheaper
 
-These are milliseconds a call in single runs on a busy Zen 5, on 4,000 neurons in calls of 2 ms unless a row says otherwise.
+These are milliseconds a call on a busy Zen 5. The first three rows are medians of three turns, on 4,000 neurons in calls of 2 ms; NEST's are from another series.
 
 | Change | Loop | Before | After | NEST 3.11 |
 | --- | --- | ---: | ---: | ---: |
-| An edit names single neurons, and no longer repeats their population. | One neuron's `V_m` and `I_e` | 6.7 | 1.6 | 3.1 |
-| A generator's connections are described once, and an edit has its new values in columns. | New rates for 784 generators | 104 | 17 | 9.4 |
-| The same | One rate among those | 6.8 | 2.5 | 4.5 |
+| An edit names single neurons, and no longer repeats their population. | One neuron's `V_m` and `I_e` | 8.7 | 1.6 | 4.2 |
+| A generator's connections are described once, and an edit has its new values in columns. | New rates for 784 generators | 154 | 23 | 9.1 |
+| The same | One rate among those | 11 | 5.6 | 5.2 |
 | Spikes are matched by a table, and ordered only when they are read. | Python's part in the spikes of 100,000 neurons in 10 ms | 2.2 | 0.4 | |
 | The run's interval is a common multiple of the slice and the shortest delay. | 20,000 neurons, calls of 10 ms, two cores, two runs | 7.2, 7.4 | 6.0, 6.0 | |
 
