@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "cli/questions.hpp"
 #include "launch/folder/earlier_results.hpp"
 #include "launch/folder/run_files.hpp"
 #include "launch/start/task_environment.hpp"
@@ -420,17 +421,23 @@ class CommandLine {
   Command command_ = nullptr;
 };
 
+int run_program(int count, char** words) try {
+  if (count == 3 && words[1] == std::string_view("--questions")) {
+    answer_questions(words[0], whole_number<int>(words[1], words[2]), run_program);
+    return launch::exit_finished;
+  }
+  launch::stop_with_parent();
+  sim::use_vector_target_from_environment();
+  const int exit_status = CommandLine().run(count, words);
+  if (std::fflush(stdout) != 0) throw Error("cannot write to standard output");
+  return exit_status;
+} catch (const std::exception& error) {
+  const launch::Outcome outcome = launch::outcome_of(error);
+  launch::say(outcome.message);
+  return outcome.exit_status;
+}
+
 }  // namespace
 }  // namespace spikemux::cli
 
-int main(int count, char** words) try {
-  spikemux::launch::stop_with_parent();
-  spikemux::sim::use_vector_target_from_environment();
-  const int exit_status = spikemux::cli::CommandLine().run(count, words);
-  if (std::fflush(stdout) != 0) throw spikemux::Error("cannot write to standard output");
-  return exit_status;
-} catch (const std::exception& error) {
-  const spikemux::launch::Outcome outcome = spikemux::launch::outcome_of(error);
-  spikemux::launch::say(outcome.message);
-  return outcome.exit_status;
-}
+int main(int count, char** words) { return spikemux::cli::run_program(count, words); }

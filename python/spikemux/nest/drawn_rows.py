@@ -1,6 +1,8 @@
 """Asks the program for the connections that it draws."""
 
-from typing import Any
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from typing import IO, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,12 +13,18 @@ from ..model import Model
 from ..program import stream
 
 
-def drawn_rows(model: Model, sources: NDArray[Any], targets: NDArray[Any]) -> NDArray[np.void]:
+def drawn_rows(
+    model: Model,
+    sources: NDArray[Any],
+    targets: NDArray[Any],
+    *,
+    ask: Callable[..., AbstractContextManager[IO[bytes]]] = stream,
+) -> NDArray[np.void]:
     """Those between these ids of the model, by target and source. The model may have any number of others."""
     choice = np.zeros(sum(each["size"] for each in model.document["population"]), np.uint8)
     choice[sources - 1] |= 1
     choice[targets - 1] |= 2
     with temporary_folder() as folder:
         choice.tofile(folder / "choice")
-        with stream("connections", model.save(folder / "model.toml"), "--among", folder / "choice") as output:
+        with ask("connections", model.save(folder / "model.toml"), "--among", folder / "choice") as output:
             return read_table(output)

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
+from . import questions
 from .arrivals import Arrivals
 from .catalog import Catalog
 from .connect import Connector
@@ -171,6 +172,7 @@ def start(options: Options) -> Kernel:
     global _current
     if _current is not None:
         _current.close()
+    questions.dismiss()
     _current = Kernel(options)
     return _current
 

@@ -10,9 +10,9 @@ from numpy.typing import NDArray
 
 from ..interrupts import temporary_folder
 from ..model import Model, Table
-from ..program import stream
 from .errors import NESTError, as_mistakes
 from .places import AXES, Places
+from .questions import answer_to
 
 Points = NDArray[np.float64]  # A row for each, and a column for each axis.
 
@@ -32,7 +32,7 @@ class Layer:
         model.add_population("layer", self.size, "parrot_neuron", positions=self.keys)
         with as_mistakes(), temporary_folder() as folder:
             file = model.save(folder / "model.toml")
-            with stream("positions", file, "--population", "layer", "--binary") as output:
+            with answer_to("positions", file, "--population", "layer", "--binary") as output:
                 header, points = output.readline(), output.read()
         return json.loads(header), points
 

@@ -10,7 +10,7 @@ import numpy as np
 from ..errors import InputError
 from ..interrupts import temporary_folder
 from ..model import Model, Table
-from ..program import call
+from ..program import stream
 from .drawn_rows import drawn_rows
 from .errors import as_mistakes, unsupported, without_place
 from .laws import Law
@@ -22,8 +22,10 @@ from .pairs import RULES, rule_keys, shape_of
 from .parameters import Parameter
 from .pieces import scattered
 from .places import Places
+from .questions import answer_to
 from .seeding import Draws
 
+FEW_PAIRS = 100_000  # More are read as they come, and not held twice.
 LARGEST_ODDS = 1e30  # For a `p` that only counts beside those of other pairs.
 
 
@@ -88,7 +90,9 @@ class Sketch:
     @cached_property
     def pairs(self) -> tuple[Ids, Ids]:
         with as_mistakes():
-            rows = drawn_rows(self._model({}), *self._ends)
+            rows = drawn_rows(
+                self._model({}), *self._ends, ask=answer_to if self.expected <= FEW_PAIRS else stream
+            )
         sources, targets = rows["source"] - self._shifts[0], rows["target"] - self._shifts[1]
         return sources.astype(np.int32), targets.astype(np.int32)
 
@@ -112,7 +116,9 @@ class Sketch:
 
     def _census(self, keys: Table, *options: str) -> Table:
         with temporary_folder() as folder:
-            return dict(json.loads(call("census", self._model(keys).save(folder / "model.toml"), *options)))
+            file = self._model(keys).save(folder / "model.toml")
+            with answer_to("census", file, *options) as output:
+                return dict(json.load(output))
 
     def _projection(self, keys: Table) -> Table:
         sources, targets = self._ends
