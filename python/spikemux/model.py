@@ -6,6 +6,7 @@ import os
 import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any, BinaryIO, Self
 
@@ -143,18 +144,20 @@ class Model:
         # Edges are looked for beside the name that is given, so a link from another folder needs whole paths.
         real = Path(os.path.realpath(path))
         is_linked = real.parent != path.parent.resolve()
+        relative = cache(os.path.relpath)  # Thousands of projections may share a file.
+        folder = real.parent
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
                 edges = save_edges([edges], path, number)[0]
             elif is_linked:
-                _refuse_namesake(edges, real.parent / os.path.relpath(edges, path.parent.resolve()))
+                _refuse_namesake(edges, folder / relative(edges, path.parent.resolve()))
                 # Other links may have edges of their own under a name that the file already has.
                 if kept := [
                     name for name in _edge_names_in(real) if _is_same(_find_edges(path, name), edges)
                 ]:
                     projection["file"] = min(kept)
                     continue
-            projection["file"] = os.path.abspath(edges) if is_linked else os.path.relpath(edges, real.parent)
+            projection["file"] = os.path.abspath(edges) if is_linked else relative(edges, folder)
         replace_text(path, format_document(document))
         return path
 

@@ -150,7 +150,7 @@ void EdgeText::choose_header(std::string_view row) {
                                  "{}; remove it, or write it as a header",
                                  header_.line));
   }
-  if (!std::exchange(has_rows_, true)) check_lines_above();
+  if (!std::exchange(has_rows_, true) && header_.line > 1) check_lines_above();
 }
 
 /// Labels and colours may begin with a mark, and a spreadsheet's errors do, in each language otherwise. A
