@@ -10,9 +10,27 @@ so the full model was out of reach. Scripts also ask about positions and masks b
 A second geometry in NumPy would answer small questions at once. But whether a neuron on a mask's edge belongs to it depends on the order of the arithmetic,
 and two copies would have to agree on that for ever. It was not built. A script writes a model of just the two layers, with parrots in place of
 its nodes, and asks the program for positions, bounds and pairs. That also serves layers of devices and `SelectNodesByMask`, which a model file cannot express.
-The price is a process for each question, about 25 ms on a busy machine.
+The price is a process for each question.
 
 NumPy only evaluates a `Parameter` at given positions, for `apply`, the plots, the values of neurons, and listed connections.
+Even that small copy disagreed once: it lacked the fold of positions under a mask over joined edges, so a script read other weights than were simulated.
+Since the mend, both gave equal weights for 493 random pairs of layers and rules.
+
+## What a question costs
+
+Most of it was loading the program's 66 libraries. So the program now stays loaded, and forks for each question, which keeps the commands free of each other's state.
+These are milliseconds a call, in loops of 40 over a layer of 900 nodes (100 for `Create`), on four cores of a very busy Zen 5:
+
+| Call | A new process, one run | A fork, two runs | NEST 3.11 |
+| --- | ---: | ---: | ---: |
+| `Create` | 25 | 9 to 11 | 0.7 |
+| `Connect` of one node | 24 | 8 to 10 | 0.1 |
+| The same with a weight and a delay by distance | 78 | 30 | 0.1 |
+| `SelectNodesByMask` | 56 | 20 to 21 | 0.01 |
+
+Half of the rest is the fork with its command, and a quarter the temporary folder. Loops over single nodes thus stay far slower than NEST's.
+
+`nest.num_connections` counted each random rule by a process of its own, which took about 12 s for 457 rules. It now counts all new ones in one model.
 
 ## Small calls stay rules too
 
@@ -40,7 +58,3 @@ It also replaced the run that every listing needed: for half a million connectio
 
 NEST 3.11's own 238 spatial tests were run on this package, and 229 pass. Seven others expect a class of error that is not raised here, one expects an error
 for a single node without an extent, and one expects the count of NEST's own seed to within a third of a standard deviation.
-
-## Left slow
-
-`nest.num_connections` counts each random rule by a process of its own, which takes about 12 s for those 457 calls.
