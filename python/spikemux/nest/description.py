@@ -34,6 +34,7 @@ class Description:
         self._tau_plus: dict[str, float] = {}  # By synapse type, in the last model.
         self._longest_tau_plus: float | None = None
         self._memo = Memo()
+        self._is_live = is_live
         self._nodes = nodes
         self._connector = connector
         self._settings = settings
@@ -45,7 +46,8 @@ class Description:
         """
         settings, links = self._settings, self._connector.links
         if self.wiring is None or settings.step == 0:
-            self.wiring = Wiring([link for link in links if link.joins_neurons], self._nodes, settings)
+            inner = [link for link in links if link.joins_neurons]
+            self.wiring = Wiring(inner, self._nodes, settings, may_bundle=self._is_live)
         if settings.step == 0:  # An earlier Simulate may have failed.
             self._stimuli, self.meters, self._memo = Stimuli(settings), type(self.meters)(settings), Memo()
             settings.seeding.give_back("noise")

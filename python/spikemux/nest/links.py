@@ -118,6 +118,16 @@ class Link:
         """For a link without a rule."""
         return np.broadcast_to(self.value(key), len(self.sources))
 
+    def weights_now(self, listed: "Link") -> NDArray[Any]:
+        """Those of its list, with what the script has set since the first Simulate."""
+        weights, scaling = listed.column("weight"), self.scaling
+        if scaling:
+            weights = scaling.ratio.times(weights) if scaling.weights is None else scaling.weights
+        weights = np.array(weights) if self.overrides else weights
+        for each in self.overrides:
+            weights[each.among(listed.sources, listed.targets)] = each.weight
+        return weights
+
     def only(self, kept: Any) -> "Link":
         """Some of the connections of a link without a rule."""
         values = {

@@ -48,6 +48,14 @@ class Pairs:
 Overrides = tuple[Block | Pairs, ...]  # A later one wins.
 
 
+def pairs_with(sources: Ids, targets: Ids, weights: NDArray[Any], chosen: NDArray[np.bool_]) -> Pairs:
+    """Of some listed connections, the chosen ones and all others between the same neurons."""
+    pairs = targets.astype(np.int64) << 32 | sources
+    rows = np.flatnonzero(np.isin(pairs, pairs[chosen]))
+    rows = rows[np.argsort(pairs[rows], kind="stable")]
+    return Pairs(sources[rows], targets[rows], weights[rows], rows)
+
+
 def with_block(overrides: Overrides, new: Block) -> Overrides:
     """They stay few in a loop that sets the same connections again and again, or ever more."""
 

@@ -13,7 +13,7 @@ from .kernel import Kernel
 from .links import Link, Scaling
 from .listing import Snapshot
 from .nodes import Ids
-from .overrides import Block, Pairs, with_block
+from .overrides import Block, pairs_with, with_block
 from .parameters import Parameter
 from .ratio import ratio_between
 
@@ -23,11 +23,9 @@ MOST_SET_ONE_BY_ONE = 1_000_000  # Of one link. Every process reads them as text
 def weights_of(kernel: Kernel, link: Link) -> NDArray[Any]:
     if isinstance(link, Snapshot):
         link.scaling, link.overrides = link.whole.scaling, link.whole.overrides
-    listed, weights = kernel.listing.listed(link), _scaled(kernel, link)
-    weights = np.array(weights) if link.overrides else weights
-    for each in link.overrides:
-        weights[each.among(listed.sources, listed.targets)] = each.weight
-    return weights
+    if link.learns and link.joins_neurons and kernel.passed_step > 0:
+        kernel.require_results()
+    return link.weights_now(kernel.listing.listed(link))
 
 
 def set_all(kernel: Kernel, link: Link, weight: float) -> None:
@@ -60,18 +58,16 @@ def set_rows(kernel: Kernel, link: Link, rows: Any, weights: Any) -> None:
     if not _scale(kernel, link, listed.column("weight"), new, slice(None)) and link.overrides:
         _scale(kernel, link, listed.column("weight"), new, is_plain)
     link.overrides = ()
-    if not (differs := new != _scaled(kernel, link)).any():
+    if not (differs := new != link.weights_now(listed)).any():
         return
     _require_overrides(kernel, link)
-    pairs = listed.targets.astype(np.int64) << 32 | listed.sources
-    own = np.flatnonzero(np.isin(pairs, pairs[differs]))
-    if len(own) > MOST_SET_ONE_BY_ONE:
+    pairs = pairs_with(listed.sources, listed.targets, new, differs)
+    if len(pairs.rows) > MOST_SET_ONE_BY_ONE:
         raise unsupported(
             f"more than {MOST_SET_ONE_BY_ONE:,} single weights of one Connect ({link.line}) after Simulate; "
             "set one number for all from some sources or onto some targets"
         )
-    own = own[np.argsort(pairs[own], kind="stable")]
-    link.overrides = (Pairs(listed.sources[own], listed.targets[own], new[own], own),)
+    link.overrides = (pairs,)
 
 
 def takes_overrides(kernel: Kernel, link: Link) -> bool:
@@ -84,15 +80,6 @@ def _require_overrides(kernel: Kernel, link: Link) -> None:
             f"new weights after Simulate with {'--write-model' if kernel.writer else '--wiring by-source'}, "
             f"unless all of one Connect ({link.line}) change by one factor >= 0"
         )
-
-
-def _scaled(kernel: Kernel, link: Link) -> NDArray[Any]:
-    if link.learns and link.joins_neurons and kernel.passed_step > 0:
-        kernel.require_results()
-    weights, scaling = kernel.listing.listed(link).column("weight"), link.scaling
-    if scaling is None:
-        return weights
-    return scaling.ratio.times(weights) if scaling.weights is None else scaling.weights
 
 
 def _scale(kernel: Kernel, link: Link, old: NDArray[Any], new: NDArray[Any], rows: Any) -> bool:

@@ -11,6 +11,7 @@ from ..model import EdgeArrays, Table
 from ..nest_rules.sections import synapse_type_names
 from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor, parameter_sets
 from ..toml_text import COMMENT
+from .bundles import Bundle, bundles_of
 from .catalog import NestModel
 from .errors import unsupported
 from .links import Link
@@ -34,7 +35,8 @@ class Part:
 class Wiring:
     """Made at the first Simulate. From then on only gains and a model's common parameters can change."""
 
-    def __init__(self, links: list[Link], nodes: Nodes, settings: Settings) -> None:
+    def __init__(self, links: list[Link], nodes: Nodes, settings: Settings, may_bundle: bool) -> None:
+        """A written model has no bundles, so that a branch can give each Connect its own gain."""
         self._nodes, self._settings = nodes, settings
         kinds: dict[Kind, list[Part]] = defaultdict(list)
         for link in links:
@@ -58,10 +60,15 @@ class Wiring:
             for link in links
             for piece in range(len(link.pieces))
         ]
+        self._bundles: dict[Bundle, Table] = {}
         for name, parts in self.parts.items():
-            for part in (part for part in parts if part.link.rule is None):
-                keys = {"rule": "from_file", "file": _edges(part, nodes), **_routing(name, part.receptor)}
-                self._projections.append((part.link, part.rows, {COMMENT: part.link.line, **keys}))
+            bundled: set[Link] = set()
+            for bundle in bundles_of((part.link for part in parts if may_bundle), nodes):
+                self._bundles[bundle] = _list(bundle.lines, bundle.edges, name, bundle.links[0].receptors)
+                bundled.update(bundle.links)
+            for part in (part for part in parts if part.link.rule is None and part.link not in bundled):
+                keys = _list(part.link.line, _edges(part, nodes), name, part.receptor)
+                self._projections.append((part.link, part.rows, keys))
 
     def synapse_types(self) -> list[Table]:
         types = []
@@ -80,7 +87,8 @@ class Wiring:
         return [parts for name, parts in self.parts.items() if name != "static_synapse"]
 
     def projections(self) -> list[Table]:
-        return [keys | self._scaling_keys(link, rows) for link, rows, keys in self._projections]
+        single = [keys | self._scaling_keys(link, rows) for link, rows, keys in self._projections]
+        return single + [keys | bundle.scaling_keys() for bundle, keys in self._bundles.items()]
 
     def _scaling_keys(self, link: Link, rows: Any) -> Table:
         keys: Table = {"gain": link.gain.as_gain()}
@@ -129,6 +137,10 @@ def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], .
 
 def _routing(synapse_type: str, receptor: int | None) -> Table:
     return {"synapse_type": synapse_type, "receptor_type": receptor or None}
+
+
+def _list(lines: str, edges: EdgeArrays, synapse_type: str, receptor: int | None) -> Table:
+    return {COMMENT: lines, "rule": "from_file", "file": edges, **_routing(synapse_type, receptor)}
 
 
 def _parts(link: Link, rows: Any) -> list[Part]:
