@@ -43,4 +43,7 @@ changes. That is refused, since the longer one need not be the one that was simu
 Only the first rank knew how far the script had lengthened the run. In a shared folder, the other machines then replaced its report by one with the first duration, and
 a finished run counted as failed. All machines now learn the duration with the log.
 
+Two bugs of the old protocol came back, since their tests had gone with it: after an outage, the first machine to return made a majority, and a healthy one was left out. As within a run, a
+majority must now have answered for `--evict-after`, or 10 s, before it leaves a silent machine out.
+
 A run that the script had itself stopped, since a machine failed to start, looked like one that the user had stopped, and was not tried again. Only a run that has ended by itself counts now.

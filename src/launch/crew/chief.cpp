@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 using Packet = nlohmann::json;
 
 constexpr Duration look_period = 10ms;
+constexpr Duration links_return_within = 10s;
 /// A script that has failed waits no longer for silent machines to hear of that.
 constexpr Duration patience_after_failure = 10s;
 
@@ -117,7 +118,7 @@ class Chief {
       const MachineSet awaited = others([&](const Member& each) { return !is_free(each); });
       if (awaited.empty()) return;
       if (has_question()) throw Superseded();
-      if (awaited == silent() && may_leave_out(awaited)) return leave_out(awaited);
+      if (awaited == lost() && may_leave_out(awaited)) return leave_out(awaited);
       const Duration waited = link_.clock() - began;
       const auto is_overdue = [&](Machine each) { return silence(members_[each]) > settings_.timeout; };
       if (waited > settings_.timeout || std::ranges::all_of(awaited, is_overdue))
@@ -136,8 +137,8 @@ class Chief {
       if (report.exit_status == exit_bad_input) throw InputError(last_words_of(machine));
     }
     if (failed.empty()) {
-      if (const MachineSet lost = silent(); may_leave_out(lost))
-        throw Fault(fmt::format("no word from {} as the run started", link_.name(lost)));
+      if (const MachineSet gone = lost(); may_leave_out(gone))
+        throw Fault(fmt::format("no word from {} as the run started", link_.name(gone)));
       return;
     }
     const std::string why = last_words_of(failed.front());
@@ -187,6 +188,8 @@ class Chief {
       member.heard = link_.clock();
       tell(from);
     }
+    if (2 * (1 + others(std::bind_front(&Chief::answers, this)).size()) <= order_.machines.size())
+      in_minority_at_ = link_.clock();
   }
 
   void tell(Machine machine) {
@@ -205,7 +208,7 @@ class Chief {
   /// Silent ones get the order with the answer to their next report.
   void announce(const MachineSet& machines) {
     for (const Machine machine : machines) {
-      if (members_[machine].heard && silence(members_[machine]) < 1s) tell(machine);
+      if (answers(members_[machine])) tell(machine);
     }
   }
 
@@ -221,6 +224,7 @@ class Chief {
 
   Machine count() const { return link_.list().count(); }
   Duration silence(const Member& member) const { return link_.clock() - member.heard.value_or(Duration()); }
+  bool answers(const Member& member) const { return member.heard && silence(member) < 1s; }
   bool is_free(const Member& member) const {
     return has_order(member) && !member.report.has_launcher && !member.report.is_leaving;
   }
@@ -241,6 +245,12 @@ class Chief {
     });
   }
 
+  /// After an outage, the links do not all come back at once.
+  MachineSet lost() const {
+    const Duration grace = std::min(settings_.evict_after.value_or(Duration()), links_return_within);
+    return link_.clock() - in_minority_at_ > grace ? silent() : MachineSet();
+  }
+
   CrewLink link_;
   Settings settings_;
   MachineList runs_list_;
@@ -248,6 +258,7 @@ class Chief {
   CrewOrder order_;
   CrewOrder last_run_;
   std::vector<Member> members_;  // by machine
+  Duration in_minority_at_{};
 };
 
 }  // namespace
