@@ -110,6 +110,22 @@ def test_what_cannot_be_set_is_refused_by_name_and_changes_nothing(obstacle, tmp
     assert some.weight == [1] * 30
 
 
+def test_a_rule_with_a_mask_takes_a_lesion_whatever_the_wiring():
+    kernel.start(Options(wiring="by-source"))
+    layer = nest.Create("iaf_psc_delta", params={"I_e": 600.0}, positions=nest.spatial.grid([10, 10]))
+    nest.Connect(
+        layer,
+        layer,
+        {"rule": "pairwise_bernoulli", "p": 0.4, "mask": {"circular": {"radius": 0.4}}},
+        {"delay": 3.0},
+    )
+    lone = nest.Create("iaf_psc_delta", params={"I_e": 600.0})
+    nest.Simulate(2)
+    nest.GetConnections(target=layer[0]).weight = 0.0
+    nest.Simulate(40)
+    assert layer[0].V_m == lone.V_m != layer[1].V_m
+
+
 def lesioned(entry, synapse_type="static_synapse", **simulation):
     model = spikemux.Model(20)
     model.document["simulation"] |= simulation

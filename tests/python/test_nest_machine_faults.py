@@ -172,6 +172,7 @@ def test_the_others_hear_at_once_that_the_script_has_failed(end, status, tmp_pat
     with Machines(tmp_path, f"{NETWORK}nest.Simulate(5)\n{end}", 3) as machines:
         assert machines.ends() == [(status, ""), FAILED, FAILED]
         assert f"the script on {machines.hosts[0]} has failed" in machines.errors(2)
+        assert "echo" not in machines.errors(0)
         assert not list(tmp_path.glob("*/spikemux-*"))
 
 

@@ -14,7 +14,7 @@ from ..program import PathLike, at_a_prompt, program_path
 
 # It goes into the background of a shell that ends at once, since a script may wait for all its children. So
 # its exit status comes as the last packet.
-DETACHED = '{ trap : TERM USR1; "$@" <&1 >&2; echo $?; } &'
+DETACHED = '{ trap : TERM USR1; "$@" <&1 >&2; echo $? 2>/dev/null; } &'
 
 _sockets: "WeakSet[socket.socket]" = WeakSet()
 

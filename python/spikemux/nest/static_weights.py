@@ -71,7 +71,7 @@ def set_rows(kernel: Kernel, link: Link, rows: Any, weights: Any) -> None:
 
 
 def takes_overrides(kernel: Kernel, link: Link) -> bool:
-    return not (kernel.writer or link.may_go_by_source(kernel.settings.wiring))
+    return not (kernel.writer or (link.may_go_by_source(kernel.settings.wiring) and not link.sketch))
 
 
 def _require_overrides(kernel: Kernel, link: Link) -> None:
