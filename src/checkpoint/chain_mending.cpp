@@ -25,6 +25,14 @@ struct Transfer {
 /// Those that go to the process which wrote them come first, since its replay waits for them.
 enum class Way { home, elsewhere };
 
+/// What a machine has left behind goes to the whole far half of the list, since a few disks may lack the
+/// room.
+Machine spread_distance(Machine sites, std::size_t nth_link, std::size_t round) {
+  const Machine least = sites / 2 - sites / 4;
+  const Machine choices = sites - 2 * least + 1;
+  return least + static_cast<Machine>((nth_link + round * ((choices + 1) / 2)) % choices);
+}
+
 /// In each round, a process sends at most one file.
 std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const CheckpointId& id,
                                                std::span<const LonePart> lone, std::size_t nth_link,
@@ -34,14 +42,16 @@ std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const Che
   std::vector<std::vector<Transfer>> rounds;
   std::map<Rank, std::size_t> sent;
   for (const auto [part, from] : lone) {
-    // What a machine has left behind goes to several, since one disk may lack the room.
-    const auto nearer = static_cast<Machine>(has_same_ranks ? 0 : nth_link % (1 + sites.count() / 4));
     const bool goes_home = has_same_ranks && sites.of(part) != sites.of(from);
     if (goes_home != (way == Way::home)) continue;
     const std::size_t round = sent[from]++;
     if (round == rounds.size()) rounds.emplace_back();
     rounds[round].push_back(
-        {part, from, goes_home ? part : rank_at(sites, from, sites.count() / 2 - nearer)});
+        {part, from,
+         goes_home ? part
+                   : rank_at(sites, from,
+                             has_same_ranks ? sites.count() / 2
+                                            : spread_distance(sites.count(), nth_link, round))});
   }
   return rounds;
 }
