@@ -90,12 +90,13 @@ TEST_F(Forms, WithoutSlicesAreWholeInTimeWhateverThatCosts) {
   }
 }
 
-TEST_F(Forms, KeepTheReplayAndTheRoomBoundedForADay) {
+TEST_F(Forms, KeepTheReplayAndTheRoomBoundedForADearDayAndACheapOne) {
   host.is_sliced = true;
   begin(8700);
-  for (std::uint64_t turn = 0; step < 86'400; ++turn) {
+  for (std::uint64_t turn = 0; step < 2 * 86'400; ++turn) {
     ASSERT_EQ(after(std::chrono::seconds(turn < 100 ? 9 : 1 + mix(turn) % 18)), brief);
-    choice->on_saved(50ms * std::popcount(choice->chosen_slices()));
+    const bool is_dear = step < 86'400;
+    choice->on_saved(is_dear ? 3s : 50ms * std::popcount(choice->chosen_slices()));
     const checkpoint::Chain& chain = choice->chain();
     int stored = 0;
     for (const checkpoint::Link& link : chain.links)
