@@ -166,6 +166,21 @@ TEST(NeuronGroup, HasTheReferencesBits) { expect_as_reference(varied_model(), 1,
 TEST(NeuronGroup, HasThemStepByStep) { expect_as_reference(varied_model(), 3, 1); }
 TEST(NeuronGroup, HasThemWithFewNeuronsOfEachPopulation) { expect_as_reference(varied_model(), 11, 7); }
 
+TEST(NeuronGroup, HasThemWhereGeneratorsReachScatteredNeurons) {
+  const std::string spread = fmt::format("weight = {}\ndelay = {}", uniform(-20, 50), uniform(0.1, 6));
+  std::string text = population("a", 601, "iaf_psc_exp", "I_e = 380");
+  for (int gap = 2; gap < 600; gap += 1 + gap / 2) {
+    std::string keys = "neurons = [";
+    for (int id = gap / 3 + 1; id <= 601; id += gap) keys += fmt::format("{},", id);
+    keys += gap % 2 == 0 ? "]\nweight = 7.3" : "]\nstart = 3\nstop = 30.1\n" + spread;
+    text += poisson("a", 2000, keys);
+    keys += fmt::format("\nindividual_spike_trains = {}", gap % 3 != 0);
+    text +=
+        stimulus("sinusoidal_poisson_generator", "a", "rate = 900\namplitude = 700\nfrequency = 50\n" + keys);
+  }
+  expect_as_reference(model_of(text), 1, 15);
+}
+
 TEST(NeuronGroup, HasThemWithSubsteps) {
   const std::string drive = poisson("a", 2000, "weight = 20") + poisson("a", 300, "weight = -10");
   expect_as_reference(model_of(population("a", 21, "iaf_cond_exp") + drive, 420, 1), 1, 3);

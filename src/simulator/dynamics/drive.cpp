@@ -56,6 +56,8 @@ HWY_EXPORT(add_weighted);
 HWY_EXPORT(add_scaled);
 
 constexpr std::int64_t never = std::int64_t{max_step} + 1;
+/// A scattered target costs about as much as so many neurons side by side.
+constexpr std::size_t cost_of_scattering = 4;
 
 /// Empty if no weight has the sign.
 SubgroupValues with_sign(std::vector<double> weights, double sign) {
@@ -82,14 +84,17 @@ struct Drive::Counts {
 Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, Port port)
     : stride_(padded(neurons.size()) + max_doubles),
       currents_(model, neurons.size()),
+      size_(neurons.size()),
       neurons_(neurons.begin(), neurons.end()) {
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     if (port_of(model.stimuli[index].receptor) == port) add_feed(model, tables, index);
   }
   single_out_background(neurons.size(), model.interval_steps);
+  for (Feed& feed : feeds_) scatter_if_sparse(feed);
+  scattered_.shrink_to_fit();
   feeds_.shrink_to_fit();
   wakes_.resize(feeds_.size());
-  neurons_.resize(neurons.size() + max_lanes);
+  neurons_.resize(neurons_.size() + max_lanes);
   neurons_.shrink_to_fit();
 }
 
@@ -161,6 +166,30 @@ void Drive::single_out_background(std::size_t neurons, Step interval_steps) {
   feeds_.erase(feed);
   sums_[0] = {};
   background_counts_ = CountRows(stride_, background_blocks(interval_steps));
+}
+
+void Drive::scatter_if_sparse(Feed& feed) {
+  if (!feed.is_drawn()) return;
+  std::vector<Target> targets;
+  for (std::uint32_t i = 0; i < feed.size; ++i) {
+    double weight = 0;
+    for (const SubgroupValues& of_sign : feed.weights) weight += of_sign.empty() ? 0 : *of_sign.view().at(i);
+    if (weight == 0) continue;
+    targets.push_back({feed.delays.empty() ? feed.min_delay : feed.delays[i], feed.first + i, weight});
+    if (targets.size() * cost_of_scattering > feed.size) return;
+  }
+  feed.is_scattered = true;
+  feed.first = static_cast<std::uint32_t>(neurons_.size());
+  feed.size = static_cast<std::uint32_t>(targets.size());
+  feed.weights = {};
+  if (!feed.delays.empty()) {
+    feed.delays = std::vector<Step>(feed.size);
+    std::ranges::transform(targets, feed.delays.begin(), &Target::delay);
+  }
+  for (const Target& target : targets) {
+    neurons_.push_back(neurons_[target.neuron]);
+    scattered_.push_back(target);
+  }
 }
 
 Drive::Rows Drive::rows(Interval steps, Scratch* scratch) {
@@ -312,6 +341,14 @@ void Drive::add_with_factors(const Feed& feed, std::int64_t first_step) {
   }
 }
 
+void Drive::add_scattered(const Feed& feed, Counts& counts) {
+  for (std::uint32_t i = 0; i < feed.size; ++i) {
+    const Target target = scattered_[feed.first - size_ + i];
+    double* sums = &sums_[target.weight < 0 ? 1 : 0][target.neuron];
+    for (Step row = 0; row < block_steps; ++row) sums[row * stride_] += counts.at(row, i) * target.weight;
+  }
+}
+
 void Drive::add_arrivals(const Feed& feed, std::int64_t first_step) {
   if (!std::exchange(active_, true)) {
     for (LargeArray<double>& sums : sums_) std::fill(sums.begin(), sums.end(), 0);
@@ -324,6 +361,7 @@ void Drive::add_arrivals(const Feed& feed, std::int64_t first_step) {
   } else {
     count_listed(feed, first_step, counts);
   }
+  if (feed.is_scattered) return add_scattered(feed, counts);
   const auto add = HWY_DYNAMIC_DISPATCH(add_weighted);
   for (std::size_t sign = 0; sign < 2; ++sign) {
     if (feed.weights[sign].empty()) continue;
@@ -352,7 +390,8 @@ bool Drive::fill(std::uint32_t block) {
 }
 
 std::size_t Drive::bytes() const {
-  std::size_t bytes = sums_[0].bytes() + sums_[1].bytes() + neurons_.capacity() * sizeof(SourceId);
+  std::size_t bytes = sums_[0].bytes() + sums_[1].bytes() + neurons_.capacity() * sizeof(SourceId) +
+                      scattered_.size() * sizeof(Target);
   const auto bytes_of = [](const Feed& feed) {
     return sizeof feed + sizeof wake_ + feed.delays.size() * sizeof(Step) +
            feed.by_delay.size() * sizeof(Target) + feed.weights[0].bytes() + feed.weights[1].bytes();

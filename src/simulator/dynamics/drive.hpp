@@ -57,7 +57,7 @@ class Drive {
   static double predict_bytes(const Model& model, double share);
 
  private:
-  /// A target of listed spikes whose delays differ.
+  /// A target of listed spikes whose delays differ, or of drawn ones that leave out most neurons.
   struct Target {
     Step delay = 0;
     std::uint32_t neuron = 0;
@@ -70,6 +70,8 @@ class Drive {
 
     std::uint32_t first = 0;
     std::uint32_t size = 0;
+    /// Then its targets alone are listed in neurons_ from `first` on, and it has no `weights` of its own.
+    bool is_scattered = false;
     PoissonTrain* poisson = nullptr;
     std::unique_ptr<ModulatedCounts> modulated = {};
     std::span<const Step> spikes = {};  ///< Unless they are drawn.
@@ -92,11 +94,13 @@ class Drive {
   void add_feed(const Model& model, PoissonTables& tables, std::uint32_t index);
   void add_spikes(Feed feed, StimulusSynapses synapses);
   void single_out_background(std::size_t neurons, Step interval_steps);
+  void scatter_if_sparse(Feed& feed);
   const std::uint8_t* background_rows(Interval steps, Scratch* scratch);
   bool draw_background(std::uint32_t first_block, std::uint32_t last_block);
   bool prepare_sums(Step step) { return step / block_steps != block_ && fill(step / block_steps); }
   bool fill(std::uint32_t block);
   void add_arrivals(const Feed& feed, std::int64_t first_step);
+  void add_scattered(const Feed& feed, Counts& counts);
   void add_by_delay(const Feed& feed, std::int64_t first_step);
   void add_with_factors(const Feed& feed, std::int64_t first_step);
   template <class Count>
@@ -119,7 +123,9 @@ class Drive {
   std::optional<Feed> background_;
   CountRows background_counts_;
   Currents currents_;
-  std::vector<SourceId> neurons_;  ///< Padded for vectors.
+  std::size_t size_;
+  std::vector<SourceId> neurons_;  ///< The subgroup's, then those of scattered_, and padding for vectors.
+  std::vector<Target> scattered_;  ///< Of all feeds in their order, so that memory is read as one stream.
 };
 
 }  // namespace spikemux::sim
