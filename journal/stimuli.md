@@ -58,3 +58,16 @@ CPU seconds of one script on one thread, with start and build: `iaf_psc_alpha` w
 | The same with one train | 2.12, 0.40 | 21.5, 0.34 |
 | `spike_weights`, a spike in each ms | 1.44, 1.02 | 5.2, 0.38 |
 | As many recorded `poisson_generator`s, and no neuron | 8.63, 0.12 | 23.8, 0.10 |
+
+## Generators with scattered targets
+
+A layer of 400 Poisson generators that reach 77,500 neurons through a mask spent nearly all its time on counts. Each generator has a few targets in many subgroups,
+and counts were drawn for all neurons between them. Now they are drawn only for the targets, where those are at most a quarter.
+
+| Version | Seconds for 200 ms, on one core of a busy Zen 5 |
+| --- | ---: |
+| All neurons between the targets, three runs | 12.1 to 13.8 |
+| Only the targets, in arrays of each generator's own, one run | 11.6 |
+| Only the targets, in one array for the subgroup, three runs | 2.6 to 3.7 |
+
+The second version seems to have waited for memory. The records are equal. Where everything fits the cache and a quarter are targets, the gain is still a tenth.
