@@ -131,6 +131,18 @@ def test_a_pause_costs_only_time_and_never_evicts_the_scripts_machine(index, opt
     assert {each.name for each in tmp_path.glob("*/kept/*")} == {"run-1"}
 
 
+def test_a_machine_that_is_silent_at_the_end_has_time_to_hear_of_the_success(tmp_path):
+    text = NETWORK + "trial()\nnest.ResetKernel()\nrest()\n"
+    with Machines(tmp_path, text, 2, *EVICTING) as machines:
+        with machines.resting():
+            machines.signal(1, signal.SIGSTOP)
+            time.sleep(5)  # Longer than --evict-after.
+        wait_until(lambda: machines.commands[0].poll() is not None or "waiting to tell" in machines.errors(0))
+        machines.signal(1, signal.SIGCONT)
+        assert "waiting to tell" in machines.errors(0)
+        assert machines.ends() == [alone(text, tmp_path), SERVED]
+
+
 def test_a_frozen_machine_is_evicted_from_a_shared_folder_and_disturbs_no_later_run(tmp_path):
     text = RESTING + AGAIN + "rest()\ntrial()"
     with Machines(tmp_path, text, 3, *EVICTING, *SAVING, "--out", "../kept") as machines:

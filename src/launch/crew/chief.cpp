@@ -170,8 +170,11 @@ class Chief {
     Reminder reminder(5s);
     const Duration patience = exit_status == exit_finished ? settings_.timeout : patience_after_failure;
     for (const Duration began = link_.clock(); link_.clock() - began < patience; turn()) {
-      const MachineSet awaited = without(
-          others([&](const Member& each) { return !has_order(each) && !each.report.is_leaving; }), silent());
+      MachineSet awaited =
+          others([&](const Member& each) { return !has_order(each) && !each.report.is_leaving; });
+      // After an outage, a run's links may be back before these. Whoever is not told takes it for a failure.
+      if (exit_status != exit_finished || link_.clock() - began > links_return_within)
+        awaited = without(awaited, silent());
       if (awaited.empty()) return;
       if (reminder.due(link_.clock() - began))
         mention(fmt::format("waiting to tell {} that the script has ended", link_.name(awaited)));
