@@ -30,7 +30,7 @@ equal records. Equal runs differ by up to a tenth on a quiet machine, and by far
 | Idle workers read slices of a busy block's kept rows | `many_areas` | 0.97 | 0.87 |
 | | 32 areas of 3,000 neurons and 8,000 synapses, one at five times the rate | 7.98 | 6.25 |
 | | `areas` with one such area | 2.15 | 2.01 |
-| The pool of chunks spins for its lock | `many_areas`; the static rank | 1.00; 0.51 | 0.87; 0.48 |
+| The pool of chunks spins for its lock; *without* has a sleeping lock around that | `many_areas`; the static rank | 1.00; 0.51 | 0.87; 0.48 |
 | Pieces of a third of the size | `learning_areas`; the learning rank | 3.06–3.22; 0.80 | 2.74; 0.79 |
 | | `areas`; `many_areas`; the static rank | 1.14; 0.87; 0.48 | 1.21; 1.00; 0.49 |
 | Histories and traces of 32 spikes are fetched together | A twentieth of `sparse_learning` on 4 cores of a Zen 5: µs for them | 163 | 85 |
@@ -51,7 +51,7 @@ the condition. Neither was timed on a quiet machine.
 
 ## A crowded machine
 
-Twice the machine had only about 24 real cores for its 32 virtual ones. An interval of `microcircuit` or `conductances` then took 2.2 ms, whatever its work. That is the 2 ms for which workers spin: the one that
+In one series the machine had only about 24 real cores for its 32 virtual ones. An interval of `microcircuit` or `conductances` then took 2.2 ms, whatever its work. That is the 2 ms for which workers spin: the one that
 they waited for got a core only when they slept. A yield does not reach the virtual machine's host.
 
 Five workers on four cores, with a `sched_yield` that does nothing, gave the same factor of 24 to 25. A thread now spins for only 250 µs while half of its time goes into spins that fail, which gave 5.9.
