@@ -48,18 +48,44 @@ equal, but for 0.4.0's of `conductances`. Rows with a star are of five turns wit
 So it is not shown that no model is slower. `narrow` and `one_weight` are 4 to 6% behind 0.5.1, `conductances` is 11% behind 0.4.0's less exact solver, and
 `many_areas` and `bursting_hubs` were too noisy to judge. An earlier series had `bursting_hubs` at 0.90, 0.87 and 0.86.
 
+## The suite of 0.7.0
+
+The default layout was behind because [its workers waited for each other](meetings.md). After that was mended, [the suite](../docs/performance.md#the-suite) took 0.76 of the faster release's time.
+The six models that have areas or learn were 1.34 times as fast, **which misses the aim of 1.5.** `sparse_learning` only equals 0.4.0, and **`conductances` is 7% behind** its less exact solver.
+
+The machine was crowded during that series. 0.5.1's 1.80 for `conductances` is probably due to that, and the time ran out before `learning_areas` and `many_areas`. So a second series on a quiet machine had
+those two, and three models whose first figures looked disturbed:
+
+| Model | Crowded: 0.7.0 | 0.5.1 | 0.4.0 | Quiet: 0.7.0 | 0.5.1 | 0.4.0 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `areas` | 2.11 (1.67–2.73) | 4.38 (4.23–5.00) | 3.85 (3.52–5.65) | 1.22 | 2.20 | 2.16 |
+| `large_quiet` | 4.45 (4.22–4.73) | 3.75 (3.30–5.16) | 4.18 (3.32–5.29) | 2.95 | 3.29 | 3.24 |
+| 700 | 0.92 | 0.49 | | 0.36 (0.36–0.37) | 0.48 (0.47–0.48) | 0.49 (0.49–0.49) |
+
+In the crowded series, `microcircuit` took 0.47 (0.36–1.90), against 1.34 (0.39–1.88) and 0.49 (0.49–0.55). Single runs of 701 and 702 took 0.84 and 1.02 of 0.5.1's time, and about 8 times the cost model.
+
+| Layouts | Quiet, single runs: 1 × 32 | 4 × 8 | 32 × 1 | Crowded, two runs: 1 × 32 | 4 × 8 | 32 × 1 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `areas` | 1.14, 1.21 | 1.19 | 1.47 | 1.14–1.18 | 1.23–1.47 | 2.35–2.87 |
+| `learning_areas` | 3.06, 3.22 | 2.83 | 3.56 | 3.19–3.50 | 4.06–4.70 | 3.91–4.24 |
+| `many_areas` | 0.84, 0.87 | 0.80 | 0.90 | 1.30–1.30 | 0.82–1.09 | 0.97–1.07 |
+| `sparse_learning`; quiet by source and by target | 3.07, 3.09 | 2.74 | 3.16 | 4.57–4.62 | 4.62–4.72 | 3.60–6.64 |
+| `wide_static` | | | | 0.73–1.75 | 0.67–1.67 | 0.82–1.52 |
+| `large_quiet` | | | | 2.49–3.75 | 2.02–2.55 | 2.94–3.08 |
+
+Seeds 500 to 545 were rehearsed as a rank of 8 × 4 on a Zen 5. Four of the 46 took 2.0 to 2.6 times the cost model in their median interval (509, 519, 525 and 537), and were not looked into. That
+shape has a worker's true load, but not the waiting of 32.
+
 ## What did not work
 
 A ring of at most 1 MB in place of 3, for a Zen 3's smaller cache, made 120 a quarter faster, but `one_weight` and `bursting_hubs` 1.5 to 1.9 times as slow. The limit stays.
 
 ## What remains
 
-[Delivery by blocks](blocks.md) has since lowered the first two.
-
 | Cliff | Seen | Likely cause |
 | --- | --- | --- |
-| The default layout | One process is 20 to 45% behind the better of 4 × 8 and 32 × 1 on `wide_static`, `areas`, `learning_areas`, `sparse_learning` and `large_quiet`. The aim is 15%. | Not found. It is also there when both share by target. |
-| Many areas | `areas` and `many_areas` take 4 to 5.5 times the cost model. | Every worker has a few neurons of every area, and looks up every spike. |
+| The default layout | `many_areas` and `large_quiet` were 36% behind 4 × 8 in the crowded series. | One process waits for every core that is taken away. For `large_quiet`, no quiet comparison was made. |
+| Many small areas, and sparse learning | `many_areas` takes 3.6 to 4.5 times the cost model, and `sparse_learning` 5. | Short rows, and a neuron's step of 3 ns. |
 | Over a million neurons with an interval of one step | 124: 20 times | All state goes through memory in each step. |
 | Long delays with few synapses for each source | 103: 8 times | Thousands of short queues. |
 | Learning at high rates over long delays | 138: 8 times | `stdp::search` had a fifth of the profile. [The new kernel](learning-on-blocks.md) has no such search. |
