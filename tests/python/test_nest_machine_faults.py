@@ -1,6 +1,7 @@
 """Faults of a script's machines cost time, and change no result."""
 
 import os
+import shutil
 import signal
 import socket
 import time
@@ -105,6 +106,25 @@ def test_killed_processes_are_started_again(victim, index, tmp_path):
             else:
                 machines.signal(index, signal.SIGKILL, ["serve", "resume"][index])
         assert machines.ends() == [alone(RESTING, tmp_path), SERVED]
+
+
+@pytest.mark.parametrize("ending", [AGAIN, ""], ids=["ResetKernel", "end of the script"])
+@pytest.mark.parametrize("fault", ["killed", "lost disk"])
+def test_a_kept_run_that_cannot_be_finished_starts_anew(fault, ending, tmp_path):
+    text = NETWORK + "trial()\ntrial()\nrest()\n" + ending
+    with Machines(tmp_path, text, 2, *SAVING, "--out", "kept") as machines:
+        with machines.resting():
+            if fault == "killed":
+                machines.signal(0, signal.SIGKILL, "serve")
+            else:
+                machines.lose(1)
+                shutil.rmtree(machines.folders[1] / "kept")
+                machines.start(1)
+        assert machines.ends() == [alone(text, tmp_path), SERVED]
+    run = sorted((machines.folders[0] / "kept").iterdir())[-2 if ending else -1]
+    status = spikemux.Run(run).status()
+    assert (status.state, status.last_saved_step) == ("finished", 606)
+    assert_equals_reference(run)
 
 
 @pytest.mark.parametrize("count", [2, 3])

@@ -6,11 +6,12 @@ started and taken there.
 """
 
 from collections import deque
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from multiprocessing.util import Finalize
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,6 +37,8 @@ from .windows import MOST_STEPS
 
 MOST_RETRIES = 2  # Of one call, on the same machines.
 EDIT_NAME = "the change"  # In the program's messages.
+
+Result = TypeVar("Result")
 
 
 class LiveRun:
@@ -111,11 +114,15 @@ class LiveRun:
                 server.terminate()
             return
         try:
-            if self._is_kept and self._is_in_step and self._server:
-                self._server.finish()
+            if self._is_kept and self._is_in_step and self._server and self._server.is_open:
+                self._retrying(self._finish)
         finally:
             turn().release()
             self._dismiss()
+
+    def _finish(self) -> None:
+        with self._caught_up() as server:
+            server.finish()
 
     def _note(self, requests: list[Request]) -> None:
         assert self._transcript is not None
@@ -132,10 +139,13 @@ class LiveRun:
 
     def _send(self, requests: list[Request]) -> list[bytearray]:
         """Returns the replies to the last."""
+        return self._retrying(partial(self._send_once, requests))
+
+    def _retrying(self, action: Callable[[], Result]) -> Result:
         failures: list[int] = []  # Each as the number of its run's machines.
         while True:
             try:
-                return self._catch_up_and_send(requests)
+                return action()
             except BaseException as error:
                 crew, server = self._options.crew, self._server
                 has_ended = server and not server.is_open
@@ -147,7 +157,8 @@ class LiveRun:
                     raise
                 failures.append(crew.machines)
 
-    def _catch_up_and_send(self, requests: list[Request]) -> list[bytearray]:
+    @contextmanager
+    def _caught_up(self) -> Iterator[Server]:
         is_behind = not (self._is_in_step and self._server and self._server.is_open)
         self._is_in_step = False
         server = self._start() if is_behind or self._server is None else self._server
@@ -157,6 +168,10 @@ class LiveRun:
             if is_behind:
                 for request in self._transcript:
                     deque(server.ask(request), 0)
+            yield server
+
+    def _send_once(self, requests: list[Request]) -> list[bytearray]:
+        with self._caught_up() as server:
             try:
                 replies = list(server.ask(requests[0]))
             except InputError:  # A refusal changes nothing.
