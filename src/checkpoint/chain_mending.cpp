@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -10,6 +11,7 @@
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/failure.hpp"
 #include "checkpoint/part.hpp"
+#include "checkpoint/second_sites.hpp"
 #include "checkpoint/streaming.hpp"
 #include "exchange/group/member.hpp"
 
@@ -25,20 +27,17 @@ struct Transfer {
 /// Those that go to the process which wrote them come first, since its replay waits for them.
 enum class Way { home, elsewhere };
 
-/// What a machine has left behind goes to the whole far half of the list, since a few disks may lack the
-/// room.
-Machine spread_distance(Machine sites, std::size_t nth_link, std::size_t round) {
-  const Machine least = sites / 2 - sites / 4;
-  const Machine choices = sites - 2 * least + 1;
-  return least + static_cast<Machine>((nth_link + round * ((choices + 1) / 2)) % choices);
+/// In slices of the whole model, if the shares are even.
+double size_of_part(const Link& link) {
+  return static_cast<double>(std::popcount(link.slices)) / std::max<Rank>(1, link.id.parts);
 }
 
 /// In each round, a process sends at most one file.
-std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const CheckpointId& id,
-                                               std::span<const LonePart> lone, std::size_t nth_link,
+std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const Link& link,
+                                               std::span<const LonePart> lone, SecondSites& second_sites,
                                                Way way) {
   const Machines& sites = context.sites;
-  const bool has_same_ranks = id.parts == context.communicator.size();
+  const bool has_same_ranks = link.id.parts == context.communicator.size();
   std::vector<std::vector<Transfer>> rounds;
   std::map<Rank, std::size_t> sent;
   for (const auto [part, from] : lone) {
@@ -46,12 +45,12 @@ std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const Che
     if (goes_home != (way == Way::home)) continue;
     const std::size_t round = sent[from]++;
     if (round == rounds.size()) rounds.emplace_back();
-    rounds[round].push_back(
-        {part, from,
-         goes_home ? part
-                   : rank_at(sites, from,
-                             has_same_ranks ? sites.count() / 2
-                                            : spread_distance(sites.count(), nth_link, round))});
+    rounds[round].push_back({part, from,
+                             goes_home ? part
+                                       : rank_at(sites, from,
+                                                 has_same_ranks ? sites.count() / 2
+                                                                : second_sites.choose_distance(
+                                                                      sites.of(from), size_of_part(link)))});
   }
   return rounds;
 }
@@ -92,9 +91,10 @@ void transfer(const Context& context, const Path& folder, const PartSurvey& part
     context.disk.sync_folder(each);
 }
 
-void mend_link(const Context& context, const Link& link, const PartSurvey& parts, std::size_t nth, Way way) {
+void mend_link(const Context& context, const Link& link, const PartSurvey& parts, SecondSites& second_sites,
+               Way way) {
   if (context.sites.count() > 1) {
-    for (const std::vector<Transfer>& round : plan_rounds(context, link.id, parts.lone, nth, way))
+    for (const std::vector<Transfer>& round : plan_rounds(context, link, parts.lone, second_sites, way))
       transfer(context, context.folder_of(link.id, link.kind()), parts, round);
   } else if (way == Way::elsewhere) {
     for (const auto [part, supplier] : parts.lone) {
@@ -138,9 +138,12 @@ class Mending {
 
   void copy_files() {
     context_.communicator.barrier(checkpoint_channel);  // every folder now has a mark
+    SecondSites second_sites(context_.sites.count());
+    for (std::size_t nth = 0; nth < links_.size(); ++nth)
+      second_sites.count(links_[nth].holders, size_of_part(chain_.links[nth]));
     for (const Way way : {Way::home, Way::elsewhere}) {
       for (std::size_t nth = 0; nth < links_.size(); ++nth) {
-        mend_link(context_, chain_.links[nth], links_[nth], nth, way);
+        mend_link(context_, chain_.links[nth], links_[nth], second_sites, way);
         ++mended_;
         news_->notify();
       }

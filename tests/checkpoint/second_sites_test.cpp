@@ -1,0 +1,64 @@
+#include "checkpoint/second_sites.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace spikemux::checkpoint {
+namespace {
+
+constexpr int links = 16;
+
+/// Of a link that all `machines` wrote, in the list that lacks the `lost` one.
+std::vector<Holders> holders_without(Machine lost, Machine machines) {
+  std::vector<Holders> parts;
+  for (Machine own = 0; own < machines; ++own) {
+    Holders holders{own, (own + distance_of(Spacing::far, machines)) % machines};
+    if (holders[0] == lost) holders[0] = holders[1];
+    if (holders[1] == lost) holders[1] = holders[0];
+    for (Machine& site : holders) site -= site > lost ? 1 : 0;
+    std::ranges::sort(holders);
+    parts.push_back(holders);
+  }
+  return parts;
+}
+
+/// How many files the fullest disk has once the chain is mended.
+int most_files_without(Machine lost, Machine machines) {
+  const Machine sites = machines - 1;
+  const std::vector<Holders> parts = holders_without(lost, machines);
+  SecondSites second_sites(sites);
+  for (int link = 0; link < links; ++link) second_sites.count(parts, 1);
+  std::vector<int> files(sites);
+  for (int link = 0; link < links; ++link) {
+    for (auto [first, second] : parts) {
+      if (first == second) {
+        const Machine distance = second_sites.choose_distance(first, 1);
+        EXPECT_GE(std::min(distance, sites - distance), std::max<Machine>(1, sites / 5));
+        second = (first + distance) % sites;
+      }
+      ++files[first];
+      ++files[second];
+    }
+  }
+  return std::ranges::max(files);
+}
+
+TEST(SecondSites, ShareOutWhatALostMachineHeld) {
+  for (Machine machines = 3; machines <= 70; ++machines) {
+    const int more = machines < 5 ? 16 : machines < 8 ? 9 : machines < 64 ? 6 : 1;
+    for (Machine lost = 0; lost < machines; ++lost)
+      EXPECT_LE(most_files_without(lost, machines), 2 * links + more) << lost << " of " << machines;
+  }
+}
+
+TEST(SecondSites, FillAnEmptyDiskFirstAndOtherwiseTheFarthest) {
+  SecondSites second_sites(4);
+  second_sites.count(std::vector<Holders>{{0, 0}, {2, 3}}, 2);
+  EXPECT_EQ(second_sites.choose_distance(0, 1), 1U);
+  EXPECT_EQ(second_sites.choose_distance(0, 1), 1U);
+  EXPECT_EQ(second_sites.choose_distance(0, 1), 2U);
+}
+
+}  // namespace
+}  // namespace spikemux::checkpoint
