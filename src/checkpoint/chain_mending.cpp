@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <bit>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -27,30 +26,27 @@ struct Transfer {
 /// Those that go to the process which wrote them come first, since its replay waits for them.
 enum class Way { home, elsewhere };
 
-/// In slices of the whole model, if the shares are even.
-double size_of_part(const Link& link) {
-  return static_cast<double>(std::popcount(link.slices)) / std::max<Rank>(1, link.id.parts);
+/// By link, and then in the order of its lone parts: how many places after its supplier a part is copied.
+using Distances = std::vector<std::vector<Machine>>;
+
+bool has_same_ranks(const Context& context, const Link& link) {
+  return link.id.parts == context.communicator.size();
 }
 
 /// In each round, a process sends at most one file.
 std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const Link& link,
-                                               std::span<const LonePart> lone, SecondSites& second_sites,
-                                               Way way) {
+                                               std::span<const LonePart> lone,
+                                               std::span<const Machine> distances, Way way) {
   const Machines& sites = context.sites;
-  const bool has_same_ranks = link.id.parts == context.communicator.size();
   std::vector<std::vector<Transfer>> rounds;
   std::map<Rank, std::size_t> sent;
-  for (const auto [part, from] : lone) {
-    const bool goes_home = has_same_ranks && sites.of(part) != sites.of(from);
+  for (std::size_t nth = 0; nth < lone.size(); ++nth) {
+    const auto [part, from] = lone[nth];
+    const bool goes_home = has_same_ranks(context, link) && sites.of(part) != sites.of(from);
     if (goes_home != (way == Way::home)) continue;
     const std::size_t round = sent[from]++;
     if (round == rounds.size()) rounds.emplace_back();
-    rounds[round].push_back({part, from,
-                             goes_home ? part
-                                       : rank_at(sites, from,
-                                                 has_same_ranks ? sites.count() / 2
-                                                                : second_sites.choose_distance(
-                                                                      sites.of(from), size_of_part(link)))});
+    rounds[round].push_back({part, from, goes_home ? part : rank_at(sites, from, distances[nth])});
   }
   return rounds;
 }
@@ -62,6 +58,33 @@ std::unique_ptr<File> open_supplied(Disk& disk, const PartSurvey& parts, Rank pa
   std::unique_ptr<File> file = disk.open(path);
   if (!file) throw Damage(path, "it is missing");
   return file;
+}
+
+/// Collective. The parts of today's ranks go where a save would put them, and the others where there is room.
+Distances choose_distances(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
+  const Machine sites = context.sites.count();
+  Distances distances;
+  std::vector<std::size_t> of_other_ranks;
+  std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each such file
+  for (std::size_t nth = 0; nth < links.size(); ++nth) {
+    distances.emplace_back(links[nth].lone.size(), distance_of(Spacing::far, sites));
+    if (sites == 1 || has_same_ranks(context, chain.links[nth])) continue;
+    of_other_ranks.push_back(nth);
+    for (const auto [part, supplier] : links[nth].lone)
+      bytes.push_back(supplier == context.rank() ? open_supplied(context.disk, links[nth], part)->size() : 0);
+  }
+  if (bytes.size() == sites) return distances;
+
+  if (context.leads()) bytes[context.site()] = context.disk.free_bytes(context.folder);
+  bytes = all_reduce(context.communicator, checkpoint_channel, bytes, Reduction::max);
+  SecondSites second_sites{std::span(bytes).first(sites)};
+  std::size_t next = sites;
+  for (const std::size_t nth : of_other_ranks) {
+    for (std::size_t i = 0; i < distances[nth].size(); ++i)
+      distances[nth][i] =
+          second_sites.choose_distance(context.sites.of(links[nth].lone[i].supplier), bytes[next++]);
+  }
+  return distances;
 }
 
 void transfer(const Context& context, const Path& folder, const PartSurvey& parts,
@@ -91,10 +114,10 @@ void transfer(const Context& context, const Path& folder, const PartSurvey& part
     context.disk.sync_folder(each);
 }
 
-void mend_link(const Context& context, const Link& link, const PartSurvey& parts, SecondSites& second_sites,
-               Way way) {
+void mend_link(const Context& context, const Link& link, const PartSurvey& parts,
+               std::span<const Machine> distances, Way way) {
   if (context.sites.count() > 1) {
-    for (const std::vector<Transfer>& round : plan_rounds(context, link, parts.lone, second_sites, way))
+    for (const std::vector<Transfer>& round : plan_rounds(context, link, parts.lone, distances, way))
       transfer(context, context.folder_of(link.id, link.kind()), parts, round);
   } else if (way == Way::elsewhere) {
     for (const auto [part, supplier] : parts.lone) {
@@ -138,12 +161,10 @@ class Mending {
 
   void copy_files() {
     context_.communicator.barrier(checkpoint_channel);  // every folder now has a mark
-    SecondSites second_sites(context_.sites.count());
-    for (std::size_t nth = 0; nth < links_.size(); ++nth)
-      second_sites.count(links_[nth].holders, size_of_part(chain_.links[nth]));
+    const Distances distances = choose_distances(context_, chain_, links_);
     for (const Way way : {Way::home, Way::elsewhere}) {
       for (std::size_t nth = 0; nth < links_.size(); ++nth) {
-        mend_link(context_, chain_.links[nth], links_[nth], second_sites, way);
+        mend_link(context_, chain_.links[nth], links_[nth], distances[nth], way);
         ++mended_;
         news_->notify();
       }

@@ -1,26 +1,26 @@
 // Where the files of a chain get their second copy, once the list of machines has changed.
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <vector>
 
-#include "checkpoint/whereabouts.hpp"
+#include "spikemux/machines.hpp"
 
 namespace spikemux::checkpoint {
 
 /// A lost machine leaves twice its weights without a copy, which would overfill a few disks. So each file
-/// goes to the site that holds least. All processes must make the same calls, and then get the same answers.
+/// goes to the site that has most room left.
 class SecondSites {
  public:
-  explicit SecondSites(Machine sites) : held_(sites) {}
+  explicit SecondSites(std::span<const std::uint64_t> free_bytes)
+      : free_bytes_(free_bytes.begin(), free_bytes.end()) {}
 
-  /// Notes where the parts of a link are. `size` is that of one part, in any unit.
-  void count(std::span<const Holders> parts, double size);
-  /// How many places after `site` a further file goes. Needs two sites.
-  Machine choose_distance(Machine site, double size);
+  /// How many places after `site` the copy of one of its files goes. Needs two sites.
+  Machine choose_distance(Machine site, std::uint64_t file_bytes);
 
  private:
-  std::vector<double> held_;  ///< By site.
+  std::vector<std::uint64_t> free_bytes_;  ///< By site.
 };
 
 }  // namespace spikemux::checkpoint

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "checkpoint/whereabouts.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -27,8 +29,12 @@ std::vector<Holders> holders_without(Machine lost, Machine machines) {
 int most_files_without(Machine lost, Machine machines) {
   const Machine sites = machines - 1;
   const std::vector<Holders> parts = holders_without(lost, machines);
-  SecondSites second_sites(sites);
-  for (int link = 0; link < links; ++link) second_sites.count(parts, 1);
+  std::vector<std::uint64_t> room(sites, 100);
+  for (const auto [first, second] : parts) {
+    room[first] -= links;
+    if (second != first) room[second] -= links;
+  }
+  SecondSites second_sites(room);
   std::vector<int> files(sites);
   for (int link = 0; link < links; ++link) {
     for (auto [first, second] : parts) {
@@ -52,12 +58,13 @@ TEST(SecondSites, ShareOutWhatALostMachineHeld) {
   }
 }
 
-TEST(SecondSites, FillAnEmptyDiskFirstAndOtherwiseTheFarthest) {
-  SecondSites second_sites(4);
-  second_sites.count(std::vector<Holders>{{0, 0}, {2, 3}}, 2);
-  EXPECT_EQ(second_sites.choose_distance(0, 1), 1U);
-  EXPECT_EQ(second_sites.choose_distance(0, 1), 1U);
-  EXPECT_EQ(second_sites.choose_distance(0, 1), 2U);
+TEST(SecondSites, HaveMostRoomLeftOrElseAreFarthest) {
+  SecondSites second_sites(std::vector<std::uint64_t>{900, 50, 20, 20});
+  EXPECT_EQ(second_sites.choose_distance(0, 10), 1U);
+  EXPECT_EQ(second_sites.choose_distance(0, 20), 1U);
+  EXPECT_EQ(second_sites.choose_distance(0, 30), 2U);
+  EXPECT_EQ(second_sites.choose_distance(0, 10), 1U);
+  EXPECT_EQ(second_sites.choose_distance(0, 10), 3U);
 }
 
 }  // namespace
