@@ -26,8 +26,12 @@ struct Transfer {
 /// Those that go to the process which wrote them come first, since its replay waits for them.
 enum class Way { home, elsewhere };
 
-/// By link, and then in the order of its lone parts: how many places after its supplier a part is copied.
-using Distances = std::vector<std::vector<Machine>>;
+struct CopyPlan {
+  /// By link, and then in the order of its lone parts: how many places after its supplier a part is copied.
+  std::vector<std::vector<Machine>> distances;
+  /// Some disk has no room for the copies beside the replay's scratch files.
+  bool waits_for_replay = false;
+};
 
 bool has_same_ranks(const Context& context, const Link& link) {
   return link.id.parts == context.communicator.size();
@@ -61,9 +65,10 @@ std::unique_ptr<File> open_supplied(Disk& disk, const PartSurvey& parts, Rank pa
 }
 
 /// Collective. The parts of today's ranks go where a save would put them, and the others where there is room.
-Distances choose_distances(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
+CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
   const Machine sites = context.sites.count();
-  Distances distances;
+  CopyPlan plan;
+  auto& distances = plan.distances;
   std::vector<std::size_t> of_other_ranks;
   std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each such file
   for (std::size_t nth = 0; nth < links.size(); ++nth) {
@@ -73,7 +78,7 @@ Distances choose_distances(const Context& context, const Chain& chain, std::span
     for (const auto [part, supplier] : links[nth].lone)
       bytes.push_back(supplier == context.rank() ? open_supplied(context.disk, links[nth], part)->size() : 0);
   }
-  if (bytes.size() == sites) return distances;
+  if (bytes.size() == sites) return plan;
 
   if (context.leads()) bytes[context.site()] = context.disk.free_bytes(context.folder);
   bytes = all_reduce(context.communicator, checkpoint_channel, bytes, Reduction::max);
@@ -84,7 +89,12 @@ Distances choose_distances(const Context& context, const Chain& chain, std::span
       distances[nth][i] =
           second_sites.choose_distance(context.sites.of(links[nth].lone[i].supplier), bytes[next++]);
   }
-  return distances;
+  // A replay holds two links at a time. The third allows for uneven shares.
+  const Link& most_split =
+      *std::ranges::max_element(chain.links, {}, [](const Link& link) { return link.id.parts; });
+  const std::uint64_t link_bytes = std::ranges::max(std::span(bytes).subspan(sites)) * most_split.id.parts;
+  plan.waits_for_replay = second_sites.least_room() < 3 * link_bytes / sites;
+  return plan;
 }
 
 void transfer(const Context& context, const Path& folder, const PartSurvey& parts,
@@ -137,6 +147,8 @@ class Mending {
     std::array tasks{scheduler.spawn([&] { attempt([&] { copy_files(); }); }),
                      scheduler.spawn([&] { attempt([&] { check_files(); }); })};
     attempt([&] { replay(std::bind_front(&Mending::await_link, this)); });
+    has_replayed_ = true;
+    end_of_replay_->notify();
     tasks = {};
     rethrow_error();
   }
@@ -161,14 +173,20 @@ class Mending {
 
   void copy_files() {
     context_.communicator.barrier(checkpoint_channel);  // every folder now has a mark
-    const Distances distances = choose_distances(context_, chain_, links_);
+    const CopyPlan plan = plan_copies(context_, chain_, links_);
     for (const Way way : {Way::home, Way::elsewhere}) {
+      if (way == Way::elsewhere && plan.waits_for_replay) await_replay();
       for (std::size_t nth = 0; nth < links_.size(); ++nth) {
-        mend_link(context_, chain_.links[nth], links_[nth], distances[nth], way);
+        mend_link(context_, chain_.links[nth], links_[nth], plan.distances[nth], way);
         ++mended_;
         news_->notify();
       }
     }
+  }
+
+  void await_replay() {
+    while (!has_replayed_) end_of_replay_->wait(std::chrono::hours(1));
+    rethrow_error();
   }
 
   void check_files() {
@@ -198,6 +216,8 @@ class Mending {
   std::span<const PartSurvey> links_;
   std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
   std::atomic<std::size_t> mended_ = 0;
+  std::unique_ptr<Signal> end_of_replay_ = context_.communicator.scheduler().make_signal();
+  std::atomic<bool> has_replayed_ = false;
   std::mutex mutex_;
   std::exception_ptr first_error_;
 };

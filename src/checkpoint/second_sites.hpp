@@ -1,6 +1,7 @@
 // Where the files of a chain get their second copy, once the list of machines has changed.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -18,6 +19,8 @@ class SecondSites {
 
   /// How many places after `site` the copy of one of its files goes. Needs two sites.
   Machine choose_distance(Machine site, std::uint64_t file_bytes);
+  /// What the fullest site then has left.
+  std::uint64_t least_room() const { return std::ranges::min(free_bytes_); }
 
  private:
   std::vector<std::uint64_t> free_bytes_;  ///< By site.

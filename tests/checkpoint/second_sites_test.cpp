@@ -62,7 +62,9 @@ TEST(SecondSites, HaveMostRoomLeftOrElseAreFarthest) {
   SecondSites second_sites(std::vector<std::uint64_t>{900, 50, 20, 20});
   EXPECT_EQ(second_sites.choose_distance(0, 10), 1U);
   EXPECT_EQ(second_sites.choose_distance(0, 20), 1U);
+  EXPECT_EQ(second_sites.least_room(), 20U);
   EXPECT_EQ(second_sites.choose_distance(0, 30), 2U);
+  EXPECT_EQ(second_sites.least_room(), 0U);
   EXPECT_EQ(second_sites.choose_distance(0, 10), 1U);
   EXPECT_EQ(second_sites.choose_distance(0, 10), 3U);
 }
