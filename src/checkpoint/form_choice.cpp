@@ -157,8 +157,14 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   // Wider links leave half of the spare room to a recovery on fewer machines.
   const double width = std::min({spare / 2, std::max<double>(least_width, spare / 4), free / slice_bytes});
   const double whole_bytes = slice_bytes * slice_count / (context_.sites.count() > 1 ? 1 : 2);
-  return {static_cast<int>(std::clamp<double>(width, 0, slice_count)),
-          free >= (3 - kept_wholes_) * whole_bytes};
+  // Unless they are owed, they leave all that it takes to go on without one disk.
+  const Machine sites = context_.sites.count();
+  const double growth = sites > 2 ? 1 + 2.0 / sites : 1;
+  const double unowed = std::max<double>(least_width, ((spare + slice_count) / growth - slice_count) / 2);
+  const auto in_slices = [](double count) {
+    return static_cast<int>(std::clamp<double>(count, 0, slice_count));
+  };
+  return {in_slices(width), in_slices(std::min(width, unowed)), free >= (3 - kept_wholes_) * whole_bytes};
 }
 
 FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const {
@@ -172,7 +178,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
                                          (2 * longest_replay_)),  // the oldest slice's
                   .cheap_width = cost <= Cadence::harmless_cost && room.for_whole_checkpoints
                                      ? slice_count
-                                     : std::min(room.width, width_of(simulated_ * cheap_share / cost)),
+                                     : std::min(room.unowed_width, width_of(simulated_ * cheap_share / cost)),
                   .fitting_width = room.width,
                   .storing_bases = is_storing_base ? 1U : 0U};
   return reduce_lists(context_.communicator, Channel::main, std::vector{own},

@@ -66,6 +66,7 @@ class FormChoice {
   /// What this process's disk has room for.
   struct Room {
     int width = slice_count;
+    int unowed_width = slice_count;  ///< For slices that are merely cheap.
     bool for_whole_checkpoints = true;
   };
 

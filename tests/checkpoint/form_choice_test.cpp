@@ -179,6 +179,19 @@ TEST_F(Forms, TakeMoreSlicesWhereThoseAreCheap) {
   EXPECT_EQ(mean_age_s(), 4.5);
 }
 
+TEST_F(Forms, TakeNoCheapSlicesInTheRoomThatAnEvictionNeeds) {
+  host.is_sliced = true;
+  context.sites = Machines({"a", "b", "c"}, {0, 1, 2});
+  context.placement = Placement::round_robin(3, 3);
+  disk.room = 720'000'000;
+  begin(180);
+  after(9s);
+  EXPECT_EQ(std::popcount(choice->chosen_slices()), 6);
+  begin(180);
+  after(30s);
+  EXPECT_EQ(std::popcount(choice->chosen_slices()), 12) << "these are owed";
+}
+
 TEST_F(Forms, CatchUpOnALongLogWithoutAWholeCheckpointThoughEachRunIsShort) {
   host.is_sliced = true;
   step = 5000;
