@@ -55,14 +55,31 @@ std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const Lin
   return rounds;
 }
 
-std::unique_ptr<File> open_supplied(Disk& disk, const PartSurvey& parts, Rank part) {
-  const Path& path = *std::ranges::find(parts.supplied, part, [](const Path& each) {
-    return PartName::parse(each.filename().native()).value().part;
-  });
-  std::unique_ptr<File> file = disk.open(path);
-  if (!file) throw Damage(path, "it is missing");
-  return file;
-}
+/// A file that this process sends. Only its header may have been read so far, so it can turn out to be
+/// damaged.
+class SuppliedFile {
+ public:
+  SuppliedFile(Disk& disk, const PartSurvey& parts, Rank part)
+      : path_(*std::ranges::find(parts.supplied, part, part_in)),
+        file_(damage_if_broken(path_, [&] { return disk.open(path_); })) {
+    if (!file_) throw Damage(path_, "it is missing");
+  }
+
+  std::uint64_t size() const {
+    return damage_if_broken(path_, [&] { return file_->size(); });
+  }
+
+  Outflow outflow_to(Rank to) const {
+    auto next = damage_if_broken(path_, [&] { return chunks_of(*file_); });
+    return {to, [this, next](Bytes& chunk) { damage_if_broken(path_, [&] { next(chunk); }); }};
+  }
+
+ private:
+  static Rank part_in(const Path& file) { return PartName::parse(file.filename().native()).value().part; }
+
+  Path path_;
+  std::unique_ptr<File> file_;
+};
 
 /// Collective. The parts of today's ranks go where a save would put them, and the others where there is room.
 CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
@@ -76,7 +93,7 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
     if (sites == 1 || has_same_ranks(context, chain.links[nth])) continue;
     of_other_ranks.push_back(nth);
     for (const auto [part, supplier] : links[nth].lone)
-      bytes.push_back(supplier == context.rank() ? open_supplied(context.disk, links[nth], part)->size() : 0);
+      bytes.push_back(supplier == context.rank() ? SuppliedFile(context.disk, links[nth], part).size() : 0);
   }
   if (bytes.size() == sites) return plan;
 
@@ -99,14 +116,13 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
 
 void transfer(const Context& context, const Path& folder, const PartSurvey& parts,
               std::span<const Transfer> round) {
-  std::unique_ptr<File> sent;
+  std::optional<SuppliedFile> sent;
   std::optional<Outflow> outflow;
   std::deque<NewFile> copies;
   std::vector<Inflow> inflows;
   for (const auto [part, from, to] : round) {
     if (from == context.rank()) {
-      sent = open_supplied(context.disk, parts, part);
-      outflow = Outflow{to, chunks_of(*sent)};
+      outflow = sent.emplace(context.disk, parts, part).outflow_to(to);
     } else if (to == context.rank()) {
       context.disk.make_folder(folder);
       copies.emplace_back(context.disk, folder / PartName{part, part != to}.name(),

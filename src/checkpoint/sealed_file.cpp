@@ -32,13 +32,6 @@ std::span<std::byte> writable_bytes_of(T& value) {
   return std::as_writable_bytes(std::span(&value, 1));
 }
 
-template <class Access>
-auto damage_if_broken(const Path& file, const Access& access) try {
-  return access();
-} catch (const BrokenFile& error) {
-  throw Damage(file, error.what());
-}
-
 }  // namespace
 
 Damage::Damage(const Path& path, std::string_view reason)

@@ -107,4 +107,12 @@ class SealedFile {
   Digest description_checksum_ = 0;
 };
 
+/// A file that is too broken to be read counts as damaged.
+template <class Access>
+auto damage_if_broken(const Path& file, const Access& access) try {
+  return access();
+} catch (const BrokenFile& error) {
+  throw Damage(file, error.what());
+}
+
 }  // namespace spikemux::checkpoint

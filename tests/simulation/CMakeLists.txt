@@ -29,7 +29,10 @@ add_test(NAME simulation.KeepsThePromises COMMAND fault_simulation --count ${see
 add_test(NAME simulation.KeepsThemWithSlices COMMAND fault_simulation --first 1000000000 --count ${seeds})
 add_test(NAME simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor COMMAND fault_simulation --first 1000015789 --count 1)
 add_test(NAME simulation.TrustsAMendedLink COMMAND fault_simulation --first 1000006840 --count 1)
+add_test(NAME simulation.OutlivesABadSectorInASentCopy COMMAND fault_simulation --first 1000500198 --count 1)
+add_test(NAME simulation.OutlivesABadSectorInASentPart COMMAND fault_simulation --first 1000503432 --count 1)
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
 set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices simulation.ReplaysExactly
                      simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor simulation.TrustsAMendedLink
+                     simulation.OutlivesABadSectorInASentCopy simulation.OutlivesABadSectorInASentPart
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)
