@@ -36,6 +36,17 @@ All links and copies were also read before the replay began, which is 17 GB ther
 
 That made an old bug likely enough for the fault simulation, which found it in 1 of 12,000 seeds. A process distrusted a damaged file by its name, also after it had been mended. The next lost disk then took the chain.
 
+## The room of an eviction
+
+A lost machine leaves two shares of every link without a copy. These were tried on 8 local machines with 40 or 100 MB of weights each, on disks of 2.75 times that.
+
+| Where the new copies go | Verdict |
+| --- | --- |
+| To the far half of the list, in turn | Four disks get half of a machine's weights each, which does not fit. |
+| To the disk that holds fewest files | A disk was full, since shares were uneven. |
+| To the disk with most free room | A disk was full, since the replay keeps two links in scratch files meanwhile. |
+| The same, but after the replay where both do not fit | **Chosen.** The fullest disk had 2.57 times the weights. That left too little for new slices, so the manual asks for 3 times. |
+
 ## Replaying only the lost share, on all machines
 
 This was probed, and not built. It has two halves.
