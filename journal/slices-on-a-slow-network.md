@@ -45,7 +45,9 @@ A lost machine leaves two shares of every link without a copy. These were tried 
 | To the far half of the list, in turn | Four disks get half of a machine's weights each, which does not fit. |
 | To the disk that holds fewest files | A disk was full, since shares were uneven. |
 | To the disk with most free room | A disk was full, since the replay keeps two links in scratch files meanwhile. |
-| The same, but after the replay where both do not fit | **Chosen.** The fullest disk had 2.57 times the weights. That left too little for new slices, so the manual asks for 3 times. |
+| The same, but after the replay where both do not fit | **Chosen.** The fullest disk had 2.57 times the weights. That left too little for new slices, so the manual asks for 3.3 times. |
+
+On disks of 3 times, a later link filled a disk, since it was 12% larger than its share of the weights. So the room of one slice is now held back.
 
 ## Replaying only the lost share, on all machines
 

@@ -150,7 +150,8 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   if (!chooses_width() || !context_.leads() || replayable_bytes_ == 0) return {};
   const double shares = shares_on_disk(context_);
   const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
-  const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) -
+  // One slice is held back, since a link also has spikes, and its slices may be larger than the mean.
+  const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) - slice_bytes -
                       (3 - kept_checkpoints_) * shares * static_cast<double>(brief_bytes);
   const double spare = free / slice_bytes + kept_slices_ - slice_count;
   lacking_bytes_ = static_cast<std::uint64_t>(std::max(0.0, 2 * least_width - spare) * slice_bytes);

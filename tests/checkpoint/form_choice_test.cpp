@@ -129,7 +129,7 @@ TEST_F(Forms, KeepToTheRoomOfTheDisk) {
   host.is_sliced = true;
   constexpr std::uint64_t slice_bytes = 2 * 6'400'000'000 / slice_count;  // with a copy
   context.placement = Placement::round_robin(2, 2);
-  for (const int room : {71, 72, 77, 100}) {
+  for (const int room : {72, 73, 77, 100}) {
     log = checkpoint::SpikeLog(context.placement, 0, step = 0);
     begin(6400);
     checkpoint::Chain older;
@@ -144,10 +144,10 @@ TEST_F(Forms, KeepToTheRoomOfTheDisk) {
       disk.room = free * slice_bytes;
       after(std::chrono::seconds(9 + mix(turn) % 20));
       choice->on_saved(50ms * std::popcount(choice->chosen_slices()));
-      ASSERT_LE(std::popcount(choice->chosen_slices()), room == 71 ? 0 : free);
-      ASSERT_EQ(choice->lacking_bytes(), room == 71 ? slice_bytes : 0);
+      ASSERT_LE(std::popcount(choice->chosen_slices()), room == 72 ? 0 : free - 1);
+      ASSERT_EQ(choice->lacking_bytes(), room == 72 ? slice_bytes : 0);
     }
-    EXPECT_EQ(mean_age_s() < 200, room > 71);
+    EXPECT_EQ(mean_age_s() < 200, room > 72);
   }
 }
 
