@@ -237,5 +237,34 @@ TEST(Blocks, AnIndexFindsRowsOfEveryLength) {
   }
 }
 
+TEST(Blocks, EqualTheReferenceIfLateRowsReachManyRingsDuringTheUpdate) {
+  const Model model = model_from(R"(
+    [[population]]
+    name = "A"
+    size = 1536
+    model = "iaf_psc_exp"
+    params = { I_e = 600.0, V_m = { distribution = "uniform", min = -70.0, max = -55.0 } }
+    [[projection]]
+    source = "A"
+    target = "A"
+    rule = "fixed_indegree"
+    indegree = 900
+    weight = -1
+    delay = 1
+    [[projection]]
+    source = "A"
+    target = "A"
+    rule = "fixed_indegree"
+    indegree = 200
+    weight = -2
+    delay = 2
+  )",
+                                 100);
+  const Outcome expected = reference_outcome(model, false);
+  EXPECT_GT(expected.synaptic_events, 1000000U);
+  const Layout layout{.processes = 2, .threads = 3, .workers = 3, .delivery = {.block_neurons = 16}};
+  EXPECT_EQ(simulate(model, layout, false), expected);
+}
+
 }  // namespace
 }  // namespace spikemux::sim::test

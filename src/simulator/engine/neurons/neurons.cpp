@@ -9,7 +9,6 @@ namespace {
 
 /// A worker with no more keeps their state and stimuli in its second-level cache.
 constexpr std::size_t most_cached_neurons = 4096;
-constexpr std::uint32_t many_rings = 16;
 
 std::vector<SourceId> by_worker(const Share& share) {
   std::vector<SourceId> neurons;
@@ -43,10 +42,10 @@ Neurons::Neurons(Network& network, Workers& workers, PortInputs& input)
       samples_(network.model(), by_worker(network.share())),
       tiles_(geometry_.tiles),
       tile_neurons_(geometry_.tiles),
-      // With one tile each, none is ever left. A ring costs more to move than to wait for, unless so many
-      // have left the cache anyway.
-      claims_(workers.size(), geometry_.shares_work && geometry_.first_tile(1) > 1 &&
-                                  (geometry_.ring_steps == 0 || geometry_.first_tile(1) >= many_rings)),
+      // With one tile each, none is ever left. A ring's worker adds late rows to it right after its own
+      // update, so no other worker may still be taking from it.
+      claims_(workers.size(),
+              geometry_.shares_work && geometry_.first_tile(1) > 1 && geometry_.ring_steps == 0),
       results_(workers.size()),
       traces_(network),
       in_flight_(network.model(), workers.size()) {
