@@ -59,7 +59,10 @@ A Zen 3 with AVX2, in core-ns an event with all waiting: medians and ranges of t
 | Their rank of 256 | 15.7 (14.5–18.9) | 16.2 (15.7–16.6) | 10.3 (9.9–10.7) |
 
 At first, a worker that helped another queued what it drew, so the slow one had to add it up, and the queues grew to 0.8 GB. Now it claims whole blocks and adds to their rings, and
-it also helps with the update. Those two changes were measured only together.
+it also helps with the update. Those two changes were measured only together, and the table has both.
+
+The help with the update was taken out again, because it gave wrong records. A ring's worker [reads late rows](meetings.md) as soon as its own update ends, and so added to cells that the helper was still taking.
+Each change had been right without the other. The thread sanitizer saw nothing, since no test had 16 rings on a worker beside such rows. A tester's random model found it.
 
 **So drawing wins on memory and on the build, and not on speed.** The aim of being no slower than stored rows is missed by a quarter on this processor, and by more for the areas, whose distant
 deliveries still pass queues. The probes had promised better, with half the random bits, a cruder deviate and no exchange. On a rank of 256, a worker also has only one to three blocks, so the load is uneven.

@@ -8,3 +8,53 @@ A rehearsal plays one rank, and nodes on one machine share its cores, disk and l
 2. Does the target's size, 80 learning areas on 64 such machines, start, save, recover and pass `verify`, and at what cost for an event? It needs about 1 TB of memory.
 3. How do a start and a recovery grow up to 1,000 launchers? 400 of them overloaded 32 cores. The 512 cores of the second question can hold them.
 4. Does a learning run ride through an hour of faults that include lost power and destroyed disks? One machine cannot drop unsynced writes. Five small machines suffice.
+
+All figures below are single runs on virtual machines. Each new cluster had other neighbours, and the first had other processors, so compare only within a row. Times for an event are in core-ns.
+
+## Eight machines
+
+Ten learning areas give each machine the target's load.
+
+| Cluster | Code | 0.5.1 | With default saving | Without checkpoints | What it showed |
+| --- | --- | ---: | ---: | ---: | --- |
+| Zen 5 | `61a47298` | 12.5 | 47 | 12.2 | The simulation waited up to 66 s for the copy of its last save. In another run, a disk of 24 GB was full after 5.5 minutes. |
+| Zen 3 | `e3c7f191` | 16.8 | 15.7 | | Slices were held to 4% of the time, so a recovery would have replayed 13 minutes. That limit was dropped. |
+| Zen 3 | `5a76d9d4` | 20.2 | 21 | 14.8 | The run put its saving at 20%, and the two runs differ by 29%. The checkpoints took up to 21.6 GB. |
+
+On one machine, copies had crossed the loopback, and saving had cost 13% at most. Here a plain TCP stream carries 50 MB/s with 200 kB under way, and 96 to 113 MB/s with 1 to 4 MB, for over a core.
+That led to [slices that follow the network and the disk](slices-on-a-slow-network.md).
+
+On the first cluster, rehearsals took 7.0 to 8.9 on the eight machines, and the whole run 12.2. Its mean machine computed for 8.8, and waited for most of the rest. So a rehearsal tells the computing, and the slowest machine adds about 40%.
+
+## The target's size
+
+80 areas ran on 64 Zen 3 machines for 1,435.5 ms, at `28d24f05`. They built in 22 s, and the largest process took 18.6 GB, where 0.5.1 took 25.
+
+| Run | An event | Computing on the mean machine | Waiting there |
+| --- | ---: | ---: | ---: |
+| 0.5.1 | 53 | 21.9 | 29 |
+| Default options; the disks had no room for uneven shares | 52 | 15.7 | 34 |
+| Shares set by hand from three earlier runs | 58 | 15.8 | 40 |
+| No checkpoints, 450 ms: direct; routed | 61; 69 | 15.4; 15.2 | 44; 53 |
+
+The first three had the same digests of record and weights, and `verify` agreed with that record. **The target of 10 is missed by a factor of five.** In one sample, ten machines reported 23 to 57% of their time as stolen.
+Some stayed slow and others changed within minutes, so fixed shares gained nothing. Even without any waiting, these processors would miss the target by 60%.
+
+## Faults
+
+The table is in [the manual](../docs/performance.md#time-lost-to-faults). Both releases got each fault at the same moment, on machines of their own. The model had `lambda` 0.0005, so that its rates would stay steady.
+0.5.1's learning run was still replaying when its late pause and cut came, so its 230 s include those.
+
+The new code was `e3c7f191`, which held slices to 4% of the time. Now they come as rarely as a recovery of 120 s allows, so this small model may lose more than the table says. That was not run again.
+
+Ten faults were fixed, twelve were drawn at random, and two machines were destroyed at the end. A restart was one `resume`, as a boot script would give it, and no command exited. Kills, power losses and lost disks cost 38 to 82 s,
+with no trend after the first minutes. By a slip in the plan, one machine stayed down while another was destroyed and replaced. The run evicted the first and took the second in, within 187 s.
+
+On the watched machine, memory went from 1.4 GB to 2.2 and back with the shares, and the checkpoints stayed between 1.3 and 2.5 GB until the evictions. The run moved its shares four times, for 68 to 109 s each, which is as much as a fault.
+
+With the target's load, a lost disk cost 228 s: 16 until the replay began, 174 for the replay beside the fetching, and 38 for the steps since the last save. **So the 120 s are missed there, although saving is far above 3%.**
+The new disk needs about 17 GB, which this network cannot bring in 120 s.
+
+## Many launchers
+
+1,024 launchers on the 512 cores began to simulate in 3.8 s. So the starts that never ended on 32 cores had only lacked processor time. Sixteen launchers shared each machine, so this says nothing of a network with 1,000 ends.
