@@ -33,7 +33,7 @@ On the first cluster, rehearsals took 7.0 to 8.9 on the eight machines, and the 
 | Run | An event | Computing on the mean machine | Waiting there |
 | --- | ---: | ---: | ---: |
 | 0.5.1 | 53 | 21.9 | 29 |
-| Default options; the disks had no room for uneven shares | 52 | 15.7 | 34 |
+| Default options, which left the shares equal | 52 | 15.7 | 34 |
 | Shares set by hand from three earlier runs | 58 | 15.8 | 40 |
 | No checkpoints, 450 ms: direct; routed | 61; 69 | 15.4; 15.2 | 44; 53 |
 
