@@ -1,7 +1,7 @@
 // The time to draw one connection on one core, by rule, in-degree and detail. Obeys SPIKEMUX_VECTORS.
 #include <benchmark/benchmark.h>
 
-#include "simulator/model/expression_parser.hpp"
+#include "simulator/model/document/expression_parser.hpp"
 #include "simulator/model/members.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "simulator/wiring/wiring.hpp"

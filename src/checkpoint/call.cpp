@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "checkpoint/context.hpp"
-#include "checkpoint/mark.hpp"
-#include "checkpoint/sealed_file.hpp"
+#include "checkpoint/epoch/context.hpp"
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/files/sealed_file.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {

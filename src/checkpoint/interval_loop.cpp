@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "checkpoint/commit.hpp"
-#include "checkpoint/mark.hpp"
-#include "checkpoint/record_fit.hpp"
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/record/record_fit.hpp"
+#include "checkpoint/saving/commit.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {

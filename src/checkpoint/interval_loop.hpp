@@ -1,9 +1,9 @@
 // Simulates from an epoch's starting point to the end of the run, or of the epoch.
 #pragma once
 
-#include "checkpoint/cadence.hpp"
-#include "checkpoint/form_choice.hpp"
-#include "checkpoint/saver.hpp"
+#include "checkpoint/saving/cadence.hpp"
+#include "checkpoint/saving/form_choice.hpp"
+#include "checkpoint/saving/saver.hpp"
 #include "spikemux/large_array.hpp"
 
 namespace spikemux::checkpoint {

@@ -4,12 +4,12 @@
 
 #include <utility>
 
-#include "checkpoint/branch_start.hpp"
 #include "checkpoint/call.hpp"
-#include "checkpoint/failure.hpp"
+#include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/interval_loop.hpp"
-#include "checkpoint/mark.hpp"
-#include "checkpoint/origin.hpp"
+#include "checkpoint/recovery/branch_start.hpp"
+#include "checkpoint/recovery/origin.hpp"
 
 namespace spikemux {
 

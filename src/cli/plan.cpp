@@ -10,7 +10,7 @@
 #include "launch/rehearsal/assumed_layout.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
-#include "simulator/model/edge_file.hpp"
+#include "simulator/model/edges/edge_file.hpp"
 
 namespace spikemux::cli {
 namespace {

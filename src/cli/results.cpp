@@ -13,8 +13,8 @@
 #include "launch/status/run_status.hpp"
 #include "launch/system/open_files.hpp"
 #include "simulator/engine/state/weights.hpp"
-#include "simulator/model/names.hpp"
-#include "simulator/model/section_names.hpp"
+#include "simulator/model/branches/section_names.hpp"
+#include "simulator/model/document/names.hpp"
 
 namespace spikemux::cli {
 namespace {

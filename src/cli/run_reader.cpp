@@ -13,7 +13,7 @@
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
 #include "simulator/changes/changed_model.hpp"
-#include "simulator/model/lineage.hpp"
+#include "simulator/model/branches/lineage.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::cli {

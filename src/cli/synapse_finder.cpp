@@ -2,7 +2,7 @@
 
 #include "cli/run_reader.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
-#include "simulator/model/lineage.hpp"
+#include "simulator/model/branches/lineage.hpp"
 
 namespace spikemux::cli {
 namespace {

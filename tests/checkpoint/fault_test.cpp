@@ -1,8 +1,8 @@
 // Runs with ended epochs, lost or damaged disks, and folders that must be refused.
 #include <map>
 
-#include "checkpoint/names.hpp"
-#include "checkpoint/sealed_file.hpp"
+#include "checkpoint/files/names.hpp"
+#include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {

@@ -1,5 +1,5 @@
 // Which checkpoints are brief, by what they cost.
-#include "checkpoint/form_choice.hpp"
+#include "checkpoint/saving/form_choice.hpp"
 
 #include <map>
 

@@ -1,8 +1,8 @@
 // The stored formats: files that an earlier version wrote, and files that nobody wrote.
 #include <random>
 
+#include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/read_anything.hpp"
-#include "checkpoint/sealed_file.hpp"
 #include "checkpoint/toy_run.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 

@@ -1,4 +1,4 @@
-#include "checkpoint/part.hpp"
+#include "checkpoint/files/part.hpp"
 
 #include <gtest/gtest.h>
 

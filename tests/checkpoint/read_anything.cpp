@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "checkpoint/part.hpp"
-#include "checkpoint/sample_stream.hpp"
-#include "checkpoint/segment.hpp"
-#include "checkpoint/spike_merge.hpp"
+#include "checkpoint/files/part.hpp"
+#include "checkpoint/files/segment.hpp"
+#include "checkpoint/record/sample_stream.hpp"
+#include "checkpoint/record/spike_merge.hpp"
 
 namespace spikemux::test {
 namespace {

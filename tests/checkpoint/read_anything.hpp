@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "checkpoint/names.hpp"
+#include "checkpoint/files/names.hpp"
 
 namespace spikemux::test {
 

@@ -1,6 +1,6 @@
 // What is read from a run's folder outside the run.
-#include "checkpoint/mark.hpp"
-#include "checkpoint/part.hpp"
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/files/part.hpp"
 #include "checkpoint/toy_run.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 

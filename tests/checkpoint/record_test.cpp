@@ -4,10 +4,10 @@
 
 #include <random>
 
-#include "checkpoint/mark.hpp"
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/files/segment.hpp"
+#include "checkpoint/record/spike_merge.hpp"
 #include "checkpoint/scratch.hpp"
-#include "checkpoint/segment.hpp"
-#include "checkpoint/spike_merge.hpp"
 
 namespace spikemux::test {
 namespace {

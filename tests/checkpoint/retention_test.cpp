@@ -1,6 +1,6 @@
 // What stays on the disks: enough for every saved step, and no more than the stated room.
-#include "checkpoint/names.hpp"
-#include "checkpoint/sealed_file.hpp"
+#include "checkpoint/files/names.hpp"
+#include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {

@@ -2,7 +2,7 @@
 #include <latch>
 #include <thread>
 
-#include "checkpoint/cadence.hpp"
+#include "checkpoint/saving/cadence.hpp"
 #include "checkpoint/toy_run.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 

@@ -1,4 +1,4 @@
-#include "checkpoint/sample_packer.hpp"
+#include "checkpoint/record/sample_packer.hpp"
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {

@@ -1,10 +1,10 @@
-#include "checkpoint/second_sites.hpp"
+#include "checkpoint/epoch/second_sites.hpp"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "checkpoint/whereabouts.hpp"
+#include "checkpoint/epoch/whereabouts.hpp"
 
 namespace spikemux::checkpoint {
 namespace {

@@ -1,5 +1,5 @@
 // The mark lists the segments that count.
-#include "checkpoint/segment_list.hpp"
+#include "checkpoint/files/segment_list.hpp"
 
 #include "checkpoint/toy_run.hpp"
 

@@ -1,4 +1,4 @@
-#include "checkpoint/spike_log.hpp"
+#include "checkpoint/epoch/spike_log.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "checkpoint/names.hpp"
+#include "checkpoint/files/names.hpp"
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {

@@ -5,7 +5,7 @@
 #include "launch/conversion/edges/edge_columns.hpp"
 #include "launch/conversion/edges/edge_row_names.hpp"
 #include "model/loading.hpp"
-#include "simulator/model/edge_file.hpp"
+#include "simulator/model/edges/edge_file.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -7,7 +7,7 @@
 #include <future>
 #include <thread>
 
-#include "checkpoint/mark.hpp"
+#include "checkpoint/epoch/mark.hpp"
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/folder_lock.hpp"
 #include "launch/status/run_status.hpp"

@@ -1,4 +1,4 @@
-#include "simulator/model/edge_file.hpp"
+#include "simulator/model/edges/edge_file.hpp"
 
 #include <fmt/format.h>
 

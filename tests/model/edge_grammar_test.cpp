@@ -6,8 +6,8 @@
 #include <random>
 
 #include "model/loading.hpp"
-#include "simulator/model/cells.hpp"
-#include "simulator/model/edge_file.hpp"
+#include "simulator/model/edges/cells.hpp"
+#include "simulator/model/edges/edge_file.hpp"
 
 namespace spikemux::sim {
 namespace {

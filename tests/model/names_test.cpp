@@ -1,4 +1,4 @@
-#include "simulator/model/names.hpp"
+#include "simulator/model/document/names.hpp"
 
 #include "model/loading.hpp"
 

@@ -1,7 +1,7 @@
 // Positions and masks in a model file.
 #include "model/loading.hpp"
 #include "numerics/statistics.hpp"
-#include "simulator/model/wiring_difference.hpp"
+#include "simulator/model/branches/wiring_difference.hpp"
 #include "simulator/space/mask.hpp"
 
 namespace spikemux::sim {

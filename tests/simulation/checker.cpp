@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "checkpoint/part.hpp"
+#include "checkpoint/files/part.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::simulation {

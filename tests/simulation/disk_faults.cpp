@@ -1,6 +1,6 @@
 // Full, failing, lost and damaged disks.
-#include "checkpoint/names.hpp"
-#include "checkpoint/sealed_file.hpp"
+#include "checkpoint/files/names.hpp"
+#include "checkpoint/files/sealed_file.hpp"
 #include "simulation/faults.hpp"
 #include "spikemux/record.hpp"
 

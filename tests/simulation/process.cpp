@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "checkpoint/mark.hpp"
+#include "checkpoint/epoch/mark.hpp"
 
 namespace spikemux::simulation {
 namespace {

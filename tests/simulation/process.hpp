@@ -1,7 +1,7 @@
 // One start of one rank: the production communicator, exchange and run(), on a simulated machine.
 #pragma once
 
-#include "checkpoint/names.hpp"
+#include "checkpoint/files/names.hpp"
 #include "simulation/checker.hpp"
 #include "simulation/host.hpp"
 

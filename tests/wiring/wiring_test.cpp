@@ -7,7 +7,7 @@
 
 #include "numerics/every_target.hpp"
 #include "numerics/statistics.hpp"
-#include "simulator/model/edge_file.hpp"
+#include "simulator/model/edges/edge_file.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "spikemux/errors.hpp"
 #include "wiring/drawing.hpp"

@@ -11,12 +11,12 @@
 #include "launch/folder/model_copy.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/system/files.hpp"
-#include "simulator/model/document.hpp"
-#include "simulator/model/document_difference.hpp"
-#include "simulator/model/edge_store.hpp"
-#include "simulator/model/lineage.hpp"
-#include "simulator/model/restarts.hpp"
-#include "simulator/model/section_names.hpp"
+#include "simulator/model/branches/document_difference.hpp"
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/restarts.hpp"
+#include "simulator/model/branches/section_names.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/edges/edge_store.hpp"
 
 namespace spikemux::conversion {
 namespace {

@@ -5,13 +5,13 @@
 #include <sstream>
 
 #include "launch/conversion/earlier_edges.hpp"
-#include "simulator/model/defaults.hpp"
-#include "simulator/model/document.hpp"
-#include "simulator/model/document_difference.hpp"
-#include "simulator/model/edge_file.hpp"
+#include "simulator/model/branches/document_difference.hpp"
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/edges/edge_file.hpp"
 #include "simulator/model/given_weights.hpp"
-#include "simulator/model/lineage.hpp"
-#include "simulator/model/sections.hpp"
+#include "simulator/model/sections/defaults.hpp"
+#include "simulator/model/sections/sections.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/stimuli/noise_generator.hpp"
 

@@ -1,10 +1,10 @@
 #include "launch/conversion/earlier_origins.hpp"
 
 #include "launch/folder/spares.hpp"
-#include "simulator/model/document.hpp"
-#include "simulator/model/lineage.hpp"
-#include "simulator/model/recordings.hpp"
-#include "simulator/model/values.hpp"
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/recordings.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/document/values.hpp"
 
 namespace spikemux::conversion {
 

@@ -12,8 +12,8 @@
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 #include "simulator/changes/changed_model.hpp"
-#include "simulator/model/lineage.hpp"
-#include "simulator/model/recordings.hpp"
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/recordings.hpp"
 #include "simulator/model/temporary_folder.hpp"
 
 namespace spikemux::launch {

@@ -9,8 +9,8 @@
 #include "launch/folder/spares.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/changes/change_log.hpp"
-#include "simulator/model/lineage.hpp"
-#include "simulator/model/recordings.hpp"
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/recordings.hpp"
 
 namespace spikemux::launch {
 namespace {

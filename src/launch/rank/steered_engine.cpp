@@ -6,7 +6,7 @@
 #include "launch/serving/items_in_memory.hpp"
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input_grid.hpp"
-#include "simulator/model/lineage.hpp"
+#include "simulator/model/branches/lineage.hpp"
 
 namespace spikemux::launch {
 namespace {

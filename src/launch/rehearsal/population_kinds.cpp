@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "simulator/model/projection_space.hpp"
-#include "simulator/model/sections.hpp"
+#include "simulator/model/sections/sections.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/wiring/wiring.hpp"
 

@@ -8,8 +8,8 @@
 #include "launch/start/fit.hpp"
 #include "launch/start/session.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
-#include "simulator/model/edge_file.hpp"
-#include "simulator/model/section_names.hpp"
+#include "simulator/model/branches/section_names.hpp"
+#include "simulator/model/edges/edge_file.hpp"
 
 namespace spikemux::launch {
 

@@ -6,8 +6,8 @@
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/edit_text.hpp"
 #include "simulator/changes/variants.hpp"
-#include "simulator/model/document.hpp"
-#include "simulator/model/document_difference.hpp"
+#include "simulator/model/branches/document_difference.hpp"
+#include "simulator/model/document/document.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -1,7 +1,7 @@
 // What a run's log has made of its model, for those who read the run or branch from it.
 #pragma once
 
-#include "simulator/model/recordings.hpp"
+#include "simulator/model/branches/recordings.hpp"
 
 namespace spikemux::sim {
 

@@ -5,11 +5,11 @@
 #include "simulator/dynamics/grid_change.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
-#include "simulator/model/document.hpp"
-#include "simulator/model/gain.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/document/values.hpp"
 #include "simulator/model/limits.hpp"
-#include "simulator/model/sections.hpp"
-#include "simulator/model/values.hpp"
+#include "simulator/model/sections/gain.hpp"
+#include "simulator/model/sections/sections.hpp"
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {

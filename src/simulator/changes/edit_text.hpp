@@ -3,7 +3,7 @@
 // -1.
 #pragma once
 
-#include "simulator/model/fields.hpp"
+#include "simulator/model/document/fields.hpp"
 
 namespace spikemux::sim {
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "simulator/model/fields.hpp"
+#include "simulator/model/document/fields.hpp"
 
 namespace spikemux::sim {
 

@@ -8,7 +8,7 @@
 
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
-#include "simulator/model/lineage.hpp"
+#include "simulator/model/branches/lineage.hpp"
 #include "simulator/wiring/wiring.hpp"
 #include "spikemux/errors.hpp"
 #include "spikemux/prefetch.hpp"

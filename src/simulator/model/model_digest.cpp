@@ -1,7 +1,7 @@
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/members.hpp"
 #include "simulator/model/projection_space.hpp"
-#include "simulator/model/sections.hpp"
+#include "simulator/model/sections/sections.hpp"
 #include "simulator/numerics/expression.hpp"
 #include "simulator/stimuli/poisson_generator.hpp"
 #include "simulator/stimuli/spike_generator.hpp"

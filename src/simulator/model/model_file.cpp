@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "simulator/model/by_source.hpp"
-#include "simulator/model/document.hpp"
-#include "simulator/model/edge_store.hpp"
-#include "simulator/model/sections.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/document/values.hpp"
+#include "simulator/model/edges/edge_store.hpp"
+#include "simulator/model/sections/sections.hpp"
 #include "simulator/model/time_grid.hpp"
-#include "simulator/model/values.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "simulator/model/names.hpp"
+#include "simulator/model/document/names.hpp"
 
 namespace spikemux::sim {
 namespace {

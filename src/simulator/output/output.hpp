@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "simulator/model/recordings.hpp"
+#include "simulator/model/branches/recordings.hpp"
 
 namespace spikemux::sim {
 

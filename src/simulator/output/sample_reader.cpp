@@ -1,6 +1,6 @@
 #include "simulator/output/sample_reader.hpp"
 
-#include "simulator/model/names.hpp"
+#include "simulator/model/document/names.hpp"
 
 namespace spikemux::sim {
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <numeric>
 
-#include "simulator/model/edge_file.hpp"
+#include "simulator/model/edges/edge_file.hpp"
 #include "simulator/model/given_weights.hpp"
 
 namespace spikemux::sim {

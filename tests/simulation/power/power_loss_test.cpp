@@ -1,8 +1,8 @@
 // Single steps of a recovery, on a disk that loses power.
 #include <gtest/gtest.h>
 
-#include "checkpoint/mark.hpp"
-#include "checkpoint/sealed_file.hpp"
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/files/sealed_file.hpp"
 #include "simulation/volume.hpp"
 #include "spikemux/record.hpp"
 

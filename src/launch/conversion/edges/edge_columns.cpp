@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "launch/conversion/edges/csv.hpp"
-#include "simulator/model/names.hpp"
+#include "simulator/model/document/names.hpp"
 
 namespace spikemux::conversion {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "simulator/model/names.hpp"
+#include "simulator/model/document/names.hpp"
 
 namespace spikemux::conversion {
 

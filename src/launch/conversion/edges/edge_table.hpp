@@ -5,7 +5,7 @@
 #include <array>
 
 #include "launch/conversion/release.hpp"
-#include "simulator/model/line_reader.hpp"
+#include "simulator/model/edges/line_reader.hpp"
 
 namespace spikemux::conversion {
 

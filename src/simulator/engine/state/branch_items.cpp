@@ -7,7 +7,7 @@
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/synapses.hpp"
 #include "simulator/engine/state/stored_input.hpp"
-#include "simulator/model/lineage.hpp"
+#include "simulator/model/branches/lineage.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
 namespace spikemux::sim {

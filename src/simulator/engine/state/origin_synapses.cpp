@@ -4,7 +4,7 @@
 
 #include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/state/stored_input.hpp"
-#include "simulator/model/lineage.hpp"
+#include "simulator/model/branches/lineage.hpp"
 #include "simulator/wiring/by_source/drawn_projection.hpp"
 
 namespace spikemux::sim {

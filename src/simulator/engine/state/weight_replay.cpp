@@ -7,8 +7,8 @@
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/engine/state/learning_rows.hpp"
+#include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/given_weights.hpp"
-#include "simulator/model/lineage.hpp"
 #include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 

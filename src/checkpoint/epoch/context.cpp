@@ -1,0 +1,136 @@
+#include "checkpoint/epoch/context.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/files/sealed_file.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+struct Sighting {
+  Machine by = 0;
+  Machine of = 0;  ///< The first machine whose probe it sees.
+  Step held = 0;   ///< Of the record, if that is its own.
+};
+
+Machine first_machine_seen(Disk& disk, const Path& folder, const FolderProbe& own) {
+  // Asking by name spares a thousand machines on one file system from listing a thousand probes each.
+  if (disk.open(folder / FolderProbe{own.epoch, 0}.name())) return 0;
+  Machine first = own.machine;
+  for (const FolderProbe& probe : parse_all<FolderProbe>(disk.list(folder))) {
+    if (probe.epoch == own.epoch) first = std::min(first, probe.machine);
+  }
+  return first;
+}
+
+Machines group_by_sightings(const Machines& machines, const std::vector<Sighting>& sightings) {
+  std::vector<std::optional<Machine>> joins(machines.count());
+  for (const Sighting& sighting : sightings) {
+    if (sighting.of != sighting.by) joins.at(sighting.by) = sighting.of;
+  }
+  std::vector<std::string> names;
+  std::vector<Machine> site_of_machine;
+  for (Machine machine = 0; machine < machines.count(); ++machine) {
+    site_of_machine.push_back(joins[machine] ? site_of_machine.at(*joins[machine]) : names.size());
+    if (!joins[machine]) names.push_back(machines.name(machine));
+  }
+  std::vector<Machine> site_of_rank(machines.processes());
+  for (Rank rank = 0; rank < machines.processes(); ++rank) {
+    site_of_rank[rank] = site_of_machine[machines.of(rank)];
+  }
+  return {std::move(names), std::move(site_of_rank)};
+}
+
+/// What lies behind a link may be another run's, or be shared by machines that do not share the rest.
+void require_one_unit(Disk& disk, const Path& run_folder) {
+  for (const Path& each : {checkpoints_in(run_folder), states_in(run_folder, StateKind::base),
+                           states_in(run_folder, StateKind::slices), record_in(run_folder)}) {
+    if (!disk.leads_elsewhere(each)) continue;
+    throw InputError(fmt::format(
+        "{} is a link or a mount, through which a run does not write; put a copy of its files in its place",
+        each.string()));
+  }
+}
+
+/// Collective. Only a machine's first process lists its files, so no recovery would find the others'.
+void require_one_folder_a_machine(const Context& context, bool sees_probe) {
+  if (!sees_probe) throw_if_overtaken(context);
+  const Rank none = context.communicator.size();
+  const auto apart = static_cast<Rank>(all_reduce(context.communicator, Channel::main,
+                                                  {sees_probe ? none : context.rank()}, Reduction::min)[0]);
+  if (apart == none) return;
+  const Machines& machines = context.communicator.machines();
+  const Machine machine = machines.of(apart);
+  throw InputError(
+      fmt::format("ranks {} and {} both run on {}, but do not share the run's folder; give all ranks of a "
+                  "machine the same one",
+                  machines.ranks_on(machine).front(), apart, machines.name(machine)));
+}
+
+/// A keeper stays one while it is far enough from the first, since a new one must be sent the whole record.
+Machine second_keeper(const Context& context, const std::vector<Sighting>& sightings) {
+  const Machine sites = context.sites.count();
+  const Machine least_distance = std::min(sites / 2, std::max<Machine>(2, sites / 4));
+  std::pair<Step, Machine> best = {0, sites / 2};
+  for (const Sighting& each : sightings) {
+    const Machine site = context.sites.of(context.communicator.machines().ranks_on(each.by).front());
+    if (each.held > 0 && std::min(site, sites - site) >= least_distance)
+      best = std::max(best, {each.held, site});
+  }
+  return best.second;
+}
+
+}  // namespace
+
+bool is_first_on_machine(const Communicator& communicator) {
+  const Machines& machines = communicator.machines();
+  return machines.ranks_on(machines.of(communicator.rank())).front() == communicator.rank();
+}
+
+void find_sites(Context& context) {
+  Communicator& communicator = context.communicator;
+  Disk& disk = context.disk;
+  const Path folder = checkpoints_in(context.folder);
+  const Machines& machines = communicator.machines();
+  const FolderProbe probe{context.epoch, machines.of(context.rank())};
+  const bool probes = is_first_on_machine(communicator);
+  if (probes) {
+    require_one_unit(disk, context.folder);
+    disk.make_folder(folder);
+    make_durable_folder(disk, record_in(context.folder));
+  }
+  if (communicator.size() == 1) return;
+
+  if (probes) {
+    const auto file = disk.create(folder / probe.name());
+    if (machines.count() > 1) {
+      file->write(0, communicator.attendance());
+      file->sync();
+    }
+  }
+  communicator.barrier(Channel::main);
+  require_one_folder_a_machine(context, probes || disk.open(folder / probe.name()));
+  if (machines.count() == 1) return;
+
+  const Machine first = probes ? first_machine_seen(disk, folder, probe) : probe.machine;
+  std::vector<Sighting> sightings;
+  const bool leads = probes && first == probe.machine;
+  const Step held = leads ? newest_mark(disk, context.folder).value_or(Mark()).held : 0;
+  if (first != probe.machine || held > 0) sightings.push_back({probe.machine, first, held});
+  sightings = concatenate_all(communicator, sightings);
+  context.sites = group_by_sightings(machines, sightings);
+  if (context.sites.count() > 1) context.keepers.push_back(second_keeper(context, sightings));
+}
+
+void remove_probe(const Context& context) {
+  const FolderProbe probe{context.epoch, context.communicator.machines().of(context.rank())};
+  if (is_first_on_machine(context.communicator))
+    context.disk.remove(checkpoints_in(context.folder) / probe.name());
+}
+
+}  // namespace spikemux::checkpoint

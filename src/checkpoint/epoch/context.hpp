@@ -1,0 +1,64 @@
+// What stays the same throughout an epoch, and who keeps which files in it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "checkpoint/epoch/whereabouts.hpp"
+#include "checkpoint/files/names.hpp"
+#include "spikemux/origin.hpp"
+#include "spikemux/placement.hpp"
+#include "spikemux/run.hpp"
+
+namespace spikemux::checkpoint {
+
+bool is_first_on_machine(const Communicator& communicator);
+
+struct Context {
+  Communicator& communicator;
+  Disk& disk;
+  Path folder;
+  Placement placement;
+  Epoch epoch = 0;
+  Digest model = 0;  ///< From Simulation::connect, and from the origin if there is one.
+  Machines sites;
+  std::optional<Origin> origin = {};
+  Digest label = 0;
+  SaveWitness* witness = nullptr;
+  std::uint64_t id = 0;
+  std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
+
+  /// What the epoch writes into every file.
+  StoredRun run() const { return {id, model, origin}; }
+
+  Rank rank() const { return communicator.rank(); }
+  Machine site() const { return sites.of(rank()); }
+  Rank leader_of(Machine site) const { return sites.ranks_on(site).front(); }
+  /// The leader does what only one process should do in a folder.
+  bool leads() const { return leader_of(site()) == rank(); }
+
+  bool is_keeper(Machine site) const { return site == keepers.front() || site == keepers.back(); }
+  bool keeps_record() const { return leads() && is_keeper(site()); }
+  /// What each keeper keeps. A single one also keeps what the second would.
+  std::span<const Series> kept_series() const {
+    return std::span(both_series).first(sites.count() == 1 ? 2 : 1);
+  }
+
+  /// A branch cannot compute the steps up to this one, so it keeps that step's checkpoint for good.
+  Step origin_step() const { return origin ? origin->step : 0; }
+
+  /// The id of the checkpoint or base that this epoch writes at `step`.
+  CheckpointId id_at(Step step) const { return {step, communicator.size(), epoch}; }
+  Path folder_of(const CheckpointId& id, StateKind kind = StateKind::checkpoint) const {
+    return states_in(folder, kind) / id.name();
+  }
+};
+
+/// Collective: sets the sites and the keepers. A site is a group of machines that share the run's folder.
+/// Also makes that folder, and leaves a probe in it. Throws InputError if the processes of a machine do not
+/// share it, or if a part of it is a link or a mount.
+void find_sites(Context& context);
+
+void remove_probe(const Context& context);
+
+}  // namespace spikemux::checkpoint

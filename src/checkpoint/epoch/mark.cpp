@@ -1,0 +1,185 @@
+#include "checkpoint/epoch/mark.hpp"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "checkpoint/files/earlier_formats.hpp"
+#include "checkpoint/files/sealed_file.hpp"
+#include "checkpoint/files/segment.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+Bytes describe(const Mark& mark, const MarkContent& content) {
+  Bytes fixed;
+  ByteWriter output(fixed);
+  output.array(mark.name());
+  output.put(content.run.digest);
+  output.put(content.label);
+  output.put(content.disks);
+  output.array(content.attendance);
+  output.varint(0);  // pairs of neighbours
+  output.varint(content.lists.size());
+  for (const SegmentList& list : content.lists) list.write(output);
+  return encode_description(fixed, content.run, {}, content.whereabouts);
+}
+
+/// `input` has passed the name.
+MarkContent read_content(ByteReader& input, const Mark& mark, const Description& description) {
+  StoredRun run = description.run;
+  run.digest = input.get<Digest>();
+  MarkContent content{std::move(run), input.get<Digest>(), input.get<Machine>(), input.array<std::byte>(),
+                      description.whereabouts};
+  for (std::size_t left = input.count(); left > 0; --left)
+    earlier::read_neighbours(input, content.whereabouts);
+  for (std::size_t left = input.count(); left > 0; --left)
+    content.lists.push_back(SegmentList::read(input, mark.epoch));
+  if (content.lists.empty()) content.lists.emplace_back(mark.epoch);
+  return content;
+}
+
+/// Another machine may just be removing the file.
+MarkFile read_mark(Disk& disk, const Path& run_folder, const Mark& named,
+                   const std::vector<std::string>& names) {
+  const Path path = record_in(run_folder) / named.name();
+  try {
+    const SealedFile file(disk, path, FileKind::mark);
+    const Description description = file.read_description();
+    ByteReader input(description.fixed);
+    if (const auto mark = Mark::parse(input.text())) {
+      return {path, *mark, file.version(),
+              description.run.is_named ? read_content(input, *mark, description)
+                                       : earlier::read_mark(file, input, *mark, parse_all<SegmentId>(names))};
+    }
+  } catch (const FormatError&) {
+  } catch (const DiskError&) {
+  }
+  return {path, named, 0, earlier::content_of_bare_mark(named, parse_all<SegmentId>(names))};
+}
+
+std::vector<MarkFile> read_marks(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
+  std::vector<MarkFile> files;
+  for (const Mark& named : parse_all<Mark>(names)) files.push_back(read_mark(disk, run_folder, named, names));
+  return files;
+}
+
+bool is_credible(Disk& disk, const Path& run_folder, const std::vector<std::string>& names,
+                 const MarkFile& file) {
+  return file.format != 0 || file.mark.reached() <= last_step_with_a_file(disk, run_folder, names);
+}
+
+/// Empty if it cannot be read.
+Bytes content_of(Disk& disk, const Path& path) try {
+  constexpr std::uint64_t most_bytes = 16 << 20;  // a damaged file may have any size
+  const auto file = disk.open(path);
+  if (!file) return {};
+  Bytes bytes(std::min(file->size(), most_bytes));
+  bytes.resize(file->read(0, bytes));
+  return bytes;
+} catch (const DiskError&) {
+  return {};
+}
+
+}  // namespace
+
+std::vector<std::string> list_record(Disk& disk, const Path& run_folder) {
+  // A run that replaces its mark also stores segments. So there is none if a few listings in a row agree.
+  constexpr int agreeing_listings = 3;
+  constexpr int most_listings = 100;
+  std::vector<std::string> names = disk.list(record_in(run_folder));
+  for (int listings = 1, agreeing = 1; agreeing < agreeing_listings && listings < most_listings; ++listings) {
+    if (!parse_all<Mark>(names).empty()) break;
+    const std::vector<std::string> before = std::exchange(names, disk.list(record_in(run_folder)));
+    agreeing = names == before ? agreeing + 1 : 1;
+  }
+  return names;
+}
+
+Step last_step_with_a_file(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
+  Step last = 0;
+  for (const SegmentId& id : parse_all<SegmentId>(names)) last = std::max(last, id.range.last);
+  for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(run_folder)))) {
+    last = std::max(last, id.step);
+  }
+  return last;
+}
+
+std::optional<MarkFile> newest_mark_file(Disk& disk, const Path& run_folder,
+                                         const std::vector<std::string>& names) {
+  std::optional<MarkFile> newest;
+  for (MarkFile& file : read_marks(disk, run_folder, names)) {
+    if ((!newest || file.mark > newest->mark) && is_credible(disk, run_folder, names, file))
+      newest = std::move(file);
+  }
+  return newest;
+}
+
+std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
+  const std::optional<MarkFile> file = newest_mark_file(disk, run_folder, list_record(disk, run_folder));
+  return file ? std::optional(file->mark) : std::nullopt;
+}
+
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
+  const Path folder = record_in(run_folder);
+  const std::vector<std::string> before = disk.list(folder);
+  NewFile file(disk, folder / mark.name());
+  seal(file.file(), FileKind::mark, body_offset, describe(mark, content));
+  file.publish();
+  disk.sync_folder(folder);
+  for (const MarkFile& old : read_marks(disk, run_folder, before)) {
+    if (old.mark < mark) discard(disk, old.path);
+  }
+}
+
+Bytes last_attendance_in(Disk& disk, const Path& run_folder) {
+  std::multimap<Epoch, Bytes, std::greater<>> found;
+  for (MarkFile& file : read_marks(disk, run_folder, disk.list(record_in(run_folder)))) {
+    Bytes& attendance = file.content.attendance;
+    if (!attendance.empty()) found.emplace(file.mark.epoch, std::move(attendance));
+  }
+  for (const FolderProbe& probe : parse_all<FolderProbe>(disk.list(checkpoints_in(run_folder)))) {
+    if (!found.empty() && probe.epoch <= found.begin()->first) continue;
+    Bytes attendance = content_of(disk, checkpoints_in(run_folder) / probe.name());
+    if (!attendance.empty()) found.emplace(probe.epoch, std::move(attendance));
+  }
+  return found.empty() ? Bytes() : found.begin()->second;
+}
+
+void ensure_mark(Disk& disk, const Path& run_folder, const StoredRun& run) {
+  const std::vector<std::string> names = list_record(disk, run_folder);
+  if (newest_mark_file(disk, run_folder, names)) return;
+  put_mark(disk, run_folder, last_step_with_a_file(disk, run_folder, names) > 0 ? mark_after_loss : Mark(),
+           {run});
+}
+
+}  // namespace spikemux::checkpoint
+
+namespace spikemux {
+
+StoredSteps stored_steps(Disk& disk, const Path& folder) {
+  using namespace checkpoint;
+  const std::vector<std::string> names = list_record(disk, folder);
+  const MarkFile file = newest_mark_file(disk, folder, names).value_or(MarkFile());
+  try {
+    // A new mark shows before its writer has synced its name, and until then a power loss could take it back.
+    if (parse_all<Mark>(names).size() > 1) disk.sync_folder(record_in(folder));
+  } catch (const DiskError&) {  // for the run to report
+  }
+  return {file.mark.saved,    file.mark.held,      file.mark.ended,
+          file.content.label, file.content.run.id, file.mark.epoch};
+}
+
+Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }
+
+std::uint32_t format_of_mark(Disk& disk, const Path& folder) {
+  using namespace checkpoint;
+  return newest_mark_file(disk, folder, list_record(disk, folder)).value_or(MarkFile()).format;
+}
+
+Epoch newest_epoch(Disk& disk, const Path& folder) {
+  return checkpoint::newest_epochs_in(disk, folder).named;
+}
+
+}  // namespace spikemux

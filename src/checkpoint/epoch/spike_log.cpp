@@ -1,0 +1,163 @@
+#include "checkpoint/epoch/spike_log.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "spikemux/prefetch.hpp"
+
+namespace spikemux {
+
+void SpikeTrains::read(SourceId source, std::vector<Step>& steps) const {
+  steps.clear();
+  Step step = steps_.first - 1;
+  for (ByteReader gaps(trains_.at(source)); !gaps.empty();)
+    steps.push_back(step += static_cast<Step>(gaps.varint()));
+}
+
+void SpikeTrains::add(Bytes list, const std::function<SourceId(std::uint32_t)>& source_of) {
+  ByteReader input(lists_.emplace_back(std::move(list)));
+  for (std::uint32_t nth = 0; !input.empty(); ++nth) trains_.at(source_of(nth)) = input.view();
+}
+
+namespace checkpoint {
+namespace {
+
+/// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
+/// host's state, and more would push what it knows of its own sources out of the cache.
+constexpr std::uint64_t train_bytes_at_once = 24;
+/// So many fit a second-level cache.
+constexpr std::size_t trains_per_group = 4096;
+
+}  // namespace
+
+SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor)
+    : placement_(std::move(placement)),
+      rank_(rank),
+      anchor_(anchor),
+      trains_(placement_.count_on(rank), {{}, anchor}),
+      unfiled_(trains_.size() / trains_per_group + 1) {}
+
+SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor, ItemReader& stored)
+    : SpikeLog(std::move(placement), rank, anchor) {
+  Bytes item;
+  for (std::uint32_t index = 0; index < trains_.size(); ++index) {
+    Train& train = trains_[index];
+    stored.read(placement_.source_at(rank, index), item);
+    train.gaps = ByteReader(item).text();
+    for (ByteReader gaps(text_bytes(train.gaps)); !gaps.empty();)
+      train.last += static_cast<Step>(gaps.varint());
+    bytes_ += train.gaps.size();
+  }
+}
+
+void SpikeLog::refuse(SourceId source) const {
+  throw UsageError(
+      fmt::format("rank {} fired a spike of source {} that is out of order or not its own", rank_, source));
+}
+
+void SpikeLog::add(std::span<const Spike> spikes) {
+  for (const Spike spike : spikes) {
+    if (spike.source >= placement_.sources() || placement_.rank_of(spike.source) != rank_)
+      refuse(spike.source);
+    const std::uint32_t index = placement_.index_of(spike.source);
+    unfiled_[index / trains_per_group].push_back({index, spike.step});
+  }
+  unfiled_count_ += spikes.size();
+  while (unfiled_count_ > trains_.size() / 2) file_next_group();
+}
+
+void SpikeLog::file_next_group() const {
+  std::vector<Unfiled>& group = unfiled_[next_group_++ % unfiled_.size()];
+  Bytes gap;
+  for (std::size_t i = 0; i < group.size(); ++i) {
+    constexpr std::size_t lead = 16;
+    if (i + 2 * lead < group.size()) prefetch_to_write(&trains_[group[i + 2 * lead].index]);
+    if (i + lead < group.size())
+      prefetch_to_write(std::to_address(trains_[group[i + lead].index].gaps.end()));
+    const auto [index, step] = group[i];
+    auto& [gaps, last] = trains_[index];
+    if (step < last) refuse(placement_.source_at(rank_, index));
+    gap.clear();
+    ByteWriter(gap).varint(step - std::exchange(last, step));
+    for (const std::byte byte : gap) gaps.push_back(static_cast<char>(byte));
+    bytes_ += gap.size();
+  }
+  unfiled_count_ -= group.size();
+  group.clear();
+  if (group.capacity() > 2 * trains_per_group) group.shrink_to_fit();
+}
+
+void SpikeLog::save(Replayer& host, Slices slices, ItemWriter& stored) const {
+  struct WithTrains final : ItemWriter {
+    WithTrains(const SpikeLog& spikes, ItemWriter& output) : log(spikes), stored(output) {}
+
+    void add(SourceId id, ByteView item) override {
+      const bool is_own = id < log.placement_.sources() && log.placement_.rank_of(id) == log.rank_;
+      const ByteView train =
+          is_own ? log.train(log.placement_.index_of(id)) : ByteView();  // `stored` will object
+      Bytes both;
+      both.reserve(sizeof(std::uint64_t) + train.size() + item.size());
+      ByteWriter(both).array(train);
+      ByteWriter(both).raw(item);
+      stored.add(id, both);
+    }
+
+    const SpikeLog& log;
+    ItemWriter& stored;
+  } items(*this, stored);
+  file_all();
+  slices == 0 ? host.save_brief(items) : host.save_slices(slices, items);
+}
+
+void WithoutTrains::read(SourceId id, Bytes& item) {
+  stored_.read(id, item);
+  ByteReader input(item);
+  input.view();
+  item.erase(item.begin(), item.end() - static_cast<std::ptrdiff_t>(input.rest().size()));
+}
+
+void TrainCursor::copy(Interval steps, Bytes& list, Bytes& scratch) {
+  scratch.clear();
+  Step previous = steps.first - 1;
+  for (ByteReader ahead = rest_; !ahead.empty(); rest_ = ahead) {
+    const std::uint64_t gap = ahead.varint();
+    if (step_ > steps.last || gap > steps.last - step_) break;
+    step_ += static_cast<Step>(gap);
+    if (step_ >= steps.first) ByteWriter(scratch).varint(step_ - std::exchange(previous, step_));
+  }
+  ByteWriter(list).array(scratch);
+}
+
+LogGatherer::LogGatherer(const Context& context, const SpikeLog& log, StepRange range)
+    : context_(context), rest_(range) {
+  const std::uint64_t bytes =
+      all_reduce(context.communicator, Channel::main, {log.bytes()}, Reduction::sum)[0];
+  const std::uint64_t turns =
+      1 + bytes / (train_bytes_at_once * std::max<std::uint64_t>(1, context.placement.sources()));
+  steps_at_once_ = static_cast<Step>((range.last - log.anchor() + turns - 1) / turns);
+  for (std::uint32_t index = 0; index < context.placement.count_on(context.rank()); ++index) {
+    cursors_.emplace_back(log.train(index), log.anchor());
+  }
+}
+
+const SpikeTrains* LogGatherer::next() {
+  trains_.reset();
+  if (rest_.empty()) return nullptr;
+  const Interval steps = {rest_.after + 1, rest_.after + std::min(steps_at_once_, rest_.steps())};
+  rest_.after = steps.last;
+  Bytes own;
+  Bytes scratch;
+  for (TrainCursor& cursor : cursors_) cursor.copy(steps, own, scratch);
+  std::vector<Bytes> lists = context_.communicator.all_gather(Channel::main, std::move(own));
+  trains_.emplace(steps, context_.placement.sources());
+  for (Rank rank = 0; rank < lists.size(); ++rank) {
+    trains_->add(std::move(lists[rank]),
+                 [&](std::uint32_t nth) { return context_.placement.source_at(rank, nth); });
+  }
+  return &*trains_;
+}
+
+}  // namespace checkpoint
+}  // namespace spikemux

@@ -1,0 +1,44 @@
+// The stored slices on which a brief checkpoint builds.
+//
+// Each link has the spikes since the one before. So a replay goes through them in order, and takes up each
+// slice where it was last stored. journal/weights-in-slices.md says why.
+#pragma once
+
+#include "checkpoint/files/names.hpp"
+#include "spikemux/replay.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Some slices of one step. A whole checkpoint counts as a link that has them all. So does step 0, which has
+/// no files.
+struct Link {
+  CheckpointId id = {};
+  Slices slices = all_slices;
+
+  StateKind kind() const { return slices == all_slices ? StateKind::checkpoint : StateKind::slices; }
+  friend bool operator==(const Link&, const Link&) = default;
+};
+
+struct Chain {
+  std::vector<Link> links =
+      {};  ///< Oldest first. The last is the anchor, and may be of the checkpoint's step.
+
+  /// For a whole checkpoint, and for a brief one that builds on a whole one or on a base.
+  bool empty() const { return links.empty(); }
+  bool contains(const CheckpointId& id, StateKind kind = StateKind::checkpoint) const;
+  /// The slices that are stored nowhere after the `nth` link.
+  Slices needed_from(std::size_t nth) const;
+  /// The stage of a replay that begins at the `nth` link, for a checkpoint of `step`, without its readers.
+  Past stage(std::size_t nth, Step step) const;
+
+  /// Appends a link with the `width` slices that are next in turn, which must be some and not all. Drops
+  /// those that are then needless.
+  void extend(const CheckpointId& id, int width);
+
+  /// Throws FormatError unless it has all slices, in steps that ascend to `anchor`.
+  void check(std::optional<Step> anchor) const;
+  Bytes to_bytes() const;
+  static Chain from_bytes(ByteView bytes);
+};
+
+}  // namespace spikemux::checkpoint

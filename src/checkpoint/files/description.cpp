@@ -1,0 +1,59 @@
+#include "checkpoint/files/description.hpp"
+
+#include <fmt/format.h>
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// A reader refuses an odd tag that it does not know, and skips an even one.
+enum FieldTag : std::uint8_t { run_tag = 1, whereabouts_tag = 2, origin_tag = 3, chain_tag = 5 };
+
+void put_field(ByteWriter& output, FieldTag tag, const auto&... values) {
+  output.varint(tag);
+  output.varint((sizeof values + ...));
+  (output.put(values), ...);
+}
+
+}  // namespace
+
+Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain,
+                         const Whereabouts& whereabouts) {
+  Bytes bytes;
+  ByteWriter output(bytes);
+  output.array(fixed);
+  put_field(output, run_tag, run.id);
+  if (run.origin) put_field(output, origin_tag, run.origin->step, run.origin->model, run.origin->changes);
+  if (!chain.empty()) {
+    output.varint(chain_tag);
+    output.array(chain.to_bytes());
+  }
+  if (!whereabouts.sites.empty()) {
+    output.varint(whereabouts_tag);
+    output.array(whereabouts.to_bytes());
+  }
+  return bytes;
+}
+
+Description decode_description(ByteView bytes, const Path& file) {
+  ByteReader input(bytes);
+  Description description{input.array<std::byte>()};
+  while (!input.empty()) {
+    const std::uint64_t tag = input.varint();
+    ByteReader field(input.view());
+    if (tag == run_tag) {
+      description.run.id = field.get<std::uint64_t>();
+    } else if (tag == origin_tag) {
+      description.run.origin = Origin{{}, field.get<Step>(), field.get<Digest>(), field.get<Digest>()};
+    } else if (tag == chain_tag) {
+      description.chain = Chain::from_bytes(field.rest());
+    } else if (tag == whereabouts_tag) {
+      description.whereabouts = Whereabouts::from_bytes(field.rest());
+    } else if (tag % 2 == 1) {
+      throw InputError(fmt::format("{} has a field with the tag {}, which only a later spikemux reads",
+                                   file.string(), tag));
+    }
+  }
+  return description;
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,22 @@
+// What a sealed file says of itself: a part that its kind fixes, and then tagged fields.
+#pragma once
+
+#include "checkpoint/epoch/whereabouts.hpp"
+#include "checkpoint/files/chain.hpp"
+#include "spikemux/origin.hpp"
+
+namespace spikemux::checkpoint {
+
+struct Description {
+  Bytes fixed;
+  StoredRun run = {};            ///< Its digest is in `fixed`, where every version of the format has it.
+  Chain chain = {};              ///< Of a part.
+  Whereabouts whereabouts = {};  ///< Of a mark.
+};
+
+Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain = {},
+                         const Whereabouts& whereabouts = {});
+/// Throws FormatError, or InputError if `file` has a field that must not be skipped and is not known.
+Description decode_description(ByteView bytes, const Path& file);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,118 @@
+// The frame around every stored file: a versioned prefix, a body, and a checksummed description at the end.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "checkpoint/files/description.hpp"
+#include "spikemux/digest.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::checkpoint {
+
+inline constexpr std::uint32_t format_version = 5;
+inline constexpr std::uint64_t body_offset = 24;
+inline constexpr std::string_view unfinished_suffix = ".tmp";
+
+enum class FileKind : std::uint32_t { part = 1, segment = 2, summary = 3, mark = 4 };
+
+/// A stored file is missing, unreadable or not what was written.
+struct Damage : FormatError {
+  Damage(const Path& path, std::string_view reason);
+  Path file;
+};
+
+/// Whether Damage came only from a file that was removed after it was listed.
+bool has_vanished(Disk& disk, const Path& file);
+
+/// For what is no longer needed. A broken one may stay, since no run could go on otherwise.
+void discard(Disk& disk, const Path& path);
+/// A broken folder holds nothing.
+std::vector<std::string> list_unless_broken(Disk& disk, const Path& folder);
+
+/// For a file that was written under another digest from Simulation::connect.
+[[noreturn]] void refuse_other_model(const Path& file);
+
+/// Calls `read`, and blames any FormatError from it on `file`.
+template <class Read>
+auto naming_damage(const Path& file, const Read& read) {
+  try {
+    return read();
+  } catch (const Damage&) {
+    throw;
+  } catch (const FormatError& error) {
+    throw Damage(file, error.what());
+  }
+}
+
+/// Makes a folder and its missing parents, so that they survive a power loss.
+void make_durable_folder(Disk& disk, const Path& folder);
+
+/// For a file that grows in order. Every few megabytes it begins a sync, so that the disk works while the
+/// rest comes.
+void write_and_sync_early(File& file, std::uint64_t offset, ByteView bytes);
+
+/// Writes the prefix, and the encoded description after a body that ends at `body_end`.
+void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description);
+
+/// A file that gets its name only once its content is synced. Unless published, it is removed.
+class NewFile {
+ public:
+  /// Until then, `tag` sets it apart from another writer's.
+  NewFile(Disk& disk, Path path, std::string_view tag = {});
+  NewFile(const NewFile&) = delete;
+  NewFile& operator=(const NewFile&) = delete;
+  ~NewFile();
+
+  File& file() { return *file_; }
+  const Path& unfinished_path() const { return unfinished_; }
+  /// The name is durable once the caller has synced the folder.
+  void publish();
+  /// Likewise, in place of a damaged file, which may have become an empty folder.
+  void replace();
+
+ private:
+  Disk& disk_;
+  Path path_;
+  Path unfinished_;
+  std::unique_ptr<File> file_;
+  bool published_ = false;
+};
+
+/// Throws Damage, or InputError for a later version of the format.
+class SealedFile {
+ public:
+  SealedFile(Disk& disk, Path path, FileKind kind);
+
+  const Path& path() const { return path_; }
+  std::uint32_t version() const { return version_; }
+  std::uint64_t body_end() const { return body_end_; }
+  std::uint64_t size() const;
+  Description read_description() const;
+  /// Replaces `into` by a piece of the body.
+  void read(std::uint64_t offset, std::uint64_t size, Bytes& into) const;
+  /// Any piece of the file, unchecked.
+  void read_exactly(std::uint64_t offset, std::span<std::byte> into) const;
+  /// For a file that someone may have copied here.
+  void sync() const { file_->sync(); }
+
+ private:
+  void read_prefix(FileKind kind);
+
+  Path path_;
+  std::unique_ptr<File> file_;
+  std::uint32_t version_ = 0;
+  std::uint64_t body_end_ = 0;
+  std::uint64_t description_bytes_ = 0;
+  Digest description_checksum_ = 0;
+};
+
+/// A file that is too broken to be read counts as damaged.
+template <class Access>
+auto damage_if_broken(const Path& file, const Access& access) try {
+  return access();
+} catch (const BrokenFile& error) {
+  throw Damage(file, error.what());
+}
+
+}  // namespace spikemux::checkpoint

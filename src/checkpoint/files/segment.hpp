@@ -1,0 +1,74 @@
+// The files of the record, and which of them to read for which steps.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "checkpoint/files/names.hpp"
+#include "checkpoint/files/sealed_file.hpp"
+
+namespace spikemux::checkpoint {
+
+class SegmentWriter {
+ public:
+  /// `folder` is a record's. It writes one file for each series.
+  SegmentWriter(Disk& disk, const Path& folder, SegmentId id, StoredRun run,
+                std::span<const Series> series = std::array{Series::original});
+
+  void append(ByteView blocks);
+  /// Makes the files and their names durable.
+  void finish();
+
+ private:
+  Disk& disk_;
+  Path folder_;
+  SegmentId id_;
+  StoredRun run_;
+  std::deque<NewFile> files_;
+  std::uint64_t end_ = body_offset;
+};
+
+/// Throws Damage.
+class SegmentReader {
+ public:
+  SegmentReader(Disk& disk, const Path& folder, SegmentId id, Series series = Series::original);
+
+  const StoredRun& run() const { return run_; }
+  const SealedFile& file() const { return file_; }
+  /// The next spikes or samples in `range`, valid until the next call; spikes as whole steps. Empty at the
+  /// end. It passes over the other kind.
+  template <class Entry>
+  std::span<const Entry> next(StepRange range);
+  /// Checks the rest of the file without decoding it.
+  void verify();
+
+ private:
+  RecordBlockHeader next_header();
+  ByteView payload_of(const RecordBlockHeader& header);
+
+  SealedFile file_;
+  Step last_step_;
+  std::array<Step, 2> passed_;  // no later block has spikes, or samples, up to this step
+  StoredRun run_;
+  std::uint64_t offset_ = body_offset;
+  Bytes buffer_;
+  std::tuple<std::vector<Spike>, std::vector<Sample>> entries_;
+};
+
+/// Some steps of one segment.
+struct SegmentPiece {
+  std::size_t segment = 0;  ///< An index into the segments given to cover().
+  StepRange range;
+};
+
+/// Pieces that follow each other from the start of `range`, up to its end or the first gap. Of the segments
+/// that hold a step, the latest epoch's wins, then the longest, then the first.
+std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range);
+
+/// The last step of cover().
+Step covered_through(std::span<const SegmentId> segments, StepRange range);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,142 @@
+#include "spikemux/take_in.hpp"
+
+#include <functional>
+#include <utility>
+
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/files/part.hpp"
+#include "checkpoint/files/segment.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// Reads the whole file, and throws Damage. False if it is intact, but not the run's.
+using Check = std::function<bool(const Path& file)>;
+
+std::pair<Step, Step> steps_of(const std::optional<Mark>& mark) {
+  return mark ? std::pair(mark->reached(), mark->saved) : std::pair<Step, Step>();
+}
+
+class Intake {
+ public:
+  Intake(Disk& disk, Path folder, Path other, std::optional<StoredRun> run)
+      : disk_(disk), folder_(std::move(folder)), other_(std::move(other)), run_(std::move(run)) {}
+
+  void take_segments() {
+    const std::vector<std::string> names = disk_.list(record_in(other_));
+    for (const Series series : both_series) {
+      for (const SegmentId& id : parse_all<SegmentId>(names, series)) {
+        take(record_in({}) / id.name(series), [&](const Path& file) {
+          SegmentReader segment(disk_, file.parent_path(), id, series);
+          segment.verify();
+          return is_ours(segment.run());
+        });
+      }
+    }
+  }
+
+  void take_states(StateKind kind) {
+    for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk_, states_in(other_, kind)))) {
+      const Path parts = states_in({}, kind) / id.name();
+      for (const PartName& name : parse_all<PartName>(list_unless_broken(disk_, other_ / parts))) {
+        take(parts / name.name(), [&](const Path& file) {
+          const PartReader part(disk_, file);
+          if (part.header().checkpoint != id || part.header().part != name.part)
+            throw Damage(file, "it holds another part than its name says");
+          part.verify();
+          return is_ours(part.run());
+        });
+      }
+    }
+  }
+
+  /// Last, since the mark vouches for the other files.
+  void take_progress() {
+    for (const SummaryId& id : parse_all<SummaryId>(disk_.list(record_in(other_)))) {
+      take(record_in({}) / id.name(), [&](const Path& file) {
+        return !SealedFile(disk_, file, FileKind::summary).read_description().fixed.empty();
+      });
+    }
+    const std::optional<MarkFile> file = newest_mark_file(disk_, other_, list_record(disk_, other_));
+    const std::optional<Mark> own = newest_mark(disk_, folder_);
+    // A copy that was resumed by itself has a later epoch, though it may not have come as far.
+    if (!file || file->mark <= own || steps_of(file->mark) < steps_of(own)) return;
+    // One that counts only by its name does so here too.
+    take(record_in({}) / file->path.filename(), [&](const Path& each) {
+      if (has_vanished(disk_, each)) throw Damage(each, "it is missing");
+      return true;
+    });
+  }
+
+  TakenIn result() && { return std::move(result_); }
+
+ private:
+  bool is_ours(const StoredRun& run) const { return run_ && is_same_run(*run_, run); }
+
+  /// `name` is relative to both folders.
+  void take(const Path& name, const Check& check) try {
+    const Path own = folder_ / name;
+    if (is_intact(own, check) || !check(other_ / name)) return;
+    make_durable_folder(disk_, own.parent_path());
+    put(other_ / name, own);
+    disk_.sync_folder(own.parent_path());
+    ++result_.files;
+  } catch (const Damage& damage) {
+    result_.damage.emplace_back(damage.what());
+  } catch (const BrokenFile& error) {
+    result_.damage.emplace_back(error.what());
+  }
+
+  static bool is_intact(const Path& file, const Check& check) try {
+    check(file);
+    return true;
+  } catch (const Damage&) {
+    return false;
+  }
+
+  void put(const Path& from, const Path& to) {
+    const Path unfinished = Path(to) += unfinished_suffix;
+    disk_.remove(unfinished);
+    const std::unique_ptr<File> source = disk_.open(from);
+    if (!source) throw Damage(from, "it is missing");
+    if (disk_.link(from, unfinished)) {
+      source->sync();  // Whoever copied it there need not have.
+      return disk_.rename(unfinished, to);
+    }
+    NewFile copy(disk_, to);
+    Bytes chunk(1 << 20);
+    for (std::uint64_t offset = 0;;) {
+      const std::size_t size = source->read(offset, chunk);
+      if (size == 0) break;
+      write_and_sync_early(copy.file(), offset, ByteView(chunk).first(size));
+      offset += size;
+    }
+    copy.publish();
+  }
+
+  Disk& disk_;
+  Path folder_;
+  Path other_;
+  std::optional<StoredRun> run_;
+  TakenIn result_;
+};
+
+}  // namespace
+}  // namespace spikemux::checkpoint
+
+spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& other, Kinship kinship) {
+  using namespace checkpoint;
+  const std::optional<StoredRun> own = stored_run(disk, folder);
+  const std::optional<StoredRun> theirs = stored_run(disk, other);
+  if (kinship == Kinship::unknown &&
+      !(own && theirs && own->digest == theirs->digest && own->id == theirs->id))
+    return {};
+  if (own && theirs) require_own_run(*own, *theirs, other);
+  Intake intake(disk, folder, other, own ? own : theirs);
+  intake.take_segments();
+  for (const StateKind kind : all_state_kinds) intake.take_states(kind);
+  if (kinship == Kinship::same_run) intake.take_progress();
+  return std::move(intake).result();
+}

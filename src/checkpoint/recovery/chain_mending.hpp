@@ -1,0 +1,16 @@
+// Gives each part of a chain's links its second file back.
+//
+// Whole files are copied, in the layout in which they were written. So a lost disk costs only its own share
+// of the copying, and the run replaces those links in their turn.
+#pragma once
+
+#include "checkpoint/recovery/part_survey.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Collective. `links` are the surveys of the chain's. The files are checked and copied while `replay` runs,
+/// which may use Channel::main. Each folder's leader must have seen to its mark. Throws Damage.
+void mend_chain(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
+                const std::function<void(const LinkFiles&)>& replay);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,98 @@
+#include "checkpoint/recovery/checkpoint_search.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "checkpoint/epoch/summary.hpp"
+#include "checkpoint/record/record_fit.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts) {
+  constexpr std::size_t most_named = 8;
+  return fmt::format("no disk holds an intact state of rank{} {}{} of {}", parts.size() > 1 ? "s" : "",
+                     fmt::join(parts.first(std::min(parts.size(), most_named)), ", "),
+                     parts.size() > most_named ? fmt::format(" and {} more", parts.size() - most_named) : "",
+                     id.parts);
+}
+
+CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& folders,
+                                   const RecoveryOptions& options, Step saved, const RecordSurvey& record,
+                                   RunObserver& observer) {
+  const Step record_end = record.whole_through();
+  CheckpointChoice choice;
+  const auto choose = [&](const CheckpointId& id, PartSurvey parts, ReplayStart replay) {
+    choice.id = id;
+    choice.parts = std::move(parts);
+    choice.replay = std::move(replay);
+  };
+  for (const CheckpointId& id : list_checkpoints(context, folders)) {
+    // An interrupted rewriting may lack copies that the checkpoint which it came from has.
+    if (choice.id && (choice.parts.is_safe || id.step < choice.step())) break;
+    if (id.step < context.origin_step()) continue;
+    PartSurvey parts = survey_parts(context, folders, id, options.distrusted, observer);
+    if (!parts.missing.empty()) choice.incomplete.push_back({id, parts.missing});
+    if (id.step > options.last_step || (choice.id && !parts.is_safe)) continue;
+    std::string loss;
+    if (!parts.missing.empty()) {
+      loss = describe_missing(id, parts.missing);
+    } else if (parts.needs_record_through > record_end) {
+      loss = fmt::format("no disk holds the intact record after step {}", record_end);
+    } else if (!fits_checkpoint(context, record, id, parts)) {
+      loss = "what is left of the record has other spikes or samples than led to it";
+      choice.doubts_later_record = true;
+    } else if (!parts.anchor) {
+      choose(id, std::move(parts), {});
+    } else {
+      Step lost = *parts.anchor;
+      auto start = parts.chain.empty()
+                       ? find_replay_start(context, folders, {lost, id.step}, options.distrusted, observer)
+                       : find_links(context, folders, parts.chain, options.distrusted, observer, lost);
+      if (start) {
+        choose(id, std::move(parts), std::move(*start));
+      } else {
+        loss = fmt::format("it builds on that of step {}, of which a part is missing or damaged", lost);
+      }
+    }
+    if (!loss.empty() && id.step == std::max(saved, context.origin_step())) choice.loss = loss;
+  }
+  return choice;
+}
+
+Findings search(const Context& context, bool with_origin, const RecoveryOptions& options, const Mark& mark,
+                RunObserver& observer) {
+  const SearchPath folders = search_path(context, with_origin);
+  RecordSurvey record(context, folders, mark.epoch, observer);
+  const bool summary_would_do = options.checkpoints.when == CheckpointPolicy::When::never &&
+                                record.whole_through() >= options.last_step;
+  std::optional<Counts> summary =
+      summary_would_do ? find_summary(context, folders, options.last_step) : std::nullopt;
+  CheckpointChoice choice = choose_checkpoint(context, folders, options, mark.saved, record, observer);
+  // A checkpoint of that step is the newer one.
+  if ((choice.id || options.needs_final_state) && choice.step() == options.last_step) summary.reset();
+  if (summary && !fits_summary(context, record, options.last_step, *summary)) {
+    summary.reset();
+    choice.doubts_later_record = true;
+  }
+  return {std::move(record), std::move(summary), std::move(choice)};
+}
+
+}  // namespace
+
+Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark,
+                        RunObserver& observer) {
+  const Step saved = mark.saved;
+  Findings own = search(context, false, options, mark, observer);
+  if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) return own;
+  Findings all = search(context, true, options, mark, observer);
+  if ((all.summary && !options.needs_final_state) || all.choice.step() >= context.origin->step) return all;
+  throw InputError(
+      fmt::format("the checkpoint of step {} cannot be loaded: {}; {} the steps up to {} without {}",
+                  std::max(saved, context.origin->step), all.choice.loss, lost_origin_words,
+                  context.origin->step, context.origin->folder.string()));
+}
+
+}  // namespace spikemux::checkpoint

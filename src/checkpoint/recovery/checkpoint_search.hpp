@@ -1,0 +1,38 @@
+// Finds the newest checkpoint that a recovery can load, and what is left of the record. It changes nothing.
+#pragma once
+
+#include "checkpoint/record/record_survey.hpp"
+#include "checkpoint/recovery/base_survey.hpp"
+#include "checkpoint/recovery/recovery.hpp"
+
+namespace spikemux::checkpoint {
+
+struct IncompleteCheckpoint {
+  CheckpointId id;
+  std::vector<Rank> missing;
+};
+
+struct CheckpointChoice {
+  std::optional<CheckpointId> id;
+  PartSurvey parts;
+  ReplayStart replay;                     ///< If it is brief.
+  std::string loss = "no disk holds it";  ///< Why it is not the saved one, if it is an earlier one.
+  std::vector<IncompleteCheckpoint> incomplete = {};  ///< Of those that are newer.
+  bool doubts_later_record = false;                   ///< It does not fit a newer checkpoint, or the summary.
+
+  Step step() const { return id ? id->step : 0; }
+};
+
+/// What the folders hold.
+struct Findings {
+  RecordSurvey record;
+  std::optional<Counts> summary;  ///< If the run has finished without a checkpoint.
+  CheckpointChoice choice;
+};
+
+/// Collective. `mark` is the newest that is known to have been reported. A branch turns to its origin only
+/// for what its own folders lack.
+Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark,
+                        RunObserver& observer);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,122 @@
+#include "checkpoint/recovery/clean_up.hpp"
+
+#include <algorithm>
+
+#include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/saving/commit.hpp"
+
+namespace spikemux::checkpoint {
+
+CleanUp::CleanUp(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+                 RunObserver& observer)
+    : context_(context),
+      options_(options),
+      observer_(observer),
+      folders_(search_path(context, false)),
+      may_be_brief_(simulation.replayer() != nullptr) {}
+
+void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<CheckpointId>& first,
+                        const Mark& mark) const {
+  if (choice.step() >= mark.saved) remove_interrupted(choice, mark);
+  // A crash between a save or a rewriting and its clean-up leaves three checkpoints, and storing one anew
+  // would make four. So too with two bases.
+  if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
+  // An unsaved one that builds on the last saved one would be lost with that, so the one before must stay.
+  if (mark.saved > 0 && choice.step() > mark.saved && choice.parts.anchor >= mark.saved) return;
+  const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,
+                        later_than(choice.step())};
+  const std::optional<SavedCheckpoint> older = best_before(choice.step());
+  if (context_.leads()) throw_if_overtaken(context_);
+  SavedCheckpoint chosen{.id = *choice.id, .anchor = choice.replay.anchor, .chain = choice.parts.chain};
+  if (choice.replay.kind == StateKind::base) chosen.base = choice.replay.id;
+  remove_before(context_, chosen, older, reserve);
+}
+
+void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const {
+  if (!may_be_brief_ || choice.step() >= mark.saved) return;
+  const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  if (!context_.leads() || std::ranges::count(all, mark.saved, &CheckpointId::step) > 0) return;
+  const Path folder = checkpoints_in(context_.folder);
+  const Path note = folder / LossNote{mark.saved, mark.epoch}.name();
+  // A recovery that was interrupted has left it.
+  const std::unique_ptr<File> file = context_.disk.open(note);
+  file ? file->sync() : context_.disk.create(note)->sync();
+  context_.disk.sync_folder(folder);
+}
+
+void CleanUp::remove_outdated(StartingPoint& start) const {
+  start.reserve.later = later_than(start.saved);
+  remove_leftovers(context_, start.checkpoint.value_or(SavedCheckpoint()), best_before(start.saved),
+                   start.reserve);
+  if (context_.leads() && context_.sites.count() > 1)
+    SeriesArchive(context_, Series::copy).give_up(start.held);
+}
+
+/// A save, or an earlier recovery's rewriting. Only the mark shows that it was never saved, and a loss takes
+/// the mark back.
+void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const {
+  std::vector<CheckpointId> unsaved;
+  for (const auto& [id, missing] : choice.incomplete) {
+    if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
+      unsaved.push_back(id);
+  }
+  const std::vector<CheckpointId> all = may_be_brief_ ? list_checkpoints(context_, folders_) : unsaved;
+  if (!context_.leads()) return;
+  // A link is written before its checkpoint.
+  auto links = parse_all<CheckpointId>(
+      list_unless_broken(context_.disk, states_in(context_.folder, StateKind::slices)));
+  std::erase_if(links, [&](const CheckpointId& id) {
+    return id.epoch != mark.epoch || id.step <= choice.step() ||
+           std::ranges::count(all, id) > std::ranges::count(unsaved, id);
+  });
+  const auto remove = [&](const std::vector<CheckpointId>& ids, StateKind kind) {
+    if (ids.empty()) return;
+    throw_if_overtaken(context_);
+    remove_earlier_checkpoints(
+        context_, [&](const CheckpointId& id) { return std::ranges::count(ids, id) > 0; }, kind);
+    context_.disk.sync_folder(states_in(context_.folder, kind));
+  };
+  remove(unsaved, StateKind::checkpoint);
+  remove(links, StateKind::slices);
+}
+
+std::vector<OtherCheckpoint> CleanUp::later_than(Step step) const {
+  std::vector<OtherCheckpoint> later;
+  for (const CheckpointId& id : list_checkpoints(context_, folders_)) {
+    if (may_be_brief_ && id.step > step) later.push_back({id, ancestry_of(context_, folders_, id).steps});
+  }
+  if (!context_.leads()) return later;  // which alone removes what earlier epochs left
+  for (const LossNote& note : parse_all<LossNote>(context_.disk.list(checkpoints_in(context_.folder)))) {
+    if (note.step > step) later.push_back({{.step = note.step, .epoch = note.epoch}, {0, note.step - 1}});
+  }
+  return later;
+}
+
+/// The newest that is whole, or else the newest, whose files the user may yet bring back.
+std::optional<SavedCheckpoint> CleanUp::best_before(Step step) const {
+  std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  std::erase_if(all,
+                [&](const CheckpointId& id) { return id.step >= step || id.step <= context_.origin_step(); });
+  if (all.empty()) return std::nullopt;
+  const auto whole = std::ranges::find_if(all, [&](const CheckpointId& id) {
+    return all.size() == 1 ||
+           survey_parts(context_, folders_, id, options_.distrusted, observer_).missing.empty();
+  });
+  const CheckpointId best = whole == all.end() ? all.front() : *whole;
+  if (!may_be_brief_) return SavedCheckpoint{best};
+  const auto [steps, chain] = ancestry_of(context_, folders_, best);
+  return SavedCheckpoint{
+      .id = best, .anchor = chain.empty() ? anchor_among(all, steps) : std::nullopt, .chain = chain};
+}
+
+/// An old disk can bring back another epoch's checkpoint of the anchor's step.
+std::optional<CheckpointId> CleanUp::anchor_among(std::vector<CheckpointId> all, Interval steps) const {
+  std::erase_if(all, [&](const CheckpointId& each) { return steps != Interval{each.step, each.step}; });
+  if (all.empty()) return std::nullopt;
+  if (all.size() == 1) return all.front();
+  const std::optional<ReplayStart> whole =
+      find_anchor(context_, folders_, steps.first, options_.distrusted, observer_);
+  return whole ? whole->id : all.front();
+}
+
+}  // namespace spikemux::checkpoint

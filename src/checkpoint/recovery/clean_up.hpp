@@ -1,0 +1,37 @@
+// What a recovery removes: what a crash has interrupted, or kept from being removed.
+#pragma once
+
+#include "checkpoint/recovery/checkpoint_search.hpp"
+
+namespace spikemux::checkpoint {
+
+/// All calls are collective.
+class CleanUp {
+ public:
+  CleanUp(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+          RunObserver& observer);
+
+  /// Before the recovery writes anything. `mark` is the agreed one. `first` is as in a Reserve.
+  void make_room(const CheckpointChoice& choice, const std::optional<CheckpointId>& first,
+                 const Mark& mark) const;
+  /// Before the mark goes back from a checkpoint that has left no file in the run's own folders, since
+  /// nothing else would tell of it.
+  void note_loss(const CheckpointChoice& choice, const Mark& mark) const;
+  /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it, which it adds to its
+  /// reserve. Once the record is on two disks, its copy on one goes.
+  void remove_outdated(StartingPoint& start) const;
+
+ private:
+  void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
+  std::vector<OtherCheckpoint> later_than(Step step) const;
+  std::optional<SavedCheckpoint> best_before(Step step) const;
+  std::optional<CheckpointId> anchor_among(std::vector<CheckpointId> all, Interval steps) const;
+
+  const Context& context_;
+  const RecoveryOptions& options_;
+  RunObserver& observer_;
+  SearchPath folders_;
+  bool may_be_brief_;
+};
+
+}  // namespace spikemux::checkpoint

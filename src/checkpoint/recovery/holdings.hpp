@@ -1,0 +1,36 @@
+// What all disks together hold of each part of a checkpoint.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+
+#include "checkpoint/epoch/context.hpp"
+
+namespace spikemux::checkpoint {
+
+struct Holding {
+  static constexpr std::uint32_t none = std::numeric_limits<std::uint32_t>::max();
+  std::uint32_t supplier = none;  ///< 0 if the part is at hand for the rank that wrote it, else 1 + a rank.
+  Machine first_site = none;
+  Machine last_site = 0;
+  std::uint32_t own_files = 0;
+  Step tail_after = 0;
+  Step first_logged = 0;  ///< 0 for a whole part.
+  std::uint32_t links = 0;
+
+  void merge(const Holding& other) {
+    supplier = std::min(supplier, other.supplier);
+    first_site = std::min(first_site, other.first_site);
+    last_site = std::max(last_site, other.last_site);
+    own_files += other.own_files;
+    tail_after = std::max(tail_after, other.tail_after);
+    first_logged = std::max(first_logged, other.first_logged);
+    links = std::max(links, other.links);
+  }
+  friend bool operator==(const Holding&, const Holding&) = default;
+};
+
+/// Collective. By part. Its messages grow only with the parts that lie otherwise than their neighbours.
+std::vector<Holding> merge_over_processes(const Context& context, const std::vector<Holding>& own);
+
+}  // namespace spikemux::checkpoint

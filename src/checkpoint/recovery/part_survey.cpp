@@ -1,0 +1,216 @@
+#include "checkpoint/recovery/part_survey.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/files/part.hpp"
+#include "checkpoint/recovery/holdings.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+struct PartFile {
+  Rank part = 0;
+  SearchedFolder folder;
+  Path path = {};
+  PartHeader header = {};
+  std::optional<Step> anchor = {};
+  Chain chain = {};
+};
+
+/// The rank of the same number if it sees the folder, so that it will load what it has checked.
+Rank examiner_of(const SearchedFolder& folder, Rank part) {
+  const std::vector<Rank>& ranks = folder.readers;
+  return std::ranges::binary_search(ranks, part) ? part : ranks[part % ranks.size()];
+}
+
+std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath& folders,
+                                       const CheckpointId& id, StateKind kind) {
+  std::map<Rank, Bytes> lists;
+  for (const SearchedFolder& folder : folders) {
+    if (folder.of_origin && id.step > context.origin_step()) continue;
+    for (const auto& name : parse_all<PartName>(
+             list_unless_broken(context.disk, states_in(folder.path(context), kind) / id.name()))) {
+      if (name.part >= id.parts) continue;
+      ByteWriter output(lists[examiner_of(folder, name.part)]);
+      output.put(name.part);
+      output.varint(folder.of_origin ? 1 : 0);
+      output.array(name.name());
+    }
+  }
+  std::vector<Parcel> parcels;
+  parcels.reserve(lists.size());
+  for (auto& [rank, bytes] : lists) parcels.push_back({rank, std::move(bytes)});
+  return parcels;
+}
+
+/// One process of each site lists the files, and shares them out.
+std::vector<PartFile> files_to_examine(const Context& context, const SearchPath& folders,
+                                       const CheckpointId& id, StateKind kind) {
+  std::vector<Parcel> lists = list_for_examiners(context, folders, id, kind);
+  std::vector<PartFile> files;
+  for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
+    for (ByteReader input(parcel.bytes); !input.empty();) {
+      PartFile file{input.get<Rank>(), {input.varint() != 0}};
+      file.path = states_in(file.folder.path(context), kind) / id.name() / input.text();
+      files.push_back(std::move(file));
+    }
+  }
+  return files;
+}
+
+/// False for a file of some other run that has taken the origin's place.
+bool read_header(const Context& context, const CheckpointId& id, PartFile& file) {
+  const PartReader part(context.disk, file.path);
+  file.header = part.header();
+  file.anchor = part.anchor();
+  file.chain = part.chain();
+  if (file.header.checkpoint != id || file.header.part != file.part) {
+    throw Damage(file.path, "it holds another part than its name says");
+  }
+  if (!file.folder.of_origin) require_own_run(context.run(), part.run(), file.path);
+  const bool fits =
+      file.header.model == file.folder.model(context) && file.header.sources == context.placement.sources();
+  if (!fits && !file.folder.of_origin) refuse_other_model(file.path);
+  return fits;
+}
+
+bool verify(const Context& context, const PartFile& file) {
+  file.folder.of_origin ? PartReader(context.disk, file.path).verify()
+                        : verify_and_sync(context.disk, file.path);
+  return true;
+}
+
+template <class Check>
+void keep_passing(std::vector<PartFile>& files, RunObserver& observer, const Check& check) {
+  std::vector<PartFile> passed;
+  for (PartFile& file : files) {
+    try {
+      if (check(file)) passed.push_back(file);
+    } catch (const Damage& damage) {
+      observer.on_notice(damage.what());
+    }
+  }
+  files = std::move(passed);
+}
+
+Holding holding_of(const Context& context, const PartFile& file) {
+  const bool at_hand = !file.folder.of_origin && file.part == context.rank() &&
+                       file.header.checkpoint.parts == context.communicator.size() &&
+                       file.header.placement == context.placement.digest();
+  return {.supplier = at_hand ? 0 : 1 + context.rank(),
+          .first_site = file.folder.of_origin ? Holding::none : context.site(),
+          .last_site = file.folder.of_origin ? 0 : context.site(),
+          .own_files = file.folder.of_origin ? 0U : 1U,
+          .tail_after = file.header.tail_after,
+          .first_logged = file.anchor ? *file.anchor + 1 : 0,
+          .links = static_cast<std::uint32_t>(file.chain.links.size())};
+}
+
+PartSurvey tally(const Context& context, const CheckpointId& id, const std::vector<PartFile>& files) {
+  std::vector<Holding> holdings(id.parts);
+  for (const PartFile& file : files) holdings[file.part].merge(holding_of(context, file));
+  holdings = merge_over_processes(context, holdings);
+
+  PartSurvey survey;
+  survey.at_hand = survey.is_safe = survey.is_doubled = true;
+  survey.can_come_home = std::ranges::count(holdings, 0U, &Holding::supplier) > 0;
+  for (Rank part = 0; part < id.parts; ++part) {
+    const Holding& holding = holdings[part];
+    if (holding.supplier == Holding::none) survey.missing.push_back(part);
+    survey.needs_record_through = std::max(survey.needs_record_through, holding.tail_after);
+    const bool safe =
+        context.sites.count() == 1 ? holding.own_files > 0 : holding.first_site < holding.last_site;
+    if (holding.first_logged > 0) survey.anchor = holding.first_logged - 1;
+    survey.at_hand = survey.at_hand && holding.supplier == 0;
+    survey.is_safe = survey.is_safe && safe;
+    survey.is_doubled = survey.is_doubled && holding.own_files > 1;
+    if (context.sites.count() > 1) survey.holders.push_back({holding.first_site, holding.last_site});
+    if (!safe || holding.own_files < 2)
+      survey.lone.push_back({part, holding.supplier == 0 ? part : holding.supplier - 1});
+    survey.can_come_home =
+        survey.can_come_home && (holding.supplier == 0 || (holding.first_site == holding.last_site &&
+                                                           holding.first_site != context.sites.of(part)));
+  }
+  if (std::ranges::max(holdings, {}, &Holding::links).links > 0) {
+    survey.chain = Chain::from_bytes(
+        any_of_all(context.communicator, files.empty() ? Bytes() : files[0].chain.to_bytes()));
+  }
+  survey.in_place =
+      survey.at_hand && survey.is_safe && std::ranges::all_of(survey.holders, [&](Holders holders) {
+        return are_apart(holders, context.sites.count());
+      });
+  for (const PartFile& file : files) {
+    std::uint32_t& supplier = holdings[file.part].supplier;
+    if (supplier != holding_of(context, file).supplier) continue;
+    survey.supplied.push_back(file.path);
+    if (supplier == 0) survey.own = file.path;
+    supplier = Holding::none;  // this process may have several files of the part
+  }
+  return survey;
+}
+
+}  // namespace
+
+std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders,
+                                           StateKind kind) {
+  std::vector<CheckpointId> ids;
+  for (const SearchedFolder& folder : folders) {
+    for (const auto& id :
+         parse_all<CheckpointId>(list_unless_broken(context.disk, states_in(folder.path(context), kind)))) {
+      if (folder.of_origin ? id.step <= context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
+    }
+  }
+  sort_newest_first(ids);
+  if (context.leads() && kind == StateKind::checkpoint)
+    context.disk.sync_folder(checkpoints_in(context.folder));
+  return reduce_lists(context.communicator, Channel::main, ids, [](auto& total, const auto& other) {
+    total.insert(total.end(), other.begin(), other.end());
+    sort_newest_first(total);
+  });
+}
+
+PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
+                        const std::set<Path>& distrusted, RunObserver& observer, StateKind kind) {
+  std::vector<PartFile> files = files_to_examine(context, folders, id, kind);
+  // Headers first: a crash often leaves the newest checkpoint incomplete, and reading it all takes seconds.
+  keep_passing(files, observer, [&](PartFile& file) {
+    return !distrusted.contains(file.path) && read_header(context, id, file);
+  });
+  PartSurvey survey = tally(context, id, files);
+  if (!survey.missing.empty()) return survey;
+  const std::size_t before = files.size();
+  keep_passing(files, observer, [&](const PartFile& file) { return verify(context, file); });
+  if (holds_anywhere(context.communicator, Channel::main, files.size() < before))
+    survey = tally(context, id, files);
+  return survey;
+}
+
+PartSurvey survey_headers(const Context& context, const SearchPath& folders, const Link& link,
+                          RunObserver& observer) {
+  std::vector<PartFile> files = files_to_examine(context, folders, link.id, link.kind());
+  keep_passing(files, observer, [&](PartFile& file) { return read_header(context, link.id, file); });
+  PartSurvey survey = tally(context, link.id, files);
+  for (const PartFile& file : files) survey.unchecked.push_back(file.path);
+  return survey;
+}
+
+void verify_and_sync(Disk& disk, const Path& part) {
+  const PartReader reader(disk, part);
+  reader.verify();
+  reader.file().sync();
+  disk.sync_folder(part.parent_path());
+}
+
+Ancestry ancestry_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
+  RunObserver unheard;
+  const PartSurvey survey = survey_headers(context, folders, {id}, unheard);
+  if (survey.missing.size() == id.parts) return {{0, id.step - 1}};
+  if (!survey.anchor) return {{id.step + 1, id.step}};
+  return {{survey.chain.empty() ? *survey.anchor : survey.chain.links[0].id.step, *survey.anchor},
+          survey.chain};
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,66 @@
+// Which checkpoints the disks hold, and who has an intact file of each part.
+#pragma once
+
+#include <set>
+
+#include "checkpoint/epoch/search_path.hpp"
+#include "checkpoint/files/chain.hpp"
+#include "spikemux/run.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Collective. Those that have a folder on any disk, newest first.
+std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders,
+                                           StateKind kind = StateKind::checkpoint);
+
+/// One that is on only one of several sites, or in only one file on a single site.
+struct LonePart {
+  Rank part = 0;
+  Rank supplier = 0;
+};
+
+/// Equal on all processes, but for the paths.
+struct PartSurvey {
+  std::vector<Rank>
+      missing;  ///< The parts that no disk holds intact. If there are any, only `anchor` and `chain` count.
+  Step needs_record_through = 0;
+  std::optional<Step> anchor;  ///< If the checkpoint is brief.
+  bool at_hand = false;        ///< Every process has its own part.
+  bool is_safe = false;        ///< The run's own folders have every part, on two sites if there are two.
+  bool in_place = false;       ///< Both, and those sites are far apart in today's list.
+  bool is_doubled = false;     ///< They have two files of every part.
+  std::vector<Path> supplied;  ///< Over all processes, one file for each part.
+  std::optional<Path> own;     ///< That of them which has just this process's sources, if any has.
+  Chain chain;
+  std::vector<Holders> holders;  ///< By part, on several sites.
+  std::vector<LonePart> lone;
+  /// Today's layout wrote it, and each part is at hand, or lone on another site than its process.
+  bool can_come_home = false;
+  std::vector<Path> unchecked;  ///< This process's files of which only the header was read.
+};
+
+/// Gives the files of a chain's `nth` link, and may wait for them.
+using LinkFiles = std::function<PartSurvey(std::size_t nth)>;
+
+/// Collective. Reads every file of the checkpoint but the `distrusted`, and changes nothing.
+PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
+                        const std::set<Path>& distrusted, RunObserver& observer,
+                        StateKind kind = StateKind::checkpoint);
+
+/// Collective. As survey_parts(), but it reads only the headers.
+PartSurvey survey_headers(const Context& context, const SearchPath& folders, const Link& link,
+                          RunObserver& observer);
+
+/// Throws Damage. Makes the file durable, since someone may have copied it here.
+void verify_and_sync(Disk& disk, const Path& part);
+
+/// What a checkpoint builds on, as far as the descriptions that are left tell.
+struct Ancestry {
+  Interval steps;  ///< Of which its anchor or its links may be. Empty for a whole one.
+  Chain chain = {};
+};
+
+/// Collective.
+Ancestry ancestry_of(const Context& context, const SearchPath& folders, const CheckpointId& id);
+
+}  // namespace spikemux::checkpoint

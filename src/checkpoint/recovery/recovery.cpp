@@ -1,0 +1,290 @@
+#include "checkpoint/recovery/recovery.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/files/earlier_formats.hpp"
+#include "checkpoint/record/collect.hpp"
+#include "checkpoint/record/record_fit.hpp"
+#include "checkpoint/recovery/chain_mending.hpp"
+#include "checkpoint/recovery/checkpoint_search.hpp"
+#include "checkpoint/recovery/clean_up.hpp"
+#include "checkpoint/recovery/leavers.hpp"
+#include "checkpoint/recovery/replaying.hpp"
+#include "checkpoint/recovery/rewrite.hpp"
+#include "checkpoint/saving/anchor_copy.hpp"
+#include "checkpoint/saving/commit.hpp"
+#include "checkpoint/saving/form_choice.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// The largest of all processes' marks, with the most that any of them holds of the record.
+Mark agree_on_mark(const Context& context, const Mark& own) {
+  const auto parse = [](ByteView name) {
+    return Mark::parse({reinterpret_cast<const char*>(name.data()), name.size()}).value();
+  };
+  const auto encode = [](const Mark& mark) {
+    Bytes name;
+    ByteWriter(name).raw(text_bytes(mark.name()));
+    return name;
+  };
+  const auto merge = [&](Bytes& total, ByteView other) {
+    Mark first = parse(total);
+    Mark second = parse(other);
+    first.held = second.held = std::max(first.held, second.held);
+    total = encode(std::max(first, second));
+  };
+  return parse(context.communicator.all_reduce(Channel::main, encode(own), merge));
+}
+
+/// It is below all that a run writes.
+constexpr Mark no_mark{.ended = true};
+
+/// This site's mark, for its leader.
+Mark stored_mark(const Context& context) {
+  return context.leads() ? newest_mark(context.disk, context.folder).value_or(no_mark) : no_mark;
+}
+
+/// Collective. The newest save that a machine remembers, for a run that must not go back behind it. All disks
+/// that are here may be old ones, while a missing machine has reported it.
+Mark witnessed_mark(const Context& context, const RecoveryOptions& options) {
+  if (context.witness == nullptr) return {};
+  const bool is_asked = !options.may_recompute && is_first_on_machine(context.communicator);
+  const SaveWitness::Save save = is_asked ? context.witness->last_noted() : SaveWitness::Save();
+  return agree_on_mark(context, {.epoch = save.epoch, .saved = save.step});
+}
+
+/// Collective. The last step that the run has reached. If no mark tells it
+/// because the site's own is lost, its files do.
+Step last_reached(const Context& context, const Mark& stored, const Mark& agreed) {
+  Step reached = agreed.reached();
+  if (context.leads() && reached == 0 && (stored == no_mark || stored == mark_after_loss))
+    reached = last_step_with_a_file(context.disk, context.folder, list_record(context.disk, context.folder));
+  return static_cast<Step>(all_reduce(context.communicator, Channel::main, {reached}, Reduction::max)[0]);
+}
+
+/// Every site had the `reported` mark. Unless two still have it, a survivor may have slept through later
+/// saves of a successor that is now down. Nothing tells that from the plain loss of a disk.
+void doubt_single_witness(const Context& context, const Mark& stored, const Mark& reported,
+                          RunObserver& observer) {
+  if (reported.epoch == 0 || context.sites.count() == 1) return;
+  const bool agrees = stored >= reported;
+  const std::vector<std::uint64_t> sums = all_reduce(
+      context.communicator, Channel::main, {agrees ? 1U : 0U, agrees ? context.site() : 0}, Reduction::sum);
+  if (sums[0] > 1 || !is_first_on_machine(context.communicator)) return;
+  const std::string witness =
+      sums[0] == 0 ? "no disk" : "only the disk of " + context.sites.name(static_cast<Machine>(sums[1]));
+  observer.on_notice(
+      witness +
+      " knows how far the run was saved; if a replaced machine has woken, its successor's disk "
+      "may hold a later step");
+}
+
+std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_finished) {
+  return fmt::format("the checkpoint of step {} is lost: {}; {} from {}", saved, choice.loss,
+                     has_finished ? "a longer run would recompute" : "recomputing",
+                     choice.id ? fmt::format("step {}", choice.step()) : "the start");
+}
+
+/// Gets the record up to `step` to both keepers: first from segments, then from the tails of the parts.
+SegmentLists restore_record(const Context& context, const RecordSurvey& record, Step step,
+                            const CheckpointChoice& choice) {
+  remove_unfinished_files(context);
+  if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder, context.run());
+  const StepRange tail_steps = choice.id ? only_in_tails(record, *choice.id, choice.parts) : StepRange();
+  SegmentLists lists = record.restore(step > choice.step() ? step : tail_steps.after, choice.step());
+  for (SegmentList& list : lists) list.set(tail_steps, context.epoch);
+  Archive archive(context, lists);
+  if (!tail_steps.empty()) {
+    std::vector<Bytes> tails;
+    for (const Path& file : choice.parts.supplied) tails.push_back(PartReader(context.disk, file).tail());
+    std::vector<RecordBlocks> sequences(tails.size());
+    std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return RecordBlocks{tail}; });
+    collect_record(context, archive, tail_steps, sequences);
+  }
+  if (context.keeps_record()) archive.merge_small(choice.step());
+  return lists;
+}
+
+Replayer& replayer_of(Simulation& simulation) {
+  Replayer* const host = simulation.replayer();
+  if (host == nullptr)
+    throw InputError("the checkpoint needs a replay of its spikes, which this program cannot do");
+  return *host;
+}
+
+/// Has `replay` run, and notes what that took.
+template <class Replay>
+void time_replay(const Context& context, const CheckpointChoice& choice, StartingPoint& start,
+                 const Replay& replay) {
+  const TimePoint began = context.communicator.scheduler().now();
+  replay();
+  start.replay = context.communicator.scheduler().now() - began;
+  start.replayed_steps = choice.step() - choice.replay.step();
+}
+
+/// Sets `start.checkpoint` to the chosen one as it then is: in this layout, and with all that it needs on two
+/// sites if there are two.
+void restore_checkpoint(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
+                        StartingPoint& start) {
+  const PartSurvey& parts = choice.parts;
+  // A branch's first checkpoint must stand alone, and so must one whose anchor has lost its second copy.
+  const bool must_be_whole =
+      parts.anchor && (choice.step() == context.origin_step() || !choice.replay.has_safe_anchor);
+  SavedCheckpoint& saved = start.checkpoint.emplace(SavedCheckpoint{choice.id.value()});
+  const bool is_stored_anew = must_be_whole || !parts.in_place;
+  saved.holders = is_stored_anew ? holders_of(context.sites, Spacing::far) : parts.holders;
+  if (is_stored_anew) context.communicator.barrier(Channel::main);  // every folder now has a mark
+  if (must_be_whole) {
+    return time_replay(context, choice, start, [&] {
+      saved.id = make_checkpoint_whole(context, replayer_of(simulation), choice.step(), parts, choice.replay);
+    });
+  }
+  if (!parts.in_place) saved.id = rewrite_checkpoint(context, choice.step(), parts);
+  saved.is_brief = parts.anchor.has_value();
+  saved.chain = parts.chain;
+  saved.anchor = choice.replay.anchor;
+  if (saved.anchor && !choice.replay.has_doubled_anchor)
+    keep_anchor_twice(context, *saved.anchor, context.rank());
+  if (choice.replay.kind == StateKind::base) saved.base = choice.replay.id;
+}
+
+/// A branch falls back to its first checkpoint, so that must outlast lost disks too. It may
+/// stay in another layout. This comes last, since it needs the room that the clean-up has made.
+void restore_first(const Context& context, const CleanUp& clean_up, const ReplayStart& first,
+                   StartingPoint& start) {
+  context.communicator.barrier(Channel::main);
+  start.reserve.first = rewrite_checkpoint(context, first.step(), first.parts);
+  context.communicator.barrier(Channel::main);
+  clean_up.remove_outdated(start);
+}
+
+void load(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
+          const LinkFiles& links, StartingPoint& start) {
+  const CheckpointId id = start.checkpoint.value().id;
+  PartReader part(context.disk, id == choice.id ? choice.parts.supplied.at(0)
+                                                : context.folder_of(id) / PartName{context.rank()}.name());
+  start.counts = part.counts();
+  if (!part.anchor()) return simulation.load(id.step, part);
+  Replayer& host = replayer_of(simulation);
+  time_replay(context, choice, start,
+              [&] { start.log = replay_log(context, host, part, part.chain(), choice.replay, links); });
+  WithoutTrains items(part);
+  host.load_brief(id.step, items);
+}
+
+struct FoundStart {
+  StartingPoint start;
+  ReplayStart first;  ///< A branch's first checkpoint, if it is whole and the start is a later one.
+};
+
+FoundStart find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+                      const Mark& mark, Step held, RunObserver& observer) {
+  const Step saved = mark.saved;
+  const auto [record, summary, choice] = search_folders(context, options, mark, observer);
+  if (choice.step() < saved && !summary && !options.may_recompute) {
+    throw Fault(
+        fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
+                    saved, choice.loss));
+  }
+  if (!summary) refuse_loss_by_leavers(context, choice, mark, options);
+  if (choice.step() < saved && is_first_on_machine(context.communicator)) {
+    observer.on_notice(describe_loss(choice, saved, summary.has_value()));
+  }
+
+  const bool needs_state = !summary || options.needs_final_state;
+  if (choice.parts.anchor && needs_state && choice.replay.step() < choice.step() &&
+      is_first_on_machine(context.communicator)) {
+    observer.on_notice(fmt::format("replaying the spikes of steps {} to {}, for what was learned from them",
+                                   choice.replay.step() + 1, choice.step()));
+  }
+
+  StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
+  start.held = std::max(start.step, choice.doubts_later_record ? 0 : std::min(held, record.whole_through()));
+  const CleanUp clean_up(context, simulation, options, observer);
+  ReplayStart first;
+  if (choice.step() > context.origin_step()) {
+    first =
+        find_anchor(context, search_path(context, false), context.origin_step(), options.distrusted, observer)
+            .value_or(first);
+  }
+  clean_up.make_room(choice, first.id, mark);
+  start.lists = restore_record(context, record, start.held, choice);
+  clean_up.note_loss(choice, mark);
+  if (choice.id) restore_checkpoint(context, simulation, choice, start);
+  start.reserve.first =
+      choice.id && choice.step() == context.origin_step() ? start.checkpoint.value().id : first.id;
+  if (start.checkpoint) {
+    const Chain& chain = start.checkpoint->chain;
+    mend_chain(context, chain, std::span(choice.replay.links).first(chain.links.size()),
+               [&, &chosen = choice](const LinkFiles& links) {
+                 if (needs_state) load(context, simulation, chosen, links, start);
+               });
+  } else if (needs_state) {
+    simulation.reset();
+  }
+  if (summary) {
+    if (needs_state) start.repeats_from = start.counts;
+    start.counts = context.rank() == 0 ? *summary : Counts();
+  }
+  if (!needs_log(context, options.checkpoints, simulation.replayer())) {
+    start.log.reset();
+  } else if (!start.log) {
+    start.log.emplace(context.placement, context.rank(), start.step);
+  }
+  return {std::move(start), std::move(first)};
+}
+
+}  // namespace
+
+StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOptions& options,
+                      RunObserver& observer) {
+  const Mark stored = stored_mark(context);
+  const Mark mark = agree_on_mark(context, stored);
+  const Step reached = last_reached(context, stored, mark);
+  if (options.last_step < reached) {
+    // The host may go on as if this step were done, so it must be this run's.
+    if (context.leads())
+      require_own_run(context.run(), stored_run(context.disk, context.folder).value_or(context.run()),
+                      context.folder);
+    throw StepPassed(
+        fmt::format("the run is saved up to step {}, and cannot end at step {}", reached, options.last_step),
+        reached);
+  }
+  const Mark reported = agree_on_mark(context, options.reported);
+  doubt_single_witness(context, stored, reported, observer);
+  const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});
+  auto [start, first] = find_start(context, simulation, options, newest, mark.held, observer);
+  // A link's file is mended under its old name.
+  for (const Link& link : start.checkpoint ? start.checkpoint->chain.links : std::vector<Link>()) {
+    std::erase_if(options.distrusted, [&](const Path& file) {
+      return file.parent_path() == context.folder_of(link.id, link.kind());
+    });
+  }
+  const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
+  const bool has_sample_digests =
+      start.counts.sample_digest && start.repeats_from.value_or(Counts()).sample_digest;
+  // This collective also shows that all have restored their files.
+  const std::vector<std::uint64_t> highest = all_reduce(
+      context.communicator, Channel::main, {recoveries, has_sample_digests ? 0U : 1U}, Reduction::max);
+  start.recoveries = highest[0];
+  declare_saved(
+      context,
+      {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},
+      start.lists, start.checkpoint.value_or(SavedCheckpoint()).holders);
+  remove_probe(context);
+  if (context.keeps_record()) Archive(context, start.lists).remove_needless(start.held);
+  if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);
+  const CleanUp clean_up(context, simulation, options, observer);
+  clean_up.remove_outdated(start);
+  if (first.id && !first.parts.is_safe) restore_first(context, clean_up, first, start);
+  return std::move(start);
+}
+
+}  // namespace spikemux::checkpoint

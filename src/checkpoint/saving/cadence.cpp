@@ -1,0 +1,38 @@
+#include "checkpoint/saving/cadence.hpp"
+
+#include <utility>
+
+namespace spikemux::checkpoint {
+
+Cadence::Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period)
+    : longest_period_(longest_period),
+      cost_(Duration(state_bytes / 3)),
+      saved_(start),
+      due_(start.time + period()) {}
+
+void Cadence::on_begun(Moment start, Duration held) {
+  begun_ = start;
+  held_ = held;
+  if (start.step > saved_.step) step_time_ = (start.time - saved_.time) / (start.step - saved_.step);
+}
+
+Duration Cadence::on_saved(Moment now, double fixed_share) {
+  saved_ = now;
+  if (!begun_) return {};
+  const Moment begun = *std::exchange(begun_, {});
+  const Duration lost = now.time - begun.time - (now.step - begun.step) * step_time_;
+  all_held_ += held_;
+  all_lost_ += lost;
+  const Duration cost = std::max(held_, lost);
+  cost_.add(std::chrono::duration_cast<Duration>(cost * fixed_share));
+  due_ = begun.time + period();
+  // Slices may take longer than a period, and without a rest no pace would show what they cost.
+  if (fixed_share < 1) due_ = std::max(due_, now.time + shortest / 3);
+  return cost;
+}
+
+Duration Cadence::period() const {
+  return std::clamp<Duration>(cost_.value() * 100 / budget_percent, shortest, longest_period_);
+}
+
+}  // namespace spikemux::checkpoint

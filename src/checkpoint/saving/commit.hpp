@@ -1,0 +1,57 @@
+// The steps that turn a written part into a saved checkpoint. All are called by every process, and talk on
+// checkpoint_channel.
+#pragma once
+
+#include "checkpoint/epoch/context.hpp"
+#include "checkpoint/epoch/streaming.hpp"
+#include "checkpoint/files/part.hpp"
+#include "checkpoint/files/segment_list.hpp"
+
+namespace spikemux::checkpoint {
+
+/// With an `anchor`, for brief items.
+std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor = {},
+                                       Chain chain = {}, StateKind kind = StateKind::checkpoint);
+/// For this process's part. `tail_range` ends at the checkpoint's step.
+PartHeader header_of(const Context& context, StepRange tail_range);
+
+/// Seals a base's part, and syncs it. It asks nothing of other processes.
+void store_base(const Context& context, PartWriter& part, Step step);
+
+struct Copying {
+  ChunkWindow window = ChunkWindow::full_speed;
+  /// Set on all processes or on none. It is asked before each chunk, and a yes makes all give the checkpoint
+  /// up.
+  std::function<bool()> is_obsolete = {};
+  Spacing spacing = Spacing::far;
+};
+
+/// Seals a link's part, and makes it durable twice. The checkpoint of that step must follow.
+void store_link(const Context& context, PartWriter& part, Step step, ChunkWindow window);
+
+/// Seals the part, and makes it durable here and on another site. `tail` ends at the checkpoint's step.
+/// Returns nothing, and leaves no file, if the checkpoint was given up.
+std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,
+                                       StepRange tail_range, ByteView tail, const Counts& counts,
+                                       const Copying& copying = {});
+
+/// The sum's arrival also shows that all processes have come this far.
+Counts sum_over_processes(const Context& context, const Counts& own);
+
+/// Only after a collective that every process entered with its part stored. Returns when every site has the
+/// mark. `mark.held` is what the keepers of the record hold, and `holders` are those of the saved checkpoint.
+void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders);
+
+/// Removes this process's files of a checkpoint of this epoch. On one site, only an anchor has a copy.
+void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind,
+                      bool may_be_anchor = false);
+
+/// Removes the checkpoints of earlier epochs for which `outdated` is true.
+void remove_earlier_checkpoints(const Context& context,
+                                const std::function<bool(const CheckpointId&)>& outdated,
+                                StateKind kind = StateKind::checkpoint);
+
+/// Removes what earlier epochs began to write and never finished.
+void remove_unfinished_files(const Context& context);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,233 @@
+#include "checkpoint/saving/form_choice.hpp"
+
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "checkpoint/epoch/collectives.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+using Replayable = CheckpointPolicy::Replayable;
+
+/// Less replayable state than this for each process is copied in a moment, however the machine is loaded.
+constexpr std::uint64_t least_replayable_bytes = 16 << 20;
+/// A whole checkpoint's cost counts as this until it has been measured.
+constexpr Duration cost_per_byte = std::chrono::nanoseconds(2);
+/// More slices than are owed shorten the replay, and may take this part of the time.
+constexpr double cheap_share = 0.02;
+/// For noticing a fault, and for starting a process.
+constexpr Duration time_to_notice = std::chrono::seconds(10);
+/// However long the build takes, since saving would otherwise take all the time.
+constexpr Duration least_replay = std::chrono::seconds(30);
+/// Fewer would make the chain long, and each link costs a recovery its rounds.
+constexpr int least_width = 4;
+/// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
+constexpr int most_owed_width = 12;
+/// Every brief checkpoint repeats the log. A whole one begins it anew once it has this part of what it stands
+/// for ...
+constexpr std::uint64_t replayable_per_log_byte = 16;
+/// ... and so many bytes a process.
+constexpr std::uint64_t least_long_log_bytes = 1 << 20;
+
+/// A recovery may have replayed a brief checkpoint and stored it as a whole one.
+bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) {
+  return checkpoint && !checkpoint->is_brief;
+}
+
+/// What the build and the steps since the last save leave of a recovery.
+Duration longest_replay_on(Machine machines, Duration build) {
+  const Duration left = std::max(
+      least_replay, FormChoice::longest_recovery - time_to_notice - build - FormChoice::longest_period);
+  // After an eviction, fewer machines replay what all have simulated. One of two is never evicted.
+  return machines > 2 ? left * (machines - 1) / machines : left;
+}
+
+/// In steps, over all slices.
+double mean_age(const Chain& chain, Step step) {
+  double sum = 0;
+  for (std::size_t nth = 0; nth < chain.links.size(); ++nth) {
+    const Past stage = chain.stage(nth, step);
+    sum += std::popcount(stage.needed) * static_cast<double>(stage.step - stage.base_step);
+  }
+  return sum / slice_count;
+}
+
+Chain chain_after(const std::optional<SavedCheckpoint>& checkpoint) {
+  if (!checkpoint) return {{Link()}};
+  if (!checkpoint->chain.empty()) return checkpoint->chain;
+  return {{Link{checkpoint->is_brief ? checkpoint->anchor.value_or(CheckpointId()) : checkpoint->id}}};
+}
+
+/// A whole checkpoint does not count, since it frees no room until all slices are stored again.
+int slices_in(const Chain& chain) {
+  int count = 0;
+  for (const Link& link : chain.links)
+    count += link.kind() == StateKind::slices ? std::popcount(link.slices) : 0;
+  return count;
+}
+
+/// How many processes like this one its disk stores, with the copies.
+double shares_on_disk(const Context& context) {
+  const Machine sites = context.sites.count();
+  double sources = 0;
+  for (const Machine site :
+       {context.site(), (context.site() + sites - distance_of(Spacing::far, sites)) % sites}) {
+    for (const Rank rank : context.sites.ranks_on(site)) sources += context.placement.count_on(rank);
+  }
+  return sources / std::max<double>(1, context.placement.count_on(context.rank()));
+}
+
+}  // namespace
+
+bool needs_log(const Context& context, const CheckpointPolicy& policy, const Replayer* host) {
+  if (host == nullptr || policy.when == CheckpointPolicy::When::never) return false;
+  if (policy.replayable != Replayable::automatic) return policy.replayable == Replayable::replayed;
+  return holds_anywhere(context.communicator, Channel::main,
+                        host->replayable_bytes() >= least_replayable_bytes);
+}
+
+bool bounds_recovery(const CheckpointPolicy& policy) {
+  return policy.replayable == Replayable::automatic || policy.base_period == 0;
+}
+
+FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
+                       const StartingPoint& start, Duration build)
+    : context_(context),
+      policy_(policy),
+      replayable_bytes_(host.replayable_bytes()),
+      takes_slices_(host.has_slices() && policy.base_period == 0),
+      longest_replay_(longest_replay_on(context.communicator.machines().count(), build)),
+      whole_cost_(replayable_bytes_ * cost_per_byte),
+      timed_replay_time_(host.replay_time().value_or(Duration())),
+      timed_step_(start.step),
+      stored_(chain_after(start.checkpoint)),
+      chain_(start.checkpoint ? start.checkpoint->chain : Chain()),
+      kept_checkpoints_(start.checkpoint ? 2 : 0),
+      kept_wholes_(is_whole(start.checkpoint) ? 2 : 0),
+      kept_slices_(slices_in(stored_)),
+      whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
+      base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
+
+FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base,
+                                    std::uint64_t brief_bytes) {
+  const Votes votes = vote(step, log, is_storing_base, find_room(brief_bytes));
+  // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
+  // know.
+  const bool has_own_anchor = !context_.origin || log.anchor() > context_.origin_step();
+  const bool leaves_chain = !takes_slices_ && !chain_.empty();
+  width_ = has_own_anchor && !leaves_chain ? width_for(votes, ends_run) : slice_count;
+  kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
+  kept_wholes_ = width_ == slice_count ? std::min(kept_wholes_ + 1, 2) : 0;
+  kept_slices_ = slices_in(stored_) + width_ % slice_count;
+  if (width_ == slice_count) {
+    chain_ = {};
+    stored_ = {{Link{context_.id_at(step)}}};
+  } else if (takes_slices_) {
+    if (width_ > 0) stored_.extend(context_.id_at(step), width_);
+    chain_ = stored_;
+  }
+  expected_replay_ = std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, step), step));
+  if (width_ > 0) {
+    simulated_ = {};
+    timed_replay_time_ = replay_time_.value_or(Duration());
+    timed_step_ = step;
+  }
+  if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
+  return width_ == slice_count ? Form::whole : Form::brief;
+}
+
+std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) const {
+  const Duration timed =
+      replay_time_ > timed_replay_time_ ? replay_time_.value() - timed_replay_time_ : simulated_;
+  return timed * (steps / std::max<Step>(1, now - timed_step_));
+}
+
+/// Beside all slices, a disk holds the link that only the older checkpoint needs, and the new one. So a cycle
+/// that could not be completed is not begun, and leaves the room to the record.
+FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
+  if (!chooses_width() || !context_.leads() || replayable_bytes_ == 0) return {};
+  const double shares = shares_on_disk(context_);
+  const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
+  // One slice is held back, since a link also has spikes, and its slices may be larger than the mean.
+  const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) - slice_bytes -
+                      (3 - kept_checkpoints_) * shares * static_cast<double>(brief_bytes);
+  const double spare = free / slice_bytes + kept_slices_ - slice_count;
+  lacking_bytes_ = static_cast<std::uint64_t>(std::max(0.0, 2 * least_width - spare) * slice_bytes);
+  // Wider links leave half of the spare room to a recovery on fewer machines.
+  const double width = std::min({spare / 2, std::max<double>(least_width, spare / 4), free / slice_bytes});
+  const double whole_bytes = slice_bytes * slice_count / (context_.sites.count() > 1 ? 1 : 2);
+  // Unless they are owed, they leave all that it takes to go on without one disk.
+  const Machine sites = context_.sites.count();
+  const double growth = sites > 2 ? 1 + 2.0 / sites : 1;
+  const double unowed = std::max<double>(least_width, ((spare + slice_count) / growth - slice_count) / 2);
+  const auto in_slices = [](double count) {
+    return static_cast<int>(std::clamp<double>(count, 0, slice_count));
+  };
+  return {in_slices(width), in_slices(std::min(width, unowed)), free >= (3 - kept_wholes_) * whole_bytes};
+}
+
+FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const {
+  const auto width_of = [](double share) {
+    return static_cast<int>(std::lround(std::min(share, 1.0) * slice_count));
+  };
+  const Duration cost = whole_cost_.value();
+  const Votes own{.log_bytes = log.bytes(),
+                  .replayable_bytes = replayable_bytes_,
+                  .owed_width = width_of(replay_of(step - log.anchor(), step) /
+                                         (2 * longest_replay_)),  // the oldest slice's
+                  .cheap_width = cost <= Cadence::harmless_cost && room.for_whole_checkpoints
+                                     ? slice_count
+                                     : std::min(room.unowed_width, width_of(simulated_ * cheap_share / cost)),
+                  .fitting_width = room.width,
+                  .storing_bases = is_storing_base ? 1U : 0U};
+  return reduce_lists(context_.communicator, Channel::main, std::vector{own},
+                      [](auto& total, const auto& other) {
+                        const Votes& a = total.at(0);
+                        const Votes& b = other.at(0);
+                        total[0] = {a.log_bytes + b.log_bytes,
+                                    a.replayable_bytes + b.replayable_bytes,
+                                    std::max(a.owed_width, b.owed_width),
+                                    std::min(a.cheap_width, b.cheap_width),
+                                    std::min(a.fitting_width, b.fitting_width),
+                                    a.storing_bases + b.storing_bases};
+                      })[0];
+}
+
+int FormChoice::width_for(const Votes& votes, bool ends_run) const {
+  if (takes_slices_ && policy_.slices_at_once > 0) return std::min(policy_.slices_at_once, slice_count);
+  const bool is_free = policy_.replayable == Replayable::automatic;
+  if (is_free && votes.cheap_width == slice_count) return slice_count;
+  if (!takes_slices_) {
+    const std::uint64_t long_log = std::max(votes.replayable_bytes / replayable_per_log_byte,
+                                            least_long_log_bytes * context_.communicator.size());
+    const bool is_old = bounds_recovery(policy_) && votes.owed_width >= slice_count / 2;
+    return is_old || (votes.log_bytes > long_log && !ends_run) ? slice_count : 0;
+  }
+  // All wait for the last save, so it takes slices only where short commands would otherwise never store any.
+  if (ends_run && std::min(votes.owed_width, votes.fitting_width) <= most_owed_width) return 0;
+  int width = votes.owed_width;
+  if (policy_.when == CheckpointPolicy::When::automatic) width = std::min(width, most_owed_width);
+  if (is_free && !ends_run) width = std::max(width, votes.cheap_width);
+  width = std::min(width, votes.fitting_width);
+  return width < least_width ? 0 : width;
+}
+
+/// True if one is to be written at this step.
+bool FormChoice::renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base) {
+  const bool is_whole = width_ == slice_count;
+  // Even a base that is no longer of use is named once, since Retention removes only those that it knows.
+  if (unfinished_base_ && !is_storing_base) {
+    base_ = std::exchange(unfinished_base_, {});
+  } else if (is_whole || (base_ && base_->step < anchor)) {
+    base_.reset();
+  }
+  if (is_whole) whole_step_ = step;
+  const Step period = policy_.base_period;
+  if (period == 0 || step / period == whole_step_ / period || is_storing_base || ends_run) return false;
+  unfinished_base_ = context_.id_at(whole_step_ = step);
+  return true;
+}
+
+}  // namespace spikemux::checkpoint

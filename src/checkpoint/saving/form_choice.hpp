@@ -1,0 +1,104 @@
+// Decides how much of the replayable state each checkpoint takes, and when a base is due.
+// journal/weights-in-slices.md has the measurements.
+#pragma once
+
+#include "checkpoint/recovery/recovery.hpp"
+#include "checkpoint/saving/cadence.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Collective. Whether any checkpoint of the epoch may be brief, so that the spikes must be logged.
+bool needs_log(const Context& context, const CheckpointPolicy& policy, const Replayer* host);
+
+/// Whether a run that logs keeps its recovery short.
+bool bounds_recovery(const CheckpointPolicy& policy);
+
+/// Only an epoch that logs its spikes has a choice.
+class FormChoice {
+ public:
+  enum class Form { whole, brief, brief_and_base };
+
+  /// What a fault should cost at most.
+  static constexpr Duration longest_recovery = std::chrono::seconds(120);
+  /// For a bounded recovery, checkpoints are due at least so often.
+  static constexpr Duration longest_period = std::chrono::seconds(30);
+
+  /// `build` is what a new process takes until it can replay.
+  FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
+             const StartingPoint& start, Duration build = {});
+
+  /// What an interval took.
+  void on_simulated(Duration time) { simulated_ += time; }
+  /// Before each choose(), with Replayer::replay_time().
+  void on_estimate(std::optional<Duration> replay_time) { replay_time_ = replay_time; }
+  /// Collective, once the checkpoint before is saved.
+  Form choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base, std::uint64_t brief_bytes);
+  /// Of the checkpoint that was chosen last.
+  const Chain& chain() const { return chain_; }
+  /// Those of its new link, if it has one.
+  Slices chosen_slices() const { return width_ == 0 || chain_.empty() ? 0 : chain_.links.back().slices; }
+  /// For a site's leader: the room that its disk lacked for any slices to be chosen.
+  std::uint64_t lacking_bytes() const { return lacking_bytes_; }
+  /// Of its chain.
+  Duration expected_replay() const { return expected_replay_; }
+  /// The replayable state in it.
+  std::uint64_t chosen_bytes() const { return replayable_bytes_ / slice_count * width_; }
+  /// The newest that all processes have stored, as far as the last choose() knew.
+  const std::optional<CheckpointId>& base() const { return base_; }
+
+  /// `cost` is the time that the simulation lost: to a base, or to chosen_bytes().
+  void on_base(Duration cost) { whole_cost_.add(cost); }
+  void on_saved(Duration cost) {
+    if (width_ > 0) whole_cost_.add(cost * slice_count / width_);
+  }
+
+ private:
+  /// What the processes have found together. A *width* is a number of slices.
+  struct Votes {
+    std::uint64_t log_bytes;
+    std::uint64_t replayable_bytes;
+    int owed_width;
+    int cheap_width;
+    int fitting_width;
+    std::uint64_t storing_bases;
+  };
+
+  /// What this process's disk has room for.
+  struct Room {
+    int width = slice_count;
+    int unowed_width = slice_count;  ///< For slices that are merely cheap.
+    bool for_whole_checkpoints = true;
+  };
+
+  Votes vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const;
+  /// For so many steps, at the latest pace.
+  std::chrono::duration<double> replay_of(double steps, Step now) const;
+  Room find_room(std::uint64_t brief_bytes);
+  bool chooses_width() const { return takes_slices_ && policy_.slices_at_once == 0; }
+  int width_for(const Votes& votes, bool ends_run) const;
+  bool renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base);
+
+  const Context& context_;
+  const CheckpointPolicy& policy_;
+  const std::uint64_t replayable_bytes_;
+  const bool takes_slices_;
+  const Duration longest_replay_;
+  UsualCost whole_cost_;
+  std::optional<Duration> replay_time_;
+  Duration timed_replay_time_;  // at timed_step_
+  Duration expected_replay_{};
+  Duration simulated_{};  // since timed_step_
+  Step timed_step_;       // the later of the anchor and the epoch's start
+  Chain stored_;          // what the next checkpoint would build on
+  Chain chain_;
+  int kept_checkpoints_;
+  int kept_wholes_;  // of those, since the last brief one
+  int kept_slices_;  // in their links
+  std::uint64_t lacking_bytes_ = 0;
+  int width_ = 0;
+  Step whole_step_;  // of the latest whole items
+  std::optional<CheckpointId> base_;
+  std::optional<CheckpointId> unfinished_base_;
+};
+
+}  // namespace spikemux::checkpoint

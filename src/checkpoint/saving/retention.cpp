@@ -1,0 +1,102 @@
+#include "checkpoint/saving/retention.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "checkpoint/files/sealed_file.hpp"
+#include "checkpoint/saving/commit.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+bool may_serve_a_later_one(const CheckpointId& id, StateKind kind, Step saved, const Reserve& reserve) {
+  return std::ranges::any_of(reserve.later, [&](const OtherCheckpoint& later) {
+    const Step last = kind == StateKind::checkpoint ? later.anchor_steps.last : later.id.step;
+    return later.id.step > saved && id.epoch <= later.id.epoch && id.step >= later.anchor_steps.first &&
+           id.step <= last;
+  });
+}
+
+bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckpoint& newest,
+               const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+  const auto needs = [&](const SavedCheckpoint& saved) {
+    return id == saved.id || id == saved.anchor || saved.chain.contains(id);
+  };
+  const bool is_first = reserve.first ? id == reserve.first : id.step == context.origin_step();
+  return id.step > newest.id.step || is_first || needs(newest) || (older && needs(*older)) ||
+         may_serve_a_later_one(id, StateKind::checkpoint, newest.id.step, reserve);
+}
+
+bool is_needed_link(const CheckpointId& id, const SavedCheckpoint& newest,
+                    const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+  return newest.chain.contains(id, StateKind::slices) ||
+         (older && older->chain.contains(id, StateKind::slices)) ||
+         may_serve_a_later_one(id, StateKind::slices, newest.id.step, reserve);
+}
+
+void remove_other_bases(const Context& context, const SavedCheckpoint& newest, const Reserve& reserve) {
+  remove_earlier_checkpoints(
+      context,
+      [&](const CheckpointId& id) {
+        return id != newest.base && !may_serve_a_later_one(id, StateKind::base, newest.id.step, reserve);
+      },
+      StateKind::base);
+}
+
+void remove_passed_notes(const Context& context, Step saved) {
+  if (!context.leads()) return;
+  const Path folder = checkpoints_in(context.folder);
+  for (const LossNote& note : parse_all<LossNote>(list_unless_broken(context.disk, folder))) {
+    if (note.step <= saved && note.epoch < context.epoch) discard(context.disk, folder / note.name());
+  }
+}
+
+}  // namespace
+
+void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
+                      const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+  remove_earlier_checkpoints(
+      context, [&](const CheckpointId& id) { return !is_needed(context, id, newest, older, reserve); });
+  remove_earlier_checkpoints(
+      context, [&](const CheckpointId& id) { return !is_needed_link(id, newest, older, reserve); },
+      StateKind::slices);
+  remove_other_bases(context, newest, reserve);
+  remove_passed_notes(context, newest.id.step);
+}
+
+void remove_before(const Context& context, const SavedCheckpoint& newest,
+                   const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
+    const bool lies_between = older && id.step >= older->id.step && id.step < newest.id.step;
+    return !lies_between && !is_needed(context, id, newest, older, reserve);
+  });
+  remove_other_bases(context, newest, reserve);
+}
+
+Retention::Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve)
+    : context_(context), newest_(start), reserve_(std::move(reserve)) {
+  if (start && start->id.epoch == context.epoch) own_.push_back(start->id);
+}
+
+void Retention::keep(const SavedCheckpoint& newest) {
+  const std::optional<SavedCheckpoint> older = std::exchange(newest_, newest);
+  own_.push_back(newest.id);
+  has_anchors_ = has_anchors_ || newest.is_brief;
+  std::erase_if(own_, [&](const CheckpointId& id) {
+    if (is_needed(context_, id, newest, older, reserve_)) return false;
+    remove_own_files(context_, id, StateKind::checkpoint, has_anchors_);
+    return true;
+  });
+  if (newest.chain.contains(newest.id, StateKind::slices)) own_links_.push_back(newest.id);
+  std::erase_if(own_links_, [&](const CheckpointId& id) {
+    if (is_needed_link(id, newest, older, reserve_)) return false;
+    remove_own_files(context_, id, StateKind::slices, true);
+    return true;
+  });
+  if (older && older->base && older->base != newest.base && older->base->epoch == context_.epoch) {
+    remove_own_files(context_, *older->base, StateKind::base);
+  }
+  remove_leftovers(context_, newest, older, reserve_);
+}
+
+}  // namespace spikemux::checkpoint

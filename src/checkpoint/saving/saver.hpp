@@ -1,0 +1,137 @@
+// Saves checkpoints and collects the record beside the simulation, in three background tasks:
+//
+//   simulation -> packer -> collector   spikes, to the keepers of the record
+//                        -> committer   parts, with the spikes that the collector has not yet delivered
+//
+// A fourth syncs bases. So a slow checkpoint does not hold up the record, nor a slow keeper the checkpoint.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "checkpoint/files/part.hpp"
+#include "checkpoint/record/archive.hpp"
+#include "checkpoint/record/sample_packer.hpp"
+#include "checkpoint/recovery/recovery.hpp"
+
+namespace spikemux::checkpoint {
+
+/// All processes submit the same jobs in the same order, each with its own data.
+struct SaveJob {
+  Step step = 0;
+  std::vector<Spike> spikes = {};         ///< Recorded since the previous job.
+  PackedEntries samples = {};             ///< Likewise.
+  std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
+  std::unique_ptr<PartWriter> link = {};  ///< Likewise, if its chain has a new one.
+  Totals totals = {};                     ///< Since the epoch began.
+  std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
+  bool ends_run = false;
+  bool yields_to_end = false;  ///< Its checkpoint is given up if the run ends while it is being copied.
+};
+
+/// Lives for one epoch. The waiting calls throw the first error of any task.
+class Saver {
+ public:
+  Saver(const Context& context, const StartingPoint& start);
+  /// The tasks must not be waiting for peers: call finish() or fail() first.
+  ~Saver();
+
+  /// Waits only if the disks or the network have fallen far behind. All processes submit at the same steps.
+  void submit(SaveJob job);
+  /// `part` has all its items. Only while no other base is being stored.
+  void submit_base(Step step, std::unique_ptr<PartWriter> part);
+  bool is_storing_base();
+  /// Puts off what only tidies up: all now wait for the last jobs.
+  void expect_end();
+  Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
+  /// After finish(): the size of this process's file of the last checkpoint.
+  std::uint64_t part_bytes() const { return part_bytes_; }
+  /// Until the checkpoint of that step is saved or given up, and all processes have removed what that
+  /// outdates.
+  void await_commit(Step step);
+  /// Waits for the job that ends the run, and returns the whole run's counts.
+  Counts finish();
+  /// After finish(), on a keeper. Throws Damage unless it has the record up to that step.
+  void verify_record(Step through) const { archive_.verify(through); }
+  /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
+  std::exception_ptr fail(const std::exception_ptr& cause);
+
+ private:
+  enum TaskName { simulation, packer, committer, collector, base_storer, task_count };
+
+  struct PackedSteps {
+    Step last = 0;
+    std::shared_ptr<const PackedEntries> entries;
+  };
+
+  struct Backlog {
+    StepRange range;
+    std::vector<PackedSteps> batches = {};
+    std::size_t bytes = 0;
+
+    RecordBlocks blocks() const;
+  };
+
+  struct Commit {
+    SaveJob job;
+    Counts counts;
+  };
+
+  std::unique_ptr<Task> spawn(void (Saver::*loop)());
+  void stop_tasks();
+  /// False if the tasks are told to stop.
+  template <class Ready>
+  bool await(TaskName task, const Ready& ready);
+  template <class Change>
+  void update(const Change& change);
+
+  template <class T>
+  T pop(std::deque<T>& queue);
+
+  void pack_jobs();
+  void add_to_backlog(SaveJob& job);
+  /// The oldest batches up to step `last`, until they have `enough_bytes`. The caller holds the mutex.
+  Backlog backlog_through(Step last, std::size_t enough_bytes) const;
+  void collect_backlog();
+  void commit_jobs();
+  void commit(Commit commit);
+  void settle(Step step);
+  bool is_ending();
+  void store_bases();
+
+  const Context& context_;
+  const std::uint64_t recoveries_;
+  const Step first_step_;
+  const Step held_at_start_;
+  const SegmentLists lists_at_start_;
+  std::atomic<Step> saved_step_;
+  std::array<std::unique_ptr<Signal>, task_count> signals_;
+
+  Step submitted_step_;           // the simulation's
+  Counts packed_counts_;          // the packer's; without this epoch's totals
+  Step packed_step_;              // the packer's
+  Archive archive_;               // the collector's
+  std::uint64_t part_bytes_ = 0;  // the committer's
+  Retention retention_;           // the committer's
+
+  std::mutex mutex_;  // for the fields below
+  std::deque<SaveJob> jobs_;
+  std::deque<Commit> commits_;
+  std::deque<SaveJob> bases_;
+  bool is_storing_base_ = false;
+  std::deque<PackedSteps> backlog_;  // packed, and not yet with the keepers
+  std::size_t backlog_bytes_ = 0;    // with the samples of `jobs_`
+  Step collected_step_;
+  Step settled_step_;
+  bool is_ending_ = false;
+  std::optional<Counts> final_counts_;
+  bool stopping_ = false;
+  std::exception_ptr error_;
+
+  std::vector<std::unique_ptr<Task>> tasks_;
+  std::unique_ptr<Task> base_task_;
+};
+
+}  // namespace spikemux::checkpoint

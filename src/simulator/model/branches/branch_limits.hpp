@@ -1,0 +1,13 @@
+// The changes that a branch refuses although they keep the wiring: those that can have no effect, and those
+// for which the saved state lacks something.
+#pragma once
+
+#include "simulator/model/branches/changes.hpp"
+
+namespace spikemux::sim {
+
+/// Throws an InputError that names the first such change. The branch begins after `step`, which is above 0.
+void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes,
+                   bool allows_no_effect);
+
+}  // namespace spikemux::sim

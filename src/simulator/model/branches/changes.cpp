@@ -1,0 +1,183 @@
+#include "simulator/model/branches/changes.hpp"
+
+#include <fmt/format.h>
+
+#include "simulator/model/branches/document_difference.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/sections/sections.hpp"
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+std::string describe_change(std::string_view section, std::string_view key, std::string_view before,
+                            std::string_view now) {
+  return fmt::format("{}.{}: {} -> {}", section, key, before, now);
+}
+
+/// A section's name, as --set spells it.
+std::string name_section(std::string_view kind, const toml::table& section, std::size_t position) {
+  return fmt::format("{}.{}", kind, section["name"].value_or(fmt::to_string(position)));
+}
+
+std::string describe_section(std::string_view kind, const toml::table& section, std::size_t position) {
+  return fmt::format("{} ({} on {})", name_section(kind, section, position), section["model"].value_or(""),
+                     section["target"].value_or(""));
+}
+
+/// With each stimulus's stream, since one that has moved is the same if that is, and each projection's gain.
+std::vector<toml::table*> comparable_sections(toml::table& document, std::string_view kind) {
+  std::vector<toml::table*> sections = sections_of(document, kind);
+  for (std::size_t at = 0; at < sections.size(); ++at) {
+    if (kind == "stimulus") sections[at]->insert("stream", static_cast<std::int64_t>(at));
+    if (kind == "projection") sections[at]->insert("gain", 1);
+  }
+  return sections;
+}
+
+void add_sections(std::string_view kind, toml::table& origin, toml::table& branch,
+                  std::vector<Change>& changes) {
+  const std::vector<toml::table*> before = comparable_sections(origin, kind);
+  const std::vector<toml::table*> now = comparable_sections(branch, kind);
+  for (const SectionPair& pair : pair_sections(kind, before, now)) {
+    const auto add = [&](std::string key, std::string text) {
+      changes.push_back({kind, pair.before, pair.now, std::move(key), std::move(text)});
+    };
+    if (!pair.now) {
+      add("", "the origin's " + describe_section(kind, *before[*pair.before], *pair.before) + " is gone");
+    } else if (!pair.before) {
+      add("", describe_section(kind, *now[*pair.now], *pair.now) + " is new");
+    } else {
+      const std::string section = name_section(kind, *now[*pair.now], *pair.now);
+      visit_differences(
+          *before[*pair.before], *now[*pair.now],
+          [&](const std::string& key, const toml::node* old_value, const toml::node* value) {
+            // Parameters are compared in the models, and the wiring can differ only in its spelling.
+            if (key.starts_with("params.") || (kind == "projection" && key != "gain" && key != "rescale"))
+              return;
+            add(key, describe_change(section, key, describe_value(old_value), describe_value(value)));
+          });
+    }
+  }
+}
+
+struct Documents {
+  toml::table origin;
+  toml::table branch;
+  bool has_other_file = false;
+  std::span<const std::string> restart_keys;
+  std::optional<toml::table> given;  ///< The origin's file, if it is known and the branch has another.
+};
+
+/// A parameter of a population or synapse type.
+struct Parameter {
+  std::string_view kind;
+  std::size_t position = 0;
+  std::size_t table = 0;  ///< Among the document's, which lacks the built-in type.
+  std::string_view section;
+  std::string_view name;
+  bool is_initial = false;
+
+  const toml::node* find_in(const toml::table& document) const {
+    return document[kind][table]["params"][name].node();
+  }
+
+  /// --restart asks for a restart. So does a --set of an initial value, unless it repeats the origin's for
+  /// another file.
+  bool is_asked_for(const Documents& documents) const {
+    const std::string key = fmt::format("{}.{}.params.{}", kind, section, name);
+    if (is_initial && std::ranges::count(documents.restart_keys, key) > 0) return true;
+    const toml::node* value = find_in(documents.branch);
+    if (!is_initial || value == nullptr || !is_from_option(*value)) return false;
+    return !documents.has_other_file ||
+           (documents.given && are_equal(find_in(*documents.given), find_in(documents.origin)));
+  }
+
+  Change change(std::string_view before, std::string_view now) const {
+    const std::string key = fmt::format("params.{}", name);
+    const std::string subject = fmt::format("{}.{}", kind, section);
+    if (!is_initial) return {kind, position, position, key, describe_change(subject, key, before, now)};
+    return {kind,
+            position,
+            position,
+            key,
+            fmt::format("{}.{}: the state is set to {}", subject, key, now),
+            Restart{std::string(kind), position, std::string(name)}};
+  }
+};
+
+/// A type's new value also reaches its copies.
+void add_synapse_types(const Model& origin, const Model& branch, const Documents& documents,
+                       std::vector<Change>& changes) {
+  for (std::size_t type = 1; type < branch.synapse_types.size(); ++type) {
+    const SynapseTypeSpec& now = branch.synapse_types[type];
+    for_each_parameter(now.model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
+      const bool is_initial = name == "u" || name == "x" || name == "y" || name == "Kplus";
+      const Parameter parameter = {"synapse_type", type, type - 1, now.name, name, is_initial};
+      const double before = synapse_parameter(origin.synapse_types[type].model, name).value();
+      if (before != value || parameter.is_asked_for(documents))
+        changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value)));
+    });
+  }
+}
+
+/// The parameter's value, or those of the short list that it begins.
+std::vector<NeuronValue> entries_of(const Population& population, const NeuronParameter& first) {
+  std::vector<NeuronValue> values;
+  for (const NeuronParameter& each : std::span(&first, first.list_length > 0 ? most_entries : 1))
+    values.push_back(population.parameters.at(each.key));
+  return values;
+}
+
+void add_populations(const Model& origin, const Model& branch, const Documents& documents,
+                     std::vector<Change>& changes) {
+  for (std::size_t at = 0; at < branch.populations.size(); ++at) {
+    const Population& now = branch.populations[at];
+    const auto add = [&](const NeuronParameter& each, std::span<const NeuronValue> before,
+                         std::span<const NeuronValue> after) {
+      const Parameter parameter = {"population", at, at, now.name, each.name, each.is_initial};
+      const auto describe = [&](const toml::table& document) {
+        const toml::node* value = parameter.find_in(document);
+        if (value != nullptr) return describe_value(value);
+        return each.list_length > 0 ? "the default" : fmt::to_string(each.default_value);
+      };
+      if (!std::ranges::equal(before, after, {}, value_digest, value_digest) ||
+          parameter.is_asked_for(documents))
+        changes.push_back(parameter.change(describe(documents.origin), describe(documents.branch)));
+    };
+    const Population& before = origin.populations[at];
+    for (const NeuronParameter& each : now.model->parameters) {
+      if (each.list_position == 0) add(each, entries_of(before, each), entries_of(now, each));
+    }
+    for (const NeuronParameter& each : now.model->each_port.parameters)
+      add(each, before.port_parameters.at(each.key), now.port_parameters.at(each.key));
+  }
+}
+
+}  // namespace
+
+std::vector<Change> list_changes(const Model& origin, const Model& branch, const ModelOverrides& overrides) {
+  const Inheritance& inheritance = overrides.inheritance.value();
+  Documents documents = {load_document(inheritance.model, {}),
+                         load_document(branch.file, overrides),
+                         branch.file != inheritance.model,
+                         overrides.restart_keys,
+                         {}};
+  if (documents.has_other_file && inheritance.given) documents.given = load_document(*inheritance.given, {});
+  std::vector<Change> changes;
+  add_synapse_types(origin, branch, documents, changes);
+  add_populations(origin, branch, documents, changes);
+  for (const std::string& key : overrides.restart_keys) {
+    const auto restarts_it = [&](const Change& each) {
+      return each.restart && each.text.starts_with(key + ":");
+    };
+    if (std::ranges::none_of(changes, restarts_it))
+      throw InputError(
+          fmt::format("--restart {}: name an initial value, such as population.NAME.params.V_m", key));
+  }
+  for (const std::string_view kind : {"population", "projection", "stimulus", "recorder"})
+    add_sections(kind, documents.origin, documents.branch, changes);
+  return changes;
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,111 @@
+#include "simulator/model/branches/recordings.hpp"
+
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/document/fields.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+std::uint32_t read_count(const Field& field) { return field.whole_number(0, UINT32_MAX); }
+
+std::vector<std::uint32_t> read_counts(const Field& field) {
+  std::vector<std::uint32_t> counts;
+  for (const Field& element : field.elements()) counts.push_back(read_count(element));
+  return counts;
+}
+
+toml::array array_of(std::span<const std::uint32_t> counts) {
+  toml::array array;
+  for (const std::uint32_t count : counts) array.push_back(count);
+  return array;
+}
+
+/// By numbers, since a branch may rename populations and types.
+toml::table table_of(const Recorder& sampler) {
+  return toml::table{{"id", sampler.id},
+                     {"type", std::get<WeightSampler>(sampler.model).type},
+                     {"first", sampler.neurons.range.first},
+                     {"size", sampler.neurons.range.size},
+                     {"listed", array_of(sampler.neurons.listed)},
+                     {"interval", sampler.interval},
+                     {"start", sampler.start},
+                     {"stop", sampler.stop}};
+}
+
+Recorder read_sampler(const Table& table) {
+  const auto count = [&](std::string_view key) { return read_count(table.get(key)); };
+  Recorder sampler;
+  sampler.id = count("id");
+  sampler.model = WeightSampler{static_cast<SynapseType>(count("type"))};
+  sampler.neurons = {{count("first"), count("size")}, read_counts(table.get("listed"))};
+  sampler.interval = table.get("interval").whole_number(1, max_step);
+  sampler.start = count("start");
+  sampler.stop = count("stop");
+  return sampler;
+}
+
+}  // namespace
+
+std::vector<Recording> read_recordings(const Path& file) {
+  std::vector<Recording> recordings;
+  const toml::table document = load_document(file, {});
+  for (const Table& table : Table(document, "the recordings").tables("recording")) {
+    recordings.push_back({read_count(table.get("until")), read_counts(table.get("recorded")), {}});
+    for (const Field& sampler : table.get("samplers").elements())
+      recordings.back().samplers.push_back(read_sampler(sampler.table()));
+  }
+  return recordings;
+}
+
+bool samples_fixed_weights(const Model& model, const Recorder& recorder) {
+  const auto* sampler = std::get_if<WeightSampler>(&recorder.model);
+  return sampler != nullptr && !learns(model.synapse_types[sampler->type]);
+}
+
+Recording recording_of(const Model& model, Step until) {
+  Recording recording{until, {}, {}};
+  for (const Population& population : model.populations) recording.recorded.push_back(population.recorded);
+  std::ranges::copy_if(model.recorders, std::back_inserter(recording.samplers),
+                       [&](const Recorder& recorder) { return samples_fixed_weights(model, recorder); });
+  return recording;
+}
+
+std::vector<Recording> load_past_recordings(const Path& copy, Step first_step, Step unknown_until) {
+  const auto has = [&](const char* name) {
+    std::error_code ignored;
+    return exists(copy / name, ignored);
+  };
+  std::vector<Recording> past;
+  if (has(recorded_before_name)) past = read_recordings(copy / recorded_before_name);
+  if (first_step == 0) return past;
+  if (past.empty() || past.back().until < first_step)  // or else the origin has made no step
+    past.push_back(
+        recording_of(load_populations(copy / (has(origin_name) ? origin_name : "model.toml")), first_step));
+  if (unknown_until == 0) return past;
+  Recording unknown = {unknown_until, past.back().recorded, {}, false};
+  std::erase_if(past, [&](const Recording& each) { return each.until <= unknown_until; });
+  past.insert(past.begin(), std::move(unknown));
+  return past;
+}
+
+void write_recordings(std::span<const Recording> recordings, const Path& file) {
+  toml::array tables;
+  for (const Recording& recording : recordings) {
+    toml::array samplers;
+    for (const Recorder& sampler : recording.samplers) samplers.push_back(table_of(sampler));
+    toml::table table{{"until", recording.until},
+                      {"recorded", array_of(recording.recorded)},
+                      {"samplers", std::move(samplers)}};
+    if (!tables.empty()) {
+      toml::table before = *tables.back().as_table();
+      before.insert_or_assign("until", recording.until);
+      if (before == table) tables.pop_back();
+    }
+    tables.push_back(std::move(table));
+  }
+  write_document(toml::table{{"recording", std::move(tables)}}, file);
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,16 @@
+// A model file as a TOML document, before anything in it is checked.
+#pragma once
+
+#include "simulator/model/document/fields.hpp"
+#include "simulator/model/model_file.hpp"
+
+namespace spikemux::sim {
+
+toml::table load_document(const std::filesystem::path& file, const ModelOverrides& overrides);
+/// `file` names the text in messages.
+toml::table parse_document(std::string_view text, const std::filesystem::path& file,
+                           const ModelOverrides& overrides);
+/// Throws DiskError. Nothing is synced.
+void write_document(const toml::table& document, const std::filesystem::path& file);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,143 @@
+#include "simulator/model/document/overrides.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <sstream>
+
+#include "simulator/model/branches/document_difference.hpp"
+#include "simulator/model/document/names.hpp"
+#include "simulator/model/edges/cells.hpp"
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// One KEY=VALUE, on its way down the document.
+class Assignment {
+ public:
+  Assignment(std::string option, std::string_view path, std::string_view value)
+      : option_(std::move(option)), rest_(path), value_(value) {}
+
+  void apply(toml::table& document) {
+    for (toml::table* table = &document;;) {
+      const std::string key(take(rest_.find('.')));
+      if (key.empty()) refuse("the key has an empty part");
+      if (rest_.empty()) return put(*table, key, value_document());
+      if (!table->contains(key)) {
+        if (table == &document && key != "simulation")
+          refuse(describe_unknown("section", key, keys(document)));
+        put(*table, key, parse("{}"));
+      }
+      toml::node& child = *table->get(key);
+      table = child.is_array_of_tables() ? &element(*child.as_array(), key) : child.as_table();
+      if (table == nullptr) refuse(fmt::format("{} is not a table, so set it as a whole", key));
+    }
+  }
+
+ private:
+  [[noreturn]] void refuse(std::string_view cause) const {
+    throw InputError(fmt::format("{}: {}", option_, cause));
+  }
+
+  /// Removes so many characters and the dot behind them from the path.
+  std::string_view take(std::size_t length) {
+    const std::string_view part = rest_.substr(0, length);
+    rest_.remove_prefix(std::min(part.size() + 1, rest_.size()));
+    return part;
+  }
+
+  static Names keys(const toml::table& table) {
+    Names names;
+    for (const auto& entry : table) names.push_back(entry.first.str());
+    return names;
+  }
+
+  /// By name, or else by position. A name may hold dots, so the longest that fits wins.
+  toml::table& element(toml::array& tables, std::string_view section) {
+    toml::table* found = nullptr;
+    std::size_t longest = 0;
+    Names names;
+    for (toml::node& node : tables) {
+      const auto name = (*node.as_table())["name"].value_or(std::string_view());
+      if (!name.empty()) names.push_back(name);
+      if (name.size() > longest && rest_.starts_with(std::string(name) + '.')) {
+        found = node.as_table();
+        longest = name.size();
+      }
+    }
+    const std::string_view part = take(found != nullptr ? longest : rest_.find('.'));
+    if (rest_.empty()) refuse(fmt::format("write {}.NAME.KEY, or its position in place of NAME", section));
+    if (found != nullptr) return *found;
+
+    std::size_t position = 0;
+    const auto [end, error] = std::from_chars(part.data(), part.data() + part.size(), position);
+    const bool is_number = error == std::errc() && end == part.data() + part.size();
+    if (is_number && position < tables.size()) return *tables[position].as_table();
+    if (!is_number && !names.empty()) refuse(describe_unknown(section, part, names));
+    refuse(fmt::format("there is no {} {}; their positions are 0 to {}", section, part, tables.size() - 1));
+  }
+
+  toml::table parse(std::string_view value) const {
+    return toml::parse(fmt::format("value = {}", value), std::string(option_));
+  }
+
+  /// The shell removes quotes, so what is no TOML value is text.
+  toml::table value_document() const {
+    try {
+      return parse(value_);
+    } catch (const toml::parse_error& error) {
+      if (value_.empty() || value_.starts_with('{') || value_.starts_with('[')) refuse(error.description());
+    }
+    std::ostringstream as_string;
+    as_string << toml::value<std::string>(value_);
+    try {
+      return parse(as_string.str());
+    } catch (const toml::parse_error& error) {
+      refuse(error.description());
+    }
+  }
+
+  /// Moving a node keeps its source, and copying it would not.
+  static void put(toml::table& table, const std::string& key, toml::table document) {
+    document.get("value")->visit([&](auto& value) { table.insert_or_assign(key, std::move(value)); });
+  }
+
+  std::string option_;
+  std::string_view rest_;
+  std::string_view value_;
+};
+
+/// The one after the key, which may have others within a section's name.
+std::size_t find_equals(std::string_view assignment, toml::table& document) {
+  const std::string_view kind = assignment.substr(0, assignment.find('.'));
+  std::size_t from = 0;
+  for (const toml::table* section : sections_of(document, kind)) {
+    const std::string start = fmt::format("{}.{}.", kind, (*section)["name"].value_or(""));
+    if (assignment.starts_with(start)) from = std::max(from, start.size());
+  }
+  return assignment.find('=', from);
+}
+
+}  // namespace
+
+void apply_overrides(const ModelOverrides& overrides, toml::table& document) {
+  for (const std::string_view assignment : overrides.assignments) {
+    const std::string option = fmt::format("--set {}", assignment);
+    const std::size_t equals = find_equals(assignment, document);
+    if (equals == std::string_view::npos) {
+      throw InputError(option + ": write KEY=VALUE, such as population.E.params.I_e=10");
+    }
+    Assignment(option, without_blanks(assignment.substr(0, equals)),
+               without_blanks(assignment.substr(equals + 1)))
+        .apply(document);
+  }
+  if (overrides.duration_ms) {
+    Assignment("--duration", "simulation.duration_ms", fmt::format("{:.17e}", *overrides.duration_ms))
+        .apply(document);
+  }
+  if (overrides.seed)
+    Assignment("--seed", "simulation.seed", fmt::to_string(*overrides.seed)).apply(document);
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,157 @@
+#include "simulator/model/edges/edge_checks.hpp"
+
+#include <fmt/format.h>
+
+#include "simulator/model/document/names.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// NEST's variants of a model that differ only in how it stores them.
+constexpr std::string_view variant_endings[] = {"", "_hpc", "_lbl", "_hom_w", "_hom_w_hpc", "_hom_w_lbl"};
+/// How tables spell a value that a connection does not have.
+constexpr std::string_view absent_values[] = {"", "nan", "na", "none", "null", "\u2013", "\u2014", "\u2212"};
+
+/// Tables round to 15 digits.
+bool means(std::string_view cell, double expected) {
+  const std::optional<Number> number = number_in_cell(cell);
+  return number &&
+         (number->value == expected ||
+          (std::isfinite(expected) && std::abs(number->value - expected) <= 1e-14 * std::abs(expected)));
+}
+
+bool names_type(std::string_view cell, const SynapseTypeSpec& type) {
+  const std::string_view model = name_of(type.model);
+  return cell == type.name ||
+         (cell.starts_with(model) && std::ranges::count(variant_endings, cell.substr(model.size())) > 0);
+}
+
+std::string_view unit_onto(const NeuronModel& neuron) {
+  switch (neuron.weight_effect) {
+    case WeightEffect::potential:
+      return "mV";
+    case WeightEffect::current:
+      return "pA";
+    case WeightEffect::conductance:
+      return "nS";
+    case WeightEffect::none:
+      break;
+  }
+  return {};
+}
+
+/// An empty last column looks like padding. Between blanks any further column may be empty, or a word of
+/// another title. NumPy writes neither under its marked header, but a table may call its row numbers #.
+std::size_t doubted_title(const EdgeHeader& header) {
+  if (header.has_row_names) return 0;
+  if (header.separator != ' ') return header.titles.back().is_further() ? header.titles.size() - 1 : 0;
+  const auto is_further = [&](std::size_t at) {
+    return at < header.titles.size() && header.titles[at].is_further();
+  };
+  for (std::size_t at = std::ranges::min(header.positions); at < header.titles.size(); ++at) {
+    if (is_further(at) && (!header.is_marked || is_further(at + 1))) return at;
+  }
+  return 0;
+}
+
+}  // namespace
+
+void EdgeChecks::read_header() {
+  const EdgeHeader& header = text_.header();
+  // The rows of joined files may settle a doubt for each other.
+  if (header.separator != header_.separator || header.is_marked != header_.is_marked ||
+      !std::ranges::equal(header.titles, header_.titles, {}, &EdgeTitle::text, &EdgeTitle::text)) {
+    finish();
+    doubted_ = doubted_title(header);
+  }
+  header_ = header;
+  columns_.clear();
+  for (std::size_t at = 0; at < header.titles.size(); ++at) {
+    if (header.titles[at].is_further() && !header.titles[at].name.empty()) columns_.push_back({at});
+  }
+  has_checks_ =
+      doubted_ != 0 || !columns_.empty() || !header.titles[header.positions[weight_column]].unit.empty();
+}
+
+void EdgeChecks::check_cells(SourceId target) {
+  if (doubted_ != 0 && !fits_with_row_name()) doubted_ = 0;
+  if (const EdgeTitle& weight = header_.titles[header_.positions[weight_column]]; !weight.unit.empty()) {
+    const Population& population = population_of(model_, target);
+    const std::string_view unit = unit_onto(*population.model);
+    // The three units differ in their first letters.
+    if (!unit.empty() && unit.front() != weight.unit.front()) {
+      text_.lines().refuse(fmt::format("the header says {}, but a weight onto neuron {}, an {}, is in {}",
+                                       in_quotes(weight.text), population.id_of(target),
+                                       population.model->name, unit));
+    }
+  }
+  for (Column& column : columns_) {
+    const std::string_view cell = text_.cells()[column.position].text;
+    if (cell == column.accepted) continue;
+    const EdgeTitle& title = header_.titles[column.position];
+    if (const std::string objection = objection_to(title, cell); !objection.empty())
+      text_.lines().refuse(
+          fmt::format("the column {} says {}, but {}", in_quotes(title.text), in_quotes(cell), objection));
+    column.accepted = cell;
+  }
+}
+
+/// Empty if there is none.
+std::string EdgeChecks::objection_to(const EdgeTitle& title, std::string_view cell) const {
+  if (std::ranges::count(absent_values, plain_name(cell)) > 0) return {};
+  if (title.name == "receptor_type") {
+    if (means(cell, receptor_)) return {};
+    return fmt::format("the projection's receptor_type is {}; give each a file and a projection of its own",
+                       receptor_);
+  }
+  const std::string type = in_quotes(type_.name);
+  if (title.name == "synapse_model") {
+    if (names_type(cell, type_)) return {};
+    return fmt::format(
+        "the projection's synapse_type is {}; give each synapse type a file and a projection of its own",
+        type);
+  }
+  const std::optional<double> value = synapse_parameter(type_.model, title.name);
+  if (!value) {
+    return fmt::format(
+        "the projection's synapse type {} has no parameter {}; choose another synapse_type, or rename the "
+        "column if it means something else",
+        type, title.name);
+  }
+  const bool is_time = title.name.starts_with("tau");
+  if (!title.unit.empty() && !(is_time && (title.unit == "ms" || title.unit == "msec")))
+    return fmt::format("{} must be given {}", title.name, is_time ? "in ms" : "without a unit");
+  if (means(cell, *value)) return {};
+  return fmt::format("the synapse type {} has {} = {}; give each set of parameters a type and a projection",
+                     type, title.name, *value);
+}
+
+/// Whether the latest row is a connection too if the titles before the doubted one belong to the next cells.
+bool EdgeChecks::fits_with_row_name() const {
+  const std::span<const Cell> cells = text_.cells();
+  if (header_.separator != ' ' && cells.size() <= header_.titles.size() + header_.padding) return false;
+  if (header_.has_quotes && !cells.front().is_quoted) return false;  // Who quotes titles quotes names too.
+  const double last_id = model_.populations.back().last_id();
+  for (std::size_t column = 0; column < edge_columns.size(); ++column) {
+    if (header_.positions[column] >= doubted_) continue;
+    const std::optional<Number> number = number_in_cell(cells[header_.positions[column] + 1].text);
+    if (!number) return false;
+    const double value = number->value;
+    if (column < weight_column && (value < 0 || value > last_id || value != std::trunc(value))) return false;
+    if (column == delay_column && value <= 0) return false;
+  }
+  return true;
+}
+
+void EdgeChecks::finish() const {
+  if (doubted_ == 0) return;
+  text_.lines().refuse_at(
+      header_.line,
+      fmt::format(
+          "{} may be a column, but the rows also fit if it is empty or part of another title, and each "
+          "begins with a name or number of its own; give those a title, or else {}",
+          in_quotes(header_.titles[doubted_].text),
+          header_.separator == ' ' ? "separate the cells with commas" : "remove the rows' last separator"));
+}
+
+}  // namespace spikemux::sim

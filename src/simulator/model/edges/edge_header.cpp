@@ -1,0 +1,242 @@
+#include "simulator/model/edges/edge_header.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+#include "simulator/model/document/names.hpp"
+#include "simulator/synapses/list.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// Of NEST's synapse models that do not exist here. Their single letters are left out, since each of those
+/// models has a longer name too.
+constexpr std::string_view foreign_parameters[] = {"Wmax",
+                                                   "Wmin",
+                                                   "tau_psc",
+                                                   "mu_plus",
+                                                   "mu_minus",
+                                                   "A_plus",
+                                                   "A_minus",
+                                                   "Aplus_triplet",
+                                                   "Aminus_triplet",
+                                                   "Kplus_triplet",
+                                                   "tau_c",
+                                                   "tau_n",
+                                                   "tau_x",
+                                                   "x_bar",
+                                                   "tau_P",
+                                                   "delta_P",
+                                                   "tau_Delta",
+                                                   "tau",
+                                                   "tau_minus_stdp",
+                                                   "p_transmit",
+                                                   "tau_plus_triplet",
+                                                   "eta",
+                                                   "beta",
+                                                   "axonal_delay",
+                                                   "dendritic_delay"};
+constexpr std::string_view units[] = {"ms",    "msec", "s",  "sec", "us", "\u00b5s", "\u03bcs",
+                                      "steps", "pa",   "na", "ua",  "mv", "uv",      "ns"};
+constexpr std::string_view weight_units[] = {"", "pa", "mv", "ns"};
+constexpr std::string_view lengths[] = {"m", "cm", "mm", "um", "\u00b5m", "\u03bcm"};
+
+bool is_one_of(std::string_view text, std::span<const std::string_view> list) {
+  return std::ranges::find(list, text) != list.end();
+}
+
+/// By their plain_name(). U and u share one, so the very spelling is a key too.
+const std::map<std::string, std::string_view>& known_names() {
+  static const auto known = [] {
+    std::map<std::string, std::string_view> names = {{"synapsemodel", "synapse_model"},
+                                                     {"synapsetype", "synapse_model"},
+                                                     {"receptor", "receptor_type"},
+                                                     {"receptortype", "receptor_type"},
+                                                     {"rport", "receptor_type"}};
+    const auto add = [&](std::string_view name, auto... /*its value*/) {
+      names.emplace(plain_name(name), name);
+      names[std::string(name)] = name;
+    };
+    std::ranges::for_each(edge_columns, add);
+    std::ranges::for_each(foreign_parameters, add);
+    for (const SynapseModel& model : synapse_models) for_each_parameter(model, add);
+    return names;
+  }();
+  return known;
+}
+
+std::string_view known_name(std::string_view text) {
+  for (const std::string& key : {std::string(without_blanks(text)), plain_name(text)}) {
+    if (const auto found = known_names().find(key); found != known_names().end()) return found->second;
+  }
+  return {};
+}
+
+/// A unit stands in brackets or after a slash, or else it is a known one at the end.
+EdgeTitle title_from(const std::string& text) {
+  if (const std::string_view name = known_name(text); !name.empty()) return {text, name};
+  // pandas and R number a repeated title, as in U.1.
+  if (const std::size_t dot = text.find_last_not_of("0123456789");
+      dot != std::string::npos && dot + 1 < text.size() && text[dot] == '.') {
+    const std::string_view name = known_name(text.substr(0, dot));
+    if (!name.empty() && !is_one_of(name, edge_columns)) return {text, name};
+  }
+  if (const std::size_t opening = text.find_first_of("([/"); opening != std::string::npos) {
+    const std::string unit = plain_name(text.substr(opening));
+    return is_one_of(unit, lengths) ? EdgeTitle{text}
+                                    : EdgeTitle{text, known_name(text.substr(0, opening)), unit};
+  }
+  const std::string plain = plain_name(text);
+  for (const std::string_view unit : units) {
+    if (!plain.ends_with(unit) || plain.size() < unit.size() + 2) continue;
+    if (const auto name = known_name(plain.substr(0, plain.size() - unit.size())); !name.empty())
+      return {text, name, std::string(unit)};
+  }
+  return {text};
+}
+
+/// Between blanks: whether the word belongs to the title before it, as a unit does.
+bool continues_title(const std::string& title, const Cell& word) {
+  const auto is_open = [&](char opening, char closing) {
+    return std::ranges::count(title, opening) > std::ranges::count(title, closing);
+  };
+  const std::string plain = plain_name(word.text);
+  return !word.is_quoted &&
+         (is_open('(', ')') || is_open('[', ']') || word.text.find_first_of("([/") == 0 ||
+          is_one_of(plain, units) || (!plain.empty() && !known_name(title + plain).empty()));
+}
+
+bool has_its_unit(const EdgeTitle& title) {
+  return title.name == "weight" ? is_one_of(title.unit, weight_units)
+                                : title.unit.empty() || (title.name == "delay" && title.unit == "ms");
+}
+
+/// A title such as `weights` or `delay (s)` stands in for a column that is missing, but makes it a fault.
+void find_columns(EdgeHeader& header) {
+  std::vector<EdgeTitle>& titles = header.titles;
+  Names lacking;
+  for (std::size_t column = 0; column < edge_columns.size(); ++column) {
+    const std::string_view name = edge_columns[column];
+    const auto is_it = [&](const EdgeTitle& title) { return title.name == name && has_its_unit(title); };
+    const auto is_like_it = [&](const EdgeTitle& title) { return plain_name(title.text).starts_with(name); };
+    auto found = std::ranges::find_if(titles, is_it);
+    if (std::ranges::count_if(titles, is_it) > 1) {
+      header.fault = fmt::format("the header has more than one column {}; rename or remove the others", name);
+    } else if (found == titles.end() && (found = std::ranges::find_if(titles, is_like_it)) != titles.end()) {
+      header.fault =
+          fmt::format("the title {} cannot be read; write {}, with weights in pA, mV or nS and delays in ms",
+                      in_quotes(found->text), name);
+    }
+    if (found == titles.end()) lacking.push_back(name);
+    header.positions[column] = found - titles.begin();
+    for (EdgeTitle& title : titles) {
+      if (title.name == name && &title != std::to_address(found)) title.name = {};
+    }
+  }
+  header.lacking = lacking.size();
+  if (!lacking.empty()) header.fault = fmt::format("the header has no column {}", fmt::join(lacking, ", "));
+}
+
+EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
+  std::vector<std::string> texts;
+  for (const Cell& cell : cells) {
+    header.has_quotes = header.has_quotes || cell.is_quoted;
+    if (header.separator == ' ' && !texts.empty() && continues_title(texts.back(), cell)) {
+      texts.back().append(" ").append(cell.text);
+    } else {
+      texts.emplace_back(cell.text);
+    }
+  }
+  for (; !texts.empty() && texts.back().empty(); texts.pop_back()) ++header.padding;
+  std::ranges::transform(texts, std::back_inserter(header.titles), title_from);
+  find_columns(header);
+  const auto before = std::span(header.titles).first(std::ranges::min(header.positions));
+  const auto is_number = [](const EdgeTitle& title) { return number_in_cell(title.text).has_value(); };
+  if (header.lacking == 0 && std::ranges::count_if(before, is_number) >= 3)
+    header.fault = "this may be a row with a header behind it; give each a line of its own";
+  return header;
+}
+
+}  // namespace
+
+bool EdgeTitle::is_further() const { return !is_one_of(name, edge_columns); }
+
+bool EdgeHeader::has_width(std::span<const Cell> cells) const {
+  for (std::size_t at = titles.size(); at < cells.size(); ++at) {
+    if (!cells[at].text.empty() || (cells[at].is_quoted && at >= titles.size() + padding)) return false;
+  }
+  return cells.size() >= titles.size();
+}
+
+bool EdgeHeader::agrees_with(const EdgeHeader& other) const {
+  return std::ranges::equal(titles, other.titles, [](const EdgeTitle& one, const EdgeTitle& two) {
+    return one.name == two.name &&
+           (one.name.empty() || one.unit.empty() || two.unit.empty() || one.unit == two.unit);
+  });
+}
+
+EdgeHeader read_edge_header(std::string_view line, std::uint64_t number) {
+  EdgeHeader best = {.line = number, .is_marked = is_marked(line), .lacking = SIZE_MAX};
+  const std::size_t mark = best.is_marked ? line.find_first_of("#%") : 0;
+  const bool follows_tab = line.substr(0, mark).find('\t') != std::string_view::npos;
+  if (best.is_marked) line.remove_prefix(std::min(line.find_first_not_of("#%", mark), line.size()));
+
+  std::vector<Cell> cells;
+  bool is_separated = false;  // Then blanks are within its titles.
+  for (const char separator : cell_separators) {
+    if (separator == ' ' && is_separated) break;
+    const bool is_whole = split_cells(line, separator, cells);
+    is_separated =
+        is_separated || cells.size() - std::ranges::count(cells, "", &Cell::text) >= edge_columns.size();
+    EdgeHeader header = header_from({number, separator, best.is_marked}, cells);
+    if (!is_whole) header.fault = "a quote is not closed at the end of its title";
+    if (header.lacking < best.lacking) best = std::move(header);
+  }
+  if (follows_tab && best.separator == '\t')
+    best.fault = "the tab before the mark may end an empty title, or indent the line; remove the mark";
+  return best;
+}
+
+ColumnOrder EdgeHeader::order() const {
+  ColumnOrder order = edge_columns;
+  std::ranges::sort(order, {}, [&](std::string_view name) {
+    return positions[std::ranges::find(edge_columns, name) - edge_columns.begin()];
+  });
+  return order;
+}
+
+std::optional<ColumnOrder> listed_columns(std::string_view text) {
+  constexpr std::string_view between = " \t,;|:=#%\"'()[]";
+  ColumnOrder last = {};
+  while (!text.empty()) {
+    const std::size_t end = std::min(text.find_first_of(between), text.size());
+    const std::string word(text.substr(0, end));
+    text.remove_prefix(std::min(end + 1, text.size()));
+    if (word.empty() || is_one_of(plain_name(word), units)) continue;
+    std::shift_left(last.begin(), last.end(), 1);
+    last.back() = title_from(word).name;
+    if (std::ranges::is_permutation(last, edge_columns)) return last;
+  }
+  return {};
+}
+
+std::vector<EdgeHeader> layouts_under(const EdgeHeader& header) {
+  std::vector<EdgeHeader> layouts = {header};
+  if (header.is_marked) {  // NumPy writes any text there, whatever separates the rows' cells.
+    for (const char separator : cell_separators) {
+      if (separator != header.separator) layouts.emplace_back(header).separator = separator;
+    }
+  } else if (header.has_quotes && header.padding == 0 && !header.titles.front().text.empty()) {
+    // R writes no title above the names of its rows.
+    EdgeHeader& named = layouts.emplace_back(header);
+    named.has_row_names = true;
+    named.titles.insert(named.titles.begin(), EdgeTitle());
+    for (std::size_t& position : named.positions) ++position;
+  }
+  return layouts;
+}
+
+}  // namespace spikemux::sim

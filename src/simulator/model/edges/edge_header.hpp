@@ -1,0 +1,55 @@
+// The header of an edge file, and what its titles mean.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "simulator/model/edges/cells.hpp"
+
+namespace spikemux::sim {
+
+/// The columns that every edge file has, in the order of EdgeRow.
+inline constexpr std::array<std::string_view, 4> edge_columns = {"source", "target", "weight", "delay"};
+enum EdgeColumn : std::uint8_t { source_column, target_column, weight_column, delay_column };
+using ColumnOrder = std::array<std::string_view, 4>;  ///< The edge_columns from left to right.
+
+struct EdgeTitle {
+  std::string text;
+  /// One of edge_columns, synapse_model, receptor_type or a synapse's parameter. Empty for any other title.
+  std::string_view name = {};
+  std::string unit = {};  ///< As a plain_name().
+
+  bool is_further() const;  ///< Than the edge_columns.
+};
+
+struct EdgeHeader {
+  std::uint64_t line = 0;
+  char separator = ',';
+  bool is_marked = false;  ///< As a comment.
+  bool has_quotes = false;
+  bool has_row_names = false;  ///< Then the first title was added for them.
+  std::vector<EdgeTitle> titles = {};
+  std::size_t padding = 0;                    ///< The empty titles after those.
+  std::array<std::size_t, 4> positions = {};  ///< By EdgeColumn.
+  std::size_t lacking = 0;                    ///< How many of those it does not name.
+  std::string fault = {};                     ///< Why no row can be read under it.
+
+  /// Whether there is a cell for each title, and beyond those only padding.
+  bool has_width(std::span<const Cell> cells) const;
+  /// Whether a row would mean the same under both.
+  bool agrees_with(const EdgeHeader& other) const;
+  ColumnOrder order() const;
+};
+
+/// The nearest that the line comes to a header.
+EdgeHeader read_edge_header(std::string_view line, std::uint64_t number);
+
+/// Empty unless the four names follow each other somewhere in `text`.
+std::optional<ColumnOrder> listed_columns(std::string_view text);
+
+/// The header itself, and then the other ways in which programs write rows below such a one.
+std::vector<EdgeHeader> layouts_under(const EdgeHeader& header);
+
+}  // namespace spikemux::sim

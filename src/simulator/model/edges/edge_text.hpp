@@ -1,0 +1,58 @@
+// Reads an edge file that is text, by the grammar in docs/model-file.md.
+#pragma once
+
+#include <map>
+
+#include "simulator/model/edges/edge_header.hpp"
+#include "simulator/model/edges/edge_rows.hpp"
+#include "simulator/model/edges/line_reader.hpp"
+
+namespace spikemux::sim {
+
+/// Whatever needs the model is left to EdgeChecks.
+class EdgeText {
+ public:
+  EdgeText(std::filesystem::path file, std::optional<ByteRange> part);
+
+  /// False at the end of the file.
+  bool next(EdgeRow& row);
+  /// Of the latest row.
+  const EdgeHeader& header() const { return header_; }
+  std::span<const Cell> cells() const { return cells_; }
+  const LineReader& lines() const { return lines_; }
+
+ private:
+  bool has_header() const { return header_.line != 0; }
+  bool read_numbers(std::string_view line, const EdgeHeader& header);
+  bool may_hold_row(std::string_view line);
+  void offer(const EdgeHeader& header);
+  void choose_header(std::string_view row);
+  bool may_be_row(std::string_view comment, const EdgeHeader& header);
+  void check_lines_above();
+  [[noreturn]] void refuse_row(std::string_view line);
+  [[noreturn]] void refuse_id(std::size_t column) const;
+  void take_numbers(EdgeRow& row);
+  void note_comma(std::string_view number);
+  void finish();
+
+  std::filesystem::path file_;
+  std::optional<ByteRange> part_;
+  LineReader lines_;
+  EdgeHeader header_;
+  /// The layouts of the lines since the latest row that may be headers. The next row shows which is.
+  std::vector<EdgeHeader> offers_;
+  std::map<ColumnOrder, std::uint64_t> listed_orders_;  // by the comments since the last row, with a line
+  EdgeHeader nearest_ = {.line = 1, .lacking = edge_columns.size(), .fault = "there is no header"};
+  std::uint64_t titles_above_ = 0;
+  bool has_rows_ = false;
+  std::vector<Cell> cells_;
+  std::array<Number, 4> numbers_;
+
+  // 1,234 and 1.234 mean different numbers in different countries, so a file must show which it means.
+  bool has_point_ = false;
+  bool has_decimal_comma_ = false;
+  std::uint64_t first_comma_line_ = 0;
+  std::string first_comma_number_;
+};
+
+}  // namespace spikemux::sim

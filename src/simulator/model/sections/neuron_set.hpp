@@ -1,0 +1,18 @@
+// Reads which neurons a section means.
+#pragma once
+
+#include "simulator/model/members.hpp"
+#include "simulator/model/sections/sections.hpp"
+
+namespace spikemux::sim {
+
+/// `neurons` is an array of ids, or a number n for the population's first n. Without it, all.
+NeuronSet read_neuron_set(const std::optional<Field>& neurons, const Population& population);
+
+/// A population's name, an id, a table with `first`, `last` and `step`, or an ascending array of these.
+Members read_members(const Field& field, const ModelDraft& draft);
+
+/// For a message about an id that no neuron has.
+std::string describe_ids_near(std::uint64_t id, const Model& model);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,24 @@
+#include "simulator/model/sections/receptors.hpp"
+
+#include <fmt/format.h>
+
+namespace spikemux::sim {
+
+Receptor read_receptor(const Table& section) {
+  const auto field = section.find("receptor_type");
+  return field ? static_cast<Receptor>(field->whole_number(0, most_ports)) : 0;
+}
+
+void check_receptor(const Table& section, Receptor receptor, const Population& target) {
+  const bool has_ports = target.model->has_ports();
+  if (has_ports ? receptor >= 1 && receptor <= target.ports : receptor == 0) return;
+  const std::string demand = has_ports
+                                 ? fmt::format("needs a receptor_type from 1 to {}, the length of its {}",
+                                               target.ports, target.model->each_port.parameters.front().name)
+                                 : std::string("has no ports, and so takes only the receptor_type 0");
+  section.find("receptor_type")
+      .value_or(section)
+      .refuse(fmt::format("the target {}, of {}, {}", in_quotes(target.name), target.model->name, demand));
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+
+#include "simulator/model/document/values.hpp"
+#include "simulator/model/sections/neuron_set.hpp"
+#include "simulator/model/sections/sections.hpp"
+#include "simulator/model/time_grid.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using RecorderModel = decltype(Recorder::model);
+
+// For each model: its own keys, and a reader that returns a text for what its samples' indices mean.
+
+Names keys_of(const Multimeter& /*meter*/) { return {"record_from"}; }
+
+std::string read_into(Multimeter& meter, const Table& table, const ModelDraft& /*draft*/, NeuronShape shape) {
+  const NeuronModel& target = *shape.model;
+  const Field record_from = table.get("record_from");
+  if (target.recordables.empty()) record_from.refuse(fmt::format("a {} has nothing to record", target.name));
+  std::vector<Named<const Recordable*>> known;
+  for (const Recordable* recordable : shape.recordables()) known.emplace_back(recordable->name, recordable);
+  std::string meaning;
+  for (const Field& name : record_from.elements()) {
+    const Recordable* recordable = name.choice(fmt::format("recordable of {}", target.name), known);
+    if (std::ranges::count(meter.recordables, recordable) > 0)
+      name.refuse(fmt::format("record_from has {} twice", in_quotes(name.text())));
+    meter.recordables.push_back(recordable);
+    meaning += name.text() + ',';
+  }
+  if (meter.recordables.empty()) record_from.must_be("one or more names, such as [\"V_m\"]");
+  return meaning;
+}
+
+Names keys_of(const WeightSampler& /*sampler*/) { return {"synapse_type"}; }
+
+std::string read_into(WeightSampler& sampler, const Table& table, const ModelDraft& draft,
+                      NeuronShape /*shape*/) {
+  sampler.type = draft.synapse_types.position_of(table.get("synapse_type"));
+  table.get("interval");  // NEST's default of 1 ms would fill a disk.
+  return std::to_string(sampler.type);
+}
+
+template <class... Models>
+std::vector<Named<RecorderModel>> named(const std::variant<Models...>& /*any*/) {
+  return {{Models::name, Models()}...};
+}
+
+void read_times(const Table& table, Recorder& recorder, double step_ms) {
+  const auto interval = table.find("interval");
+  const double default_steps = 1000 / in_microseconds(step_ms);
+  if (!interval && default_steps != std::floor(default_steps))
+    table.refuse(
+        fmt::format("the default interval of 1 ms is no multiple of the step of {} ms; give one", step_ms));
+  recorder.interval = interval ? read_time(*interval, step_ms) : static_cast<Step>(default_steps);
+  if (interval && recorder.interval == 0) interval->must_be("above 0");
+  std::tie(recorder.start, recorder.stop) = read_window(table, step_ms);
+}
+
+Recorder read_recorder(const Table& table, const ModelDraft& draft) {
+  Recorder recorder;
+  recorder.model = table.get("model").choice("recorder model", named(recorder.model));
+  Names keys = std::visit([](const auto& model) { return keys_of(model); }, recorder.model);
+  keys.insert(keys.end(), {"name", "model", "target", "neurons", "interval", "start", "stop"});
+  table.allow_only(keys);
+
+  recorder.name = table.get("name").text();
+  recorder.population = draft.populations.position_of(table.get("target"));
+  const Population& population = draft.model.populations[recorder.population];
+  recorder.neurons = read_neuron_set(table.find("neurons"), population);
+  if (recorder.neurons.size() == 0) table.get("neurons").refuse("a recorder needs at least one neuron");
+  const std::string meaning = std::visit(
+      [&](auto& model) { return read_into(model, table, draft, population.shape()); }, recorder.model);
+  const std::string identity = fmt::format("{}\n{}\n{}", recorder.name, table.get("model").text(), meaning);
+  recorder.id = static_cast<std::uint32_t>(checksum(std::as_bytes(std::span(identity))));
+  read_times(table, recorder, draft.model.step_ms);
+  return recorder;
+}
+
+}  // namespace
+
+void read_recorders(const Table& document, ModelDraft& draft) {
+  NameIndex names("recorder");
+  std::map<std::uint32_t, std::string> by_id;
+  for (const Table& table : document.tables("recorder")) {
+    const Recorder& recorder = draft.model.recorders.emplace_back(read_recorder(table, draft));
+    names.declare(table.get("name"));
+    const auto [other, is_new] = by_id.emplace(recorder.id, recorder.name);
+    if (is_new) continue;
+    table.get("name").refuse(
+        fmt::format("this recorder's samples would get the same key as those of {}; rename it",
+                    in_quotes(other->second)));
+  }
+}
+
+}  // namespace spikemux::sim

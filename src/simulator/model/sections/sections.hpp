@@ -1,0 +1,68 @@
+// Reads the sections of a model file, each into the model as far as it has been read.
+#pragma once
+
+#include <span>
+#include <unordered_map>
+
+#include "simulator/model/document/fields.hpp"
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+/// Gives the names of one section the positions 0, 1, ...
+class NameIndex {
+ public:
+  explicit NameIndex(std::string_view kind) : kind_(kind) {}
+
+  /// Keeps `name` by reference. False if it is taken.
+  bool add(std::string_view name);
+  /// Refuses a name that is empty, taken or not printable.
+  void declare(const Field& name);
+  std::size_t position_of(const Field& name) const;
+  bool contains(std::string_view name) const { return positions_.contains(name); }
+
+ private:
+  std::string_view kind_;
+  Names names_;
+  std::unordered_map<std::string_view, std::size_t> positions_;
+};
+
+/// Reads the `stream` of each section of one kind, in their order.
+class StreamNumbers {
+ public:
+  /// Refuses one that is taken, since both sections would get the same random numbers.
+  Stream read(const Table& section);
+
+ private:
+  std::unordered_map<Stream, std::string> origins_;
+};
+
+struct ModelDraft {
+  Model model;
+  std::filesystem::path folder;  ///< Edge files are relative to it.
+  NameIndex synapse_types{"synapse type"};
+  NameIndex populations{"population"};
+
+  NeuronRange neurons_of(const Field& name) const {
+    return model.populations[populations.position_of(name)].neurons;
+  }
+};
+
+/// In the order in which they must be called.
+void read_synapse_types(const Table& document, ModelDraft& draft);
+void read_populations(const Table& document, ModelDraft& draft);
+void read_recorders(const Table& document, ModelDraft& draft);
+void read_stimuli(const Table& document, ModelDraft& draft);
+void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
+
+/// These two are for a running model's edits. The first reads all of a stimulus but its model and synapses.
+void read_signal(const Table& table, const Model& model, Stimulus& stimulus);
+double read_parameter(const Field& field, const NeuronParameter& parameter, double step_ms);
+/// From its settings.
+void make_signal(const Model& model, Stimulus& stimulus);
+
+Digest model_digest(const Model& model);
+Digest value_digest(const NeuronValue& value);
+Digest projection_digest(const Projection& projection);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,225 @@
+#include <fmt/format.h>
+
+#include "simulator/model/document/values.hpp"
+#include "simulator/model/sections/defaults.hpp"
+#include "simulator/model/sections/neuron_set.hpp"
+#include "simulator/model/sections/receptors.hpp"
+#include "simulator/stimuli/ou_noise_generator.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using Form = StimulusParameter::Form;
+
+constexpr double most_spikes_per_step = 1e6;
+constexpr double largest_number = 1e100;
+
+/// One number, also of a list.
+double read_number(const Field& field, Form form, double step_ms) {
+  const double highest_hz = most_spikes_per_step * 1000 / step_ms;
+  const auto require_hz_from = [&](double lowest_hz) {
+    if (field.number() < lowest_hz || field.number() > highest_hz)
+      field.must_be(fmt::format("from {:.6g} to {:.6g} Hz", lowest_hz, highest_hz));
+  };
+  switch (form) {
+    case Form::rate:
+    case Form::rates:
+      require_hz_from(0);
+      break;
+    case Form::signed_rate:
+      require_hz_from(-highest_hz);
+      break;
+    case Form::frequency:
+      return std::remainder(field.number() / 1000 * step_ms, 1);
+    case Form::angle:
+      return std::remainder(field.number(), 360) / 360;
+    case Form::flag:
+      return field.flag() ? 1 : 0;
+    case Form::positive:
+      if (field.number() <= 0) field.must_be("above 0");
+      break;
+    case Form::period:
+    case Form::spike_times:
+    case Form::change_times:
+      if (read_time(field, step_ms) == 0) field.must_be("above 0");
+      return read_time(field, step_ms);
+    case Form::not_negative:
+      if (field.number() < 0) field.must_be("at least 0");
+      [[fallthrough]];
+    case Form::number:
+    case Form::numbers:
+    case Form::factors:
+      if (std::abs(field.number()) > largest_number)
+        field.must_be(fmt::format("at most {} in size", largest_number));
+  }
+  return field.number();
+}
+
+std::vector<double> read_list(const Field& field, Form form, double step_ms) {
+  const std::vector<Field> elements = field.elements();
+  std::vector<double> values;
+  for (const Field& element : elements) {
+    const double value = read_number(element, form, step_ms);
+    if (!values.empty() && ((form == Form::spike_times && value < values.back()) ||
+                            (form == Form::change_times && value <= values.back()))) {
+      element.refuse(fmt::format("{} must {}, but {} follows {}", field.key(),
+                                 form == Form::spike_times ? "not decrease" : "increase", element.number(),
+                                 elements[values.size() - 1].number()));
+    }
+    values.push_back(value);
+  }
+  return values;
+}
+
+StimulusSettings read_parameters(const Table& table, const StimulusModel& model, double step_ms) {
+  StimulusSettings settings;
+  const StimulusParameter* times = nullptr;
+  for (const StimulusParameter& parameter : model.parameters) {
+    const auto field = table.find(parameter.name);
+    if (field && parameter.is_list()) {
+      if (auto list = read_list(*field, parameter.form, step_ms); !list.empty())
+        settings.values[parameter.name] = std::move(list);
+    } else if (field || parameter.form == Form::period) {
+      const double value = field ? read_number(*field, parameter.form, step_ms) : default_period(step_ms);
+      if (value != parameter.default_value) settings.values[parameter.name] = {value};
+    }
+    if (parameter.form == Form::change_times || parameter.form == Form::spike_times) times = &parameter;
+    const bool is_left_out = parameter.form == Form::factors && settings.list(parameter).empty();
+    if (times != nullptr && parameter.is_list() && !is_left_out &&
+        settings.list(parameter).size() != settings.list(*times).size()) {
+      field.value_or(table).refuse(fmt::format("{} must have a value for each of the {} {}, but has {}",
+                                               parameter.name, settings.list(*times).size(), times->name,
+                                               settings.list(parameter).size()));
+    }
+  }
+  return settings;
+}
+
+EarlierNoise read_earlier_noise(const Table& table, const StimulusModel& model, double step_ms) {
+  Names keys = {"duration", "pause", "draws"};
+  for (const StimulusParameter& parameter : model.parameters) keys.push_back(parameter.name);
+  table.allow_only(keys);
+  const Current current = OuNoiseGenerator::signal(read_parameters(table, model, step_ms));
+  const Step duration = read_time(table.get("duration"), step_ms);
+  if (duration == 0 || duration % current.noise_steps != 0)
+    table.get("duration").must_be("a multiple of dt, and above 0");
+  const auto pause = table.find("pause");
+  const std::optional<Draws> draws = read_draws(table);
+  if (!draws) table.refuse("earlier noise needs the draws that it had");
+  return {.mean = current.mean.front().value,
+          .std = current.std,
+          .tau_ms = current.tau_ms,
+          .period = current.noise_steps,
+          .periods = duration / current.noise_steps,
+          .pause = pause ? read_time(*pause, step_ms) : 0,
+          .draws = *draws};
+}
+
+/// Also refuses unknown keys. Without a model any model's are allowed, since `model` may be the mistyped one.
+const StimulusModel* read_model(const Table& table) {
+  std::vector<Named<const StimulusModel*>> models;
+  for (const StimulusModel& model : stimulus_models()) models.emplace_back(model.name, &model);
+  const auto field = table.find("model");
+  const StimulusModel* chosen = field ? field->choice("stimulus model", models) : nullptr;
+  Names keys = {"name",  "model", "target", "neurons", "weight",       "delay",
+                "start", "stop",  "stream", "draws",   "receptor_type"};
+  for (const StimulusModel& model : chosen != nullptr ? std::span(chosen, 1) : stimulus_models()) {
+    for (const StimulusParameter& parameter : model.parameters) keys.push_back(parameter.name);
+    if (model.name == OuNoiseGenerator::name) keys.emplace_back("earlier");
+  }
+  table.allow_only(keys);
+  table.get("model");
+  return chosen;
+}
+
+/// Reads a weight or delay. An array, which follows the order of `neurons`, goes into `listed`.
+template <class Read>
+Distribution read_for_targets(const Field& field, const std::optional<Field>& neurons,
+                              const NeuronSet& targets, std::vector<double>& listed, Read read) {
+  if (!field.node().is_array()) return read(field);
+  const std::vector<Field> elements = field.elements();
+  if (elements.size() != targets.size()) {
+    field.refuse(fmt::format("{} has {} values, but the stimulus has {} targets", field.key(),
+                             elements.size(), targets.size()));
+  }
+  if (elements.empty()) return Distribution::constant(1);
+  const std::vector<Field> ids =
+      neurons && neurons->node().is_array() ? neurons->elements() : std::vector<Field>();
+  const auto id_in = [](const Field& id) { return id.whole_number(1, max_sources); };
+  const std::uint64_t first_id = ids.empty() ? 0 : id_in(*std::ranges::min_element(ids, {}, id_in));
+  listed.resize(elements.size());
+  for (std::size_t i = 0; i < elements.size(); ++i) {
+    if (!elements[i].node().is_number()) elements[i].must_be("a number, as it stands in an array");
+    const std::size_t position =
+        ids.empty() ? i : targets.position_of(targets.range.first + (id_in(ids[i]) - first_id));
+    listed[position] = read(elements[i]).mean;
+  }
+  const auto [least, most] = std::ranges::minmax(listed);
+  return {.kind = Distribution::Kind::uniform, .min = least, .max = most};
+}
+
+void read_synapses(const Table& table, Stimulus& stimulus, double step_ms) {
+  const auto neurons = table.find("neurons");
+  if (const auto weight = table.find("weight"))
+    stimulus.weight = read_for_targets(*weight, neurons, stimulus.targets, stimulus.listed_weights,
+                                       [](const Field& field) { return read_weight(field); });
+  stimulus.delay_ms = Distribution::constant(step_ms);
+  if (const auto delay = table.find("delay")) {
+    stimulus.delay_ms = read_for_targets(*delay, neurons, stimulus.targets, stimulus.listed_delays_ms,
+                                         [&](const Field& field) { return read_delay(field, step_ms); });
+  }
+}
+
+Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
+  const double step_ms = draft.model.step_ms;
+  Stimulus stimulus;
+  stimulus.origin = table.origin();
+  stimulus.model = read_model(table);
+  const Population& population = draft.model.populations[draft.populations.position_of(table.get("target"))];
+  stimulus.targets = read_neuron_set(table.find("neurons"), population);
+  read_signal(table, draft.model, stimulus);
+  read_synapses(table, stimulus, step_ms);
+  stimulus.receptor = read_receptor(table);
+  if (!std::holds_alternative<Current>(stimulus.signal)) {
+    check_receptor(table, stimulus.receptor, population);
+  } else if (stimulus.receptor != 0) {
+    table.get("receptor_type").must_be("0 for a current, which reaches no port");
+  } else if (population.model->counts_spikes) {
+    table.get("target").refuse(
+        fmt::format("a {} takes no current from a {}", population.model->name, stimulus.model->name));
+  }
+  return stimulus;
+}
+
+}  // namespace
+
+void read_signal(const Table& table, const Model& model, Stimulus& stimulus) {
+  stimulus.settings = read_parameters(table, *stimulus.model, model.step_ms);
+  stimulus.earlier.clear();
+  if (const auto earlier = table.find("earlier")) {
+    for (const Field& noise : earlier->elements())
+      stimulus.earlier.push_back(read_earlier_noise(noise.table(), *stimulus.model, model.step_ms));
+  }
+  std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, model.step_ms);
+  stimulus.draws = read_draws(table, model.step_ms);
+  make_signal(model, stimulus);
+}
+
+void make_signal(const Model& model, Stimulus& stimulus) {
+  stimulus.signal = stimulus.model->signal(stimulus.settings);
+  if (auto* spikes = std::get_if<ListedSpikes>(&stimulus.signal);
+      spikes != nullptr && population_of(model, stimulus.targets.range.first).model->counts_spikes)
+    spikes->factors.clear();  // A parrot fires whatever the weight.
+}
+
+void read_stimuli(const Table& document, ModelDraft& draft) {
+  NameIndex names("stimulus");
+  StreamNumbers streams;
+  for (const Table& table : document.tables("stimulus")) {
+    draft.model.stimuli.push_back(read_stimulus(table, draft));
+    draft.model.stimuli.back().stream = streams.read(table);
+    if (const auto name = table.find("name")) names.declare(*name);
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,82 @@
+#include <fmt/format.h>
+
+#include "simulator/model/sections/sections.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr std::string_view built_in_type = StaticSynapse::name;
+
+double read_parameter(const Field& field, SynapseCondition condition) {
+  using enum SynapseCondition;
+  const bool is_time = condition == time_constant || condition == time_constant_or_zero;
+  const double value = is_time ? field.number_or(infinity) : field.number();
+  if (condition == time_constant && value <= 0) field.must_be("above 0");
+  if ((condition == time_constant_or_zero || condition == not_negative) && value < 0)
+    field.must_be("at least 0");
+  if (condition == not_zero && value == 0) field.must_be("above or below 0");
+  if (condition == fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
+  return value;
+}
+
+SynapseModel read_model(const Field& name) {
+  std::vector<Named<SynapseModel>> models;
+  models.reserve(synapse_models.size());
+  for (const SynapseModel& model : synapse_models) models.emplace_back(name_of(model), model);
+  return name.choice("synapse model", models);
+}
+
+void refuse_misplaced(const Table& params) {
+  constexpr Named<std::string_view> places[] = {
+      {"weight", "the projection"}, {"delay", "the projection"}, {"tau_minus", "the target population"}};
+  for (const auto& [key, place] : places) {
+    if (const auto field = params.find(key)) {
+      field->refuse(fmt::format("{} belongs to {}, not to the synapse type", key, place));
+    }
+  }
+}
+
+void read_parameters(const Table& params, SynapseModel& model) {
+  refuse_misplaced(params);
+  Names names;
+  for_each_parameter(model, [&](std::string_view name, double, SynapseCondition) { names.push_back(name); });
+  params.allow_only(names, fmt::format("parameter of {}", name_of(model)));
+  for_each_parameter(model, [&](std::string_view name, double& value, SynapseCondition condition) {
+    if (const auto field = params.find(name)) value = read_parameter(*field, condition);
+  });
+  if (const auto* synapse = std::get_if<TsodyksSynapse>(&model);
+      synapse != nullptr && synapse->x + synapse->y > 1)
+    params.refuse(fmt::format("x ({}) and y ({}) must add up to at most 1", synapse->x, synapse->y));
+}
+
+SynapseModel starting_point(const Table& table, const ModelDraft& draft) {
+  const auto parent = table.find("copy_of");
+  const auto model = table.find("model");
+  if (parent.has_value() == model.has_value()) table.refuse("a synapse type needs either model or copy_of");
+  if (model) return read_model(*model);
+  if (!draft.synapse_types.contains(parent->text())) {
+    parent->refuse(fmt::format("copy_of must name a synapse type declared above, or {}; there is no {} yet",
+                               built_in_type, in_quotes(parent->text())));
+  }
+  return draft.model.synapse_types[draft.synapse_types.position_of(*parent)].model;
+}
+
+}  // namespace
+
+void read_synapse_types(const Table& document, ModelDraft& draft) {
+  auto& types = draft.model.synapse_types;
+  types.push_back({std::string(built_in_type), StaticSynapse{}});
+  draft.synapse_types.add(built_in_type);
+  for (const Table& table : document.tables("synapse_type")) {
+    if (types.size() == max_synapse_types) {
+      table.refuse(fmt::format("the limit is {} synapse types, with the built-in one", max_synapse_types));
+    }
+    table.allow_only({"name", "model", "copy_of", "params"});
+    SynapseModel model = starting_point(table, draft);
+    if (const auto params = table.find("params")) read_parameters(params->table(), model);
+    draft.synapse_types.declare(table.get("name"));
+    types.push_back({table.get("name").text(), model});
+  }
+}
+
+}  // namespace spikemux::sim
