@@ -3,7 +3,7 @@
 ## The problem
 
 A machine that waits for a restarted one may have been replaced meanwhile, and cannot know that by itself. Its successor has left a trace on every other
-disk. If there is only one other disk, and that is lost or old, the run went on from the replaced machine's last step ([bug 54](bug-54-woken-machine-is-the-only-witness.md)).
+disk. If there is only one other disk, and that is lost or old, the run went on from the replaced machine's last step ([bug 54](bugs/54-woken-machine-is-the-only-witness.md)).
 
 Release 0.5.1 refused this only among two *machines*, and only after the waiting one had stood still. A model that audited it showed both gaps on the real program.
 A cut in place of a pause took the run from step 2400 back to 600. So did a pause among three machines, of which two shared a folder. With a backup in

@@ -24,7 +24,7 @@ Only the last option was built.
 | Keep the origin's grid | A weight of 100 has a coarse quantum, on which a third of it loses digits. The branch would differ from a run with that gain. |
 | Round the pending sums to the new grid | With a gain of 0 that grid holds whole numbers, and a pending 0.1 mV is lost. Counted weights would miscount. |
 | A grid for all gains that a projection has ever had | Brunel's network would lose counted weights for good, and deliver three times as slowly. |
-| Each neuron keeps the totals, as doubles beside the grid | Chosen. The grid stays a function of the model. A total is added to the exact sum of the new spikes; onto a potential, [before either is rounded](bug-171-sums-after-a-change-of-gain.md). |
+| Each neuron keeps the totals, as doubles beside the grid | Chosen. The grid stays a function of the model. A total is added to the exact sum of the new spikes; onto a potential, [before either is rounded](bugs/171-sums-after-a-change-of-gain.md). |
 
 Where the checkpoint has spikes in place of sums, each neuron's old synapses are drawn once more. For `cortex_62k` on 8 workers, a branch of 3 ms took 45.3, 40.7 and
 40.5 s of CPU time with a new gain, against 31.7, 40.1 and 35.9 without, in turns on a loaded machine. Peak memory was the same, 4.2 GB.

@@ -32,7 +32,7 @@ the conductance exceeds 2.8 `C_m` / h, which is 7,000 nS by default.
   the potential between the reversal potentials.
 - Each stage needs (1 - e^-x) / x. Below x = 1/8, which is 625 nS by default, eight terms of its series serve. The choice
   goes by the lane, since a choice by the vector would make a neuron's bits depend on its neighbours, and so on the layout.
-- NEST's equation uses min(V, `V_th`), and large conductances need more stages. [Bug 60](bug-60-conductances-near-the-threshold.md) has what
+- NEST's equation uses min(V, `V_th`), and large conductances need more stages. [Bug 60](bugs/60-conductances-near-the-threshold.md) has what
   that changed; the errors on this page are from before it.
 
 ## Steps above 0.1 ms

@@ -31,10 +31,10 @@ signal or a failing disk at any write or sync of a command), the quota that is t
 
 ## What they found in 0.5.0
 
-- [Bug 258](bug-258-save-begins-before-the-removal.md): a save began before the oldest checkpoint was removed.
-- [Bug 259](bug-259-another-runs-disk-throws-host-0-out.md): a machine with another run's folder threw host 0 out.
-- [Bug 295](bug-295-branch-takes-another-runs-later-origin.md): hosts whose origins are two runs of one model branched together.
-- One seed of the quota met [bug 266](bug-266-recovery-needs-room-for-one-more.md), which was already known.
+- [Bug 258](bugs/258-save-begins-before-the-removal.md): a save began before the oldest checkpoint was removed.
+- [Bug 259](bugs/259-another-runs-disk-throws-host-0-out.md): a machine with another run's folder threw host 0 out.
+- [Bug 295](bugs/295-branch-takes-another-runs-later-origin.md): hosts whose origins are two runs of one model branched together.
+- One seed of the quota met [bug 266](bugs/266-recovery-needs-room-for-one-more.md), which was already known.
 
 Beyond those of CI, these seeds passed on 0.5.0 or on its successor as it stood then, on three cores of a machine with a load of 50 to 90:
 

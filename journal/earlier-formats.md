@@ -1,6 +1,6 @@
 # Stored formats 1 and 2
 
-Release 0.4.0 reads these, and writes [version 3](../docs/formats.md), which earlier releases refuse.
+Release 0.4.0 reads these, and writes [version 3](../docs/builders/formats.md), which earlier releases refuse.
 
 | Version | Written by | Difference from the next version |
 | --- | --- | --- |

@@ -6,7 +6,7 @@ The checks of 0.4.0 let through more than the promises allow. `test_checker.py` 
 
 | Blind spot | Now |
 | --- | --- |
-| `resumes_at_saved` let a recovering machine run below a saved step | Gone with [bug 143](bug-143-status-gives-wrong-states.md). |
+| `resumes_at_saved` let a recovering machine run below a saved step | Gone with [bug 143](bugs/143-status-gives-wrong-states.md). |
 | Three checkpoints passed, and any older one as the second | Exactly two, of different steps, and the second no older than the last that was due. Brief ones may have an anchor. |
 | Saves of the last second were not counted | A report's `first_step` and each "going on from step" are held against all that was reported before. The recorder notes when it last saw the pipe empty, so the line's check needs no clock limit, and runs in CI. |
 | `done_stays_behind` allowed one interval too many | A step is done only after every process has begun its checkpoint. |
@@ -16,7 +16,7 @@ The checks of 0.4.0 let through more than the promises allow. `test_checker.py` 
 | In the simulation, each fault counted a second longer than it lasted, also a request to stop, and any timeout passed from the first of them until 10 s after the last | Only silences count, each with 0.5 s for a restart, a dial and a probe, and only if they overlap. The first timeout must come after 10 s of them and within its farewell of 1 s after they end (0.3 s and no farewell failed 3 of 18,000 right runs); a slow peer has 20 s. A timeout of 9 s failed 19 of 1,000 seeds, and a progress timeout of 10 s failed 3. The old rule passed both on all. They are the planted `early-timeout` and `slow-peer-given-up`. |
 | The simulated disk never failed a read | A quarter of the files that are changed or cut short get a bad sector. |
 | Checkpoints beyond the saved step were not counted at the end, and a replaced machine excused a third on local disks too | All are counted, and only a shared folder has that excuse. |
-| Parts rotted only once they were saved, which hid [bug 297](bug-297-part-damaged-before-it-is-copied.md) | On several disks, also while they are written. |
+| Parts rotted only once they were saved, which hid [bug 297](bugs/297-part-damaged-before-it-is-copied.md) | On several disks, also while they are written. |
 | `finished` passed after any exit status, at any step | Only at the last step. |
 | On a machine but the first, any failure of a reader or of `status` passed if its message had the word "machine" | Only a reader's status 2. |
 | Any `--weights-every`, also `checkpoint`, allowed a third checkpoint | Only one that makes checkpoints brief. |
@@ -79,9 +79,9 @@ A model that had written none of these changes checked each, on 50,000 seeds.
 | A stranded process could name any rank beside one that had left; the missing rank's own timeout could name nobody; a later timeout had 0.5 s more | Needless. All three are taken back, and no seed fails by that. |
 | `needs_final_state` was cleared | That is what 0.5.0 did, but it left the default untested. Half of the jobs now set it, and the host's state is checked after each call. A stop while a finished run is repeated saves nothing, as the guide says (4 seeds). It passes only beside that run's summary. |
 | The room was not checked after rot on one disk | Needless, since a segment costs no checkpoint. It is now checked after rot in the record, on several disks too. |
-| The test of [bug 244](bug-244-collective-before-run.md) expects a `Fault` | Sound. The others have left that collective, so it has no right result. The test also demands the right record from a new start. |
+| The test of [bug 244](bugs/244-collective-before-run.md) expects a `Fault` | Sound. The others have left that collective, so it has no right result. The test also demands the right record from a new start. |
 
-Since [bug 425](bug-425-stop-in-a-repeated-call-saves-nothing.md) was fixed, a stop in a repeated call saves like any other, and its exemption is gone.
+Since [bug 425](bugs/425-stop-in-a-repeated-call-saves-nothing.md) was fixed, a stop in a repeated call saves like any other, and its exemption is gone.
 
 Seed 43041 failed on `2015272`: a cut of 9.47 s ended in a timeout of 10 s. That was right, since the simulated network kept the link stuck for over 0.5 s after the cut, which the rule left out.
 The rule now takes the time that the network drew for that cut, and is otherwise as it was. The seed then passes on that commit, and `planted/early-timeout.patch` is still caught.
@@ -90,7 +90,7 @@ That also mends seed 126961 on `b6c3aa6`. Four of about 130,000 others fail ther
 
 | Seed | What happens |
 | --- | --- |
-| 25407 | One process, killed four times and once stopped to move neurons, ends with three bases: [bug 458](bug-458-scratch-of-a-killed-recovery.md). |
+| 25407 | One process, killed four times and once stopped to move neurons, ends with three bases: [bug 458](bugs/458-scratch-of-a-killed-recovery.md). |
 | 79449 | A restarted rank misses the others' end and times out. It also names a rank that is still without power, which is right. The rule now allows that, beside a rank that has left. |
-| 86393 | Two cuts with a step between them count as one silence: [bug 457](bug-457-step-between-two-cuts.md). |
+| 86393 | Two cuts with a step between them count as one silence: [bug 457](bugs/457-step-between-two-cuts.md). |
 | 133447 | A link returns twice for some milliseconds before a cut that outlasts the timeout. No probe is answered and no step done meanwhile, so the timeout counts from 0.75 s before that cut. This is unchanged. The seed passes now, perhaps only since its draws have changed. |

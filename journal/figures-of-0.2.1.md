@@ -3,7 +3,7 @@
 This was `docs/performance.md` in that release. Where today's page has no newer figure, these are the last that were taken.
 
 Times are medians of three runs with their range, unless a section says otherwise. The real-time factor is wall seconds
-for a second of model time. [benchmarks.md](../docs/benchmarks.md) explains the commands.
+for a second of model time. [benchmarks.md](../docs/builders/benchmarks.md) explains the commands.
 
 | Machine | What it is |
 | --- | --- |
@@ -175,7 +175,7 @@ The tables take 16.3 MB, and at most 48 MB with what the build needs.
 - Machine A's vCPUs wander over many of the host's last-level caches: a cache line takes 50 ns between two that share
   one, and 210 ns between most pairs. No pair was as close as two threads of one core.
 
-The same through each [interface for hosts](../docs/embedding.md#ways-to-take-deliveries), on machine A, with `--host HOST
+The same through each [interface for hosts](../docs/builders/embedding.md#ways-to-take-deliveries), on machine A, with `--host HOST
 --intervals 40`. In brackets is the factor over the visitor above, which the simulator uses.
 
 | Host | 1 worker | 8 workers | 24 workers | Its layer on many workers, MB |
@@ -190,7 +190,7 @@ deliveries.
 
 ### The heuristic
 
-`bench_exchange sweep` and `memory` ([commands and picture](../docs/architecture.md#sharing-the-work)) compare `auto` with `off`, and
+`bench_exchange sweep` and `memory` ([commands and picture](../docs/builders/architecture.md#sharing-the-work)) compare `auto` with `off`, and
 with `auto` and `on` in either sharing. The settings take turns every 32 intervals, of which the last 16 count, and a ratio is the median over
 those turns. 48 threads run on 8 workers. Settings whose tables have the same sizes and counts count as one. Delivery leaves out the sender's work, where `off` finds its rows.
 

@@ -4,7 +4,7 @@ This was `docs/performance.md` in that release, so "now" means 0.3.0. Where toda
 The next version's runs against it are [at the end](#the-runs-of-040-against-it).
 
 Times are medians of three runs with their range, unless a section says otherwise. The real-time factor is wall seconds
-for a second of model time. [benchmarks.md](../docs/benchmarks.md) explains the commands.
+for a second of model time. [benchmarks.md](../docs/builders/benchmarks.md) explains the commands.
 
 | Machine | What it is |
 | --- | --- |
@@ -127,11 +127,11 @@ error of 27% (`bench/scaling/summary.py`). This version has not run on more than
 | `iaf_cond_exp` with a multimeter, 20,000 neurons for 0.5 s | 0.10–0.48 s; NEST 7–10 s | `bench/features/conductances.py`, 4 threads of a busy machine |
 | Peak memory, `plan` ÷ measured | 0.91–1.05; 1.12 for a run of 30 MB | Twelve dense and sparse runs, to most of which its constants were fitted |
 
-[The embedding guide](../docs/embedding.md) has the figures for the library inside NEST.
+[The embedding guide](../docs/builders/embedding.md) has the figures for the library inside NEST.
 
 ### The heuristic
 
-`bench_exchange sweep` and `memory` ([commands and picture](../docs/architecture.md#sharing-the-work)) compare `auto` with `off`, and
+`bench_exchange sweep` and `memory` ([commands and picture](../docs/builders/architecture.md#sharing-the-work)) compare `auto` with `off`, and
 with `auto` and `on` in either sharing, for 48 threads on 8 workers of machine A. These counts are of 0.2.1, whose tables and
 choice are unchanged.
 

@@ -1,6 +1,6 @@
 # The order of the source folders
 
-[The parts](../docs/architecture.md#parts) depend on each other in one direction, and so do their subfolders: each depends only on
+[The parts](../docs/builders/architecture.md#parts) depend on each other in one direction, and so do their subfolders: each depends only on
 those that are named after it here.
 
 | Part | Subfolders |

@@ -13,7 +13,7 @@ Models that tested the version before its release saw or read these. None was sh
 
 ## Folders
 
-- A copy of a linked folder that is made between the user's word and the next command passes if it has the same inode, as on a cloned disk ([bug 448](bug-448-copy-passes-without-a-note.md)).
+- A copy of a linked folder that is made between the user's word and the next command passes if it has the same inode, as on a cloned disk ([bug 448](bugs/448-copy-passes-without-a-note.md)).
 - A second mount with other inode numbers, such as sshfs, is probably still refused as a copy. Without times of birth, `cp -al` once got the original refused.
 - After an older backup was copied over a later folder, `weights` said "ended without a checkpoint" until the next `resume`.
 - A branch that is made while an earlier release's origins are away keeps wrong counts of recorded neurons after they are back.

@@ -37,7 +37,7 @@ The order is nine because the length then goes with the eighth root of the error
 | `aeif`, over 597 spikes | A shift of 4e-5 ms |
 | `aeif` at a `Delta_T` of 0.01 mV | About 2e-5 mV |
 
-In `tests/data/pynest/adapting_neurons.py`, 13 coupled neurons of all four models give exactly NEST 3.11's spikes over 250 ms. [The benchmarks](../docs/benchmarks.md#neuron-models-beside-nest) have the speed.
+In `tests/data/pynest/adapting_neurons.py`, 13 coupled neurons of all four models give exactly NEST 3.11's spikes over 250 ms. [The benchmarks](../docs/builders/benchmarks.md#neuron-models-beside-nest) have the speed.
 
 ## The lists of `glif_psc`
 

@@ -42,7 +42,7 @@ The first version refused `True` as a number, which NEST takes; the list of call
 a value which float32 lacks is listed, if it goes onto `iaf_psc_delta`. A model file's `std = 0` still rounds, as its manual says, since model files keep their records.
 
 **Positions.** Each order that a NEST may give is a ranking of the collection, with ties. A border between two positions is firm if every ranking respects it, and values may differ
-only across firm borders. An earlier refusal [had failed](bug-366-order-of-connections.md) for want of a way out; now reading the collection is one, and an option another.
+only across firm borders. An earlier refusal [had failed](bugs/366-order-of-connections.md) for want of a way out; now reading the collection is one, and an option another.
 Of 700 drawn scripts, with devices, threads, filters and several synapse models, 554 were accepted, and each built the network of both versions. Of the 146 refused, 81 differed between
 the two installed versions. The other 65 agreed in that one run of two builds with Boost; the rule also allows for other builds and for racing threads.
 

@@ -1,6 +1,6 @@
 # Protocol version 4, in detail
 
-[The manual](../docs/protocol.md) gives the outline. These are the bytes, thresholds and timers of release 0.4.0. They bind
+[The manual](../docs/builders/protocol.md) gives the outline. These are the bytes, thresholds and timers of release 0.4.0. They bind
 nobody outside the library, since a message of another version is dropped.
 
 ## Links
@@ -41,7 +41,7 @@ All numbers are little-endian. Every message starts with these 43 bytes.
 | 4 | The next sequence number expected from the other side, which acknowledges all before it |
 | 1 | Kind: fragment, last fragment, query, ack, gap, hello, dismissal, status, verdict, knock, answer |
 | 1 | Stream, within which messages keep their order. Each channel has one for messages and one for collectives; spike frames have their own. |
-| 1 | Version (4; 5 since 0.5.0, which has two more channels, and a varint after a frame's ballot that [names its exchange](bug-56-two-exchanges-swap-spikes.md)) |
+| 1 | Version (4; 5 since 0.5.0, which has two more channels, and a varint after a frame's ballot that [names its exchange](bugs/56-two-exchanges-swap-spikes.md)) |
 
 A message with a wrong checksum, run, version or incarnation is dropped, as is a fragment of another epoch.
 A sender keeps a fragment until it is acknowledged. It sends it again when the link comes back or the receiver reports

@@ -54,7 +54,7 @@ the work and hides it only behind a real wait, so the host must ask for it by gi
 
 ## In NEST
 
-[The guide](../docs/embedding.md#what-a-kernel-of-nests-kind-has-to-change) lists the changes. NEST's synapse and neuron models
+[The guide](../docs/builders/embedding.md#what-a-kernel-of-nests-kind-has-to-change) lists the changes. NEST's synapse and neuron models
 computed as before. Twelve small networks with static, depressing and
 STDP synapses gave stock NEST's spikes on 1 × 1, 1 × 4, 2 × 3 and 3 × 2 processes × threads, half of those runs by
 deadline. So did the first two networks below, for 100 ms.

@@ -72,6 +72,6 @@ Users of `never` would also need room for a checkpoint. Version 5 does not stand
 
 Two runs of 100,000 seeds gave no wrong spike and lost no saved step. In the second, at commit 7e8e5dc2, seeds 270072 and 290545 failed otherwise:
 in outages of 11.5 s and 10.4 s, a rank gave up 0.1 ms and 0.3 s before the 10 s were over. The exchange, which counts that time, had not changed.
-Both were mended with [bug 457](bug-457-step-between-two-cuts.md).
+Both were mended with [bug 457](bugs/457-step-between-two-cuts.md).
 
 Of the planted bugs, two are new: a recovery that removes segments before its mark, and a mark that does not list a copy. Both are caught.

@@ -126,7 +126,7 @@ nothing. Its test now compares the neurons' bits, which do differ without it.
 
 ## The tables of 0.4.0, in detail
 
-[The manual](../docs/architecture.md#the-receivers-tables) has the outline. The folders of `src/exchange/tables` follow a spike.
+[The manual](../docs/builders/architecture.md#the-receivers-tables) has the outline. The folders of `src/exchange/tables` follow a spike.
 `setup` builds the tables. A spike comes into the `inbox`, `lookup` finds its rows, and `delivery` batches them.
 
 A dense row is found by a search among a few ranges of sources, and then an index by source. For any other, a directory leads to

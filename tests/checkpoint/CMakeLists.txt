@@ -1,7 +1,7 @@
 spikemux_add_test(checkpoint spikemux::checkpoint)
 
 # guide_loop_test.cpp runs the guide's loop of calls as it is printed.
-set(guide ${PROJECT_SOURCE_DIR}/docs/embedding.md)
+set(guide ${PROJECT_SOURCE_DIR}/docs/builders/embedding.md)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${guide})
 file(READ ${guide} guide_text)
 string(REGEX MATCH "for \\(const Step step : steps\\)[^`]*" guide_loop "${guide_text}")

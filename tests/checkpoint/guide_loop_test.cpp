@@ -1,4 +1,4 @@
-// The loop of calls that docs/embedding.md prints.
+// The loop of calls that docs/builders/embedding.md prints.
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {

@@ -1,4 +1,4 @@
-"""Says how a model differs from the one before, as an edit of docs/formats.md."""
+"""Says how a model differs from the one before, as an edit of docs/builders/formats.md."""
 
 from collections import defaultdict
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-// Forecasts the size of a run's record, from the encoding in docs/formats.md.
+// Forecasts the size of a run's record, from the encoding in docs/builders/formats.md.
 #pragma once
 
 #include "launch/rehearsal/activity.hpp"

@@ -1,7 +1,7 @@
 // The log of a run that a script has changed on its way. With the model, it gives every result of that run.
 //
 // Entries act in their order, each where the advance before it has ended. The state that is saved after a
-// step includes all entries before the first advance that passes that step. docs/formats.md has the bytes.
+// step includes all entries before the first advance that passes that step. docs/builders/formats.md has the bytes.
 #pragma once
 
 #include <filesystem>

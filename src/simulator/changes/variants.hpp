@@ -1,4 +1,4 @@
-// The short forms in which an edit changes many stimuli. docs/formats.md describes them.
+// The short forms in which an edit changes many stimuli. docs/builders/formats.md describes them.
 #pragma once
 
 #include <functional>

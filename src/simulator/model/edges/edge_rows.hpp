@@ -1,4 +1,4 @@
-// The rows of an edge file, and the binary form in which a run keeps them: see docs/formats.md.
+// The rows of an edge file, and the binary form in which a run keeps them: see docs/builders/formats.md.
 #pragma once
 
 #include <filesystem>
