@@ -1,4 +1,4 @@
-"""The tutorial's script and commands, as they stand on the page, with a stand-in for Slurm."""
+"""The tutorial's model, script and commands, as they stand on the page, with a stand-in for Slurm."""
 
 import os
 import re
@@ -30,7 +30,12 @@ def blocks(language):
     return text.split("\0")
 
 
-def test_the_tutorial_leads_from_a_script_to_a_job(tmp_path):
+def number(pattern, text):
+    return float(re.search(pattern, text)[1])
+
+
+def test_the_tutorial_leads_from_a_model_file_and_a_script_to_a_job(tmp_path):
+    (tmp_path / "first.toml").write_text(*blocks("toml"))
     (tmp_path / "network.py").write_text(*blocks("python"))
     (tmp_path / "job.sh").write_text(*blocks("bash"))
     commands = STAND_INS + "".join(block for block in blocks("sh") if "pip" not in block)
@@ -39,6 +44,9 @@ def test_the_tutorial_leads_from_a_script_to_a_job(tmp_path):
         ["bash", "-ec", commands], cwd=tmp_path, env=environment, capture_output=True, text=True
     )
     assert result.returncode == 0, result.stderr
-    promised = float(re.search(r"about ([\d.]+) spikes/s", PAGE)[1])
-    assert abs(float(result.stdout.split()[0]) - promised) < 0.5
+    for population in "EI":
+        rate = number(rf'"{population}",200,1000,\d+,\d+,([\d.]+)', result.stdout)
+        assert abs(rate - number(r"about ([\d.]+) Hz", PAGE)) < 0.5
+    assert "the records are equal" in result.stdout
+    assert abs(number(r"([\d.]+) spikes/s", result.stdout) - number(r"about ([\d.]+) spikes/s", PAGE)) < 0.5
     assert len((tmp_path / "spikes.dat").read_text().splitlines()) > 100
