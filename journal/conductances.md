@@ -86,3 +86,8 @@ reference, checkpoints and `from_nest()` needed no change.
 | 4,000 | yes | 1.3, 1.4, 2.6 | 0.05, 0.06, 0.37 |
 | 20,000 | no | 7.3, 10.2 | 0.10, 0.48 |
 | 20,000 | yes | 7.4, 8.7 | 0.10, 0.11 |
+
+## How close `iaf_cond_exp` is to NEST
+
+V is integrated by a stable method of fourth order, in substeps of at most 0.1 ms. At that step, the single neurons of the tests give NEST 3.10's spikes. V is within 0.00005 mV of NEST's for weights of up to 20 nS,
+and within 0.005 mV at 1,000 nS or a `tau_syn` of 0.02 ms. NEST's own solver can be further from the true solution: 0.0007 mV under dense input at a `C_m` of 50 pF, and 0.03 mV where V falls back from the threshold at 1,000 nS.

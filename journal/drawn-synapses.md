@@ -9,6 +9,11 @@ A seed's network can never change after a release, so the definition came first.
 
 ## The definition
 
+A projection's targets are cut into *tiles* of 256 neurons. The seed, the source and the tile give a Poisson number of *candidates*, each with a target, a weight, a delay and a
+random *mark*. There are a few more than the rule needs. With `fixed_indegree`, a target keeps the `indegree` candidates with the lowest marks. The build draws all candidates once, and stores only the highest
+mark that counts for each target. `fixed_total_number` stores one for each tile, and `pairwise_bernoulli` none. At a spike, each block of neurons draws the source's candidates in its tiles, and adds those that count to its sums.
+`spikemux reference` stores the same synapses in its lists.
+
 | Question | Choice | Why, and what lost |
 | --- | --- | --- |
 | Exact in-degrees | Draw a few more candidates than needed, and keep those with the lowest marks | A binomial in-degree changes a balanced network's rates. Drawing too few and storing the rest would store 6% of the synapses. The surplus costs `cortex_4m` about 11% more draws. |

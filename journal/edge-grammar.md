@@ -11,7 +11,7 @@ also had to keep the mistake for stored runs.
 | Only RFC 4180 with the header first, and a converter for the rest | About 150 lines, but it refuses what R, NumPy and most European spreadsheets save. |
 | A library for the splitting | Splitting was never the fault. |
 | Refuse every further column between blanks | It ends bug 35, but refuses `numpy.savetxt` with a fifth column. |
-| Nine rules, each of which refuses where a second reading is possible (chosen) | See `docs/model-file.md`. |
+| Nine rules, each of which refuses where a second reading is possible (chosen) | They are [listed below](#the-nine-rules). |
 
 Three ideas replaced the exceptions.
 
@@ -43,3 +43,17 @@ So a first run is about level: what its ranks save, the second pass over the tex
 **Checks.** `tests/model/edge_grammar_test.cpp` has the cases and three seeded properties. 3,000 seeded files, many of them mangled, also went through both real programs.
 The new reader misread none, and 0.5.1 misread 109, all of which are now refused. The 2,355 that both read rightly gave the same rows and the same digest. Of the rest, 10 are newly
 read, and 59 that 0.5.1 read rightly are refused. In those that were looked at, row names stood under a marked or padded header, or the header had two marks.
+
+## The nine rules
+
+A file has one reading under these rules, or it is refused with its line. [The manual](../docs/edge-files.md) has what a user needs of them.
+
+1. The file is UTF-8 text, whose lines end in LF, CRLF or CR. Byte-order marks and empty rows are skipped.
+2. A **header** names `source`, `target`, `weight` and `delay` once each, in any order and letter case. A unit may follow, as in `delay (ms)` or `weight_pA`. A later header replaces an earlier one. One that begins with three numbers may be a row, and is refused.
+3. Cells are separated as in the header, by commas, semicolons, tabs, `|` or blanks. A cell may be in double quotes, which must close on the same line.
+4. A **row** has one cell for each title, and after those only empty ones. Under a header in quotes, each row may begin with a name in quotes that has no title, as in R.
+5. Numbers have decimal points or decimal commas, but not both in one file. A file whose only commas look like `1,234` is refused. Ids are whole, and may look like `1.0e+00`.
+6. A line that begins with `#` or `%` is a **comment**, and so is a row with such a mark before its first number. If the line may be a row whose first cell is a label such as `#1f77b4` or an error such as `#N/A`, it is refused.
+7. A comment that is a header counts as one if the next row fits it, with any of the separators. If that row also fits another header, the two must agree. Any other comment that lists the four names side by side must have them in the header's order.
+8. Other lines above the first header are **titles**, and are skipped. One with three or more numbers as cells may be a row, and is refused.
+9. A file is refused if its rows would also fit with a row name before them, because a further column may be empty, or between blanks a word of another title.
