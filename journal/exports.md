@@ -26,3 +26,9 @@ BMTK 1.0.6 and libsonata (its source of November 2024) were run on the files; Pe
   delayed to its sending where the clocks disagree, and both ends have a slice of 2 ns.
 
 So the step in `mapping/time` of a very long report can differ from the recorder's interval in about the eleventh digit.
+
+## When `compare` calls two records equal
+
+Samples are matched by their time, neuron, and quantity or synapse type's name, whatever the recorders are called. A neuron whose weights both runs sample must have the same sources in both.
+Records differ if only one has samples, if both have some but none in common, if two populations or recorders have swapped names, or if the models are the same but for the names of other sections.
+If neither run has saved anything yet, `compare` exits with 2 and not with 0.
