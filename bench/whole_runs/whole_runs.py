@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Time whole runs of spikemux, alternately with NEST where that is installed, and check their answers.
+"""Time whole runs of spikemux, in turns with other builds and an installed NEST, and check their answers.
 
 Spikemux runs with its defaults: checkpoints on and every spike recorded. NEST runs at its best: compact
 synapses, a sampled record, pinned threads and huge pages. Memory is the sum of all processes' peaks.
 """
 
 import argparse
+import functools
 import json
 import os
 import statistics
@@ -52,15 +53,17 @@ def output_of(command: list[object], environment: dict[str, str] | None = None) 
     return done.stdout
 
 
-def run_spikemux(args: argparse.Namespace, model: Path, layout: Layout, duration_ms: float) -> Result:
+def run_spikemux(
+    args: argparse.Namespace, model: Path, layout: Layout, duration_ms: float, other: str | None = None
+) -> Result:
     with tempfile.TemporaryDirectory(dir=args.scratch) as scratch:
         out = Path(scratch, "run")
         size = ["--processes", layout.processes, "--threads", layout.threads]
-        output_of([args.spikemux, "run", model, "--out", out, "--duration", duration_ms, *size])
+        output_of([other or args.spikemux, "run", model, "--out", out, "--duration", duration_ms, *size])
         report = json.loads((out / "report.json").read_text())
     rate_hz = report["spikes"] / report["neurons"] / (duration_ms / 1000)
     figures = report["real_time_factor"], report["build_s"], report["total_peak_rss_bytes"] / 1e9
-    return Result("spikemux", layout, *figures, rate_hz, report["record_digest"])
+    return Result(other or "spikemux", layout, *figures, rate_hz, report["record_digest"])
 
 
 def run_nest(args: argparse.Namespace, model: Path, layout: Layout, duration_ms: float) -> Result:
@@ -83,7 +86,9 @@ def measure(args: argparse.Namespace, model: Path) -> list[Result]:
     """The simulators take turns, since a machine's speed drifts."""
     duration_ms = args.duration or tomllib.loads(model.read_text())["simulation"]["duration_ms"]
     turns: list[tuple[int, Callable[..., Result], Layout]] = []
-    turns += [(turn, run_spikemux, layout) for turn, layout in enumerate(args.layouts)]
+    for other in [None, *args.beside]:
+        build = functools.partial(run_spikemux, other=other)
+        turns += [(turn, build, layout) for turn, layout in enumerate(args.layouts)]
     turns += [(turn, run_nest, layout) for turn, layout in enumerate(args.nest_layouts)]
     turns.sort(key=lambda entry: entry[0])
     results = []
@@ -149,6 +154,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--repeats", type=int, default=3)
     add("--duration", type=float, metavar="MS", help="default: each model's own")
     add("--spikemux", default=TOP / "build/bin/spikemux", metavar="PROGRAM")
+    add("--beside", action="append", default=[], metavar="PROGRAM", help="another build, which is only timed")
     add("--nest-python", default=sys.executable, metavar="PROGRAM", help="a Python that can import nest")
     add("--scratch", type=Path, default=Path("."), metavar="DIR", help="checkpoints go to its disk")
     add("--json", type=Path, metavar="FILE", help="also write every run's figures")

@@ -1,4 +1,5 @@
 import json
+import shutil
 import subprocess
 import sys
 from dataclasses import replace
@@ -21,6 +22,16 @@ def test_times_every_layout_and_repeat(tmp_path):
     runs = json.loads((tmp_path / "runs.json").read_text())["tiny"]
     assert [run["layout"]["processes"] for run in runs] == [1, 2, 1, 2]
     assert all(run["rate_hz"] > 0 and run["memory_gb"] > 0 for run in runs)
+
+
+def test_another_build_takes_turns(tmp_path):
+    (tmp_path / "tiny.toml").write_text(stand_in.model_text(500, 20))
+    (tmp_path / "other").symlink_to(shutil.which("spikemux"))
+    options = ["--layouts=1x1", "--nest-layouts=", "--repeats=2", "--duration=60", "--spikemux=spikemux"]
+    command = [sys.executable, whole_runs.__file__, "tiny.toml", "--json=runs.json", "--beside=./other"]
+    subprocess.check_output([*command, *options], cwd=tmp_path)
+    runs = json.loads((tmp_path / "runs.json").read_text())["tiny"]
+    assert [run["simulator"] for run in runs] == ["spikemux", "./other"] * 2
 
 
 def test_notices_wrong_answers():
