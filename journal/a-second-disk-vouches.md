@@ -59,3 +59,15 @@ Two paused machines first did not vouch for each other after any pause. That fai
 The notes in `/dev/shm` had mode 666, so that a colleague who resumed the run kept them true. Any user could thus make an old disk pass as current. Each user now has private
 notes, and one that others could have written counts as missing. A colleague's work still has to outdate them. So a later note of a start in the same folder puts the disk in doubt, but only
 if its owner can write in that folder. Giving the notes the folder's mode would have been shorter, but a note that a colleague cannot write, as under an access list, would stay wrong.
+
+## The rules of 0.7.0
+
+- A disk can vouch if it is not empty, not a copy or snapshot, and its machine has not rebooted since it last took part. To tell, each machine notes its newest epoch in `/dev/shm/spikemux-vote-*`.
+  The note must be there, and the folder must not be behind it. A note does not count if another user could have written it, or has started the run since.
+- Unless the newcomer's own disk vouches, the launcher asks the other machines. Only answers to a question from after the newcomer's arrival count, because an
+  earlier message may have lain unread while its sender's disk was lost.
+- A `resume` that the user has just given needs no second disk, since it is the user's word that this machine has not been replaced. That word ends if the machine is paused.
+- After a pause of more than 5 s, a machine is stricter until the run simulates again. If the only other machine was restarted, that one cannot vouch, because it may have been restored with its memory.
+  A machine that was also paused cannot vouch against a third disk's loss, because both may have been replaced.
+
+A launcher also leaves if another machine of its generation has later options, or knows of an epoch that its own ranks have missed.

@@ -29,6 +29,12 @@ A batch numbers its synapses through, and potentiates in rounds, from the target
 - A ring covers the delays of half of all synapses.
 - Other workers can look up and queue for a busy block, but one worker adds up its input and updates it. Without rings, idle workers take over that worker's other blocks.
 
+| Path | When | What happens to a delivery |
+| --- | --- | --- |
+| Ring | A worker's rings take at most 1 MB, and the feed's delays fit into them. | The block's own worker adds it at once. |
+| Kept row | There are no rings, the row is static, and on average 28 or more of its synapses fall due in an interval. | The row is sorted by delay, and each update reads the part that is due. Only the position in the row is stored. |
+| Queued | Otherwise, as for the pool, or when a worker helps with another's ring. | It waits in its window's queue. |
+
 ## Queues and sums
 
 - A tile consists of *subgroups* of up to 256 neurons of one model. Its sums for one window take half a core's second-level cache, and at most 512 KiB. Where a worker has many neurons, a window can be as short as one interval.

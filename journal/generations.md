@@ -72,3 +72,9 @@ The code now calls the roll call `Agreement`, and a card `MemberState`: a rank's
 
 A machine counts once its ranks have joined all others, and they simulate nothing until that is on its disk. After the loss of its disk they must
 do so again. One whose folder lacks the last save counts only once they have loaded it (bug 385).
+
+## Calls and timers in 0.7.0
+
+To find the leader, a launcher calls the first 2 machines, then 8, then 32, and then the rest at a slow pace.
+
+When a majority meets again after an outage, it gives the missing machines `--evict-after` more, but at most 10 s. The launchers' timeout stands still while an eviction is possible, so it cannot forestall one.

@@ -99,3 +99,8 @@ copying were left alone. Ways to wait, in turns as above, in ms:
 
 The long spin won twice on the stand-in and lost on the real model, so nothing changed. Unbound workers, and seven in place of
 eight, were within the noise of two whole runs each.
+
+## When a relay filters
+
+A relay does not filter a sender's spikes if that could drop no more than a third of its
+sources, or a tenth if they have been filtered before.
