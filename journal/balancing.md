@@ -112,3 +112,5 @@ On 12 loopback machines, one was held until neurons moved, and then let go. It h
 | --- | --- |
 | Before the build | All machines time a stand-in for delivering spikes, at once, for under 1% of the expected run and 1 s at most. A run of less than about 12 s skips this. |
 | While it runs | The machines compare their computing times. Once a lasting difference has cost as much as a move would, and the rest of the run repays that too, they save, build their new shares and go on. |
+
+In 0.7.0, a move must also gain at least 10%.

@@ -82,3 +82,8 @@ A wrong guess was that gathering the weights would be the dearest part. Without 
 The fault simulation has seeds with slices, and checks after a recovery that each part of the chain is synced twice. In 18,000 seeds it found two bugs.
 Two links shared the name of a scratch file, so a removal that failed stopped the run. And a recovery that found a complete but unsaved checkpoint made room for it by removing what the older saved one needed.
 When the newer saved one, on which the unsaved one built, was then damaged on both disks, the run went back to step 0.
+
+## The thresholds of `auto`
+
+Checkpoints stay whole while one costs at most 0.27 s, which is at first taken to be 130 MB for a process. Beyond that, a run stores enough slices to
+recover within 120 s, and more if they cost under 2% of the time.
