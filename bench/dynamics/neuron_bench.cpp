@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "simulator/dynamics/neuron_group.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/dynamics/groups/neuron_group.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "spikemux/large_array.hpp"
 

@@ -7,8 +7,8 @@
 #include <numeric>
 #include <random>
 
-#include "simulator/dynamics/stdp_kernel.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/dynamics/learning/stdp_kernel.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "spikemux/large_array.hpp"
 

@@ -12,7 +12,7 @@
 
 #include "host_delivery.hpp"
 #include "simulator/engine/input/input_writer.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "support/local_network.hpp"
 
 namespace spikemux::sim {

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "checkpoint/scratch.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -8,7 +8,7 @@
 #include "drawn_spikes.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/engine/state/weight_replay.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "spikemux/stand_ins.hpp"
 

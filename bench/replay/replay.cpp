@@ -9,7 +9,7 @@
 #include <random>
 
 #include "drawn_spikes.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "simulator/replay/row_replayer.hpp"
 

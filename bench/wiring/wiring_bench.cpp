@@ -1,8 +1,8 @@
 // The time to draw one connection on one core, by rule, in-degree and detail. Obeys SPIKEMUX_VECTORS.
 #include <benchmark/benchmark.h>
 
-#include "simulator/model/document/expression_parser.hpp"
 #include "simulator/model/members.hpp"
+#include "simulator/model/values/expression_parser.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "simulator/wiring/wiring.hpp"
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "checkpoint/epoch/mark.hpp"
-#include "checkpoint/record/record_fit.hpp"
+#include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "exchange/group/member.hpp"
 

@@ -1,6 +1,7 @@
 // Simulates from an epoch's starting point to the end of the run, or of the epoch.
 #pragma once
 
+#include "checkpoint/recovery/recovery.hpp"
 #include "checkpoint/saving/cadence.hpp"
 #include "checkpoint/saving/form_choice.hpp"
 #include "checkpoint/saving/saver.hpp"

@@ -3,7 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "launch/status/outcome.hpp"
-#include "simulator/model/document/expression_parser.hpp"
+#include "simulator/model/values/expression_parser.hpp"
 
 namespace spikemux::cli {
 

@@ -9,9 +9,9 @@
 
 #include "cli/commands.hpp"
 #include "cli/questions.hpp"
-#include "launch/folder/earlier_results.hpp"
-#include "launch/folder/run_files.hpp"
-#include "launch/start/task_environment.hpp"
+#include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/guards/run_files.hpp"
+#include "launch/start/members/task_environment.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"

@@ -6,7 +6,7 @@
 
 #include "cli/commands.hpp"
 #include "launch/status/outcome.hpp"
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 #include "simulator/space/layer.hpp"
 
 namespace spikemux::cli {

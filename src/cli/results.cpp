@@ -5,16 +5,16 @@
 
 #include "cli/commands.hpp"
 #include "cli/run_reader.hpp"
-#include "launch/folder/earlier_results.hpp"
-#include "launch/folder/intake.hpp"
-#include "launch/folder/run_files.hpp"
+#include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/guards/intake.hpp"
+#include "launch/folder/guards/run_files.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/open_files.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/model/branches/section_names.hpp"
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::cli {
 namespace {

@@ -1,7 +1,7 @@
 // Opens a run's folder for the commands that only read it, and checks each file of its model that they use.
 #pragma once
 
-#include "launch/folder/model_copy.hpp"
+#include "launch/folder/files/model_copy.hpp"
 #include "launch/status/report_file.hpp"
 #include "simulator/output/output.hpp"
 

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
-#include "launch/folder/earlier_results.hpp"
-#include "launch/folder/intake.hpp"
+#include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/guards/intake.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"

@@ -1,7 +1,7 @@
 // Tells `traces` and `compare` which synapses a weight_sampler's samples belong to.
 #pragma once
 
-#include "launch/folder/model_copy.hpp"
+#include "launch/folder/files/model_copy.hpp"
 #include "simulator/output/output.hpp"
 
 namespace spikemux::cli {

@@ -1,7 +1,7 @@
 #include "launch/launch.hpp"
 
 #include "launch/serving/client.hpp"
-#include "launch/start/launcher.hpp"
+#include "launch/start/launcher/launcher.hpp"
 #include "launch/start/task.hpp"
 #include "launch/system/signals.hpp"
 #include "spikemux/core_set.hpp"

@@ -1,7 +1,7 @@
 // Starts, watches and ends a run. Both functions tell the user what happens, and return the exit status.
 #pragma once
 
-#include "launch/start/request.hpp"
+#include "launch/start/session/request.hpp"
 
 namespace spikemux::launch {
 

@@ -3,12 +3,12 @@
 
 #include <fmt/format.h>
 
-#include "launch/folder/guarded_disk.hpp"
-#include "launch/folder/label.hpp"
-#include "launch/folder/model_copy.hpp"
+#include "launch/folder/checks/label.hpp"
+#include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/launch.hpp"
-#include "launch/start/machine_list.hpp"
-#include "launch/start/session.hpp"
+#include "launch/start/members/machine_list.hpp"
+#include "launch/start/session/session.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"
 #include "launch/system/secret.hpp"

@@ -1,4 +1,4 @@
-#include "checkpoint/record/sample_sort.hpp"
+#include "checkpoint/files/sample_sort.hpp"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "checkpoint/epoch/whereabouts.hpp"
+#include "checkpoint/files/whereabouts.hpp"
 
 namespace spikemux::checkpoint {
 namespace {

@@ -1,4 +1,4 @@
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 
 #include <gmock/gmock.h>
 

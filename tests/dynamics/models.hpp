@@ -5,7 +5,7 @@
 
 #include <numeric>
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 

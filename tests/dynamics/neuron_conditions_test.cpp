@@ -1,7 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "dynamics/models.hpp"
-#include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/dynamics/groups/neuron_group.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -1,10 +1,11 @@
-#include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/dynamics/groups/neuron_group.hpp"
 
 #include <gmock/gmock.h>
 
 #include "dynamics/models.hpp"
 #include "numerics/every_target.hpp"
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/reference/neurons.hpp"
 
 namespace spikemux::sim {

@@ -1,4 +1,4 @@
-#include "simulator/dynamics/poisson.hpp"
+#include "simulator/dynamics/drive/poisson.hpp"
 
 #include "numerics/every_target.hpp"
 #include "numerics/statistics.hpp"

@@ -6,10 +6,10 @@
 
 #include "dynamics/models.hpp"
 #include "numerics/every_target.hpp"
-#include "simulator/dynamics/input_grid.hpp"
-#include "simulator/dynamics/needed_steps.hpp"
-#include "simulator/dynamics/stdp_equations-inl.hpp"
-#include "simulator/dynamics/stdp_kernel.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
+#include "simulator/dynamics/learning/needed_steps.hpp"
+#include "simulator/dynamics/learning/stdp_equations-inl.hpp"
+#include "simulator/dynamics/learning/stdp_kernel.hpp"
 
 namespace spikemux::sim {
 namespace {

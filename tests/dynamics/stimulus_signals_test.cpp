@@ -6,8 +6,8 @@
 #include "dynamics/models.hpp"
 #include "numerics/every_target.hpp"
 #include "numerics/statistics.hpp"
-#include "simulator/dynamics/correlated_noise.hpp"
-#include "simulator/dynamics/modulated_counts.hpp"
+#include "simulator/dynamics/drive/correlated_noise.hpp"
+#include "simulator/dynamics/drive/modulated_counts.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "dynamics/models.hpp"
-#include "simulator/dynamics/synapses.hpp"
+#include "simulator/dynamics/learning/synapses.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "simulator/reference/reference.hpp"
 #include "support/local_network.hpp"
 

@@ -4,7 +4,7 @@
 
 #include "checkpoint/scratch.hpp"
 #include "engine/harness.hpp"
-#include "simulator/dynamics/synapses.hpp"
+#include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "simulator/reference/reference.hpp"

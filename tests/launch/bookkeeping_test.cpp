@@ -3,10 +3,10 @@
 
 #include <random>
 
-#include "launch/folder/checked_json.hpp"
-#include "launch/folder/manifest.hpp"
+#include "launch/folder/files/checked_json.hpp"
+#include "launch/folder/files/manifest.hpp"
 #include "launch/rank/histogram.hpp"
-#include "launch/start/crash_count.hpp"
+#include "launch/start/launcher/crash_count.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/progress.hpp"
 #include "launch/system/files.hpp"

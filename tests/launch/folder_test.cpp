@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "checkpoint/epoch/mark.hpp"
-#include "launch/folder/checked_json.hpp"
-#include "launch/folder/folder_lock.hpp"
+#include "launch/folder/files/checked_json.hpp"
+#include "launch/folder/guards/folder_lock.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/secret.hpp"
 

@@ -1,5 +1,5 @@
 // The check that a shared folder's locks reach the other machines.
-#include "launch/folder/lock_probe.hpp"
+#include "launch/folder/guards/lock_probe.hpp"
 
 #include <gtest/gtest.h>
 

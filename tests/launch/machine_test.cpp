@@ -10,8 +10,8 @@
 #include <thread>
 
 #include "launch/folder.hpp"
-#include "launch/start/machine_list.hpp"
-#include "launch/start/task_environment.hpp"
+#include "launch/start/members/machine_list.hpp"
+#include "launch/start/members/task_environment.hpp"
 #include "launch/system/binding.hpp"
 #include "launch/system/limits.hpp"
 #include "launch/system/signals.hpp"

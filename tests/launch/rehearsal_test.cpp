@@ -4,7 +4,7 @@
 
 #include "launch/rehearsal/population_kinds.hpp"
 #include "launch/rehearsal/spike_maker.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::launch {

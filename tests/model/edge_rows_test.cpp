@@ -1,4 +1,4 @@
-#include "simulator/model/edges/edge_rows.hpp"
+#include "simulator/model/edge_rows.hpp"
 
 #include "model/loading.hpp"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 namespace {

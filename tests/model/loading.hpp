@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "checkpoint/scratch.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 

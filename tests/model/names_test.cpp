@@ -1,4 +1,4 @@
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 #include "model/loading.hpp"
 

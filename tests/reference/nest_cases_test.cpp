@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "simulator/reference/reference.hpp"
 
 namespace spikemux::sim {

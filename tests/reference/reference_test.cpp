@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "dynamics/models.hpp"
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 
 namespace spikemux::sim {
 namespace {

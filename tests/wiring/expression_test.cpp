@@ -8,7 +8,7 @@
 #include "model/loading.hpp"
 #include "numerics/every_target.hpp"
 #include "numerics/statistics.hpp"
-#include "simulator/model/document/expression_parser.hpp"
+#include "simulator/model/values/expression_parser.hpp"
 #include "wiring/drawing.hpp"
 
 namespace spikemux::sim {

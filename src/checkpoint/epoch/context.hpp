@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "checkpoint/epoch/whereabouts.hpp"
 #include "checkpoint/files/names.hpp"
+#include "checkpoint/files/whereabouts.hpp"
 #include "spikemux/origin.hpp"
 #include "spikemux/placement.hpp"
 #include "spikemux/run.hpp"

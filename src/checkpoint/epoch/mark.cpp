@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "checkpoint/files/earlier_formats.hpp"
+#include "checkpoint/earlier_formats.hpp"
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/files/segment.hpp"
 #include "spikemux/record.hpp"

@@ -1,8 +1,8 @@
 // What a sealed file says of itself: a part that its kind fixes, and then tagged fields.
 #pragma once
 
-#include "checkpoint/epoch/whereabouts.hpp"
 #include "checkpoint/files/chain.hpp"
+#include "checkpoint/files/whereabouts.hpp"
 #include "spikemux/origin.hpp"
 
 namespace spikemux::checkpoint {

@@ -4,7 +4,7 @@
 #include <limits>
 #include <utility>
 
-#include "checkpoint/files/earlier_formats.hpp"
+#include "checkpoint/earlier_formats.hpp"
 
 namespace spikemux::checkpoint {
 namespace {

@@ -5,8 +5,8 @@
 #include <limits>
 #include <utility>
 
-#include "checkpoint/record/sample_sort.hpp"
-#include "checkpoint/record/spike_sort.hpp"
+#include "checkpoint/files/sample_sort.hpp"
+#include "checkpoint/files/spike_sort.hpp"
 
 namespace spikemux::checkpoint {
 namespace {

@@ -5,7 +5,7 @@
 #include <array>
 #include <utility>
 
-#include "checkpoint/files/earlier_formats.hpp"
+#include "checkpoint/earlier_formats.hpp"
 
 namespace spikemux::checkpoint {
 namespace {

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "checkpoint/files/counts.hpp"
-#include "checkpoint/record/sample_sort.hpp"
+#include "checkpoint/files/sample_sort.hpp"
 
 namespace spikemux::checkpoint {
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "checkpoint/record/sample_sort.hpp"
+#include "checkpoint/files/sample_sort.hpp"
 
 namespace spikemux::checkpoint {
 

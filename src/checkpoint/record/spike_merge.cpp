@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "checkpoint/record/spike_sort.hpp"
+#include "checkpoint/files/spike_sort.hpp"
 
 namespace spikemux::checkpoint {
 namespace {

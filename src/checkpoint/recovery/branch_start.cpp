@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "checkpoint/earlier_formats.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
-#include "checkpoint/files/earlier_formats.hpp"
 #include "checkpoint/recovery/origin.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "spikemux/record.hpp"

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "checkpoint/epoch/summary.hpp"
-#include "checkpoint/record/record_fit.hpp"
+#include "checkpoint/recovery/record_fit.hpp"
 
 namespace spikemux::checkpoint {
 namespace {

@@ -4,16 +4,16 @@
 
 #include <algorithm>
 
+#include "checkpoint/earlier_formats.hpp"
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
-#include "checkpoint/files/earlier_formats.hpp"
 #include "checkpoint/record/collect.hpp"
-#include "checkpoint/record/record_fit.hpp"
 #include "checkpoint/recovery/chain_mending.hpp"
 #include "checkpoint/recovery/checkpoint_search.hpp"
 #include "checkpoint/recovery/clean_up.hpp"
 #include "checkpoint/recovery/leavers.hpp"
+#include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/recovery/replaying.hpp"
 #include "checkpoint/recovery/rewrite.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"

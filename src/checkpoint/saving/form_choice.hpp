@@ -2,8 +2,8 @@
 // journal/weights-in-slices.md has the measurements.
 #pragma once
 
-#include "checkpoint/recovery/recovery.hpp"
 #include "checkpoint/saving/cadence.hpp"
+#include "checkpoint/saving/starting_point.hpp"
 
 namespace spikemux::checkpoint {
 

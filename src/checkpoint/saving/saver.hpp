@@ -14,7 +14,7 @@
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/record/archive.hpp"
 #include "checkpoint/record/sample_packer.hpp"
-#include "checkpoint/recovery/recovery.hpp"
+#include "checkpoint/saving/starting_point.hpp"
 
 namespace spikemux::checkpoint {
 

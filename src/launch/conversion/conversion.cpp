@@ -6,17 +6,17 @@
 #include "launch/conversion/earlier_origins.hpp"
 #include "launch/conversion/earlier_sums.hpp"
 #include "launch/conversion/safe_runs.hpp"
-#include "launch/folder/checked_json.hpp"
-#include "launch/folder/earlier_results.hpp"
-#include "launch/folder/model_copy.hpp"
-#include "launch/folder/spares.hpp"
+#include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/files/checked_json.hpp"
+#include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/files/spares.hpp"
 #include "launch/system/files.hpp"
-#include "simulator/model/branches/document_difference.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/restarts.hpp"
 #include "simulator/model/branches/section_names.hpp"
 #include "simulator/model/document/document.hpp"
-#include "simulator/model/edges/edge_store.hpp"
+#include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/document/edge_store.hpp"
 
 namespace spikemux::conversion {
 namespace {

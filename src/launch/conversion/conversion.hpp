@@ -5,9 +5,9 @@
 // docs/earlier-releases.md has the rules.
 #pragma once
 
-#include "launch/folder/manifest.hpp"
-#include "launch/folder/take_back.hpp"
-#include "simulator/model/model_file.hpp"
+#include "launch/folder/files/manifest.hpp"
+#include "launch/folder/files/take_back.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::conversion {
 

@@ -1,6 +1,6 @@
 #include "launch/conversion/earlier_manifest.hpp"
 
-#include "launch/folder/checked_json.hpp"
+#include "launch/folder/files/checked_json.hpp"
 
 namespace spikemux::conversion {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "launch/conversion/release.hpp"
-#include "launch/folder/manifest.hpp"
+#include "launch/folder/files/manifest.hpp"
 
 namespace spikemux::conversion {
 

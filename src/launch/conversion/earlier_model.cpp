@@ -5,9 +5,9 @@
 #include <sstream>
 
 #include "launch/conversion/earlier_edges.hpp"
-#include "simulator/model/branches/document_difference.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document.hpp"
+#include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/sections/defaults.hpp"

@@ -4,8 +4,8 @@
 #include <toml++/toml.h>
 
 #include "launch/conversion/release.hpp"
-#include "launch/folder/manifest.hpp"
-#include "simulator/model/model_file.hpp"
+#include "launch/folder/files/manifest.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::conversion {
 

@@ -1,10 +1,10 @@
 #include "launch/conversion/earlier_origins.hpp"
 
-#include "launch/folder/spares.hpp"
+#include "launch/folder/files/spares.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/recordings.hpp"
 #include "simulator/model/document/document.hpp"
-#include "simulator/model/document/values.hpp"
+#include "simulator/model/values/values.hpp"
 
 namespace spikemux::conversion {
 

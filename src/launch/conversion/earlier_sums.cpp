@@ -1,7 +1,7 @@
 #include "launch/conversion/earlier_sums.hpp"
 
 #include "launch/conversion/earlier_model.hpp"
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/engine/state/stored_input.hpp"
 
 namespace spikemux::conversion {

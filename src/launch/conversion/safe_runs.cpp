@@ -2,7 +2,7 @@
 
 #include "launch/conversion/earlier_edges.hpp"
 #include "launch/conversion/earlier_origins.hpp"
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/model/given_weights.hpp"
 
 namespace spikemux::conversion {

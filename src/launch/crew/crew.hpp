@@ -6,7 +6,7 @@
 // See journal/one-script-many-machines.md.
 #pragma once
 
-#include "launch/start/request.hpp"
+#include "launch/start/session/request.hpp"
 
 namespace spikemux::launch {
 

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "launch/agreement/generation.hpp"
-#include "launch/start/machine_list.hpp"
-#include "launch/start/request.hpp"
+#include "launch/start/members/machine_list.hpp"
+#include "launch/start/session/request.hpp"
 
 namespace spikemux::launch {
 

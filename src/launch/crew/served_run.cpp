@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "launch/folder/manifest.hpp"
+#include "launch/folder/files/manifest.hpp"
 #include "launch/status/console.hpp"
 #include "launch/system/child_process.hpp"
 #include "launch/system/open_files.hpp"

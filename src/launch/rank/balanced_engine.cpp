@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "launch/folder/label.hpp"
+#include "launch/folder/checks/label.hpp"
 #include "launch/rank/calibration.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "spikemux/hubs.hpp"

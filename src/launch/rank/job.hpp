@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "launch/folder/manifest.hpp"
+#include "launch/folder/files/manifest.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/run.hpp"
 

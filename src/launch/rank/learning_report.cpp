@@ -1,6 +1,6 @@
 #include "launch/rank/learning_report.hpp"
 
-#include "launch/folder/manifest.hpp"
+#include "launch/folder/files/manifest.hpp"
 
 namespace spikemux::launch {
 

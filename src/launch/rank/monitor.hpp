@@ -6,7 +6,7 @@
 #include <future>
 #include <thread>
 
-#include "launch/folder/disk_watch.hpp"
+#include "launch/folder/guards/disk_watch.hpp"
 #include "launch/rank/histogram.hpp"
 #include "launch/rank/job.hpp"
 #include "launch/rank/missing_ranks.hpp"

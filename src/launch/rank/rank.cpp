@@ -1,8 +1,8 @@
 #include "launch/rank/rank.hpp"
-#include "launch/folder/label.hpp"
+#include "launch/folder/checks/label.hpp"
 
-#include "launch/folder/finish.hpp"
-#include "launch/folder/guarded_disk.hpp"
+#include "launch/folder/checks/finish.hpp"
+#include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/learning_report.hpp"
 #include "launch/rank/report.hpp"

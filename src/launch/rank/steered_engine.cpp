@@ -2,10 +2,10 @@
 
 #include <numeric>
 
-#include "launch/folder/label.hpp"
+#include "launch/folder/checks/label.hpp"
 #include "launch/serving/items_in_memory.hpp"
 #include "simulator/changes/weight_edit.hpp"
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/model/branches/lineage.hpp"
 
 namespace spikemux::launch {

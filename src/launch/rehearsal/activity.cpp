@@ -1,14 +1,14 @@
 #include "launch/rehearsal/activity.hpp"
 #include "launch/conversion/conversion.hpp"
-#include "launch/folder/earlier_results.hpp"
-#include "launch/folder/label.hpp"
+#include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/checks/label.hpp"
 
 #include <fmt/format.h>
 
 #include <cmath>
 
-#include "launch/folder/model_copy.hpp"
-#include "simulator/model/model_file.hpp"
+#include "launch/folder/files/model_copy.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "launch/folder/options.hpp"
+#include "launch/folder/files/options.hpp"
 
 namespace spikemux::launch {
 

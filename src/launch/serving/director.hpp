@@ -2,7 +2,7 @@
 // Only the first rank has one, so the others need neither the log nor the script.
 #pragma once
 
-#include "launch/folder/change_file.hpp"
+#include "launch/folder/files/change_file.hpp"
 #include "launch/serving/client.hpp"
 
 namespace spikemux::launch {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "launch/folder/model_copy.hpp"
+#include "launch/folder/files/model_copy.hpp"
 #include "launch/serving/outbound.hpp"
 #include "launch/status/progress.hpp"
 #include "launch/system/files.hpp"

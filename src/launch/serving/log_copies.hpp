@@ -1,7 +1,7 @@
 // Keeps the log of a script's changes in every machine's folder, so that a saved step outlives any one disk.
 #pragma once
 
-#include "launch/folder/disk_watch.hpp"
+#include "launch/folder/guards/disk_watch.hpp"
 #include "spikemux/communicator.hpp"
 
 namespace spikemux::launch {

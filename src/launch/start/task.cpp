@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <array>
 
-#include "launch/start/machine_list.hpp"
-#include "launch/start/muster.hpp"
-#include "launch/start/rendezvous.hpp"
-#include "launch/start/session.hpp"
+#include "launch/start/members/machine_list.hpp"
+#include "launch/start/members/muster.hpp"
+#include "launch/start/members/rendezvous.hpp"
+#include "launch/start/session/session.hpp"
 #include "launch/status/limited_wait.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "launch/folder/checked_json.hpp"
-#include "launch/folder/manifest.hpp"
-#include "launch/folder/own_names.hpp"
+#include "launch/folder/files/checked_json.hpp"
+#include "launch/folder/files/manifest.hpp"
+#include "launch/folder/files/own_names.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "spikemux/record.hpp"

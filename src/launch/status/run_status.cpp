@@ -6,7 +6,7 @@
 #include <cmath>
 #include <set>
 
-#include "launch/folder/model_copy.hpp"
+#include "launch/folder/files/model_copy.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/system/signals.hpp"
 #include "spikemux/record.hpp"

@@ -1,7 +1,7 @@
 // The state of a run, put together from what its folder shows. Reading it never disturbs the run.
 #pragma once
 
-#include "launch/folder/manifest.hpp"
+#include "launch/folder/files/manifest.hpp"
 #include "launch/status/status_file.hpp"
 
 namespace spikemux::launch {

@@ -8,9 +8,9 @@
 #include <array>
 #include <thread>
 
-#include "launch/folder/inode.hpp"
-#include "launch/folder/links.hpp"
-#include "launch/folder/own_names.hpp"
+#include "launch/folder/files/inode.hpp"
+#include "launch/folder/files/own_names.hpp"
+#include "launch/folder/guards/links.hpp"
 #include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
 

@@ -6,8 +6,8 @@
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/edit_text.hpp"
 #include "simulator/changes/variants.hpp"
-#include "simulator/model/branches/document_difference.hpp"
 #include "simulator/model/document/document.hpp"
+#include "simulator/model/document/document_difference.hpp"
 
 namespace spikemux::sim {
 namespace {

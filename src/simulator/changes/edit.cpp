@@ -2,14 +2,14 @@
 
 #include "simulator/changes/edit_text.hpp"
 #include "simulator/changes/variants.hpp"
-#include "simulator/dynamics/grid_change.hpp"
-#include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/dynamics/groups/neuron_group.hpp"
+#include "simulator/dynamics/input/grid_change.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/document/document.hpp"
-#include "simulator/model/document/values.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/values.hpp"
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {

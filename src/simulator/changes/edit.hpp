@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "simulator/dynamics/renewal.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/dynamics/groups/renewal.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {

@@ -3,7 +3,7 @@
 // -1.
 #pragma once
 
-#include "simulator/model/document/fields.hpp"
+#include "simulator/model/values/fields.hpp"
 
 namespace spikemux::sim {
 

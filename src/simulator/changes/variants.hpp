@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "simulator/model/document/fields.hpp"
+#include "simulator/model/values/fields.hpp"
 
 namespace spikemux::sim {
 

@@ -8,7 +8,6 @@
 #include <numeric>
 
 #include "simulator/dynamics/fine_thresholds.hpp"
-#include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/durations.hpp"
 

@@ -28,4 +28,8 @@ enum class TraceUse { reading, adding };
 std::vector<double> trace_exponents(const Model& model, std::span<const SourceId> neurons,
                                     TraceUse use = TraceUse::reading);
 
+/// Before a run begins. Throws the InputError that some NeuronGroup of this model would, and that of
+/// check_fine_thresholds(), which does not bind a stored run.
+void check_neurons(const Model& model);
+
 }  // namespace spikemux::sim

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "simulator/dynamics/renewal.hpp"
+#include "simulator/dynamics/groups/renewal.hpp"
 #include "simulator/model/model.hpp"
 #include "simulator/model/synapse_choice.hpp"
 #include "spikemux/exchange.hpp"

@@ -4,7 +4,7 @@
 #include <map>
 #include <tuple>
 
-#include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/dynamics/groups/neuron_group.hpp"
 #include "simulator/engine/block_plan.hpp"
 #include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/input/double_weights.hpp"

@@ -1,4 +1,5 @@
 #include "simulator/model/members.hpp"
+#include <fmt/format.h>
 
 namespace spikemux::sim {
 
@@ -50,6 +51,14 @@ std::vector<std::size_t> target_populations(const Model& model, const Projection
       positions.push_back(at);
   }
   return positions;
+}
+
+std::string describe_ids_near(std::uint64_t id, const Model& model) {
+  const auto next = std::ranges::upper_bound(model.populations, id, {}, &Population::first_id);
+  if (next != model.populations.begin() && next != model.populations.end())
+    return fmt::format("no neuron has an id between {} and {}", (next - 1)->last_id(), next->first_id());
+  return fmt::format("neuron ids are whole numbers from {} to {}", model.populations.front().first_id(),
+                     model.populations.back().last_id());
 }
 
 }  // namespace spikemux::sim

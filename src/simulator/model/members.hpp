@@ -85,4 +85,7 @@ inline std::uint32_t banned_autapses(const Projection& projection, NeuronRange r
 /// The positions of the populations that have some of its targets.
 std::vector<std::size_t> target_populations(const Model& model, const Projection& projection);
 
+/// For a message about an id that no neuron has.
+std::string describe_ids_near(std::uint64_t id, const Model& model);
+
 }  // namespace spikemux::sim

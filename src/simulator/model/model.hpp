@@ -16,10 +16,10 @@
 #include <variant>
 #include <vector>
 
-#include "simulator/model/edges/edge_rows.hpp"
+#include "simulator/model/edge_rows.hpp"
 #include "simulator/model/neuron_range.hpp"
 #include "simulator/model/recorder.hpp"
-#include "simulator/model/sections/set_weights.hpp"
+#include "simulator/model/set_weights.hpp"
 #include "simulator/model/sum_keys.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"

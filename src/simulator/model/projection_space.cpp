@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "simulator/model/sections/pair_inputs.hpp"
+#include "simulator/model/pair_inputs.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulator/output/sample_reader.hpp"
 
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::sim {
 

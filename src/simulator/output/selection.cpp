@@ -8,9 +8,9 @@
 
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/changed_model.hpp"
-#include "simulator/model/document/names.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "simulator/model/time_grid.hpp"
+#include "simulator/model/values/names.hpp"
 #include "simulator/output/id_ranges.hpp"
 
 namespace spikemux::sim {

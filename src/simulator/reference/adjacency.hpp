@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "simulator/dynamics/input_grid.hpp"
-#include "simulator/dynamics/synapses.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
+#include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/reference/source_numbers.hpp"
 #include "simulator/reference/subset.hpp"
 #include "simulator/wiring/wiring.hpp"

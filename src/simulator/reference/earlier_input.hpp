@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "simulator/dynamics/inherited_input.hpp"
+#include "simulator/dynamics/input/inherited_input.hpp"
 #include "simulator/reference/stimuli.hpp"
 
 namespace spikemux::sim::reference {

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/neurons/list-inl.hpp"
 

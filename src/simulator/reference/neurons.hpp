@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "simulator/dynamics/renewal.hpp"
+#include "simulator/dynamics/groups/renewal.hpp"
 #include "simulator/reference/stimuli.hpp"
 
 namespace spikemux::sim::reference {

@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/reference/stimuli.hpp"
 #include "spikemux/large_array.hpp"
 

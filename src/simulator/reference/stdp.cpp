@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "simulator/dynamics/learning/stdp_equations-inl.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
-#include "simulator/dynamics/stdp_equations-inl.hpp"
 
 namespace spikemux::sim::reference {
 

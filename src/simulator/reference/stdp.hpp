@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "simulator/dynamics/synapses.hpp"
+#include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/reference/subset.hpp"
 
 namespace spikemux::sim::reference {

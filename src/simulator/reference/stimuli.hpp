@@ -4,9 +4,9 @@
 #include <map>
 #include <vector>
 
-#include "simulator/dynamics/correlated_noise.hpp"
-#include "simulator/dynamics/modulated_counts.hpp"
-#include "simulator/dynamics/stimulus_draws.hpp"
+#include "simulator/dynamics/drive/correlated_noise.hpp"
+#include "simulator/dynamics/drive/modulated_counts.hpp"
+#include "simulator/dynamics/drive/stimulus_draws.hpp"
 #include "simulator/reference/subset.hpp"
 
 namespace spikemux::sim::reference {

@@ -1,4 +1,4 @@
-#include "simulator/dynamics/interleave_chains.hpp"
+#include "simulator/dynamics/vectors/interleave_chains.hpp"
 //
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/replay/lanes.hpp"
@@ -7,8 +7,8 @@
 #define HWY_TARGET_INCLUDE "simulator/replay/lanes.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/stdp_equations-inl.hpp"
-#include "simulator/dynamics/stdp_vectors-inl.hpp"
+#include "simulator/dynamics/learning/stdp_equations-inl.hpp"
+#include "simulator/dynamics/learning/stdp_vectors-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {

@@ -4,7 +4,7 @@
 // synapse leaves with its source's last spike, and the next takes its lane.
 #pragma once
 
-#include "simulator/dynamics/learned_weight.hpp"
+#include "simulator/dynamics/learning/learned_weight.hpp"
 #include "simulator/replay/replay_targets.hpp"
 
 namespace spikemux::sim {

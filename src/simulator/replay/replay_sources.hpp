@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "simulator/dynamics/needed_steps.hpp"
+#include "simulator/dynamics/learning/needed_steps.hpp"
 #include "spikemux/replay.hpp"
 #include "spikemux/workers.hpp"
 

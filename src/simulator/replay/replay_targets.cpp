@@ -1,7 +1,7 @@
 #include "simulator/replay/replay_targets.hpp"
 
-#include "simulator/dynamics/spike_history.hpp"
-#include "simulator/dynamics/stdp_equations-inl.hpp"
+#include "simulator/dynamics/learning/spike_history.hpp"
+#include "simulator/dynamics/learning/stdp_equations-inl.hpp"
 
 namespace spikemux::sim {
 

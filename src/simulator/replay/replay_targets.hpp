@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include "simulator/dynamics/synapses.hpp"
+#include "simulator/dynamics/learning/synapses.hpp"
 #include "spikemux/large_array.hpp"
 #include "spikemux/replay.hpp"
 

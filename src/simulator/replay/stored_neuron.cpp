@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "simulator/dynamics/saved_neuron.hpp"
-#include "simulator/dynamics/synapses.hpp"
+#include "simulator/dynamics/groups/saved_neuron.hpp"
+#include "simulator/dynamics/learning/synapses.hpp"
 
 namespace spikemux::sim {
 

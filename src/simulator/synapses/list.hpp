@@ -8,7 +8,7 @@
 //                          values decay over a gap, and advance() takes those decays in the same order.
 //   largest_release()      For Plasticity::release.
 //   Equations, is_bounded, For Plasticity::learning. `Equations` names its WeightRule, in
-//   lambda, tau_plus       dynamics/stdp_equations-inl.hpp.
+//   lambda, tau_plus       dynamics/learning/stdp_equations-inl.hpp.
 #pragma once
 
 #include <optional>

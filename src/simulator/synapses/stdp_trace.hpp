@@ -1,5 +1,5 @@
 // The trace K of a source, which all learning rules share. Their weights' equations are in
-// dynamics/stdp_equations-inl.hpp.
+// dynamics/learning/stdp_equations-inl.hpp.
 #pragma once
 
 #include <algorithm>

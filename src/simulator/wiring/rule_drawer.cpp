@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "simulator/model/given_weights.hpp"
-#include "simulator/model/sections/pair_inputs.hpp"
+#include "simulator/model/pair_inputs.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/math.hpp"
 #include "simulator/wiring/pools.hpp"

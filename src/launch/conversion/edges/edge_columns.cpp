@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "launch/conversion/edges/csv.hpp"
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::conversion {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::conversion {
 

@@ -10,7 +10,7 @@
 
 #include "launch/conversion/edges/csv.hpp"
 #include "launch/conversion/edges/edge_titles.hpp"
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::conversion {
 namespace {

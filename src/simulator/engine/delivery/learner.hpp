@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "simulator/dynamics/stdp_kernel.hpp"
+#include "simulator/dynamics/learning/stdp_kernel.hpp"
 #include "simulator/engine/rows/network.hpp"
 
 namespace spikemux::sim {

@@ -4,7 +4,7 @@
 #define HWY_TARGET_INCLUDE "simulator/engine/drawn/drawn_input.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/weight_rounding-inl.hpp"
+#include "simulator/dynamics/input/weight_rounding-inl.hpp"
 #include "simulator/engine/input/cells-inl.hpp"
 #include "simulator/wiring/by_source/words-inl.hpp"
 

@@ -1,7 +1,7 @@
 // The weights of a type that has doubles: see InputGrid::has_doubles().
 #pragma once
 
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/engine/rows/delivery_batch.hpp"
 
 namespace spikemux::sim {

@@ -12,7 +12,7 @@
 #include <cmath>
 #include <vector>
 
-#include "simulator/dynamics/input_rows.hpp"
+#include "simulator/dynamics/input/input_rows.hpp"
 #include "simulator/engine/layout/input_geometry.hpp"
 
 namespace spikemux::sim {

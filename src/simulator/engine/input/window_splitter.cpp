@@ -4,7 +4,7 @@
 #define HWY_TARGET_INCLUDE "simulator/engine/input/window_splitter.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/packing-inl.hpp"
+#include "simulator/dynamics/vectors/packing-inl.hpp"
 #include "simulator/engine/input/item_packer-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();

@@ -17,7 +17,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/engine/engine.hpp"
 
 namespace spikemux::sim {

@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/engine/layout/feeds.hpp"
 #include "simulator/engine/layout/input_geometry.hpp"
 #include "simulator/numerics/distribution.hpp"

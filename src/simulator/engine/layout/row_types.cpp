@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/engine/layout/record_format.hpp"
 #include "spikemux/errors.hpp"
 

@@ -1,6 +1,6 @@
 #include "simulator/engine/neurons/history_trim.hpp"
 
-#include "simulator/dynamics/needed_steps.hpp"
+#include "simulator/dynamics/learning/needed_steps.hpp"
 
 namespace spikemux::sim {
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/dynamics/groups/neuron_group.hpp"
 #include "simulator/engine/input/port_inputs.hpp"
 #include "simulator/engine/layout/claims.hpp"
 #include "simulator/engine/neurons/source_traces.hpp"

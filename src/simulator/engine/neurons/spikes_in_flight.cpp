@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {

@@ -10,7 +10,7 @@
 #include <cstring>
 #include <utility>
 
-#include "simulator/dynamics/lanes-inl.hpp"
+#include "simulator/dynamics/vectors/lanes-inl.hpp"
 #include "simulator/engine/rows/synapse_store.hpp"
 
 HWY_BEFORE_NAMESPACE();

@@ -4,7 +4,7 @@
 #define HWY_TARGET_INCLUDE "simulator/engine/rows/row_filer.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/packing-inl.hpp"
+#include "simulator/dynamics/vectors/packing-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {

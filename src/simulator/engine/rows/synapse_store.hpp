@@ -3,8 +3,8 @@
 
 #include <array>
 
-#include "simulator/dynamics/learned_weight.hpp"
-#include "simulator/dynamics/synapses.hpp"
+#include "simulator/dynamics/learning/learned_weight.hpp"
+#include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/engine/layout/record_format.hpp"
 #include "spikemux/exchange.hpp"
 #include "spikemux/large_array.hpp"

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
-#include "simulator/dynamics/synapses.hpp"
 #include "simulator/engine/state/stored_input.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/replay/stored_neuron.hpp"

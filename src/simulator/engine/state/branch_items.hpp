@@ -5,8 +5,8 @@
 // was loaded, so the one of the origin's step always is the origin's.
 #pragma once
 
-#include "simulator/dynamics/grid_change.hpp"
-#include "simulator/dynamics/saved_neuron.hpp"
+#include "simulator/dynamics/groups/saved_neuron.hpp"
+#include "simulator/dynamics/input/grid_change.hpp"
 #include "simulator/engine/state/origin_synapses.hpp"
 #include "spikemux/run.hpp"
 

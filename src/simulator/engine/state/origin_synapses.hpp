@@ -5,8 +5,8 @@
 #include <mutex>
 #include <thread>
 
-#include "simulator/dynamics/inherited_input.hpp"
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/input/inherited_input.hpp"
+#include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 

@@ -1,7 +1,7 @@
 // The model's weight_samplers in one process.
 #pragma once
 
-#include "simulator/dynamics/sample_store.hpp"
+#include "simulator/dynamics/groups/sample_store.hpp"
 #include "simulator/engine/rows/network.hpp"
 
 namespace spikemux::sim {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "simulator/model/branches/document_difference.hpp"
 #include "simulator/model/document/document.hpp"
+#include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "spikemux/errors.hpp"
 

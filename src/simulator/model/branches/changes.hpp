@@ -1,7 +1,7 @@
 // All in which a branch's model differs from its origin's.
 #pragma once
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 

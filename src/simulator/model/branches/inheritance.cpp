@@ -4,9 +4,9 @@
 
 #include <set>
 
-#include "simulator/model/branches/document_difference.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document.hpp"
+#include "simulator/model/document/document_difference.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 

@@ -4,7 +4,7 @@
 
 #include <toml++/toml.h>
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 

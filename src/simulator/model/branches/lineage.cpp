@@ -1,12 +1,12 @@
 #include "simulator/model/branches/lineage.hpp"
 
-#include "simulator/model/branches/document_difference.hpp"
 #include "simulator/model/branches/recordings.hpp"
 #include "simulator/model/branches/restarts.hpp"
 #include "simulator/model/document/document.hpp"
-#include "simulator/model/document/values.hpp"
+#include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/values.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {

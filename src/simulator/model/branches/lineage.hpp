@@ -10,7 +10,7 @@
 // - recorded-before.toml: see recordings.hpp.
 #pragma once
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 

@@ -2,7 +2,7 @@
 
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document.hpp"
-#include "simulator/model/document/fields.hpp"
+#include "simulator/model/values/fields.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {

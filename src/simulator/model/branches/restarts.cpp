@@ -2,8 +2,8 @@
 
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document.hpp"
-#include "simulator/model/document/fields.hpp"
-#include "simulator/model/document/values.hpp"
+#include "simulator/model/values/fields.hpp"
+#include "simulator/model/values/values.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {

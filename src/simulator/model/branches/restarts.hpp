@@ -2,7 +2,7 @@
 // record.
 #pragma once
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 

@@ -1,7 +1,7 @@
 #include "simulator/model/branches/section_names.hpp"
 
-#include "simulator/model/branches/document_difference.hpp"
 #include "simulator/model/document/document.hpp"
+#include "simulator/model/document/document_difference.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {

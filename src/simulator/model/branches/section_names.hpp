@@ -2,7 +2,7 @@
 // readers and branches go by them, so they belong to a run's identity.
 #pragma once
 
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "simulator/model/document/names.hpp"
 #include "simulator/model/projection_space.hpp"
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::sim {
 namespace {

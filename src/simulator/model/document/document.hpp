@@ -1,8 +1,8 @@
 // A model file as a TOML document, before anything in it is checked.
 #pragma once
 
-#include "simulator/model/document/fields.hpp"
-#include "simulator/model/model_file.hpp"
+#include "simulator/model/document/model_file.hpp"
+#include "simulator/model/values/fields.hpp"
 
 namespace spikemux::sim {
 

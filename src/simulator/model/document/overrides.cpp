@@ -5,9 +5,9 @@
 #include <charconv>
 #include <sstream>
 
-#include "simulator/model/branches/document_difference.hpp"
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/edges/cells.hpp"
+#include "simulator/model/values/names.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::sim {
 namespace {

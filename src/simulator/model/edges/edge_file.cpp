@@ -9,7 +9,7 @@
 #include "simulator/model/edges/target_sample.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
-#include "simulator/model/sections/neuron_set.hpp"
+#include "simulator/model/members.hpp"
 
 namespace spikemux::sim {
 namespace {

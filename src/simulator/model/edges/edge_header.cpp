@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <map>
 
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 #include "simulator/synapses/list.hpp"
 
 namespace spikemux::sim {

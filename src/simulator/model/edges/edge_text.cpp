@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "simulator/model/document/names.hpp"
+#include "simulator/model/values/names.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "simulator/model/edge_rows.hpp"
 #include "simulator/model/edges/edge_header.hpp"
-#include "simulator/model/edges/edge_rows.hpp"
 #include "simulator/model/edges/line_reader.hpp"
 
 namespace spikemux::sim {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "simulator/model/edges/byte_range.hpp"
+#include "simulator/model/byte_range.hpp"
 
 namespace spikemux::sim {
 

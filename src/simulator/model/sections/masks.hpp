@@ -1,7 +1,7 @@
 // Reads a projection's mask.
 #pragma once
 
-#include "simulator/model/document/fields.hpp"
+#include "simulator/model/values/fields.hpp"
 #include "simulator/space/mask.hpp"
 
 namespace spikemux::sim {

@@ -68,12 +68,4 @@ NeuronSet read_neuron_set(const std::optional<Field>& neurons, const Population&
   return range.size == listed.size() ? NeuronSet{range} : NeuronSet{range, std::move(listed)};
 }
 
-std::string describe_ids_near(std::uint64_t id, const Model& model) {
-  const auto next = std::ranges::upper_bound(model.populations, id, {}, &Population::first_id);
-  if (next != model.populations.begin() && next != model.populations.end())
-    return fmt::format("no neuron has an id between {} and {}", (next - 1)->last_id(), next->first_id());
-  return fmt::format("neuron ids are whole numbers from {} to {}", model.populations.front().first_id(),
-                     model.populations.back().last_id());
-}
-
 }  // namespace spikemux::sim

@@ -12,7 +12,4 @@ NeuronSet read_neuron_set(const std::optional<Field>& neurons, const Population&
 /// A population's name, an id, a table with `first`, `last` and `step`, or an ascending array of these.
 Members read_members(const Field& field, const ModelDraft& draft);
 
-/// For a message about an id that no neuron has.
-std::string describe_ids_near(std::uint64_t id, const Model& model);
-
 }  // namespace spikemux::sim

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "simulator/model/document/values.hpp"
 #include "simulator/model/sections/positions.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/values.hpp"
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {

@@ -1,7 +1,7 @@
 // Reads a population's positions, and the values that depend on them.
 #pragma once
 
-#include "simulator/model/document/values.hpp"
+#include "simulator/model/values/values.hpp"
 #include "simulator/space/layer.hpp"
 
 namespace spikemux::sim {

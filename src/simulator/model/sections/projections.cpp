@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "simulator/model/document/values.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
@@ -12,6 +11,7 @@
 #include "simulator/model/sections/receptors.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/sections/space_reader.hpp"
+#include "simulator/model/values/values.hpp"
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {

@@ -1,8 +1,8 @@
 // Reads and checks the `receptor_type` of a projection or a stimulus.
 #pragma once
 
-#include "simulator/model/document/fields.hpp"
 #include "simulator/model/model.hpp"
+#include "simulator/model/values/fields.hpp"
 
 namespace spikemux::sim {
 

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
-#include "simulator/model/document/values.hpp"
 #include "simulator/model/sections/neuron_set.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/time_grid.hpp"
+#include "simulator/model/values/values.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -4,8 +4,8 @@
 #include <span>
 #include <unordered_map>
 
-#include "simulator/model/document/fields.hpp"
 #include "simulator/model/model.hpp"
+#include "simulator/model/values/fields.hpp"
 
 namespace spikemux::sim {
 

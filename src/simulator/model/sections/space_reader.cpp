@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "simulator/model/members.hpp"
+#include "simulator/model/pair_inputs.hpp"
 #include "simulator/model/sections/masks.hpp"
-#include "simulator/model/sections/pair_inputs.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -1,8 +1,8 @@
 // Reads a projection's keys about space, and prepares its search.
 #pragma once
 
-#include "simulator/model/document/fields.hpp"
 #include "simulator/model/projection_space.hpp"
+#include "simulator/model/values/fields.hpp"
 #include "simulator/numerics/expression.hpp"
 
 namespace spikemux::sim {

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
-#include "simulator/model/document/values.hpp"
 #include "simulator/model/sections/defaults.hpp"
 #include "simulator/model/sections/neuron_set.hpp"
 #include "simulator/model/sections/receptors.hpp"
+#include "simulator/model/values/values.hpp"
 #include "simulator/stimuli/ou_noise_generator.hpp"
 
 namespace spikemux::sim {

@@ -1,0 +1,27 @@
+// What a recovery has found on the disks, and the saving of its epoch builds on.
+#pragma once
+
+#include "checkpoint/epoch/spike_log.hpp"
+#include "checkpoint/files/counts.hpp"
+#include "checkpoint/record/archive.hpp"
+#include "checkpoint/saving/retention.hpp"
+
+namespace spikemux::checkpoint {
+
+struct StartingPoint {
+  Step step = 0;
+  Step saved = 0;           ///< Below `step` only for a run that has finished without a checkpoint.
+  Step held = 0;            ///< Of the record. Above `step` if intact spikes are to be simulated again.
+  SegmentLists lists = {};  ///< Of the record up to `held`.
+  std::optional<SavedCheckpoint> checkpoint = {};
+  Reserve reserve = {};
+  Counts counts = {};  ///< This process's share.
+  std::uint64_t recoveries = 0;
+  std::optional<SpikeLog> log = {};  ///< Up to `step`, if the epoch needs one.
+  Step replayed_steps = 0;
+  Duration replay{};
+  /// This process's share at `saved`, if the host has that state, and must repeat the finished steps.
+  std::optional<Counts> repeats_from = {};
+};
+
+}  // namespace spikemux::checkpoint

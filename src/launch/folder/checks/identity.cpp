@@ -1,0 +1,35 @@
+#include "launch/folder/checks/identity.hpp"
+
+#include "spikemux/errors.hpp"
+
+namespace spikemux::launch {
+
+std::string other_identity(const Manifest& wanted, const Manifest& held) {
+  if (wanted.model != held.model) return "a run of another model or seed";
+  if (wanted.names != held.names && wanted.names != 0 && held.names != 0)
+    return "a run whose model gives its sections other names, or its neurons other ids";
+  if (!wanted.origin) return held.origin ? "a branch, whose record is not that of its model alone" : "";
+  if (!held.origin) return "a run that is no branch";
+  const auto differ = [](std::optional<Digest> a, std::optional<Digest> b) { return a && b && a != b; };
+  // At one step, two runs of a model have one state. At two, neither is an old disk of the other.
+  const bool are_two_runs =
+      wanted.origins_run != 0 && held.origins_run != 0 && wanted.origins_run != held.origins_run;
+  if (are_two_runs && wanted.origin->step != held.origin->step)
+    return "a branch of another origin, from another step";
+  if (wanted.origin->model != held.origin->model || differ(wanted.origins_gains, held.origins_gains))
+    return "a branch of another origin";
+  if (differ(wanted.restarts, held.restarts))
+    return "a branch that restarts other initial values, or whose origin does";
+  return {};
+}
+
+void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest& held) {
+  const std::string other = other_identity(wanted, held);
+  if (other.empty()) return;
+  const bool may_be_read_otherwise = !held.earlier_results.empty() && wanted.model != held.model;
+  throw InputError(
+      folder.string() + " is not what this command asks for: it holds " + other +
+      (may_be_read_otherwise ? "; if an earlier release read this file otherwise, go on with resume" : ""));
+}
+
+}  // namespace spikemux::launch

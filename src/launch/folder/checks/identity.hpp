@@ -1,0 +1,16 @@
+// What makes a run the one that it is: its model with its names, its origin and its restarts. Commands and
+// machines are all judged here.
+#pragma once
+
+#include "launch/folder/files/manifest.hpp"
+
+namespace spikemux::launch {
+
+/// Empty if both give one record. Otherwise what `held` is beside `wanted`, such as "a branch of another
+/// origin". Machines may differ in where the origin lies, and in the step that they know it to have saved.
+std::string other_identity(const Manifest& wanted, const Manifest& held);
+
+/// Throws InputError if the run that `folder` holds is another than a command asks for.
+void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest& held);
+
+}  // namespace spikemux::launch

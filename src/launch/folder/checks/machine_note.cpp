@@ -1,0 +1,141 @@
+#include "launch/folder/checks/machine_note.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "base/descriptor.hpp"
+#include "launch/system/sleep_watch.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+constexpr const char* shared_memory = "/dev/shm";
+constexpr std::string_view prefix = "spikemux-vote-";
+/// Each takes a page of memory, and nothing tells that a run will never be resumed.
+constexpr std::size_t most_notes = 4096;
+constexpr mode_t foreign_writes = S_IWGRP | S_IWOTH;
+
+struct Content {
+  Epoch begun = 0;
+  Epoch in_folder = 0;
+  Duration since_boot{};
+  Digest folder = 0;  ///< Its identity.
+};
+
+/// The start of all users' names for a note.
+std::string name_for(Digest subject) { return fmt::format("{}{:016x}-", prefix, subject); }
+
+Path own_file(const std::string& name) { return fmt::format("{}/{}{}", shared_memory, name, geteuid()); }
+
+/// Differs for any copy of the folder.
+Digest identity_of(const Path& folder, std::uint64_t run) {
+  struct statx status {};
+  statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  const std::array<std::uint64_t, 3> words{
+      status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
+  return checksum(std::as_bytes(std::span(words)), run);
+}
+
+std::vector<Path> notes_named(std::string_view start) try {
+  std::vector<Path> notes;
+  for (const std::string& name : make_system_disk()->list(shared_memory)) {
+    if (name.starts_with(start)) notes.push_back(Path(shared_memory) / name);
+  }
+  return notes;
+} catch (const DiskError&) {
+  return {};
+}
+
+void remove_oldest_notes() {
+  const std::vector<Path> notes = notes_named(prefix);
+  if (notes.size() <= most_notes) return;
+  std::multimap<std::filesystem::file_time_type, Path> by_time;
+  std::error_code ignored;
+  for (const Path& note : notes) by_time.emplace(last_write_time(note, ignored), note);
+  // With room to spare, or each further note would cost a look at all.
+  for (; by_time.size() > most_notes / 2; by_time.erase(by_time.begin()))
+    unlink(by_time.begin()->second.c_str());
+}
+
+Descriptor open_private(const Path& file, int flags) {
+  Descriptor opened(open(file.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+  struct stat status {};
+  const bool is_private = fstat(opened.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+                          status.st_nlink == 1 && status.st_uid == geteuid() &&
+                          (status.st_mode & foreign_writes) == 0;
+  return is_private ? std::move(opened) : Descriptor();
+}
+
+std::optional<Content> read_note(const std::string& name) {
+  Content noted;
+  const Descriptor file = open_private(own_file(name), O_RDONLY);
+  return pread(file.get(), &noted, sizeof noted, 0) == sizeof noted ? std::optional(noted) : std::nullopt;
+}
+
+/// Whether another user who can write in `folder` has a note of that name which is at least as new.
+bool is_superseded(const std::string& name, const Path& folder) {
+  struct stat of_folder {};
+  stat(folder.c_str(), &of_folder);
+  const auto can_write = [&](uid_t user) {
+    return user == 0 || user == of_folder.st_uid || (of_folder.st_mode & foreign_writes) != 0;
+  };
+  std::error_code error;
+  const auto own_time = last_write_time(own_file(name), error);  // the earliest of all if there is no note
+  return std::ranges::any_of(notes_named(name), [&](const Path& note) {
+    struct stat status {};
+    return lstat(note.c_str(), &status) == 0 && status.st_uid != geteuid() && can_write(status.st_uid) &&
+           last_write_time(note, error) >= own_time;
+  });
+}
+
+}  // namespace
+
+MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint64_t run)
+    : folder_(std::move(folder)), identity_(identity_of(folder_, run)) {
+  const std::string& list = host_options.hosts;
+  // A machine by itself only corrects what it has noted as one of several.
+  if (!list.empty() || !notes_named(name_for(identity_)).empty()) names_.push_back(name_for(identity_));
+  if (list.empty()) return;
+  names_.push_back(fmt::format("{}{}-{:016x}-", name_for(run), host_options.index.value_or(0),
+                               checksum(text_bytes(list))));
+}
+
+MachineNote::Memory MachineNote::recall(Epoch in_folder) const {
+  Memory memory{.begun = in_folder,
+                .is_folder_current = !names_.empty() && !is_superseded(name_for(identity_), folder_)};
+  for (const std::string& name : names_) {
+    const std::optional<Content> noted = read_note(name);
+    memory.is_folder_current &= noted && in_folder >= noted->in_folder;
+    if (!noted) continue;
+    // The folder of that time may have gone on with another list before it was lost.
+    for (const Content& each : {*noted, read_note(name_for(noted->folder)).value_or(*noted)}) {
+      if (each.begun < memory.begun) continue;
+      memory.begun = each.begun;
+      memory.age = time_since_boot() - each.since_boot;
+    }
+  }
+  return memory;
+}
+
+void MachineNote::write(Epoch begun, Epoch in_folder) const {
+  const Content content{begun, in_folder, time_since_boot(), identity_};
+  for (const std::string& name : names_) {
+    const Path path = own_file(name);
+    Descriptor file = open_private(path, O_WRONLY);
+    if (!file) {
+      unlink(path.c_str());
+      remove_oldest_notes();
+      file = open_private(path, O_WRONLY | O_CREAT);
+    }
+    if (pwrite(file.get(), &content, sizeof content, 0) != sizeof content) unlink(path.c_str());
+  }
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,35 @@
+// What a machine remembers of a run until it reboots, in /dev/shm. A snapshot of a disk keeps every inode and
+// time, so only something that is on no disk can show that it was put back.
+//
+// Each user has notes of their own. One that anybody else could have written counts as missing.
+#pragma once
+
+#include "launch/folder/files/host_options.hpp"
+#include "spikemux/communicator.hpp"
+
+namespace spikemux::launch {
+
+class MachineNote {
+ public:
+  struct Memory {
+    Epoch begun = 0;                   ///< See MemberState. It is at least the folder's epoch.
+    std::optional<Duration> age = {};  ///< Of the note.
+    /// The machine has last worked in this very folder, and that has lost no epoch since.
+    bool is_folder_current = false;
+  };
+
+  MachineNote(Path folder, const HostOptions& host_options, std::uint64_t run);
+
+  /// `in_folder` is the epoch of the folder's mark.
+  Memory recall(Epoch in_folder) const;
+  /// Touches no disk, and forgets everything if it fails.
+  void write(Epoch begun, Epoch in_folder) const;
+
+ private:
+  Path folder_;
+  Digest identity_;  // of the folder
+  // The note is kept twice: a folder can change its list of machines, and a machine its folder.
+  std::vector<std::string> names_;
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,38 @@
+// DIR/machine-N.json: a machine's place in --hosts, and its own options, kept for `resume`.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "launch/folder/files/options.hpp"
+#include "launch/folder/files/take_back.hpp"
+#include "spikemux/disk.hpp"
+#include "spikemux/machines.hpp"
+
+namespace spikemux::launch {
+
+/// --hosts, --host-index and --secret-file. Without --hosts, the run is on this machine alone.
+struct HostOptions {
+  std::string hosts;
+  std::optional<Machine> index;
+  Path secret_file;
+};
+
+/// Throws InputError unless they have all that a list of `count` machines needs.
+void require_whole(const HostOptions& host_options, Machine count);
+
+/// `given`, completed with what the folder remembers. If nothing is given, a folder that several machines
+/// wrote goes on alone.
+HostOptions recall_host_options(const Path& folder, HostOptions given);
+
+/// Those that may differ between machines, for which a shared run.json has only one place.
+Options recall_own_options(const Path& folder, const HostOptions& host_options);
+
+/// For a folder that has proved to be this machine's alone, whatever it was copied from.
+void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier);
+
+/// Also forgets the files of other lists of machines.
+void remember_host_options(const Path& folder, const HostOptions& host_options, const Options& options,
+                           EarlierFiles& earlier);
+
+}  // namespace spikemux::launch

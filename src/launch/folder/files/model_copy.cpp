@@ -1,0 +1,200 @@
+#include "launch/folder/files/model_copy.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "launch/conversion/conversion.hpp"
+#include "launch/folder/files/change_file.hpp"
+#include "launch/folder/files/own_names.hpp"
+#include "launch/folder/files/spares.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
+#include "simulator/changes/changed_model.hpp"
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/recordings.hpp"
+#include "simulator/model/temporary_folder.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+void remove_tree(const Path& path) {
+  std::error_code ignored;  // what is left makes the next step fail, with a better message
+  std::filesystem::remove_all(path, ignored);
+}
+
+void sync_files(const Path& folder) {
+  const auto disk = make_system_disk();
+  for (const std::string& name : disk->list(folder)) sync_file(folder / name);
+  disk->sync_folder(folder);
+}
+
+sim::ModelOverrides duration_of(const Manifest& manifest) {
+  return {.duration_ms = settings_from(manifest.options).duration_ms};
+}
+
+/// Adds what the converted `manifest` says of the model that was loaded from `copy`.
+sim::Model as_stored(sim::Model model, const Path& copy, const Manifest& manifest) {
+  if (model.digest != manifest.copy_digest.value_or(manifest.model))
+    throw InputError(fmt::format("{} is not the model that this run started with", model.file.string()));
+  model.digest = manifest.model;  // The checkpoints and the record go by it.
+  model.sum_keys = manifest.sum_keys;
+  model.is_branch = manifest.origin.has_value();
+  if (manifest.origin) model.origin = sim::load_origin_model(copy, model, manifest.origin->step);
+  return model;
+}
+
+sim::Model load_from(const Path& copy, const Manifest& manifest, std::span<const sim::Projection> surveyed) {
+  return as_stored(sim::load_model(copy / manifest.name_of(model_name), duration_of(manifest), surveyed),
+                   copy, manifest);
+}
+
+sim::ChangedModel as_saved(const Path& folder, const Manifest& manifest) {
+  return sim::changed_model(model_folder(folder), require_change_log(folder, manifest));
+}
+
+Path new_scratch_folder() { return sim::temporary_folder() / ("spikemux-" + hex(random_id())); }
+
+}  // namespace
+
+Path model_folder(const Path& folder) { return folder / "model"; }
+
+bool can_add_to_model_folder(const Path& folder) {
+  return ::eaccess(model_folder(folder).c_str(), W_OK) == 0;
+}
+
+void remove_model_copy(const Path& folder) {
+  const auto disk = make_system_disk();
+  const Path copy = model_folder(folder);
+  std::error_code ignored;
+  std::vector<std::string> names = is_symlink(copy, ignored) ? std::vector<std::string>() : disk->list(copy);
+  // To the last, these files show whose the folder is.
+  std::partition(names.begin(), names.end(),
+                 [](const std::string& name) { return name != sim::given_name && name != spare_model_name; });
+  for (const std::string& name : names) {
+    if (belongs_to_model_copy(name)) remove_tree(copy / name);
+  }
+  disk->remove(copy);
+}
+
+std::optional<StoredFile> describe_file(const Path& copy, const std::string& name) {
+  const auto file = make_system_disk()->open(copy / name);
+  if (!file) return {};
+  StoredFile stored{name};
+  Bytes buffer(1 << 16);
+  while (const std::size_t size = file->read(stored.size, buffer)) {
+    stored.checksum = checksum(std::span(buffer).first(size), stored.checksum);
+    stored.size += size;
+  }
+  return stored;
+}
+
+std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) try {
+  for (const StoredFile& file : files) {
+    const auto found = describe_file(copy, file.name);
+    if (found == file) continue;
+    return fmt::format("{} {}", (copy / file.name).string(),
+                       found ? "was changed after the run started" : "is missing");
+  }
+  return {};
+} catch (const BrokenFile& error) {
+  return error.what();
+}
+
+sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
+                           std::span<const sim::Projection> surveyed) {
+  sim::Model model = load_from(model_folder(folder), manifest, surveyed);
+  model.on_unreadable_edges = [copy = model_folder(folder), files = manifest.files] {
+    if (const std::string damage = find_damage(copy, files); !damage.empty()) throw DamagedModelCopy(damage);
+  };
+  return model;
+}
+
+ReadModel read_model_copy(const Path& folder, const Manifest& manifest) {
+  if (manifest.has_changes()) {
+    sim::Model model = sim::parse_model(as_saved(folder, manifest).text, model_folder(folder) / model_name,
+                                        duration_of(manifest));
+    return {manifest, std::move(model)};
+  }
+  if (!manifest.is_earlier()) return {manifest, load_from(model_folder(folder), manifest, {})};
+  auto [converted, model] = conversion::read_in_memory(folder, manifest, duration_of(manifest));
+  return {converted, as_stored(std::move(model), model_folder(folder), converted)};
+}
+
+StoredModel::Scratch::~Scratch() {
+  if (!path.empty()) remove_tree(path);
+}
+
+StoredModel::StoredModel(const Path& folder, const Manifest& manifest)
+    : manifest_(manifest), copy_(model_folder(folder)) {
+  if (manifest.has_changes()) {
+    copy_with_changes(folder);
+    return;
+  }
+  if (manifest.is_earlier()) {
+    scratch_.path = new_scratch_folder();
+    std::tie(manifest_, copy_) = conversion::convert_into(scratch_.path, folder, manifest);
+  }
+  model_ = load_from(copy_, manifest_, {});
+}
+
+void StoredModel::copy_with_changes(const Path& folder) try {
+  const sim::ChangedModel changed = as_saved(folder, manifest_);
+  copy_ = scratch_.path = new_scratch_folder();
+  create_directories(copy_);
+  for (const StoredFile& file : manifest_.files) {
+    if (file.name.ends_with(".toml")) {
+      replace_file(copy_ / file.name, changed.text);
+    } else {
+      create_symlink(absolute(model_folder(folder) / file.name), copy_ / file.name);
+    }
+  }
+  if (!changed.past.empty()) sim::write_recordings(changed.past, copy_ / sim::recorded_before_name);
+  model_ = sim::load_model(copy_ / model_name, duration_of(manifest_));
+} catch (const std::filesystem::filesystem_error& error) {
+  throw DiskError(error.what());
+}
+
+ModelCopyDraft::ModelCopyDraft(const Path& folder, Rank writer)
+    : folder_(folder), path_(folder / fmt::format("model.{}.tmp", writer)) {
+  remove_tree(path_);
+  make_system_disk()->make_folder(path_);
+}
+
+ModelCopyDraft::~ModelCopyDraft() { remove_tree(path_); }
+
+std::vector<StoredFile> ModelCopyDraft::copy_from(const Path& model_file,
+                                                  const sim::ModelOverrides& overrides) {
+  std::vector<StoredFile> files;
+  for (const auto copy : {sim::copy_model, sim::copy_lineage}) {
+    for (const std::string& name : copy(model_file, overrides, path_))
+      files.push_back(describe_file(path_, name).value());
+  }
+  const auto& inheritance = overrides.inheritance;
+  if (!inheritance) return files;
+  if (const auto past = sim::load_past_recordings(inheritance->copy, inheritance->first_step);
+      !past.empty()) {
+    sim::write_recordings(past, path_ / sim::recorded_before_name);
+    files.push_back(describe_file(path_, sim::recorded_before_name).value());
+  }
+  return files;
+}
+
+void ModelCopyDraft::install() {
+  const auto disk = make_system_disk();
+  // Without that file, nothing shows whose the copy is until run.json is written.
+  if (!disk->open(path_ / sim::given_name)) disk->create(path_ / spare_model_name);
+  sync_files(path_);
+  const Path copy = model_folder(folder_);
+  remove_model_copy(folder_);
+  if (disk->is_folder(copy)) {  // with files of the user's
+    for (const std::string& name : disk->list(path_)) disk->rename(path_ / name, copy / name);
+    disk->sync_folder(copy);
+  } else {
+    disk->rename(path_, copy);
+  }
+  disk->sync_folder(folder_);
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,234 @@
+#include "launch/folder/files/options.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <sstream>
+#include "launch/system/files.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+constexpr std::uint32_t most_traced_intervals = 10'000;
+
+constexpr std::array<OptionSpec, 15> specs{{
+    {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
+    {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
+    {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
+    {"duration", "MS", nullptr, "Model time to simulate, counted from step 0"},
+    {"checkpoint-every", "MS|auto|never", "auto", "Model time between checkpoints"},
+    {"weights-every", "MS|auto|checkpoint|Ncheckpoints", "auto",
+     "How often each learned weight is saved; it is replayed from there"},
+    {"audit", nullptr, "off", "Compute a digest of every delivery"},
+    {"trace", "N|off", "off", "Write the last N intervals of every process to DIR/trace.json, for Perfetto"},
+    {"routing", "auto|direct|routed", "auto",
+     "Send frames straight to each process, or forward them in stages"},
+    {"sharing", "auto|by-target|by-source|by-block", "auto",
+     "by-source lets any worker take the next spikes or neurons; by-target ties both to one; "
+     "by-block gives each block of consecutive neurons its own synapses"},
+    {"shares", "auto|equal|A,B,...", "auto",
+     "Each process's share of the neurons; auto follows the machines' speeds"},
+    {"evict-after", "SECONDS|never", "never", "Go on without a machine that has been silent for so long"},
+    {"workers", "N|auto", "auto", "Operating-system threads in each process", true},
+    {"timeout", "SECONDS", "300", "How long to wait for a silent peer", true},
+    {"progress-timeout", "SECONDS", "3600", "How long to wait for a peer that answers but is slow", true},
+}};
+
+std::optional<double> as_number(const std::string& text) {
+  double number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size() || !std::isfinite(number)) return {};
+  return number;
+}
+
+/// One option's value, read as whatever it should be.
+class Value {
+ public:
+  Value(const Options& options, const char* name) : name_(name), text_(options.at(name)) {}
+
+  bool is(std::string_view word) const { return text_ == word; }
+
+  std::uint32_t count(std::uint32_t most) const {
+    const auto number = as_number(text_);
+    if (number && *number >= 1 && *number <= most && *number == std::floor(*number)) {
+      return static_cast<std::uint32_t>(*number);
+    }
+    refuse(fmt::format("a whole number from 1 to {}", most));
+  }
+
+  /// N, if the value is a number from 1 to `most` and then the unit.
+  std::optional<int> count_of(std::string_view unit, int most) const {
+    int number = 0;
+    const char* rest = std::from_chars(text_.data(), text_.data() + text_.size(), number).ptr;
+    return rest == unit && number >= 1 && number <= most ? std::optional(number) : std::nullopt;
+  }
+
+  double number(std::string_view expected, double least) const {
+    const auto number = as_number(text_);
+    if (!number || *number < least) refuse(expected);
+    return *number;
+  }
+
+  Duration seconds() const {
+    constexpr double ten_years_s = 3e8;  // far from where sums of times would overflow
+    const std::chrono::duration<double> span(std::min(number("a positive number", 1e-9), ten_years_s));
+    return std::chrono::duration_cast<Duration>(span);
+  }
+
+  std::vector<double> positive_numbers(std::string_view expected) const {
+    std::vector<double> numbers;
+    std::istringstream list(text_ + ',');
+    for (std::string item; std::getline(list, item, ',');) {
+      const auto number = as_number(item);
+      if (!number || *number <= 0 || *number > 1e9) refuse(expected);
+      numbers.push_back(*number);
+    }
+    return numbers;
+  }
+
+  /// The enumerator whose position is that of the value in `words`.
+  template <class Choice>
+  Choice choice(std::initializer_list<std::string_view> words) const {
+    const auto* found = std::find(words.begin(), words.end(), text_);
+    if (found == words.end()) refuse(fmt::format("one of {}", fmt::join(std::span(words), ", ")));
+    return static_cast<Choice>(found - words.begin());
+  }
+
+ private:
+  [[noreturn]] void refuse(std::string_view expected) const {
+    throw InputError(fmt::format("--{} must be {}, not '{}'", name_, expected, text_));
+  }
+
+  const char* name_;
+  const std::string& text_;
+};
+
+}  // namespace
+
+std::span<const OptionSpec> option_specs() { return specs; }
+
+Settings settings_from(const Options& options) {
+  const Options all = completed(options);
+  const auto value = [&](const char* name) { return Value(all, name); };
+  Settings settings;
+  if (all.contains("processes")) settings.processes = value("processes").count(max_processes);
+  if (all.contains("threads")) settings.engine.threads = value("threads").count(max_threads);
+  if (all.contains("duration")) settings.duration_ms = value("duration").number("a time of 0 ms or more", 0);
+  settings.engine.compression = value("compression").choice<Compression>({"auto", "on", "off"});
+  const auto sharing = value("sharing").choice<Sharing>({"auto", "by-target", "by-source", "by-block"});
+  settings.engine.always_blocks = value("sharing").is("by-block");
+  if (!settings.engine.always_blocks) settings.engine.sharing = sharing;
+  settings.engine.audit = value("audit").choice<bool>({"off", "on"});
+  if (!value("trace").is("off")) settings.traced_intervals = value("trace").count(most_traced_intervals);
+  settings.routing = value("routing").choice<Routing>({"auto", "direct", "routed"});
+  if (const Value every = value("checkpoint-every"); every.is("never")) {
+    settings.checkpoint_when = CheckpointPolicy::When::never;
+  } else if (!every.is("auto")) {
+    settings.checkpoint_when = CheckpointPolicy::When::periodic;
+    settings.checkpoint_every_ms = every.number("auto, never or a positive time in ms", 1e-9);
+  }
+  if (const Value every = value("weights-every"); every.is("checkpoint")) {
+    settings.weights = CheckpointPolicy::Replayable::copied;
+  } else if (const auto checkpoints = every.count_of("checkpoints", slice_count)) {
+    settings.weights = CheckpointPolicy::Replayable::replayed;
+    settings.slices_at_once = (slice_count + *checkpoints - 1) / *checkpoints;
+  } else if (!every.is("auto")) {
+    settings.weights = CheckpointPolicy::Replayable::replayed;
+    settings.weights_every_ms =
+        every.number("auto, checkpoint, 1checkpoints to 64checkpoints, or a positive time in ms", 1e-9);
+  }
+  settings.balances = value("shares").is("auto");
+  if (!settings.balances && !value("shares").is("equal")) {
+    settings.engine.shares =
+        value("shares").positive_numbers("auto, equal, or positive numbers with commas between");
+    if (all.contains("processes") && settings.engine.shares.size() != settings.processes) {
+      throw InputError(fmt::format("--shares needs one number for each of the {} processes, but has {}",
+                                   settings.processes, settings.engine.shares.size()));
+    }
+  }
+  if (!value("workers").is("auto")) settings.workers = value("workers").count(max_threads);
+  settings.timeout = value("timeout").seconds();
+  settings.progress_timeout = value("progress-timeout").seconds();
+  if (!value("evict-after").is("never")) {
+    settings.evict_after = value("evict-after").seconds();
+    // The clock that gives up runs until a leader is found, and a minority must outwait the others' eviction.
+    const Duration least = *settings.evict_after + std::chrono::seconds(5);
+    settings.timeout = std::max(settings.timeout, least);
+    settings.progress_timeout = std::max(settings.progress_timeout, least);
+  }
+  return settings;
+}
+
+std::string words_for(const Options& options) {
+  std::string words;
+  for (const OptionSpec& spec : specs) {
+    const auto given = options.find(spec.name);
+    if (given == options.end()) continue;
+    words += fmt::format(" --{}", spec.name);
+    if (spec.value_name != nullptr) words += fmt::format(" {}", shell_word(given->second));
+  }
+  return words;
+}
+
+Options normalised(Options options) {
+  settings_from(options);
+  for (auto& [name, text] : options) {
+    if (const auto number = as_number(text)) text = number_text(*number);
+  }
+  return options;
+}
+
+Options changed(const Options& base, Options changes) {
+  const auto processes = changes.find("processes");
+  if (processes != changes.end() && base.contains("processes") && base.at("processes") != processes->second &&
+      base.contains("shares") && base.at("shares") != "auto") {
+    changes.emplace("shares", "equal");  // the old ones were for other processes
+  }
+  changes.insert(base.begin(), base.end());
+  return changes;
+}
+
+Options completed(Options options) {
+  for (const OptionSpec& spec : specs) {
+    if (spec.fallback != nullptr) options.emplace(spec.name, spec.fallback);
+  }
+  return options;
+}
+
+Options common_part(Options options) {
+  for (const OptionSpec& spec : specs) {
+    if (spec.per_machine) options.erase(spec.name);
+  }
+  return options;
+}
+
+Options own_part(Options options) {
+  for (const auto& [name, text] : common_part(options)) options.erase(name);
+  return options;
+}
+
+std::string disagreement(const Options& wanted, const Options& theirs) {
+  std::vector<std::string> differences;
+  for (const auto& [name, text] : common_part(wanted)) {
+    const auto other = theirs.find(name);
+    if (other == theirs.end() || other->second == text) continue;
+    differences.push_back(fmt::format("--{} is {} here and {} there", name, text, other->second));
+  }
+  return fmt::to_string(fmt::join(differences, ", "));
+}
+
+std::string number_text(double number) { return fmt::format("{:.15g}", number); }
+
+CheckpointPolicy checkpoint_policy(const Settings& settings, double step_ms) {
+  const auto steps = [&](double ms) {
+    return static_cast<Step>(std::clamp<double>(std::ceil(ms / step_ms - 1e-6), 1, max_step));
+  };
+  return {settings.checkpoint_when, steps(settings.checkpoint_every_ms), settings.weights,
+          settings.weights_every_ms > 0 ? steps(settings.weights_every_ms) : 0, settings.slices_at_once};
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,129 @@
+#include "launch/folder/files/spares.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/files/own_names.hpp"
+#include "launch/folder/files/room.hpp"
+#include "launch/system/files.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+StoredFile spare_of(StoredFile file) {
+  file.name += spare_suffix;
+  return file;
+}
+
+bool is_intact(const Path& copy, const StoredFile& file) { return find_damage(copy, {file}).empty(); }
+
+/// A spare of any weight must leave as much room as it takes, and as much again as the run has saved: the
+/// next checkpoint and the record's copy come first.
+bool has_room_for_spare(const Path& folder, const Path& file) {
+  std::error_code error;
+  const std::uintmax_t bytes = file_size(file, error), room = free_bytes(file);
+  return !error && (bytes <= room / 100 ||
+                    2 * bytes + bytes_in(folder / "checkpoints") + bytes_in(folder / "record") <= room);
+}
+
+void refuse_unless_empty(const Path& file) {
+  std::error_code ignored;
+  if (!exists(symlink_status(file, ignored)) || is_empty(file, ignored)) return;
+  throw InputError(
+      fmt::format("{} is in the way: the run now needs that name for a spare; move it", file.string()));
+}
+
+std::string command_to_copy(const Path& from, const Path& to) {
+  return fmt::format("cp --remove-destination {} {}", shell_word(from), shell_word(to));
+}
+
+}  // namespace
+
+Path spare_manifest_file(const Path& folder) { return manifest_file(folder) += spare_suffix; }
+
+std::optional<Manifest> spare_manifest(const Path& folder) try {
+  return manifest_from(read_file(spare_manifest_file(folder)).value_or(""));
+} catch (const Error&) {
+  return {};
+}
+
+bool has_spare_manifest(const Path& folder) { return spare_manifest(folder).has_value(); }
+
+void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
+  const Path spare = spare_manifest_file(folder);
+  const std::string text = to_text(manifest);
+  if (read_file(spare) != text) replace_file(spare, text);
+} catch (const BrokenFile&) {  // No run could go on otherwise.
+}
+
+void refuse_foreign_spares(const Path& folder, const Manifest& manifest) {
+  // As when an old run.json was put back: the run has taken these names already.
+  if (const auto spare = spare_manifest(folder); spare && spare->run == manifest.run) return;
+  refuse_unless_empty(spare_manifest_file(folder));
+  if (!can_add_to_model_folder(folder)) return;
+  const Path copy = model_folder(folder);
+  std::set<std::string> own;
+  for (const StoredFile& file : manifest.files) {
+    if (is_intact(copy, spare_of(file))) own.insert(spare_of(file).name);
+  }
+  for (const std::string& name : make_system_disk()->list(copy)) {
+    if (name.ends_with(spare_suffix) && belongs_to_model_copy(name) && !own.contains(name))
+      refuse_unless_empty(copy / name);
+  }
+}
+
+// A spare is checked before it is used, so it is written in place, and a crash leaves no draft behind.
+void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier) {
+  if (!can_add_to_model_folder(folder)) return;
+  const auto disk = make_system_disk();
+  const Path copy = model_folder(folder);
+  for (const StoredFile& file : files) {
+    if (is_intact(copy, spare_of(file))) continue;
+    const Path spare = copy / spare_of(file).name;
+    try {
+      disk->remove(spare);
+    } catch (const BrokenFile&) {
+      continue;
+    }
+    if (!has_room_for_spare(folder, copy / file.name)) continue;
+    earlier.keep(spare);
+    std::error_code error;
+    copy_file(copy / file.name, spare, error);
+    try {
+      if (const auto written = disk->open(spare); written && !error) written->sync();
+    } catch (const DiskError&) {
+      error = std::make_error_code(std::errc::io_error);
+    }
+    if (error) disk->remove(spare);  // A quota shows only now.
+  }
+  disk->sync_folder(copy);
+}
+
+std::string how_to_mend(const Path& folder) try {
+  std::vector<std::string> commands;
+  std::optional<Manifest> manifest = readable_manifest(folder);
+  if (!manifest) {
+    manifest = spare_manifest(folder);
+    if (!manifest) return {};
+    commands.push_back(command_to_copy(spare_manifest_file(folder), manifest_file(folder)));
+  }
+  const Path copy = model_folder(folder);
+  for (const StoredFile& file : manifest->files) {
+    if (is_intact(copy, file)) continue;
+    if (!is_intact(copy, spare_of(file))) return {};
+    commands.push_back(command_to_copy(copy / spare_of(file).name, copy / file.name));
+  }
+  return commands.empty() ? "" : fmt::format("; put it back with: {}", fmt::join(commands, " && "));
+} catch (const Error&) {  // which must not hide the damage
+  return {};
+}
+
+void require_intact(const Path& folder, std::vector<StoredFile> files,
+                    std::initializer_list<std::string_view> names) {
+  std::erase_if(files, [&](const StoredFile& file) { return std::ranges::count(names, file.name) == 0; });
+  const std::string damage = find_damage(model_folder(folder), files);
+  if (!damage.empty()) throw InputError(damage + how_to_mend(folder));
+}
+
+}  // namespace spikemux::launch

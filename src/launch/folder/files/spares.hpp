@@ -1,0 +1,35 @@
+// No checkpoint can be loaded without run.json and the model's files, and on one disk nothing else has them.
+// So each has a spare beside it. The user puts it back, since damage cannot be told from an edit.
+#pragma once
+
+#include "launch/folder/files/manifest.hpp"
+#include "launch/folder/files/take_back.hpp"
+
+namespace spikemux::launch {
+
+inline constexpr std::string_view spare_suffix = ".spare";
+/// Even an empty one shows that a run has made the copy of the model.
+inline constexpr const char* spare_model_name = "model.toml.spare";
+
+/// Whenever the run's options are settled.
+void write_spare_manifest(const Path& folder, const Manifest& manifest);
+Path spare_manifest_file(const Path& folder);
+/// Empty unless that file is an intact run.json.
+std::optional<Manifest> spare_manifest(const Path& folder);
+bool has_spare_manifest(const Path& folder);
+
+/// For a run that has kept no spares yet. Throws InputError if a file of the user's has the name of one.
+void refuse_foreign_spares(const Path& folder, const Manifest& manifest);
+
+/// Copies each of the model's `files`, which are intact, unless its spare is. It may take long, so one member
+/// does it for all. The run does without a spare that the disk has no room for.
+void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier);
+
+/// For the end of a message: the command that puts back what is damaged. Empty if there is none.
+std::string how_to_mend(const Path& folder);
+
+/// Throws InputError, with that command, if one of the model's `files` that has such a name is damaged.
+void require_intact(const Path& folder, std::vector<StoredFile> files,
+                    std::initializer_list<std::string_view> names);
+
+}  // namespace spikemux::launch

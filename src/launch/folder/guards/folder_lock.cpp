@@ -1,0 +1,227 @@
+// Each lock is one byte of the file, which stays empty: one that a member holds while it enters or changes
+// the folder, one byte for each member, and far behind them one for each possible command, which its members
+// hold together. Then comes one for each possible folder, since a copy by hard links shares the file.
+// Last come the signs of life of the member that holds the first.
+#include "launch/folder/guards/folder_lock.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "launch/folder/files/inode.hpp"
+#include "launch/folder/files/own_names.hpp"
+#include "launch/folder/guards/links.hpp"
+#include "launch/status/limited_wait.hpp"
+#include "launch/system/file_locks.hpp"
+#include "launch/system/files.hpp"
+#include "spikemux/scheduler.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr LockRange change_lock{0, 1};
+constexpr std::int64_t first_member = 1;
+constexpr std::int64_t first_command = std::int64_t{1} << 20;
+constexpr std::int64_t first_folder = std::int64_t{1} << 60;
+constexpr std::int64_t first_sign = std::int64_t{1} << 62;
+constexpr std::int64_t signs_of_a_member = std::int64_t{1} << 32;
+/// No command's own, so each takes it for another's.
+constexpr LockRange closed_lock{first_command, 1};
+
+/// The processes of a command that was just killed need a moment to go.
+constexpr Duration wait_for_dying = 2s;
+
+Path lock_file(const Path& folder) { return folder / "lock"; }
+
+/// A thousand members may wait for their turn, and must leave the cores and the file server to the one that
+/// has it.
+Duration longer(Duration pause) {
+  return pause < 25ms ? 2 * pause : std::min<Duration>(pause + pause / 8, 400ms);
+}
+
+bool keep_trying(Duration limit, const std::function<bool()>& attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  for (Duration pause = 200us; !attempt(); pause = longer(pause)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(pause);
+  }
+  return true;
+}
+
+Descriptor open_lock_file(const Path& folder) try {
+  const auto disk = make_system_disk();
+  if (!disk->is_folder(folder)) {
+    disk->make_folder(folder);
+    disk->sync_folder(folder / "..");
+  }
+  const bool is_new = Inode(lock_file(folder)).number == 0;
+  Descriptor file = open_or_create(lock_file(folder));
+  if (is_new) disk->sync_folder(folder);  // it shows whose the names are that follow
+  return file;
+} catch (const DiskError& error) {
+  throw InputError(error.what());
+}
+
+LockRange folder_lock(const Inode& folder) {
+  return {first_folder + static_cast<std::int64_t>(folder.number % first_folder), 1};
+}
+
+/// The member that holds change_lock may be copying large edge files. It shows who it is, and that it is not
+/// paused, by a lock that moves on: unlike a file's content, no network file system caches that.
+class SignsOfLife {
+ public:
+  SignsOfLife(const Descriptor& file, Rank member)
+      : file_(file), sign_(first_sign + member * signs_of_a_member) {
+    try_lock(file_, {sign_, 1}, LockMode::shared);
+    thread_ = std::thread([this] {
+      while (!end_->wait(100ms)) move_on();
+    });
+  }
+  SignsOfLife(const SignsOfLife&) = delete;
+  ~SignsOfLife() {
+    end_->notify();
+    thread_.join();
+    unlock(file_, {first_sign, 0});
+  }
+
+ private:
+  void move_on() try {
+    if (try_lock(file_, {sign_ + 1, 1}, LockMode::shared)) unlock(file_, {sign_++, 1});
+  } catch (const std::exception&) {  // A missed sign is only silence.
+  }
+
+  const Descriptor& file_;
+  std::int64_t sign_;
+  std::unique_ptr<Signal> end_ = make_system_scheduler()->make_signal();
+  std::thread thread_;
+};
+
+}  // namespace
+
+FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
+                       const std::function<void(bool)>& on_entry, const Patience& patience)
+    : FolderLock(folder, member, patience) {
+  bool entered = false;
+  const auto enter = [&] {
+    open_and_lock([&] {
+      entered = try_enter(command, member);
+      if (entered) on_entry(alone());
+    });
+    return entered;
+  };
+  keep_trying(wait_for_dying, enter);
+  for (LimitedWait wait(patience.with_silent, patience.speaks); patience.outwaits_commands && !entered;
+       enter()) {
+    wait.go_on(fmt::format("an earlier command to leave {}", folder.string()));
+    std::this_thread::sleep_for(250ms);
+  }
+  if (!entered) {
+    throw InputError(fmt::format("{0} is in use by a run that is still going on; see: spikemux status {0}",
+                                 folder.string()));
+  }
+}
+
+FolderLock::FolderLock(Path folder, Rank member, const Patience& patience)
+    : folder_(std::move(folder)), member_(member), patience_(patience) {}
+
+void FolderLock::if_unused(const Path& folder, const Patience& patience,
+                           const std::function<void()>& change) {
+  FolderLock lock(folder, 0, patience);
+  lock.open_and_lock([&] {
+    if (lock.alone()) change();
+  });
+}
+
+void FolderLock::open_and_lock(const std::function<void()>& change) {
+  bool is_current = false;
+  for (int attempt = 0; attempt < 3 && !is_current; ++attempt) {  // the file may be replaced meanwhile
+    file_ = open_lock_file(folder_);
+    opened_folder_ = Descriptor(open(folder_.c_str(), O_PATH | O_CLOEXEC));
+    with_change_lock([&] {
+      is_current = holds_folder() && !leave_to_other_folder();
+      if (is_current) change();
+    });
+  }
+}
+
+void FolderLock::exclusively(const std::function<void()>& change) {
+  with_change_lock([&] {
+    check_folder();
+    for (const char* name : own_folders) require_no_link(folder_, folder_ / name);
+    change();
+  });
+}
+
+void FolderLock::close() { try_lock(file_, closed_lock, LockMode::shared); }
+
+void FolderLock::await_change_lock() {
+  LimitedWait silent(patience_.with_silent, patience_.speaks);
+  LimitedWait busy(patience_.with_busy, false);
+  std::int64_t last_sign = 0;
+  for (Duration pause = 200us; !try_lock(file_, change_lock, LockMode::exclusive); pause = longer(pause)) {
+    const std::int64_t sign = lock_of_another(file_, {first_sign, 0}).value_or(0);
+    if (sign / signs_of_a_member != last_sign / signs_of_a_member) busy.start_anew();
+    if (sign != std::exchange(last_sign, sign)) silent.start_anew();
+    const std::string holder = sign < first_sign ? "another process"
+                                                 : fmt::format("{} {}", patience_.member_word,
+                                                               (sign - first_sign) / signs_of_a_member);
+    silent.go_on(fmt::format("{}, which holds the lock of {} and gives no sign", holder, folder_.string()));
+    if (silent.waited() < 500ms)
+      busy.go_on(fmt::format("{}, which is still setting up {}", holder, folder_.string()));
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+void FolderLock::with_change_lock(const std::function<void()>& change) {
+  await_change_lock();
+  const auto leave = [](const Descriptor* file) { unlock(*file, change_lock); };
+  const std::unique_ptr<const Descriptor, decltype(leave)> inside(&file_, leave);
+  const SignsOfLife signs(file_, member_);
+  forget_missing_names(folder_);
+  change();
+}
+
+bool FolderLock::alone() const { return !locked_by_another(file_, {first_member, 0}); }
+
+void FolderLock::leave() { unlock(file_, {first_member, 0}); }
+
+// Both are kept open, so that no new file or folder can get their numbers.
+bool FolderLock::holds_folder() const {
+  return Inode(lock_file(folder_)).is(Inode(file_)) && Inode(folder_).is(Inode(opened_folder_));
+}
+
+void FolderLock::check_folder() const {
+  if (holds_folder()) return;
+  throw DiskError(fmt::format(
+      "{}, or its lock, was moved or removed while the run went on; nothing more is written under that name",
+      folder_.string()));
+}
+
+/// Takes the name away from a file that is also another folder's lock, unless a command holds it for this
+/// folder. Those of earlier releases do not say for which.
+bool FolderLock::leave_to_other_folder() {
+  if (Inode(file_).names < 2) return false;
+  const bool names_a_folder = locked_by_another(file_, {first_folder, 0});
+  if (names_a_folder ? locked_by_another(file_, folder_lock(Inode(opened_folder_))) : !alone()) return false;
+  return unlink(lock_file(folder_).c_str()) == 0;
+}
+
+bool FolderLock::try_enter(Digest command, Rank member) {
+  const std::int64_t ours = first_command + 1 + static_cast<std::int64_t>(command >> 8);
+  const bool another_command = locked_by_another(file_, {first_command, ours - first_command}) ||
+                               locked_by_another(file_, {ours + 1, first_folder - ours - 1});
+  return !another_command && try_lock(file_, {first_member + member, 1}, LockMode::exclusive) &&
+         try_lock(file_, {ours, 1}, LockMode::shared) &&
+         try_lock(file_, folder_lock(Inode(opened_folder_)), LockMode::shared);
+}
+
+std::function<bool(Rank member)> members_in(const Path& folder) {
+  return [file = std::make_shared<Descriptor>(open_or_create(lock_file(folder)))](Rank member) {
+    return locked_by_another(*file, {first_member + member, 1});
+  };
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,73 @@
+#include "launch/folder/guards/guarded_disk.hpp"
+
+#include "launch/folder/guards/links.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+class GuardedDisk final : public Disk {
+ public:
+  GuardedDisk(Path folder, std::function<void()> check_folder)
+      : folder_(std::move(folder)), check_folder_(std::move(check_folder)) {}
+
+  // A mark counts by its name, and this process may be paused for long between the check and the call.
+  std::unique_ptr<File> create(const Path& file) override {
+    check(file);
+    auto created = disk_->create(file);
+    try {
+      check(file);
+    } catch (const DiskError&) {
+      disk_->remove(file);
+      throw;
+    }
+    return created;
+  }
+
+  void make_folder(const Path& folder) override {
+    if (disk_->is_folder(folder)) return;
+    check(folder);
+    disk_->make_folder(folder);
+  }
+
+  bool link(const Path& file, const Path& name) override {
+    check(name);
+    return disk_->link(file, name);
+  }
+
+  void rename(const Path& from, const Path& to) override {
+    check(from);
+    if (to.parent_path() != from.parent_path()) check(to);
+    disk_->rename(from, to);
+  }
+
+  void remove(const Path& path) override {
+    check(path);
+    disk_->remove(path);
+  }
+
+  std::unique_ptr<File> open(const Path& file) override { return disk_->open(file); }
+  std::vector<std::string> list(const Path& folder) override { return disk_->list(folder); }
+  std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
+  bool is_folder(const Path& path) override { return disk_->is_folder(path); }
+  bool leads_elsewhere(const Path& path) override { return disk_->leads_elsewhere(path); }
+  std::uint64_t free_bytes(const Path& folder) override { return disk_->free_bytes(folder); }
+  void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }
+
+ private:
+  void check(const Path& path) const {
+    check_folder_();
+    require_no_link(folder_, path.parent_path());
+  }
+
+  Path folder_;
+  std::function<void()> check_folder_;
+  std::unique_ptr<Disk> disk_ = make_system_disk();
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> make_guarded_disk(Path folder, std::function<void()> check_folder) {
+  return std::make_unique<GuardedDisk>(std::move(folder), std::move(check_folder));
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,189 @@
+#include "launch/folder/guards/intake.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <utility>
+
+#include "launch/folder/files/checked_json.hpp"
+#include "launch/folder/files/own_names.hpp"
+#include "launch/folder/files/spares.hpp"
+#include "launch/folder/guards/guarded_disk.hpp"
+#include "launch/folder/guards/links.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/report_file.hpp"
+#include "launch/system/files.hpp"
+#include "spikemux/record.hpp"
+#include "spikemux/stored_checkpoint.hpp"
+#include "spikemux/take_in.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+struct Subfolder {
+  Path path;
+  std::optional<Manifest> manifest;  ///< Of the same run. Without one, only the files' digests can tell.
+};
+
+void add_subfolders(const Path& root, std::uint64_t run, const Path& parent, std::vector<Subfolder>& found) {
+  for (const std::string& name : make_system_disk()->list_folders(parent)) try {
+      const Path path = parent / name;
+      std::error_code ignored;
+      if (is_own_folder(name) || equivalent(path, root, ignored)) continue;
+      std::optional<Manifest> manifest = readable_manifest(path);
+      if (!manifest) manifest = spare_manifest(path);
+      if (manifest && manifest->run != run) continue;
+      if (manifest || has_stored_files(path)) found.push_back({path, std::move(manifest)});
+      if (parent == root) add_subfolders(root, run, path, found);
+    } catch (const DiskError&) {    // someone else's, such as lost+found
+    } catch (const LaterFormat&) {  // and so another run's
+    }
+}
+
+/// Those that are not known to hold another run, or to lie inside one that does.
+std::vector<Subfolder> subfolders_of(const Path& folder) {
+  std::vector<Subfolder> found;
+  if (const std::uint64_t run = readable_manifest(folder).value_or(Manifest()).run; run != 0)
+    add_subfolders(folder, run, folder, found);
+  return found;
+}
+
+/// Changes whenever a file is added or copied anew.
+Digest digest_of_tree(const Path& path, int levels) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return 0;
+  Digest digest = mix(mix(status.st_ino + mix(status.st_size)) + status.st_mtime);
+  if (levels == 0 || !S_ISDIR(status.st_mode)) return digest;
+  try {
+    for (const std::string& name : make_system_disk()->list(path))
+      digest = checksum(text_bytes(name), digest + digest_of_tree(path / name, levels - 1));
+  } catch (const DiskError&) {  // for the intake to report
+  }
+  return digest;
+}
+
+/// An empty file that says that the subfolder, as it is now, has been taken in. Without it the work is only
+/// repeated.
+Path note_of(const Path& folder, const Subfolder& subfolder) {
+  Digest digest = 0;
+  for (const char* name : {"run.json", "checkpoints", "record"})
+    digest = mix(digest + digest_of_tree(subfolder.path / name, 3));
+  return folder / "checkpoints" / fmt::format("subfolder-{}.taken", hex(digest));
+}
+
+/// The last step that is saved or recorded, and the last saved one.
+std::pair<Step, Step> steps_in(const Path& folder) {
+  const StoredSteps steps = stored_steps(*make_system_disk(), folder);
+  return {std::max(steps.saved, steps.recorded), steps.saved};
+}
+
+/// Steps come first: a copy that was resumed by itself may have later options, though it has not come as far.
+auto progress_in(const Path& folder, const Manifest& manifest) {
+  return std::pair(steps_in(folder), manifest.revision);
+}
+
+/// Before the files, whose steps may lie beyond the earlier duration.
+void take_options(const Path& folder, const Manifest& theirs) {
+  Manifest own = read_manifest(folder).value();
+  if (theirs.revision <= own.revision) return;
+  own.revision = theirs.revision;
+  own.options = changed(own.options, common_part(theirs.options));
+  write_manifest(folder, own);
+}
+
+void take_in_one(const Path& folder, const Subfolder& subfolder) try {
+  const auto disk = make_guarded_disk(folder, [] {});  // The caller has just checked the folder itself.
+  const Path note = note_of(folder, subfolder);
+  if (disk->open(note)) return;
+  const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
+                                                   progress_in(folder, read_manifest(folder).value());
+  if (was_ahead) take_options(folder, *subfolder.manifest);
+  const TakenIn taken =
+      take_in(*disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
+  for (const std::string& damage : taken.damage) say(damage);
+  if (taken.files > 0) {
+    say(fmt::format("took in {} file{} of {}", taken.files, taken.files > 1 ? "s" : "",
+                    subfolder.path.string()));
+  }
+  if (!subfolder.manifest && !model_of_files(*disk, folder)) {
+    say(fmt::format("{} is ignored, since it has no intact run.json; if it is of this run, merge it into {}",
+                    subfolder.path.string(), folder.string()));
+  }
+  if (!subfolder.manifest && taken.files == 0) return;
+  if (was_ahead && steps_in(folder) == steps_in(subfolder.path) && read_ending(subfolder.path))
+    replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""));
+  disk->make_folder(note.parent_path());
+  disk->create(note);
+} catch (const Error& error) {
+  if (subfolder.manifest)
+    throw InputError(fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}",
+                                 subfolder.path.string(), error.what(), folder.string()));
+  say(fmt::format("{} is ignored: {}", subfolder.path.string(), error.what()));
+}
+
+std::optional<Path> later_subfolder(const Path& folder, const std::vector<Subfolder>& subfolders) {
+  if (subfolders.empty()) return {};
+  std::optional<Path> later;
+  auto furthest = progress_in(folder, readable_manifest(folder).value_or(Manifest()));
+  for (const auto& [path, manifest] : subfolders) {
+    try {
+      if (!manifest) continue;
+      const auto progress = progress_in(path, *manifest);
+      if (progress <= furthest) continue;
+      later = path;
+      furthest = progress;
+    } catch (const Error& error) {  // The next one may tell more.
+      say(error.what());
+    }
+  }
+  return later;
+}
+
+bool holds_saved_state(const Path& folder) try {
+  open_checkpoint(*make_system_disk(), folder);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+}  // namespace
+
+Step take_in_subfolders(const Path& folder) {
+  const std::vector<Subfolder> subfolders = subfolders_of(folder);
+  for (const Subfolder& each : subfolders) take_in_one(folder, each);
+  const std::optional<Path> later = later_subfolder(folder, subfolders);
+  return later ? steps_in(*later).first : 0;
+}
+
+void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience) {
+  const std::vector<Subfolder> subfolders = subfolders_of(folder);
+  if (subfolders.empty()) return;
+  const bool is_behind = later_subfolder(folder, subfolders).has_value();
+  if (!is_behind && holds_saved_state(folder)) return;
+  try {
+    refuse_links(folder);  // before the lock's file is made
+    FolderLock::if_unused(folder, patience, [&] { take_in_subfolders(folder); });
+  } catch (const Error& error) {
+    const std::string text =
+        fmt::format("{} needs the files of the folders inside it, but: {}", folder.string(), error.what());
+    if (is_behind) throw InputError(text);
+    say(text);  // Other machines may have them.
+  }
+  if (const std::optional<Path> later = later_subfolder(folder, subfolders);
+      later && steps_in(*later) > steps_in(folder)) {
+    throw InputError(
+        fmt::format("the run has gone on in {0}, and {1} was resumed without it; resume {1} to go on from "
+                    "there, or move {0} out of it",
+                    later->string(), folder.string()));
+  }
+}
+
+std::optional<Path> mention_later_subfolder(const Path& folder) try {
+  std::optional<Path> later = later_subfolder(folder, subfolders_of(folder));
+  if (later) say(fmt::format("the run has gone on in {}, which resume will take in", later->string()));
+  return later;
+} catch (const DiskError&) {  // The reader may do without a listing of the folder.
+  return {};
+}
+
+}  // namespace spikemux::launch

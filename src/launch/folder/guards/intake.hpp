@@ -1,0 +1,26 @@
+// The user may put other machines' folders up to two levels inside a run's. Their files are taken into the
+// folder here, and nothing else looks below it.
+#pragma once
+
+#include <optional>
+
+#include "launch/folder/guards/folder_lock.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux::launch {
+
+/// For a command that holds the folder's lock, and is alone in it. Takes in each subfolder once, with its
+/// options if they are later and it has come as far, and leaves the subfolder as it is. If the folder was
+/// resumed without one that has come further, only a recovery can catch up; this then gives that one's last
+/// step, and else 0.
+Step take_in_subfolders(const Path& folder);
+
+/// For a reader of the last saved state. It takes the lock and changes the folder only if that lacks some of
+/// this state, and no run is at work in it. Throws InputError if a subfolder still has more steps.
+void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience = {});
+
+/// For the other readers, which never change the folder. If the run has got further in a subfolder, this says
+/// so, and gives the furthest.
+std::optional<Path> mention_later_subfolder(const Path& folder);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,87 @@
+#include "launch/start/launcher/agreement_process.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "launch/start/session/model_transfer.hpp"
+#include "launch/status/console.hpp"
+#include "launch/system/signals.hpp"
+#include "launch/system/sleep_watch.hpp"
+
+namespace spikemux::launch {
+
+std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
+  const auto scheduler = make_system_scheduler();
+  ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
+  SleepWatch sleep_watch;
+  RankWatch rank_watch = watch_ranks();
+  Agreement agreement(
+      transport, *scheduler, present_state(),
+      {.look_at_ranks = [&] { return look(rank_watch); },
+       .on_entering = std::bind_front(&LauncherMemory::keep, &memory),
+       .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
+       .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
+       .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
+       .shares_disk = shares_disk,
+       .is_displaced = is_displaced},
+      {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout, job.is_served});
+  const MemberState& own = agreement.own();
+  SignalQueue signals;
+  while (own.history.latest() == state.history.latest()) {
+    agreement.wait();
+    const RankHealth ranks = look(rank_watch);
+    if (highest_in(notes, &RankNotes::has_reported)) agreement.set_phase(Phase::ending);
+    if (ranks.are_stuck()) agreement.request_stop(highest_in(notes, &RankNotes::stop));
+    // A machine that has left may already have begun the next command, which must not take this one's terms.
+    const bool is_leaving = own.phase == Phase::ending && !ranks.are_stuck();
+    if (!is_leaving) agreement.turn();
+    if (agreement.dismissal() != Dismissal::none)
+      return outcome_of(Fault(explain(agreement, transport.machines())));
+    pass_on(own);
+    // SIGINT is passed on as SIGTERM, since the launcher may have had it too, and would take it for a second
+    // Ctrl-C.
+    if (const auto signal = signals.wait(is_leaving ? tick : Duration()))
+      kill(launcher_pid, signal == SIGINT ? SIGTERM : *signal);
+  }
+  return {};
+}
+
+MemberState AgreementProcess::present_state() const {
+  MemberState own = state;
+  own.history = memory.history();
+  RankWatch rank_watch = watch_ranks();
+  own.learn_from(look(rank_watch), state.history.latest());
+  return own;
+}
+
+RankWatch AgreementProcess::watch_ranks() const {
+  return {notes, state.history.latest().machines, std::chrono::steady_clock::now()};
+}
+
+RankHealth AgreementProcess::look(RankWatch& watch) const {
+  RankHealth ranks = watch.look(std::chrono::steady_clock::now());
+  ranks.are_starved = std::ranges::any_of(notes, &RankNotes::is_starved);
+  ranks.had_other_disks = memory.last_noted().epoch >= ranks.started;  // only then do they note saves
+  return ranks;
+}
+
+/// To the ranks.
+void AgreementProcess::pass_on(const MemberState& own) const {
+  for (std::size_t position = 0; position < starved_machines.size(); ++position)
+    starved_machines[position] = contains(own.starved, state.history.latest().machines[position]);
+  if (own.stop <= highest_in(notes, &RankNotes::stop)) return;
+  notes.front().ask_to_stop(own.stop);
+  kill(launcher_pid, own.stop == Stop::urgent ? SIGTERM : SIGUSR1);
+}
+
+std::string AgreementProcess::explain(const Agreement& agreement, const Machines& machines) const {
+  const Dismissal dismissal = agreement.dismissal();
+  if (dismissal < Dismissal::no_answer) return describe(dismissal);
+  const MachineSet& missing = agreement.own().missing;
+  return fmt::format("{}{} for {}, and no majority of the machines can go on", describe(dismissal),
+                     missing.empty() ? "" : " from " + name_machines(missing, machines),
+                     time_text(agreement.waited()));
+}
+
+}  // namespace spikemux::launch

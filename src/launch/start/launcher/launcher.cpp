@@ -1,0 +1,285 @@
+#include "launch/start/launcher/launcher.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "launch/start/launcher/agreement_process.hpp"
+#include "launch/start/launcher/doorman.hpp"
+#include "launch/start/launcher/rank_starter.hpp"
+#include "launch/start/launcher/supervisor.hpp"
+#include "launch/start/session/fit.hpp"
+#include "launch/start/session/session.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using CallsBack = TcpOptions::CallsBack;
+
+/// Gives empty options for a single machine.
+HostOptions checked_host_options(const Request& request) {
+  const bool goes_on = request.origin || !request.model_file;
+  const bool starts_branch = request.origin && !(request.resume_if_started && has_manifest(request.folder));
+  HostOptions host_options =
+      goes_on ? recall_host_options(starts_branch ? *request.origin : request.folder, request.host_options)
+              : request.host_options;
+  const Machine count = MachineList(host_options.hosts).count();
+  require_whole(host_options, count);
+  return count == 1 ? HostOptions() : host_options;
+}
+
+std::string resume_command(const Request& request, const Options& options = {}) {
+  std::string command = resume_words(request) + words_for(options);
+  const HostOptions& host_options = request.host_options;
+  if (host_options.hosts.empty()) return command;
+  return fmt::format("{} --hosts {} --host-index {} --secret-file {}  # and likewise on the other machines",
+                     command, shell_word(host_options.hosts), *host_options.index,
+                     shell_word(host_options.secret_file));
+}
+
+Machine position_in(const MachineSet& machines, Machine machine) {
+  return static_cast<Machine>(std::ranges::find(machines, machine) - machines.begin());
+}
+
+Group group_of(const MachineList& list, Machine machine) {
+  const auto ranks_here = [list, machine](Rank processes) {
+    if (list.count() > 1) list.rank_endpoints(list.machines(processes));
+    return list.sharers(machine, processes).total;
+  };
+  return {.member = machine, .members = list.count(), .resume_command = {}, .ranks_here = ranks_here};
+}
+
+/// Ranks turn away those of a generation with another digest.
+Digest digest_of(const Generation& generation) {
+  return checksum(std::as_bytes(std::span(generation.machines)), generation.number);
+}
+
+/// The other machines then wait for this one, as if it had died, and it fetches the model when it comes back.
+void rejoin_if_damaged(sim::Model& model) {
+  model.on_unreadable_edges = [check = model.on_unreadable_edges] {
+    try {
+      check();
+    } catch (const DamagedModelCopy&) {
+      _exit(exit_to_rejoin);
+    }
+  };
+}
+
+class Launcher {
+ public:
+  Launcher(const Request& request, bool may_rejoin)
+      : may_rejoin_(may_rejoin),
+        request_(request),
+        list_(request.host_options.hosts),
+        machine_(request.host_options.index.value_or(0)),
+        secret_(alone() ? random_secret() : read_secret(request.host_options.secret_file)),
+        doorman_([this] { return connect_at_start(); }),
+        session_(request, group(request)) {}
+
+  int run() {
+    if (!alone()) mention(fmt::format("host {} of {}, over TCP", machine_, list_.count()));
+    Outcome outcome;
+    try {
+      const std::optional<Ending> ending = session_.agree([this] {
+        doorman_.leave();
+        return connect_at_start();
+      });
+      sleep_watch_.reset();
+      outcome = ending ? outcome_of(*ending) : run_generations();
+    } catch (const std::exception& error) {
+      outcome = outcome_of(error);
+    }
+    if (outcome.exit_status != exit_to_rejoin) return end_with(outcome);
+    return stop_ == Stop::none ? exit_to_rejoin : end_with(outcome_of(Interrupted("without saving")));
+  }
+
+ private:
+  int end_with(const Outcome& outcome) {
+    publish(outcome, session_.status());
+    session_.take_back_if_refused(outcome);
+    session_.tell(outcome, advice_without(outcome.missing.empty() ? evicted() : outcome.missing));
+    return outcome.exit_status;
+  }
+
+  bool alone() const { return list_.count() == 1; }
+  MachineSet& evicted() { return session_.status().status().evicted; }
+  std::string name(std::span<const Machine> machines) const {
+    return name_machines(machines, list_.machines(list_.count()));
+  }
+
+  /// Each machine keeps its number of ranks. The request's options may not be stored yet.
+  std::string advice_without(const MachineSet& lost) const {
+    if (lost.empty() || contains(lost, machine_)) return {};
+    const MachineSet rest = without(all_machines(list_.count()), lost);
+    Request shorter = request_;
+    shorter.host_options.hosts = list_.only(rest).text();
+    shorter.host_options.index = position_in(rest, machine_);
+    shorter.options.erase("shares");
+    if (const std::size_t processes = session_.ranks_of_members()(rest).size())
+      shorter.options["processes"] = std::to_string(processes);
+    return fmt::format("to leave out {}, if the run has not gone further there: {}", name(lost),
+                       resume_command(shorter, shorter.options));
+  }
+
+  Group group(const Request& request) {
+    Group group = group_of(list_, machine_);
+    // The digest becomes a lock's position, which every user can see. So few bits cannot confirm a guessed
+    // secret.
+    group.command = alone() ? random_id() : mix(checksum(secret_, list_.count()) & 0xffff);
+    group.resume_command = resume_command(request);
+    group.is_displaced = [this] { return is_displaced_.load(); };
+    group.time_slept = [this] { return sleep_watch_->time_slept(); };
+    group.end_now = [this](const Outcome& outcome) { _exit(end_with(outcome)); };
+    if (!alone()) group.look_out = [this] { doorman_.turn(); };
+    return group;
+  }
+
+  std::unique_ptr<Transport> connect_at_start() {
+    return connect_launchers(CallsBack::other_lists, readable_manifest(request_.folder).value_or(Manifest()),
+                             {});
+  }
+
+  std::unique_ptr<Transport> connect_launchers(CallsBack calls_back, const Manifest& manifest,
+                                               const MachineSet& outsiders) {
+    return make_tcp_transport({.rank = machine_,
+                               .machines = list_.machines(list_.count()),
+                               .endpoints = list_.launcher_endpoints(),
+                               .secret = secret_,
+                               .run = list_.count() + request_.script_run,
+                               .shared_memory = false,
+                               .spin = false,
+                               .on_refusal = mention,
+                               .calls_back = calls_back,
+                               .on_displaced = [this] { is_displaced_ = true; },
+                               .subject = manifest.model,
+                               .instance = manifest.run,
+                               .outsiders = outsiders});
+  }
+
+  Outcome run_generations() {
+    session_.job().check_folder();
+    shares_disk_ = members_in(request_.folder);
+    for (MemberState state = session_.state();;) {
+      const std::optional<Outcome> outcome = run_generation(state);
+      session_.job().check_folder();  // or the report may be another run's
+      if (!outcome) continue;
+      // A launcher that has missed this end must not give its terms to the next command.
+      if (outcome->in_order) session_.job().note_epochs(state.begun + 1, state.begun);
+      return *outcome;
+    }
+  }
+
+  /// Gives no outcome if the agreement process has entered another generation.
+  std::optional<Outcome> run_generation(MemberState& state) {
+    const Generation generation = state.history.latest();
+    const MachineList members = list_.only(generation.machines);
+    const Machine machine = position_in(generation.machines, machine_);
+    Job job = job_in(generation, group_of(members, machine));
+    if (may_rejoin_ && !alone()) rejoin_if_damaged(job.model);
+    if (!alone()) job.witness = memory_;
+    job.can_evict = job.settings.evict_after && !alone();
+    job.is_disk_dispensable = [&] {
+      return job.can_evict && members.count() > 2 &&
+             (state.had_other_disks || memory_->last_noted().epoch != 0);
+    };
+    memory_->keep(state.history);
+    session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
+    session_.status().status().generation = generation.number;
+    evicted() = without(all_machines(list_.count()), generation.machines);
+    RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status(),
+                        list_.machines(session_.job().settings.processes).ranks_on(machine_));
+    for (RankNotes& notes : starter.notes()) notes.stop = stop_;
+    const auto tell = [&](const char* what) {
+      if (evicted().empty()) return;
+      mention(fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,
+                          name(evicted()), name_ranks(starter.machines().ranks_on(machine)),
+                          name(std::span(generation.machines).first(1))));
+    };
+    // Until all ranks have joined, a machine of the generation may yet turn out to be lost too.
+    if (!state.history.entered.empty()) tell("trying to go on");
+    job.on_first_join = [&] { tell("going on"); };
+
+    Children children{job.folder, starter.machines(), machine, starter.notes(),
+                      std::bind_front(&RankStarter::be_rank, &starter)};
+    const AgreementProcess agreement_process{job,
+                                             state,
+                                             *memory_,
+                                             starter.notes(),
+                                             starter.starved_machines(),
+                                             getpid(),
+                                             [this] { return is_displaced_.load(); },
+                                             shares_disk_};
+    if (!alone()) {
+      children.agreement_process = [&] {
+        session_.status().close();
+        // A newcomer displaces the ranks of its place in the list, so it must really be there.
+        return agreement_process.serve(*connect_launchers(CallsBack::all, job.manifest, evicted()));
+      };
+    }
+    session_.status().publish(State::running);
+    std::optional<Outcome> outcome = supervise(children);
+    stop_ = highest_in(starter.notes(), &RankNotes::stop);
+    state = agreement_process.present_state();
+    evicted() = without(all_machines(list_.count()), state.history.latest().machines);
+    return outcome;
+  }
+
+  /// Each machine keeps its number of ranks, and their shares if the user gave any.
+  Job job_in(const Generation& generation, const Group& group) const {
+    const Job& whole = session_.job();
+    Job job = whole;
+    if (generation.machines.size() == list_.count()) return job;
+    const Machines all = list_.machines(whole.settings.processes);
+    job.settings.processes = 0;
+    job.settings.engine.shares.clear();
+    job.launchers.clear();
+    for (const Machine machine : generation.machines) {
+      job.launchers.push_back(whole.launchers.at(machine));
+      for (const Rank rank : all.ranks_on(machine)) {
+        ++job.settings.processes;
+        if (!whole.settings.engine.shares.empty())
+          job.settings.engine.shares.push_back(whole.settings.engine.shares[rank]);
+      }
+    }
+    job.lacks_machines = true;
+    try {
+      job.misfit = find_misfit(job.model, job.settings, group);
+      job.largest_share = largest_share(job.model, job.settings, group, job.folder);
+    } catch (const InputError& limit) {  // of the engine, which the user's own layout has kept
+      job.misfit = limit.what();
+    }
+    return job;
+  }
+
+  bool may_rejoin_;
+  const Request& request_;
+  MachineList list_;
+  Machine machine_;
+  Bytes secret_;
+  std::atomic<bool> is_displaced_ = false;
+  std::optional<SleepWatch> sleep_watch_{std::in_place};  // its thread must end before a fork
+  Doorman doorman_;
+  Session session_;
+  Vouching::SharesDisk shares_disk_;
+  Stop stop_ = Stop::none;  // outlives the ranks that were asked for it
+  std::shared_ptr<LauncherMemory> memory_ = std::make_shared<LauncherMemory>(list_.count());
+};
+
+}  // namespace
+
+int run_as_launcher(Request request) {
+  request.host_options = checked_host_options(request);
+  constexpr int most_rejoins = 3;  // for a disk that keeps spoiling files
+  for (int rejoins = 0;; ++rejoins) {
+    const int exit_status = Launcher(request, rejoins < most_rejoins).run();
+    if (exit_status != exit_to_rejoin) return exit_status;
+    request.model_file.reset();
+    request.origin.reset();
+    request.options = own_part(request.options);
+  }
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,273 @@
+#include "launch/start/session/branch.hpp"
+#include "launch/folder/checks/label.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/files/spares.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/report_file.hpp"
+#include "launch/status/run_status.hpp"
+#include "launch/system/files.hpp"
+#include "simulator/engine/state/branch_items.hpp"
+#include "simulator/model/branches/branch_limits.hpp"
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/restarts.hpp"
+#include "simulator/model/branches/section_names.hpp"
+#include "simulator/model/branches/wiring_difference.hpp"
+#include "spikemux/record.hpp"
+#include "spikemux/stored_checkpoint.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// Empty if `read` fails, and other members may be able to do it.
+template <class Read>
+auto unless_left_to_others(Rank members, const Read& read, std::string* why = nullptr)
+    -> std::optional<decltype(read())> try {
+  return read();
+} catch (const Error& error) {
+  if (members == 1) throw InputError(error.what());
+  say(fmt::format("{}; relying on the other machines", error.what()));
+  if (why != nullptr) *why = error.what();
+  return {};
+}
+
+/// The last step at which the run in `folder` is known to have saved or ended.
+Step step_reached_in(const Path& folder) try {
+  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  return std::max(
+      {stored.saved, stored.ended ? stored.recorded : 0, read_ending(folder).value_or(Ending()).last_step});
+} catch (const Error&) {
+  return 0;
+}
+
+Manifest intact_manifest(const Path& folder) {
+  std::string damage;
+  try {
+    Manifest manifest = read_manifest(folder).value();
+    damage = find_damage(model_folder(folder), manifest.files);
+    if (damage.empty()) return manifest;
+  } catch (const FormatError& error) {
+    damage = error.what();
+  }
+  throw InputError(damage + how_to_mend(folder));
+}
+
+bool sets_duration(const Request& request) {
+  const auto is_of_duration = [](const std::string& text) {
+    return text.starts_with("simulation.duration_ms");
+  };
+  return request.model_file || std::ranges::any_of(request.overrides.assignments, is_of_duration);
+}
+
+void inherit(Request& request, const sim::Inheritance& inheritance) {
+  sim::ModelOverrides& overrides = request.overrides;
+  overrides.inheritance = inheritance;
+  overrides.duration_ms = settings_from(request.options).duration_ms;
+  if (!request.model_file) request.model_file = inheritance.model;
+}
+
+std::set<sim::Restart> restarts_among(const std::vector<sim::Change>& changes) {
+  std::set<sim::Restart> restarts;
+  for (const sim::Change& change : changes) {
+    if (change.restart) restarts.insert(*change.restart);
+  }
+  return restarts;
+}
+
+/// A machine that knows only another's path takes any where no other run is.
+bool is_origins_place(const Path& folder, const Manifest& branch) {
+  std::error_code ignored;
+  if (weakly_canonical(absolute(folder) / "x", ignored) ==
+      weakly_canonical(branch.origin.value().folder / "x", ignored))
+    return true;
+  if (branch.knows_origins_path) return false;
+  const std::optional<Manifest> there = readable_manifest(folder);
+  return !there || there->run == branch.origins_run;
+}
+
+/// An origin may have been moved, or else extended or removed, since the branch began.
+bool is_origin(const Path& folder, const Manifest& branch) {
+  const Origin& origin = branch.origin.value();
+  const bool is_in_place = is_origins_place(folder, branch);
+  try {
+    const Origin found = origin_in(*make_system_disk(), folder);
+    return found.model == origin.model &&
+           (is_in_place || found.step == origin.step || found.doubtful_step == origin.step);
+  } catch (const Error&) {
+    return is_in_place;
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank members,
+                                               Reservation& reservation) {
+  const Path& folder = request.origin.value();
+  const auto read_state = [&] {
+    if (!has_manifest(folder))
+      throw InputError(folder.string() + " holds no run to branch from" + how_to_mend(folder));
+    return read_run_status(folder).state;
+  };
+  std::string why;
+  const auto state = unless_left_to_others(members, read_state, &why);
+  if (state && !has_ended(*state)) {
+    throw OriginOutOfStep(folder.string() +
+                          " is in use; stop its run, or let it finish, before you branch from it");
+  }
+  const auto read = [&] {
+    const Manifest manifest = intact_manifest(folder);
+    auto point = std::make_unique<BranchPoint>(folder, manifest);
+    point->doubt_ = doubt_about_duration(folder, manifest);
+    point->find_last_step(request, members, reservation);
+    return point;
+  };
+  auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
+  if (const Step reached = point ? 0 : step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
+  return point;
+}
+
+void BranchPoint::find_last_step(const Request& request, Rank members, Reservation& reservation) {
+  const Step last_step = stored_.model().last_step;
+  if (last_step == 0) return;
+  const auto disk = make_system_disk();
+  require_own_label(folder_);
+  require_saved_end(folder_, manifest_, last_step);
+  if (const std::optional<Step> step = request.from_step) {
+    if (const Step saved = last_saved_step(*disk, folder_); *step < saved)
+      throw InputError(fmt::format("{} is saved up to step {}, which is after --from-step {}",
+                                   folder_.string(), saved, *step));
+    const std::optional<Digest> model = model_of_files(*disk, folder_);
+    if (!model) throw InputError(folder_.string() + " holds no intact saved checkpoint");
+    // To refuse before the build if a part is missing.
+    if (members == 1) open_checkpoint(*disk, folder_, *step);
+    origin_ = Origin{absolute(folder_), *step, *model};
+    return;
+  }
+  if (members == 1) open_checkpoint(*disk, folder_);
+  origin_ = origin_in(*disk, folder_);
+  origin_->folder = absolute(folder_);
+  const Step later = std::exchange(origin_->doubtful_step, 0);
+  if (later == 0) return;
+  const std::string question = fmt::format(
+      "the run in {0} crashed while it saved step {2} on several disks, so its last saved step is {1} or "
+      "{2}; "
+      "give --from-step {1} or --from-step {2}, or first resume and stop it",
+      folder_.string(), origin_->step, later);
+  if (members == 1) throw InputError(question);
+  reservation = {question, later - 1};
+}
+
+Options BranchPoint::complete(Request& request, Rank members) const {
+  Options inherited = manifest_.options;
+  if (sets_duration(request)) {
+    inherited.erase("duration");
+  } else if (!doubt_.empty() && !request.options.contains("duration")) {
+    throw InputError(doubt_);
+  }
+  if (settings_from(inherited).processes < members)
+    inherited = changed(inherited, {{"processes", std::to_string(members)}});
+  const Step first_step = manifest_.origin.value_or(Origin()).step;
+  inherit(request, sim::inheritance_from(stored_.copy(), stored_.model().file, first_step));
+  return inherited;
+}
+
+std::string BranchPoint::check(Request& request, const sim::Model& model) const {
+  const sim::Model& before = stored_.model();
+  if (const std::string difference = sim::wiring_difference(before, model); !difference.empty()) {
+    throw InputError(difference + "; a branch keeps the neurons and the wiring of its origin");
+  }
+  const Step step = origin_.value_or(Origin()).step;
+  const auto rescales = [&](const sim::Projection& each) {
+    return each.rescaling && each.rescaling->step == step;
+  };
+  if (sim::types_change_the_grid(before, model) && std::ranges::none_of(model.projections, rescales)) {
+    throw InputError(
+        "a branch cannot change the range of its weights, as this one does by a synapse type's x, or by "
+        "lambda or mu where additive learning starts from weights of 0");
+  }
+  if (step > model.last_step) {
+    throw OriginOutOfStep(
+        fmt::format("a duration of {:.10g} ms is less than the {:.10g} ms from which the branch begins",
+                    model.last_step * model.step_ms, step * model.step_ms));
+  }
+  const std::vector<sim::Change> changes = sim::list_changes(before, model, request.overrides);
+  try {
+    if (step > 0) sim::check_changes(before, model, step, changes, request.allows_no_effect);
+  } catch (const InputError& error) {
+    throw OriginOutOfStep(error.what());
+  }
+  request.overrides.inheritance.value().restarts = restarts_among(changes);
+  std::string text = fmt::format("branching from {} at {:.10g} ms, with {}", folder_.string(),
+                                 step * model.step_ms, changes.empty() ? "the same model" : "these changes:");
+  for (const sim::Change& change : changes) text += "\n  " + change.text;
+  if (step == model.last_step) text += "\nthat is also its end; give a later --duration, which counts from 0";
+  return text;
+}
+
+bool BranchPoint::is_behind(const sim::Model& model) const {
+  return std::ranges::any_of(model.projections, [&](const sim::Projection& each) {
+    return each.rescaling && each.rescaling->step > origin_.value_or(Origin()).step;
+  });
+}
+
+void BranchPoint::pass_on(Manifest& branch, bool accepts_earlier_results) const {
+  const Manifest& converted = stored_.manifest();
+  if (manifest_.is_earlier() && !accepts_earlier_results) refuse_earlier_results(folder_, converted);
+  branch.earlier_results = converted.earlier_results;
+  branch.origin = origin_;
+  if (!origin_) return;
+  branch.recordings_unknown_until = converted.recordings_unknown_until;
+  const bool has_made_no_step = converted.origin && converted.origin->step == origin_->step;
+  const std::uint8_t bits = has_made_no_step ? converted.sum_keys.origins : converted.sum_keys.own;
+  branch.sum_keys = {bits, bits};
+}
+
+Digest BranchPoint::restarts(const Request& request) const {
+  sim::Restarts restarts = {request.overrides.inheritance.value().restarts, {}};
+  if (const auto& before = stored_.model().origin) restarts.of_origin = before->restarts;
+  return restarts.digest();
+}
+
+void require_first_step(const Request& request, const Manifest& branch) {
+  const Step step = branch.origin.value_or(Origin()).step;
+  if (request.from_step.value_or(step) == step) return;
+  throw InputError(fmt::format("the branch in {} begins at step {}, not at --from-step {}",
+                               request.folder.string(), step, request.from_step.value()));
+}
+
+std::optional<std::string> check_stored_branch(Request request, const Manifest& manifest) {
+  const Path& folder = request.folder;
+  const StoredModel stored(folder, manifest);
+  const Path& copy = stored.copy();
+  std::optional<sim::Inheritance> inheritance = sim::inheritance_of(copy);
+  if (!inheritance && manifest.origin) {
+    throw InputError(fmt::format("{} holds a branch of an earlier release; go on with: {} resume {}",
+                                 folder.string(), request.program, shell_word(folder)));
+  }
+  if (!inheritance || (manifest.origin && !is_origin(request.origin.value(), manifest))) {
+    throw InputError(fmt::format("{} holds a run that is no branch of {}", folder.string(),
+                                 request.origin.value().string()));
+  }
+  inheritance->model = copy / stored.manifest().name_of(sim::origin_name);
+  const bool has_duration = sets_duration(request);
+  inherit(request, *inheritance);
+  const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
+  Manifest wanted = stored.manifest();
+  if (model.digest != wanted.copy_digest) wanted.model = model.digest;
+  wanted.names = sim::names_digest(model.file, request.overrides);
+  if (manifest.origin && wanted.model == manifest.model) {
+    // At its own first step, an origin that is a branch would give the values of the origin before it.
+    const auto origin = sim::load_origin_model(copy, model, max_step);
+    sim::Restarts restarts = sim::restarts_in(copy);
+    restarts.own = restarts_among(sim::list_changes(origin->model, model, request.overrides));
+    wanted.restarts = restarts.digest();
+  }
+  refuse_other_run(folder, wanted, stored.manifest());
+  return has_duration ? std::optional(number_text(model.last_step * model.step_ms)) : std::nullopt;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,62 @@
+// The run that `branch` starts from, as one machine's folder shows it.
+#pragma once
+
+#include "launch/folder/checks/identity.hpp"
+#include "launch/folder/files/model_copy.hpp"
+#include "launch/start/session/request.hpp"
+#include "launch/start/session/terms.hpp"
+
+namespace spikemux::launch {
+
+/// A refusal that rests on how far the origin has come, which is of no concern to a branch that has begun.
+struct OriginOutOfStep : InputError {
+  using InputError::InputError;
+};
+
+class BranchPoint {
+ public:
+  /// Only reads the folder. Throws InputError if the run is alive, or its last step is not saved. Returns
+  /// null if the folder is missing or damaged, and other `members` of the command may make up for that. It
+  /// then notes how far the folder shows that the run has come, and likewise how far another disk may have
+  /// saved it.
+  static std::unique_ptr<BranchPoint> open(const Request& request, Rank members, Reservation& reservation);
+
+  BranchPoint(const Path& folder, Manifest manifest)
+      : folder_(folder), manifest_(std::move(manifest)), stored_(folder, manifest_) {}
+
+  /// Fills in the model file if the request leaves it open, and what the model inherits. Returns the options
+  /// that the origin passes on. Those are only defaults, since another machine's folder may have newer ones.
+  Options complete(Request& request, Rank members) const;
+  /// Throws InputError unless the request's `model` can go on from here. Notes its restarts in the request,
+  /// and returns what differs, for the user.
+  std::string check(Request& request, const sim::Model& model) const;
+  /// Whether `model` asks for a later step than this folder has saved.
+  bool is_behind(const sim::Model& model) const;
+  /// Their digest, after check().
+  Digest restarts(const Request& request) const;
+  /// Empty for a run of no steps, whose branch is a plain run.
+  std::optional<Origin> origin() const { return origin_; }
+  std::uint64_t run() const { return manifest_.run; }
+  /// Gives a new branch its origin, and what a conversion has found out about that. Throws InputError if the
+  /// origin's results are doubtful, and the user has not accepted them, now or for the origin.
+  void pass_on(Manifest& branch, bool accepts_earlier_results) const;
+
+ private:
+  void find_last_step(const Request& request, Rank members, Reservation& reservation);
+
+  Path folder_;
+  Manifest manifest_;
+  StoredModel stored_;
+  std::optional<Origin> origin_;
+  std::string doubt_;  ///< About the duration that the origin passes on.
+};
+
+/// Throws InputError if the request names another first step than the branch has.
+void require_first_step(const Request& request, const Manifest& branch);
+
+/// Throws InputError unless the run in the request's folder, whose copy of the model is intact, is the branch
+/// that the request describes. The origin need not be there any more. Returns the duration, if the request's
+/// model gives it.
+std::optional<std::string> check_stored_branch(Request request, const Manifest& manifest);
+
+}  // namespace spikemux::launch

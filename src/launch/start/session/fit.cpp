@@ -1,0 +1,135 @@
+#include "launch/start/session/fit.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+#include <utility>
+
+#include "launch/folder/files/room.hpp"
+#include "launch/status/console.hpp"
+#include "launch/system/cores.hpp"
+#include "launch/system/limits.hpp"
+#include "simulator/engine/plan.hpp"
+#include "simulator/model/by_source.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+constexpr double least_neurons_per_thread = 1000;
+/// At a usual rate, so many synapses take as long as one neuron.
+constexpr double synapses_per_neuron = 500;
+constexpr double typical_rate_hz = 5;
+/// Limits on a rank's memory with --shares auto: against an equal share's, and against its part of the
+/// machine's.
+constexpr double most_growth = 1.5;
+constexpr double most_of_memory = 0.85;
+/// Two copies of a chain, and some checkpoints beside them.
+constexpr double room_per_weight_byte = 2.6;
+
+/// A launcher's ranks share its cores. A rank without one may be bound to cores of its own.
+unsigned cores_per_rank(Rank processes, const Group& group) {
+  const unsigned usable = usable_core_count();
+  const unsigned shared = group.role == Role::launcher ? usable : std::thread::hardware_concurrency();
+  return std::clamp(shared / group.ranks_here(processes), 1U, usable);
+}
+
+/// How many processes as large as the largest this machine's ranks come to. Those of other members on it are
+/// taken to be like this member's.
+double load_here(const sim::Model& model, const Settings& settings, const Group& group) {
+  const double ranks = group.ranks_here(settings.processes);
+  if (settings.engine.shares.empty()) return ranks;
+  const Placement placement = settings.engine.placement(model, settings.processes);
+  const Machines members = Machines::in_blocks(std::vector<std::string>(group.members), settings.processes);
+  const std::span<const Rank> own = members.ranks_on(group.member);
+  double neurons = 0;
+  for (const Rank rank : own) neurons += placement.count_on(rank) * ranks / static_cast<double>(own.size());
+  return std::min(neurons, static_cast<double>(placement.sources())) / placement.largest_count();
+}
+
+sim::Plan largest_plan(const sim::Model& model, const Settings& settings, const Group& group) {
+  const Worker workers =
+      workers_for(settings.engine.threads, cores_per_rank(settings.processes, group), settings.workers);
+  return sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz);
+}
+
+/// Of this machine and of the one whose copies it stores, if their slices are to fit its disk. A disk that is
+/// too small even for equal shares sets no limit.
+int most_tenths_by_room(const sim::Model& model, const Settings& settings, const Group& group,
+                        const Path& folder) {
+  const sim::Plan plan = largest_plan(model, settings, group);
+  const double needed = group.ranks_here(settings.processes) * room_per_weight_byte * plan.weight_bytes;
+  auto room = static_cast<double>(free_bytes(folder));
+  if (room < 2 * needed) room += static_cast<double>(bytes_in(folder / "checkpoints"));
+  return room < needed * 2 / room_per_weight_byte || room >= 2 * needed
+             ? 19
+             : static_cast<int>(10 * room / needed);
+}
+
+/// Empty unless the model would fit if its synapses were drawn at each spike.
+std::string advice_to_draw(sim::Model model, Settings settings, const Group& group, double usable) {
+  const sim::EngineOptions usual;
+  const bool stores_all = std::exchange(settings.engine.sharing, usual.sharing) != usual.sharing ||
+                          settings.engine.compression == Compression::off;
+  settings.engine.compression = usual.compression;
+  sim::wire_by_source(model);
+  const double needed = largest_plan(model, settings, group).peak_rss * load_here(model, settings, group);
+  if (needed > usable || std::ranges::none_of(model.projections, &sim::Projection::by_source)) return {};
+  return fmt::format(
+      ". It would need {} if its static synapses were drawn at each spike, which gives another network for "
+      "the "
+      "same seed: put `wiring = \"by-source\"` under [simulation], or give a script `--wiring by-source`{}",
+      size_text(needed), stores_all ? ", and leave out --sharing and --compression" : "");
+}
+
+}  // namespace
+
+Thread default_threads(const sim::Model& model, Rank processes, const Group& group) {
+  auto neurons = static_cast<double>(model.neurons());
+  for (const sim::Projection& projection : model.projections)
+    neurons += sim::bounds_of(model, projection).expected_connections / synapses_per_neuron;
+  const double worthwhile = neurons / processes / least_neurons_per_thread;
+  const auto by_cores =
+      static_cast<Thread>(std::clamp<double>(worthwhile, 1, cores_per_rank(processes, group)));
+  return std::min(group.threads.value_or(by_cores), max_threads);
+}
+
+std::string find_misfit(const sim::Model& model, const Settings& settings, const Group& group) {
+  const auto usable = static_cast<double>(usable_memory_bytes());
+  const double needed = largest_plan(model, settings, group).peak_rss * load_here(model, settings, group);
+  if (needed <= usable) return {};
+  return fmt::format(
+      "the model is too large for this machine's memory: its {} neurons and their synapses need about {} in "
+      "{} of {} processes here, and there are {}; `spikemux plan` shows what other layouts need{}",
+      model.neurons(), size_text(needed), group.ranks_here(settings.processes), settings.processes,
+      size_text(usable), advice_to_draw(model, settings, group, usable));
+}
+
+void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
+                  const Group& group) {
+  const std::string misfit = find_misfit(model, settings, group);
+  if (!misfit.empty()) throw InputError(model_file.string() + ": " + misfit);
+}
+
+double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
+                     const Path& folder) {
+  if (!settings.balances || group.members == 1) return 1;
+  const double allowed = std::min(
+      most_growth * largest_plan(model, settings, group).peak_rss,
+      most_of_memory * static_cast<double>(usable_memory_bytes()) / group.ranks_here(settings.processes));
+  const double others = settings.processes - 1;
+  Settings trial = settings;
+  for (int tenths = most_tenths_by_room(model, settings, group, folder); tenths > 10; --tenths) {
+    const double share = tenths / 10.0;
+    trial.engine.shares.assign(settings.processes, (settings.processes - share) / others);
+    trial.engine.shares.front() = share;
+    try {
+      if (largest_plan(model, trial, group).peak_rss <= allowed) return share;
+    } catch (const InputError&) {  // so large a share passes a limit of the engine
+    }
+  }
+  return 1;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,22 @@
+// Fits a run to this machine.
+#pragma once
+
+#include "launch/folder/files/options.hpp"
+#include "launch/start/members/group.hpp"
+
+namespace spikemux::launch {
+
+/// The environment's number, or one for each core as long as each has enough neurons to pay for it.
+Thread default_threads(const sim::Model& model, Rank processes, const Group& group);
+
+/// Says why this machine's ranks cannot fit into its memory. Empty if they can.
+std::string find_misfit(const sim::Model& model, const Settings& settings, const Group& group);
+/// Throws that as an InputError.
+void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
+                  const Group& group);
+
+/// The largest share that --shares auto may give each rank here, as a multiple of an equal one.
+double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
+                     const Path& folder);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,41 @@
+// The run that a command asks for.
+#pragma once
+
+#include "launch/folder/files/host_options.hpp"
+#include "launch/folder/files/options.hpp"
+#include "simulator/model/document/model_file.hpp"
+
+namespace spikemux::launch {
+
+enum class TransportChoice { automatic, tcp, mpi };
+
+struct Request {
+  std::string program = "spikemux";  ///< As the user would type it again.
+  Path folder;
+  std::optional<Path> model_file;  ///< Empty to resume, or to branch with the same model.
+  sim::ModelOverrides overrides;   ///< But for the duration, which is one of the options.
+  std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
+  std::optional<Step> from_step;   ///< The origin's last saved step, where its files leave that open.
+  Step slice_steps = 0;            ///< Only for `serve`: its script's min_delay.
+  std::uint64_t script_run = 0;    ///< The id that a script on several machines has given its run.
+  std::optional<Path> changes;     ///< Only for `reference`: a script's log.
+  bool resume_if_started = false;
+  bool allows_no_effect = false;  ///< Of a branch's changes.
+  bool accepts_earlier_results = false;
+  bool accepts_lost_steps = false;
+  Options options;
+  HostOptions host_options;
+  TransportChoice transport = TransportChoice::automatic;
+  std::string interface;  ///< The network interface for TCP between ranks of mpirun or srun, if one is named.
+
+  /// Whether a script drives the run, from this machine or another.
+  bool is_served() const { return slice_steps > 0 || script_run != 0; }
+};
+
+/// The command that goes on with the request's run, without any options for several machines.
+std::string resume_words(const Request& request);
+
+/// The timeouts that hold before the folder is entered: those of the request, or else of the folder's run.
+Settings early_timeouts(const Request& request);
+
+}  // namespace spikemux::launch

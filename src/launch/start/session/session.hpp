@@ -1,0 +1,109 @@
+// One member's hold on a run's folder: from checking the request to the job that its ranks are to do.
+#pragma once
+
+#include "launch/folder/guards/folder_lock.hpp"
+#include "launch/folder/guards/lock_probe.hpp"
+#include "launch/rank/rank.hpp"
+#include "launch/start/members/deputy.hpp"
+#include "launch/start/members/group.hpp"
+#include "launch/start/session/branch.hpp"
+#include "launch/start/session/request.hpp"
+#include "launch/start/session/startup.hpp"
+#include "launch/status/report_file.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+
+class Session {
+ public:
+  /// Checks all that this member can check alone, and only then locks the folder and, for a new run, fills
+  /// it.
+  Session(Request request, Group group, bool reference = false);
+
+  /// Settles the job with the other members, if there are any; `connect` then gives a transport to them.
+  /// Returns an ending instead if there is no job: the run has finished, and the others seem to have left.
+  std::optional<Ending> agree(const std::function<std::shared_ptr<Transport>()>& connect = {});
+
+  const Job& job() const { return job_; }
+  /// This member's state after agree().
+  const MemberState& state() const { return state_; }
+  /// Takes the status file over from the deputy, which looks after the process until this call or agree().
+  StatusFile& status();
+  Deputy& deputy() { return deputy_.value(); }
+  /// See FolderLock::close().
+  void close_folder() { lock_->close(); }
+  /// The request's timeout, or else the folder's.
+  Duration timeout() const { return own_settings().timeout; }
+
+  /// Leaves the folder as it was, if `outcome` is a refusal and the ranks have changed nothing.
+  void take_back_if_refused(const Outcome& outcome);
+  /// Tells the user of `outcome`, and how to go on from it.
+  void tell(const Outcome& outcome, const std::string& further_advice = {}) const;
+  Startup::RanksOf ranks_of_members() const;
+
+ private:
+  void appoint_deputy();
+  FolderLock::Patience patience() const;
+  sim::Model load_requested_model(Request& request, const Options& defaults);
+  void check_new_run();
+  void check_resumption();
+  std::optional<std::string> check_request(const Manifest& held);
+  void refuse_if_taken(bool alone) const;
+  void enter(bool alone);
+  void create_run();
+  void inspect_folder();
+  bool holds_a_run() const;
+  bool speaks() const;
+
+  void convert_folder();
+  std::optional<Ending> own_finish() const;
+  std::optional<Ending> start_with_others(Transport& transport, MemberState first);
+  MemberState first_state() const;
+  Agreement::Callbacks callbacks(const Machines& machines) const;
+  void take_terms(Startup& startup);
+  Manifest decide(Manifest newest) const;
+  bool yields_to(const Manifest& theirs) const;
+  void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
+  void fetch_model(Startup& startup, const Manifest& agreed);
+  bool has_gone_on(const Manifest& agreed) const;
+  void adopt(Manifest agreed, Step saved_elsewhere);
+  Settings own_settings() const;
+  std::string describe_saved() const;
+
+  Request request_;
+  Group group_;
+  bool reference_;
+  Job job_;
+  std::atomic<bool> has_model_{
+      false};  ///< In the job. Another thread may end the command while it is loaded.
+  MemberState state_{History::blank(1)};
+  std::unique_ptr<BranchPoint> branch_point_;  // until the new run has its own copy of the model
+  std::optional<Digest> requested_model_;
+  std::vector<sim::Projection> requested_projections_;  // so that their edge files are surveyed only once
+  std::optional<Manifest> wanted_;                      ///< For a new run.
+  std::optional<Request> unchecked_;  ///< A `run` or `branch` that is yet to be compared with a stored run.
+  Reservation cannot_begin_;          ///< See FolderState.
+  std::string doubt_;                 ///< Likewise.
+  bool is_converted_ = false;         ///< Whether the folder was an earlier release's when this command came.
+  std::optional<Manifest> stored_;    ///< The folder's manifest.
+  std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
+  Step saved_here_ = 0;               ///< Likewise.
+  std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
+
+  // What a refusal goes back to.
+  bool made_folder_ = false;
+  bool found_no_run_ = false;
+  bool found_nothing_ = false;  ///< Nor the remains of one.
+  bool has_left_ = false;
+  std::optional<std::string> found_manifest_;
+  EarlierFiles earlier_;
+  StoredSteps found_steps_;
+  std::optional<std::set<Path>> found_probes_;  ///< Once the ranks may start.
+
+  std::optional<FolderLock> lock_;
+  std::optional<LockProbe> lock_probe_;  ///< Its thread must end before a fork.
+  std::optional<StatusFile> status_;
+  std::optional<Deputy> deputy_;  ///< Likewise.
+};
+
+}  // namespace spikemux::launch

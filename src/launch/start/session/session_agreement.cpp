@@ -1,0 +1,320 @@
+// Session::agree(): settles the run's manifest with the other members, and makes the job from it.
+#include <fmt/format.h>
+
+#include "launch/conversion/conversion.hpp"
+#include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/checks/finish.hpp"
+#include "launch/folder/checks/identity.hpp"
+#include "launch/folder/checks/machine_note.hpp"
+#include "launch/folder/files/room.hpp"
+#include "launch/folder/files/spares.hpp"
+#include "launch/folder/guards/intake.hpp"
+#include "launch/start/session/fit.hpp"
+#include "launch/start/session/session.hpp"
+#include "launch/start/session/terms.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+Epoch own_epoch(const Path& folder) { return newest_epoch(*make_system_disk(), folder); }
+
+}  // namespace
+
+std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
+  convert_folder();
+  if (group_.members > 1) {
+    MemberState first = first_state();  // it syncs, so the deputy must still answer for this member
+    return start_with_others(*connect(), std::move(first));
+  }
+  if (!damage_.empty())
+    throw InputError(damage_ + "; a run goes on only with the model that it started with" +
+                     how_to_mend(job_.folder));
+  if (!doubt_.empty()) throw InputError(doubt_);
+  adopt(decide(*stored_), 0);
+  deputy_.reset();
+  return {};
+} catch (const InputError& error) {
+  take_back_if_refused(outcome_of(error));
+  throw;
+}
+
+void Session::convert_folder() {
+  if (!damage_.empty() || !stored_->is_earlier()) return;
+  lock_->exclusively([&] {
+    stored_ =
+        conversion::convert_in_place(job_.folder, *stored_, group_.member, request_.accepts_earlier_results);
+  });
+  is_converted_ = true;
+}
+
+/// The run's ending, if this launcher's folder holds all that the command asks for. Without --duration it
+/// cannot know that: the disk may be an old one, and the others may have extended the run.
+std::optional<Ending> Session::own_finish() const {
+  if (group_.role != Role::launcher || !damage_.empty()) return {};
+  if (!disagreement(request_.options, stored_->options).empty()) return {};
+  std::optional<Ending> ending = read_ending(job_.folder);
+  if (!ending || ending->state != State::finished) return {};
+  std::string doubt = find_damage_in_record(job_.folder, group_.member == 0 ? ending->last_step : 0);
+  if (doubt.empty() && !request_.options.contains("duration")) {
+    doubt = fmt::format(
+        "this folder has finished, but the others may have gone further; "
+        "--duration {} accepts its end without them",
+        stored_->options.at("duration"));
+  }
+  if (doubt.empty()) return ending;
+  say(doubt);
+  return {};
+}
+
+std::optional<Ending> Session::start_with_others(Transport& transport, MemberState first) {
+  deputy_.reset();
+  Startup startup(transport, group_, job_.folder, std::move(first), own_settings(),
+                  callbacks(transport.machines()), *status_, ranks_of_members());
+  try {
+    // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
+    if (auto ending = startup.hears_from_another(timeout() / 5) ? std::nullopt : own_finish()) {
+      mention_earlier_results(job_.folder, *stored_);
+      say("no other machine answers, and the run in this folder needs none");
+      return ending;
+    }
+    startup.wait_for_terms();
+    lock_probe_.reset();
+    take_terms(startup);
+  } catch (const InputError& error) {
+    startup.leave(error.what());
+    throw;
+  }
+  state_ = startup.state();
+  job_.note_epochs(state_.begun, found_steps_.epoch);
+  status_->publish(State::building);
+  return {};
+}
+
+MemberState Session::first_state() const {
+  const std::uint64_t run = stored_ ? stored_->run : 0;
+  const Epoch epoch = own_epoch(job_.folder);
+  const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
+                                 std::max<std::uint64_t>(calendar_time().count(), epoch + 1),
+                                 epoch,
+                                 saved_here_,
+                                 doubt_,
+                                 cannot_begin_,
+                                 record_identity(job_.folder)};
+  const auto memory = MachineNote(job_.folder, request_.host_options, run).recall(found_steps_.epoch);
+  return {
+      .history = History::blank(group_.members),
+      .run = run,
+      .folder_state = folder_state.encode(),
+      .revision = stored_ ? stored_->revision : 0,
+      .begins_run = wanted_ && found_no_run_,
+      .begun = memory.begun,
+      .begun_at = memory.age ? std::optional(std::chrono::steady_clock::now() - *memory.age) : std::nullopt,
+      .has_current_disk = memory.is_folder_current};
+}
+
+Agreement::Callbacks Session::callbacks(const Machines& machines) const {
+  const auto check = [this, &machines](const RunTerms& terms, bool settled) {
+    if (terms.manifest) check_agreement(*terms.manifest, machines.name(machines.of(terms.origin)), settled);
+  };
+  Agreement::Callbacks callbacks;
+  callbacks.draft = [this, check](const auto& states) {
+    RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
+    check(terms, false);
+    if (terms.manifest && is_converted_ && share_one_record(states))
+      terms.refusal = RoomForCopy(job_.folder).shortage();
+    if (!terms.refusal.empty()) terms.manifest.reset();
+    if (terms.manifest) terms.manifest = decide(*terms.manifest);
+    terms.origin = group_.member;
+    Terms encoded = terms.encode();
+    // A member would take a refusal of a lower revision for an earlier command's, and wait.
+    for (const auto& [machine, state] : states) {
+      if (!terms.manifest) encoded.revision = std::max(encoded.revision, state->revision);
+    }
+    return encoded;
+  };
+  callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
+  callbacks.changes_nothing = [this](const auto& states) {
+    const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, true).manifest;
+    return !newest || disagreement(request_.options, newest->options).empty();
+  };
+  callbacks.remembered = [this](std::uint64_t run) {
+    return MachineNote(job_.folder, request_.host_options, run).recall(0).begun;
+  };
+  return callbacks;
+}
+
+void Session::take_terms(Startup& startup) {
+  const RunTerms terms = RunTerms::of(startup.state().terms.value());
+  if (!terms.manifest) {
+    startup.leave();
+    throw InputError(!terms.refusal.empty()
+                         ? terms.refusal
+                         : damage_ + ", and no other machine has an intact copy of the model" +
+                               how_to_mend(job_.folder));
+  }
+  if (group_.role == Role::launcher) {
+    job_.launchers = startup.launchers();
+    epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
+    job_.has_gone_on_since = [folder = job_.folder, at_terms = *epoch_at_terms_](Epoch epoch) {
+      return own_epoch(folder) > std::max(epoch, at_terms);
+    };
+  }
+  if (yields_to(*terms.manifest)) {
+    damage_ = "an earlier release began this run";
+    wanted_.reset();
+  }
+  if (!damage_.empty()) fetch_model(startup, *terms.manifest);
+  startup.while_busy([&] { adopt(*terms.manifest, terms.saved); });
+  startup.start_together();
+}
+
+Manifest Session::decide(Manifest newest) const {
+  Options options = changed(newest.options, request_.options);
+  if (!request_.options.contains("processes") && settings_from(options).processes < group_.members) {
+    options = changed(options, {{"processes", std::to_string(group_.members)}});
+  }
+  if (common_part(options) != common_part(newest.options)) ++newest.revision;
+  newest.options = std::move(options);
+  if (newest.run == 0) newest.run = request_.script_run != 0 ? request_.script_run : random_id();
+  return newest;
+}
+
+/// With --resume, a new disk gives up the copy that it has made of the model for that of a converted run.
+bool Session::yields_to(const Manifest& theirs) const {
+  return wanted_ && request_.resume_if_started && stored_ && stored_->run == 0 &&
+         theirs.salt != stored_->salt;
+}
+
+void Session::check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const {
+  const std::string folder = job_.folder.string();
+  const std::optional<Manifest> own = yields_to(theirs) ? std::nullopt : stored_;
+  if (own && own->model != theirs.model) {
+    throw InputError(fmt::format("this machine and {} have different models or seeds (digests {} and {})",
+                                 whose, hex(own->model), hex(theirs.model)));
+  }
+  if (const std::string other = own ? other_identity(*own, theirs) : ""; !other.empty())
+    throw InputError(fmt::format("this machine and {} have different runs: there it is {}", whose, other));
+  if (own && own->run != 0 && own->run != theirs.run) {
+    throw InputError(fmt::format("{} holds another run than the folder on {}", folder, whose));
+  }
+  if (const std::string difference = disagreement(request_.options, theirs.options);
+      settled && !difference.empty()) {
+    throw InputError(fmt::format("this machine and {} disagree: {}", whose, difference));
+  }
+}
+
+void Session::fetch_model(Startup& startup, const Manifest& agreed) {
+  mention(damage_ + "; getting the model and the options from the other machines");
+  std::optional<ModelCopyDraft> draft;
+  startup.while_busy([&] {
+    job_.check_folder();
+    draft.emplace(job_.folder, group_.member);
+  });
+  Manifest manifest = agreed;
+  manifest.knows_origins_path = !agreed.origin;
+  manifest.files = startup.fetch_model(agreed.model, *draft);
+  const auto install = [&] {
+    const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
+    if (shared && !shared->is_earlier() && shared->salt == agreed.salt &&
+        other_identity(agreed, *shared).empty() &&
+        find_damage(model_folder(job_.folder), shared->files).empty()) {
+      manifest.files = shared->files;
+      return;
+    }
+    conversion::keep_earlier_manifest(job_.folder, earlier_);
+    earlier_.keep(manifest_file(job_.folder));
+    draft->install();
+    write_manifest(job_.folder, manifest);
+    // Only now can they be told from other runs.
+    if (lock_->alone()) saved_here_ = std::max(saved_here_, take_in_subfolders(job_.folder));
+  };
+  startup.while_busy([&] { lock_->exclusively(install); });
+  stored_ = manifest;
+  startup.hold(manifest);
+}
+
+/// Whether others that share the folder have gone on without this member, which may have slept since the
+/// terms.
+bool Session::has_gone_on(const Manifest& agreed) const {
+  if (!epoch_at_terms_) return false;
+  const std::optional<Manifest> held = readable_manifest(job_.folder);
+  if (!held || held->run != agreed.run || held->revision < agreed.revision) return false;
+  return held->revision > agreed.revision ||
+         (!held->is_earlier() && own_epoch(job_.folder) > *epoch_at_terms_);
+}
+
+void Session::adopt(Manifest agreed, Step saved_elsewhere) {
+  require_first_step(request_, agreed);
+  const Options own = changed(stored_->options, request_.options);
+  agreed.options = changed(own, common_part(agreed.options));
+  agreed.files = stored_->files;
+  if (agreed.origin && stored_->origin) {
+    agreed.origin->folder = request_.origin ? absolute(*request_.origin) : stored_->origin->folder;
+    agreed.knows_origins_path = request_.origin || stored_->knows_origins_path;
+  }
+  // A machine without the origin need not have the file that --model names either.
+  const auto lacks_file = [](const Request& request) {
+    std::error_code ignored;
+    return request.model_file && std::filesystem::status(*request.model_file, ignored).type() ==
+                                     std::filesystem::file_type::not_found;
+  };
+  if (unchecked_ && !wanted_ && !lacks_file(*unchecked_)) check_request(agreed);
+  job_.settings = settings_from(agreed.options);
+  if (requested_model_ != agreed.model) requested_projections_.clear();
+  job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
+  has_model_ = true;
+  if (speaks()) mention_earlier_results(job_.folder, agreed);
+  job_.manifest = agreed;
+  job_.is_served = request_.is_served();
+  job_.note_epochs =
+      std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
+  check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
+  job_.largest_share = largest_share(job_.model, job_.settings, group_, job_.folder);
+  const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});
+  if (saved > job_.model.last_step && !job_.is_served) {
+    throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
+                                 agreed.options.at("duration"), saved * job_.model.step_ms));
+  }
+  std::optional<RoomForCopy> room;  // which the spares must not take
+  if (group_.member == 0 && is_converted_) room.emplace(job_.folder);
+  if (room && group_.members == 1 && !room->shortage().empty()) throw InputError(room->shortage());
+  lock_->exclusively([&] {
+    if (has_gone_on(agreed)) return;
+    conversion::keep_earlier_manifest(job_.folder, earlier_);
+    // Of the members that share a folder, only the first sees it as it was.
+    if (read_file(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
+    if (read_file(manifest_file(job_.folder)) == found_manifest_) {
+      earlier_.keep(manifest_file(job_.folder));
+      earlier_.keep(spare_manifest_file(job_.folder));
+    }
+    remove_report(job_.folder);  // first, lest it be taken for that of a longer run
+    write_manifest(job_.folder, agreed);
+    if (!reference_) write_spare_manifest(job_.folder, agreed);
+    remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
+    if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
+  });
+  found_probes_ = probes_in(job_.folder);
+  if (reference_ || group_.member != 0) return;
+  job_.check_folder();
+  keep_spares_of_model(job_.folder, agreed.files, earlier_);
+}
+
+/// It keeps no hold on the session, since another thread calls it while the model is loaded.
+Startup::RanksOf Session::ranks_of_members() const {
+  if (group_.role == Role::rank) return [](const MachineSet& members) { return members; };
+  if (!stored_) return [](const MachineSet&) { return std::vector<Rank>(); };
+  const Rank processes = std::max(own_settings().processes, group_.members);
+  return [machines = Machines::in_blocks(std::vector<std::string>(group_.members), processes)](
+             const MachineSet& members) {
+    std::vector<Rank> ranks;
+    for (const Rank member : members) {
+      ranks.insert(ranks.end(), machines.ranks_on(member).begin(), machines.ranks_on(member).end());
+    }
+    return ranks;
+  };
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,81 @@
+// A member's start: it waits for the Agreement's terms, visibly and not for ever, and fetches the model if it
+// has none.
+#pragma once
+
+#include "launch/agreement/agreement.hpp"
+#include "launch/agreement/start_clock.hpp"
+#include "launch/folder/files/model_copy.hpp"
+#include "launch/start/members/group.hpp"
+#include "launch/start/session/model_transfer.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/outcome.hpp"
+#include "launch/system/signals.hpp"
+
+namespace spikemux::launch {
+
+/// Every wait throws Interrupted after a signal to any member, and MachinesMissing after the timeout without
+/// news.
+class Startup {
+ public:
+  /// Gives the ranks that members stand for, as far as it can tell.
+  using RanksOf = std::function<std::vector<Rank>(const MachineSet& members)>;
+
+  /// `callbacks` needs only draft and check.
+  Startup(Transport& transport, const Group& group, const Path& folder, MemberState own,
+          const Settings& settings, Agreement::Callbacks callbacks, StatusFile& status, RanksOf ranks_of);
+
+  const MemberState& state() const { return agreement_.own(); }
+
+  /// False if no other member is heard of within `limit`.
+  bool hears_from_another(Duration limit);
+  void wait_for_terms();
+  /// The launcher numbers of the terms, with a number for this member above its predecessors'. Call it as
+  /// soon as the terms are there.
+  Launchers launchers() const;
+  /// Fetches the model from whichever member has it, and returns its files.
+  std::vector<StoredFile> fetch_model(Digest model, const ModelCopyDraft& draft);
+  /// Tells the others that this member now has the model.
+  void hold(const Manifest& manifest);
+  /// Runs `work`, while another thread answers the members, refreshes the status and heeds signals. What a
+  /// wait would throw then ends the process.
+  void while_busy(const std::function<void()>& work);
+  /// Waits until all members have loaded the model, or one has started its ranks.
+  void start_together();
+  /// Call it before leaving early, so that this member's last message gets out.
+  void leave(const std::string& objection = {});
+
+ private:
+  Agreement::Callbacks completed(Agreement::Callbacks callbacks, const Path& folder);
+  std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
+  bool fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft);
+  std::optional<Bytes> fetch_chunk(Machine source, Digest model, const std::string& name,
+                                   std::uint64_t offset);
+  void look_for_holders();
+  void turn(const MachineSet& awaited);
+  void turn_until(const std::function<bool()>& is_done);
+  void limit_loading(Duration waited) const;
+  void heed_signals();
+  void show_waiting(const MachineSet& awaited);
+  std::string describe(const MachineSet& members) const;
+
+  Transport& transport_;
+  const Group& group_;
+  const Machines& machines_;
+  Machine member_;
+  std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
+  ModelTransfer model_transfer_;
+  Agreement agreement_;
+  StatusFile& status_;
+  Duration timeout_;
+  Duration progress_timeout_;
+  RanksOf ranks_of_;
+  SignalQueue signals_;
+  TimePoint began_ = scheduler_->now();
+  StartClock clock_{began_};
+  std::optional<std::pair<int, TimePoint>> signal_;
+  std::size_t chunk_bytes_ = 0;
+  Machine last_asked_ = 0;
+  Reminder next_complaint_{std::chrono::seconds(1)};
+};
+
+}  // namespace spikemux::launch

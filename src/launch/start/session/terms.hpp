@@ -1,0 +1,47 @@
+// What the Agreement carries without reading it: the state of each member's folder, and the terms of all.
+#pragma once
+
+#include "launch/agreement/member_state.hpp"
+#include "launch/folder/files/manifest.hpp"
+#include "spikemux/communicator.hpp"
+
+namespace spikemux::launch {
+
+/// Why a member begins no run, or no branch from a step up to `through`. Other disks may hold a later one.
+struct Reservation {
+  std::string reason = {};
+  Step through = max_step;
+};
+
+struct FolderState {
+  std::optional<Manifest> manifest;  ///< Empty unless the folder has an intact copy of the model.
+  std::uint64_t launcher = 0;        ///< See Launchers.
+  Epoch newest_epoch = 0;            ///< In the folder.
+  Step saved = 0;          ///< The last step that the folder, or a leaver's in it, has saved or recorded.
+  std::string doubt = {};  ///< Why the manifest's duration needs a second witness, if it does.
+  Reservation cannot_begin = {};  ///< Why the member joins only a run that has already begun, if so.
+  Digest record = 0;              ///< See record_identity().
+
+  Bytes encode() const;
+  static FolderState of(const MemberState& state);
+};
+
+bool share_one_record(const std::map<Machine, const MemberState*>& states);
+
+struct RunTerms {
+  std::optional<Manifest> manifest;  ///< Without files. Empty if no member has one.
+  Machine origin = 0;                ///< The member that the manifest came from.
+  Launchers launchers = {};          ///< By machine.
+  Epoch newest_epoch = 0;            ///< On any disk.
+  Step saved = 0;                    ///< Likewise.
+  std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
+
+  /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
+  /// machines, the first counts.
+  static RunTerms draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
+                        bool is_duration_given);
+  Terms encode() const;
+  static RunTerms of(const Terms& terms);
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,321 @@
+#include "simulator/dynamics/groups/neuron_group.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+#include <utility>
+
+#include "simulator/dynamics/drive/drive.hpp"
+#include "simulator/dynamics/groups/probes.hpp"
+#include "simulator/dynamics/groups/saved_neuron.hpp"
+#include "simulator/dynamics/groups/subgroup.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// Populations with fewer neurons in a group share subgroups, since each costs about so many neurons' time.
+constexpr std::size_t small_population = 32;
+
+/// The number of neurons at the front that are in one population.
+std::size_t run_size(const Population& population, std::span<const SourceId> neurons) {
+  return std::partition_point(neurons.begin(), neurons.end(),
+                              [&](SourceId n) { return population.neurons.contains(n); }) -
+         neurons.begin();
+}
+
+/// The neurons of the subgroup that starts at `first`. It ends at a multiple of max_subgroup_size at the
+/// latest, so that the next one's input is aligned.
+std::vector<NeuronSetup> set_up_subgroup(const Model& model, std::span<const SourceId> neurons,
+                                         std::size_t first) {
+  const NeuronShape shape = population_of(model, neurons[first]).shape();
+  const std::size_t room = max_subgroup_size - first % max_subgroup_size;
+  std::vector<NeuronSetup> setups;
+  while (setups.size() < room && first + setups.size() < neurons.size()) {
+    const std::span<const SourceId> rest = neurons.subspan(first + setups.size());
+    const Population& population = population_of(model, rest.front());
+    const std::size_t size = run_size(population, rest);
+    if (!setups.empty() && (size >= small_population || population.shape() != shape)) break;
+    auto added = set_up_neurons(model, population, rest.first(std::min(size, room - setups.size())));
+    std::ranges::move(added, std::back_inserter(setups));
+    if (size >= small_population) break;
+  }
+  return setups;
+}
+
+bool varies(const NeuronValue& value) {
+  const auto* distribution = std::get_if<Distribution>(&value);
+  return distribution == nullptr || distribution->kind != Distribution::Kind::constant;
+}
+
+}  // namespace
+
+class NeuronGroup::Impl {
+ public:
+  Impl(const Model& model, std::span<const SourceId> neurons, SampleStore* samples, bool stays_cached)
+      : model_(model),
+        samples_(samples),
+        stays_cached_(stays_cached),
+        neurons_(neurons.begin(), neurons.end()) {
+    reset();
+  }
+
+  void reset() {
+    parts_.clear();
+    std::vector<double> numbers;
+    Port ports = 1;
+    for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().subgroup.size) {
+      const NeuronShape shape = population_of(model_, neurons_[first]).shape();
+      const std::vector<NeuronSetup> setups = set_up_subgroup(model_, neurons_, first);
+      const std::span<const SourceId> neurons(&neurons_[first], setups.size());
+      parts_.push_back({first, 0, Subgroup(shape, setups, numbers),
+                        samples_ != nullptr ? Probes(*samples_, neurons) : Probes()});
+      ports = std::max(ports, shape.ports);
+    }
+    numbers_ = LargeArray<double>(numbers.size(), RaggedEnd::thrifty);
+    std::ranges::copy(numbers, numbers_.begin());
+    double* next = numbers_.data();
+    for (Part& part : parts_)
+      part.subgroup.numbers = std::exchange(next, next + part.subgroup.number_count());
+    parts_.shrink_to_fit();
+    make_drives();
+    inherited_.assign(ports, InheritedInput(neurons_.size()));
+    port_inputs_.resize(ports);
+  }
+
+  void renew(const Renewal& renewal) {
+    const auto is_here = [&](const auto& entry) {
+      const NeuronRange range = model_.populations[entry.first].neurons;
+      const auto first = std::ranges::lower_bound(neurons_, range.first);
+      return first != neurons_.end() && range.contains(*first);
+    };
+    const auto has = [&](const auto& entry) { return std::ranges::binary_search(neurons_, entry.first); };
+    if (!renewal.recorders && std::ranges::none_of(renewal.populations, is_here) &&
+        std::ranges::none_of(renewal.neurons, has)) {
+      if (renewal.stimuli) make_drives();
+      return;
+    }
+    std::vector<SavedNeuron> states(neurons_.size());
+    for (std::uint32_t index = 0; index < neurons_.size(); ++index) states[index] = state_of(index);
+    reset();
+    for (std::uint32_t index = 0; index < neurons_.size(); ++index) {
+      const auto renewed = renewal.populations.find(find_population(model_.populations, neurons_[index]));
+      if (renewed != renewal.populations.end() && !renewed->second.empty()) {
+        const SavedNeuron initial = state_of(index);
+        if (initial.resting) states[index].set_resting(*initial.resting);
+        for (const std::size_t each : renewed->second)
+          states[index].variables[each] = initial.variables[each];
+      }
+      set_state(index, std::move(states[index]));
+      if (const auto own = renewal.neurons.find(neurons_[index]); own != renewal.neurons.end()) {
+        SavedNeuron state = state_of(index);
+        for (const auto& [variable, value] : own->second) state.variables[variable] = value;
+        set_state(index, std::move(state));
+      }
+    }
+  }
+
+  double read(std::uint32_t index, const Recordable& what) const {
+    const Part& part = parts_[part_of(index)];
+    return part.subgroup.read(index - part.first, what);
+  }
+
+  Port ports() const { return static_cast<Port>(inherited_.size()); }
+  bool has_inherited_input() const { return !std::ranges::all_of(inherited_, &InheritedInput::empty); }
+
+  Spike update(Interval interval, std::span<const InputRows> sums, std::vector<Spike>& fired) {
+    if (!has_inherited_input()) return update_parts(interval, sums, fired);
+    const auto model_of = [&](std::uint32_t index) -> const NeuronModel& {
+      return *parts_[part_of(index)].subgroup.shape.model;
+    };
+    std::vector<InputRows> totals(ports());  // All ports' rows must have one layout.
+    for (Port port = 0; port < ports(); ++port)
+      totals[port] = inherited_[port].add_to(sums[port], interval, model_of);
+    const Spike overflow = update_parts(interval, totals, fired);
+    if (!has_inherited_input()) inherited_.assign(ports(), InheritedInput(neurons_.size()));
+    return overflow;
+  }
+
+  bool draw_ahead(Interval interval) {
+    for (; drawn_ahead_ < drives_.size(); ++drawn_ahead_) {
+      if (drives_[drawn_ahead_].draw_ahead(interval.first)) return true;
+    }
+    return false;
+  }
+
+  SavedNeuron state_of(std::uint32_t index) const {
+    const Part& part = parts_[part_of(index)];
+    const NeuronShape shape = part.subgroup.shape;
+    SavedNeuron saved{std::vector<double>(shape.variables())};
+    for (std::size_t i = 0; i < shape.variables(); ++i)
+      saved.variables[i] = part.subgroup.at(index - part.first, i);
+    if (shape.variables() > 0)
+      saved.resting = part.subgroup.coefficient_of(index - part.first, coefficient::resting);
+    for (Port port = 0; has_inherited_input() && port < shape.ports; ++port)
+      saved.inherited.push_back(inherited_[port].of(index));
+    return saved;
+  }
+
+  NeuronShape shape_of(std::uint32_t index) const { return parts_[part_of(index)].subgroup.shape; }
+
+  void set_state(std::uint32_t index, SavedNeuron saved) {
+    Part& part = parts_[part_of(index)];
+    const NeuronShape shape = part.subgroup.shape;
+    if (saved.resting)
+      saved.set_resting(part.subgroup.coefficient_of(index - part.first, coefficient::resting));
+    for (std::size_t i = 0; i < shape.variables(); ++i)
+      part.subgroup.at(index - part.first, i) = saved.variables[i];
+    saved.inherited.resize(shape.ports);
+    for (Port port = 0; port < shape.ports; ++port)
+      inherited_[port].set(index, std::move(saved.inherited[port]));
+  }
+
+  std::size_t bytes() const {
+    std::size_t bytes = neurons_.size() * sizeof(SourceId) + numbers_.bytes() + parts_.size() * sizeof(Part);
+    for (const auto& entry : poisson_tables_) bytes += sizeof entry + entry.second.bytes();
+    for (const Drive& drive : drives_) bytes += sizeof drive + drive.bytes();
+    return bytes;
+  }
+
+ private:
+  struct Part {
+    std::size_t first;
+    std::size_t first_drive;
+    Subgroup subgroup;
+    Probes probes;
+  };
+
+  void make_drives() {
+    drives_.clear();
+    poisson_tables_.clear();
+    drawn_ahead_ = 0;
+    for (Part& part : parts_) {
+      part.first_drive = drives_.size();
+      for (Port port = 0; port < part.subgroup.shape.ports; ++port)
+        drives_.emplace_back(model_, poisson_tables_, std::span(&neurons_[part.first], part.subgroup.size),
+                             port);
+    }
+    drives_.shrink_to_fit();
+  }
+
+  std::size_t part_of(std::uint32_t index) const {
+    return std::partition_point(parts_.begin(), parts_.end(),
+                                [&](const Part& part) { return part.first <= index; }) -
+           parts_.begin() - 1;
+  }
+
+  /// Also asks for the drive after it, which says where its own arrays are.
+  void prefetch_drive(std::size_t drive, Interval interval) {
+    if (drive < drives_.size()) drives_[drive].prefetch_for(interval);
+    if (drive + 1 < drives_.size()) prefetch_range(&drives_[drive + 1], sizeof(Drive));
+  }
+
+  Spike update_parts(Interval interval, std::span<const InputRows> input, std::vector<Spike>& fired) {
+    const InputRows& layout = input.front();
+    rows_.resize(interval.steps());
+    for (Step i = 0, row = (interval.first - 1) % layout.rows; i < rows_.size(); ++i) {
+      rows_[i] = {static_cast<std::ptrdiff_t>(row * layout.stride), static_cast<double>(interval.first + i)};
+      row = row + 1 == layout.rows ? 0 : row + 1;
+    }
+    for (std::size_t i = 0; i < std::min(numbers_.size(), Subgroup::prefetched_numbers); i += max_doubles)
+      prefetch(&numbers_[i]);
+    Spike overflow;
+    for (Part& part : parts_) {
+      if (!stays_cached_) prefetch_drive(part.first_drive + part.subgroup.shape.ports, interval);
+      update(part, interval, input, {&neurons_[part.first], fired, overflow});
+    }
+    drawn_ahead_ = 0;
+    return overflow;
+  }
+
+  void update(Part& part, Interval interval, std::span<const InputRows> input, const SubgroupOutput& output) {
+    const std::span ports(port_inputs_.data(), part.subgroup.shape.ports);
+    alignas(64) Drive::Scratch scratch;  // On the stack, it stays in the worker's cache.
+    for (std::span<const StepRow> rest = rows_; !rest.empty();) {
+      const Step first = interval.last + 1 - rest.size();
+      const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
+      Interval steps = {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})};
+      for (Port port = 0; port < ports.size(); ++port) {
+        ports[port] = {input[port].from(part.first),
+                       drives_[part.first_drive + port].rows(
+                           steps, ports.size() == 1 && !stays_cached_ ? &scratch : nullptr)};
+        steps.last = first + ports[port].drive.steps - 1;
+      }
+      kernel_for(part.subgroup, ports[0].drive)(part.subgroup, {rest.first(steps.steps()), ports}, output);
+      if (!part.probes.empty()) part.probes.sample(part.subgroup, drives_[part.first_drive], steps.last);
+      rest = rest.subspan(steps.steps());
+    }
+  }
+
+  const Model& model_;
+  SampleStore* samples_;
+  bool stays_cached_;
+  std::vector<SourceId> neurons_;
+  PoissonTables poisson_tables_;
+  std::vector<InheritedInput> inherited_;  ///< By port.
+  std::vector<Part> parts_;
+  LargeArray<double> numbers_;          ///< Of all subgroups.
+  std::vector<Drive> drives_;           ///< By part, and then by port.
+  std::vector<PortInput> port_inputs_;  ///< Of the part that is being updated.
+  std::vector<StepRow> rows_;           ///< Of the interval's steps.
+  std::size_t drawn_ahead_ = 0;         ///< Drives, since the last update.
+};
+
+NeuronGroup::NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples,
+                         bool stays_cached)
+    : impl_(std::make_unique<Impl>(model, neurons, samples, stays_cached)) {}
+NeuronGroup::~NeuronGroup() = default;
+
+Port NeuronGroup::ports() const { return impl_->ports(); }
+
+Spike NeuronGroup::update(Interval interval, std::span<const InputRows> input, std::vector<Spike>& fired) {
+  return impl_->update(interval, input, fired);
+}
+
+bool NeuronGroup::has_inherited_input() const { return impl_->has_inherited_input(); }
+bool NeuronGroup::draw_ahead(Interval interval) { return impl_->draw_ahead(interval); }
+void NeuronGroup::save(std::uint32_t index, ByteWriter& out) const {
+  impl_->state_of(index).write(impl_->shape_of(index), out);
+}
+void NeuronGroup::load(std::uint32_t index, ByteReader& in) {
+  impl_->set_state(index, SavedNeuron::read(impl_->shape_of(index), in));
+}
+void NeuronGroup::renew(const Renewal& renewal) { impl_->renew(renewal); }
+double NeuronGroup::read(std::uint32_t index, const Recordable& what) const {
+  return impl_->read(index, what);
+}
+void NeuronGroup::reset() { impl_->reset(); }
+std::size_t NeuronGroup::bytes() const { return impl_->bytes(); }
+
+double NeuronGroup::saved_bytes(const Model& model) {
+  double bytes = 0;
+  for (const Population& population : model.populations)
+    bytes += population.neurons.size * (1.0 + sizeof(Step) + population.shape().variables() * sizeof(double));
+  return bytes / static_cast<double>(model.neurons());
+}
+
+double NeuronGroup::predict_bytes(const Model& model, double share) {
+  constexpr double per_port = sizeof(Drive) + 512;
+  const auto subgroups = [&](NeuronRange range) {
+    return share * range.size / max_subgroup_size + std::min(1.0, share * range.size);
+  };
+  double bytes = 0;
+  for (const Population& population : model.populations) {
+    double doubles = 1 + population.shape().variables();  // the id is kept twice
+    for (const NeuronParameter& parameter : population.model->parameters) {
+      if (parameter.is_initial || parameter.key == CommonParameters::tau_minus.key) continue;
+      // The positive ones are capacitances and time constants, which enter several coefficients.
+      if (varies(population.parameters.at(parameter.key)))
+        doubles += parameter.form == NeuronParameter::Form::positive ? 4 : 1;
+    }
+    for (const auto& [key, values] : population.port_parameters)
+      doubles += std::ranges::count_if(values, varies) * population.model->each_port.coefficients;
+    const double per_subgroup =
+        sizeof(Subgroup) + population.shape().coefficients() * sizeof(double) + population.ports * per_port;
+    bytes += share * population.neurons.size * doubles * sizeof(double) +
+             subgroups(population.neurons) * per_subgroup;
+  }
+  return bytes + Drive::predict_bytes(model, share);
+}
+
+}  // namespace spikemux::sim

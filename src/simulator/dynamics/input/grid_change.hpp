@@ -1,0 +1,20 @@
+// Whether a change of a model's synapse types reaches its sums.
+#pragma once
+
+#include <tuple>
+
+#include "simulator/dynamics/input/input_grid.hpp"
+
+namespace spikemux::sim {
+
+/// Whether the later model's synapse types alone give it another grid of input than the earlier one's.
+inline bool types_change_the_grid(const Model& earlier, const Model& later) {
+  const auto shape = [](const InputGrid& grid) {
+    return std::tuple(grid.planes(), grid.quantum(), grid.limit());
+  };
+  Model changed = earlier;
+  changed.synapse_types = later.synapse_types;
+  return shape(InputGrid(earlier)) != shape(InputGrid(changed));
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,243 @@
+#include "simulator/dynamics/input/input_grid.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+#include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/model/given_weights.hpp"
+#include "simulator/model/members.hpp"
+#include "simulator/model/projection_space.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+// Sizes are exponents of two here.
+constexpr int double_digits = 53;
+constexpr int float_digits = 24;
+/// Room for plastic weights to grow and to shrink.
+constexpr int plastic_room = 4;
+
+int exponent_above(double value) { return std::ilogb(value) + 1; }
+
+/// What one projection asks of the grid.
+struct Needs {
+  double large = 0;    ///< An effective weight that few exceed.
+  double largest = 0;  ///< One that none does, but by learning.
+  double small = 0;
+  int quantum = SumGrid::highest_limit;
+};
+
+Needs needs_of(const Model& model, const Projection& projection, const ProjectionBounds& bounds) {
+  const bool listed = projection.rule == Rule::from_file;
+  Needs needs = {
+      listed ? bounds.largest_weight : std::min(bounds.largest_weight, large_magnitude_of(projection.weight)),
+      bounds.largest_weight, small_weight_of(projection)};
+  for (const double weight : set_weights_of(projection))
+    needs.large = std::max(needs.large, std::abs(weight));
+  const SynapseTypeSpec& type = model.synapse_types[projection.type];
+  if (const auto* rule = std::get_if<StdpSynapse>(&type.model);
+      rule != nullptr && rule->mu == 0 && needs.largest == 0) {
+    const double increment = std::abs(rule->lambda);  // Additive learning leaves 0 in such steps.
+    needs = {increment, increment, increment};
+  }
+  if (bound_of(type) && needs.largest == 0) needs = {1, 1, 1};  // Such a rule leaves 0 too.
+  if (needs.largest == 0) return {};
+  if (needs.small == 0) needs.small = needs.large;
+  needs.quantum = exponent_above(needs.small) - float_digits;
+
+  if (!has_trace(type)) {
+    if (needs.small != needs.largest) return needs;
+    // A single value, such as 100, needs only the digits that it has.
+    const auto digits =
+        std::bit_cast<std::uint32_t>(static_cast<float>(needs.small)) | 1U << (float_digits - 1);
+    needs.quantum += std::countr_zero(digits);
+    return needs;
+  }
+  needs.quantum -= plastic_room;
+  visit_plastic(type, [&]<class Synapse>(const Synapse& synapse) {
+    if constexpr (Synapse::plasticity == Plasticity::release) {
+      needs.large *= synapse.largest_release();
+      needs.largest *= synapse.largest_release();
+    } else {
+      // The power law draws a small weight towards a size that depends on the rule alone, of the order of 1.
+      needs.large = std::ldexp(std::max(1.0, needs.large), plastic_room);
+    }
+  });
+  return needs;
+}
+
+/// The mean, but a varying probability, a mask or a file may well have a hub that every source reaches.
+double indegree_of(const Projection& projection, const ProjectionBounds& bounds) {
+  const double mean = bounds.expected_connections / target_count(projection);
+  if (is_uneven(projection) && projection.rule != Rule::fixed_indegree) {
+    const double sources = source_count(projection);
+    return projection.rule == Rule::fixed_outdegree ? std::max(mean, sources)
+                                                    : projection.probability * sources;
+  }
+  if (projection.rule != Rule::from_file) return mean;
+  return std::max(mean,
+                  std::min<double>(bounds.expected_connections, projection.sources.size) / SumGrid::volleys);
+}
+
+/// What the model asks of the grid.
+struct Demand {
+  double sum = 0;         ///< To hold ...
+  double deliveries = 0;  ///< ... with so many terms.
+  const Projection* large = nullptr;
+  Needs of_large;
+  int quantum = SumGrid::highest_limit;
+};
+
+Demand demand_of(const Model& model) {
+  Demand demand;
+  std::vector<double> sums(model.populations.size());
+  std::vector<double> synapses(model.populations.size());
+  for (const Projection& projection : model.projections) {
+    const ProjectionBounds bounds = bounds_of(model, projection);
+    if (bounds.expected_connections == 0) continue;
+    const NeuronRange targets = projection.targets;
+    const std::size_t first = find_population(model.populations, targets.first);
+    const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
+    const Needs needs = needs_of(model, projection, bounds);
+    const double indegree = indegree_of(projection, bounds);
+    for (std::size_t p = first; p <= last; ++p) {
+      if (model.populations[p].model->counts_spikes || needs.largest == 0) continue;
+      sums[p] += indegree * needs.large;
+      synapses[p] += indegree;
+      demand.sum = std::max({demand.sum, SumGrid::volleys * sums[p], SumGrid::large_weights * needs.large,
+                             SumGrid::volleys * needs.largest});
+      demand.deliveries =
+          std::max({demand.deliveries, SumGrid::volleys * synapses[p], SumGrid::large_weights});
+      if (needs.large > demand.of_large.large) {
+        demand.large = &projection;
+        demand.of_large = needs;
+      }
+      demand.quantum = std::min(demand.quantum, needs.quantum);
+    }
+  }
+  return demand;
+}
+
+/// The quantum that keeps all digits of the weights that stay doubles.
+int quantum_of_doubles(const Model& model) {
+  int quantum = SumGrid::highest_limit;
+  for (const Projection& projection : model.projections) {
+    const bool is_static = !has_trace(model.synapse_types[projection.type]);
+    for (const auto& [population, signs] : projection.given) {
+      const double smallest = std::min(signs[0].smallest_double, signs[1].smallest_double);
+      if (smallest == infinity) continue;
+      const int needed = exponent_above(smallest) - double_digits - (is_static ? 0 : plastic_room);
+      const bool is_whole = has_only_tiny_jumps(model.populations[population], signs);
+      quantum = std::min(quantum, std::max(needed, SumGrid::finest_quantum - (is_whole ? double_digits : 0)));
+    }
+  }
+  return quantum;
+}
+
+/// See InputGrid::unit().
+double unit_for(const Model& model, double quantum) {
+  const bool has_parrots = std::ranges::any_of(
+      model.populations, [](const Population& each) { return each.model->counts_spikes; });
+  double smallest = has_parrots ? 1 : infinity;
+  double largest = has_parrots ? 1 : 0;
+  for (const Projection& projection : model.projections) {
+    const ProjectionBounds bounds = bounds_of(model, projection);
+    if (has_trace(model.synapse_types[projection.type])) return 0;
+    if (bounds.expected_connections == 0 || bounds.largest_weight == 0) continue;
+    smallest = std::min(smallest, projection.rule == Rule::from_file
+                                      ? small_weight_of(projection)
+                                      : std::max({0.0, bounds.weights.low, -bounds.weights.high}));
+    largest = std::max(largest, bounds.largest_weight);
+  }
+  const double unit =
+      std::max(quantum, smallest > 0 ? std::ldexp(1.0, exponent_above(smallest) - float_digits) : 0);
+  const bool counts_parrots = !has_parrots || unit <= 1;
+  return largest < unit * 0x1p29 && unit <= 0x1p90 && counts_parrots ? unit : 0;
+}
+
+bool has_plastic_synapses(const Model& model) {
+  return std::ranges::any_of(
+      model.projections, [&](const Projection& each) { return has_trace(model.synapse_types[each.type]); });
+}
+
+}  // namespace
+
+InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size()) {
+  const Demand demand = demand_of(model);
+  const bool has_fine_planes = has_plastic_synapses(model);
+  // A branch may hold learned weights although its model asks for none.
+  if (demand.large == nullptr && !has_fine_planes) return;
+  if (!(demand.sum < std::ldexp(1.0, SumGrid::highest_limit))) {
+    throw InputError(fmt::format("{}: weights of {:.3g} are too large to be summed", demand.large->origin,
+                                 demand.of_large.largest));
+  }
+  sums_ = demand.large == nullptr ? SumGrid(0x1p52, SumGrid::large_weights, 0)
+                                  : SumGrid(demand.sum, demand.deliveries, demand.quantum);
+  float_quantum_ = plastic_quantum_ = sums_.quanta().back();
+  if (has_fine_planes) {
+    sums_.refine(SumGrid::finest_quantum);
+    plastic_quantum_ = sums_.quanta().back();
+  }
+  provide_for_doubles(model);
+  if (planes() == 1 && !adds_up_all()) unit_ = unit_for(model, float_quantum_);
+}
+
+void InputGrid::provide_for_doubles(const Model& model) {
+  std::set<std::size_t> populations;
+  for (const Projection& projection : model.projections) {
+    for (const auto& [population, signs] : projection.given) {
+      // In one plane, the sums of both signs already add exactly.
+      const bool must_cancel = planes() > 1 && jumps(model.populations[population]);
+      if (must_cancel || signs[0].has_doubles() || signs[1].has_doubles()) populations.insert(population);
+    }
+  }
+  if (populations.empty()) return;
+  const int last = std::min(quantum_of_doubles(model), std::ilogb(sums_.quanta().back()));
+
+  bool counts = planes() == 1 && sums_.reaches_with_two_planes(last);
+  for (const std::size_t population : populations) {
+    const auto doubles = counts ? uniform_doubles(model, population) : std::nullopt;
+    counts = doubles.has_value();
+    if (!jumps(model.populations[population])) continue;
+    exact_targets_.push_back({model.populations[population].neurons});
+    for (std::size_t sign = 0; counts && sign < 2; ++sign) {
+      if ((*doubles)[sign] == 0) continue;
+      const double delivered = effective((*doubles)[sign]);
+      const double fine = std::fmod((*doubles)[sign], sums_.quanta().front());
+      exact_targets_.back().counted.signs[sign] = {1 / delivered, (*doubles)[sign] - fine - delivered, fine};
+    }
+  }
+  if (counts) return;
+  for (ExactTarget& target : exact_targets_) target.counted = {};
+  sums_.refine(last);
+  for (const Projection& projection : model.projections) {
+    if (sim::has_doubles(projection)) has_any_doubles_ = has_doubles_[projection.type] = true;
+  }
+}
+
+std::string overflow_message(const Model& model, Spike where) {
+  const Population& population = population_of(model, where.source);
+  const std::string place =
+      fmt::format("{}: at {:.13g} ms (step {}), neuron {} of population '{}'", population.origin,
+                  where.step * model.step_ms, where.step, population.id_of(where.source), population.name);
+  if (population.model->counts_spikes) {
+    return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
+                       place, max_multiplicity);
+  }
+  if (population.model->may_fail) {
+    return fmt::format(
+        "{} cannot be simulated further: its potential runs away or changes too fast, or its input is more "
+        "than can be summed exactly (up to {:.3g}); check its weights, currents and time constants",
+        place, InputGrid(model).limit());
+  }
+  return fmt::format(
+      "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown without "
+      "bound",
+      place, InputGrid(model).limit());
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,108 @@
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "simulator/dynamics/learning/synapses.hpp"
+#include "simulator/dynamics/vectors/subgroup_values.hpp"
+#include "simulator/numerics/math.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// Calls visit(rule), unless the type is static.
+template <class Visit>
+void with_rule(const SynapseTypeSpec& type, double step_ms, Visit visit) {
+  visit_plastic(type, [&]<class Synapse>(const Synapse& synapse) {
+    visit(typename Synapse::TraceRule(synapse, step_ms));
+  });
+}
+
+}  // namespace
+
+SourceTrace initial_trace(const SynapseTypeSpec& type) {
+  SourceTrace trace;
+  visit_plastic(type, [&](const auto& synapse) { trace = synapse.initial_trace(); });
+  return trace;
+}
+
+void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out) {
+  out.varint(type);
+  out.varint(std::uint64_t{std::bit_cast<std::uint32_t>(trace.third)} << 32 | trace.last_step);
+  out.put(trace.first);
+  out.put(trace.second);
+}
+
+SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace) {
+  const std::uint64_t type = in.varint();
+  if (type >= model.synapse_types.size()) throw FormatError("a stored trace has an unknown synapse type");
+  const std::uint64_t third_and_step = in.varint();
+  trace.last_step = static_cast<Step>(third_and_step);
+  trace.third = std::bit_cast<float>(static_cast<std::uint32_t>(third_and_step >> 32));
+  trace.first = in.get<double>();
+  trace.second = in.get<double>();
+  return static_cast<SynapseType>(type);
+}
+
+std::map<SynapseType, NeuronRange> traced_sources(const Model& model) {
+  std::map<SynapseType, NeuronRange> covers;
+  for (const Projection& projection : model.projections) {
+    if (!has_trace(model.synapse_types[projection.type])) continue;
+    const NeuronRange more = projection.sources;
+    NeuronRange& cover = covers.try_emplace(projection.type, more).first->second;
+    const SourceId first = std::min(cover.first, more.first);
+    cover = {first, std::max(cover.first + cover.size, more.first + more.size) - first};
+  }
+  return covers;
+}
+
+void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace) {
+  const Step previous = std::exchange(trace.last_step, step);
+  with_rule(type, step_ms, [&](const auto& rule) {
+    std::array<double, most_trace_decays> decays{};
+    double* end = decays.data();
+    rule.list_exponents((step - previous) * step_ms, end);
+    for (double& decay : std::span(decays.data(), end)) decay = math::exp(decay);
+    const double* next = decays.data();
+    rule.advance(previous, step, next, trace);
+  });
+}
+
+template <class Visit>
+void TraceBatch::for_each_run(Visit visit) const {
+  for (std::size_t run = 0; run < runs_.size(); ++run) {
+    const std::size_t first = runs_[run].first;
+    const std::size_t end = run + 1 < runs_.size() ? runs_[run + 1].first : size_;
+    with_rule(*runs_[run].type, step_ms_, [&](const auto& rule) { visit(rule, first, end); });
+  }
+}
+
+std::span<const Arrival> TraceBatch::advance_all() {
+  decays_.resize(most_trace_decays * spikes_.size() + max_doubles);
+  arrivals_.resize(spikes_.size());
+  double* exponents = decays_.data();
+  for_each_run([&, step_ms = step_ms_](const auto& rule, std::size_t first, std::size_t end) {
+    for (std::size_t i = first; i < end; ++i)
+      rule.list_exponents((spikes_[i].step - spikes_[i].previous) * step_ms, exponents);
+  });
+  std::fill_n(exponents, max_doubles, 0);  // whole vectors are the quickest
+  math::exp(std::span(decays_).first(padded(exponents - decays_.data())));
+  const double* decays = decays_.data();
+  for_each_run([&](const auto& rule, std::size_t first, std::size_t end) {
+    for (std::size_t i = first; i < end; ++i) {
+      const auto [trace, previous, step] = spikes_[i];
+      const SourceTrace before = *trace;
+      rule.advance(previous, step, decays, *trace);
+      if constexpr (requires { rule.gain(before); }) {
+        arrivals_[i] = {rule.gain(before), rule.pairs(before) ? previous : step, step};
+      } else {
+        arrivals_[i] = {release(*trace), previous, step};
+      }
+    }
+  });
+  runs_.clear();
+  return std::span(arrivals_).first(std::exchange(size_, 0));
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,223 @@
+#include "simulator/dynamics/learning/spike_history.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "simulator/dynamics/learning/stdp_equations-inl.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/model/branches/lineage.hpp"
+#include "simulator/wiring/wiring.hpp"
+#include "spikemux/errors.hpp"
+#include "spikemux/prefetch.hpp"
+
+namespace spikemux::sim {
+
+namespace {
+
+/// Drops all but the last `kept`.
+template <class T>
+void keep_last(std::vector<T>& values, std::size_t kept) {
+  values.erase(values.begin(), values.end() - std::min(kept, values.size()));
+}
+
+/// The trace just after a further spike.
+double trace_after(const NewestSpikes& last, Step step, double exponent) {
+  const auto age = static_cast<double>(std::int64_t{step} - last.step);
+  return HWY_NAMESPACE::decayed(last.trace, age * exponent) + 1;
+}
+
+/// The one exponent of those neurons in whose populations synapses learn.
+std::optional<double> common_exponent(const Model& model, std::span<const SourceId> neurons,
+                                      std::span<const double> exponents) {
+  std::vector<bool> is_target(model.populations.size());
+  for (const Projection& projection : model.projections) {
+    const NeuronRange targets = projection.targets;
+    if (!learns(model.synapse_types[projection.type]) || targets.size == 0) continue;
+    std::fill(is_target.begin() + find_population(model.populations, targets.first),
+              is_target.begin() + find_population(model.populations, targets.first + targets.size - 1) + 1,
+              true);
+  }
+  std::optional<double> common;
+  for (std::size_t i = 0; i < neurons.size(); ++i) {
+    if (common == exponents[i] || !is_target[find_population(model.populations, neurons[i])]) continue;
+    if (common) return std::nullopt;
+    common = exponents[i];
+  }
+  return common;
+}
+
+LargeArray<double> decays_by_age(double exponent) {
+  constexpr double most = 1 << 18;
+  const double oldest = std::ceil(HWY_NAMESPACE::vanishing_exponent / exponent) + 1;
+  if (!(oldest > 0 && oldest < most)) return {};
+  LargeArray<double> decays(static_cast<std::size_t>(oldest) + 1, RaggedEnd::small_pages);
+  for (double age = 0; double& decay : decays) decay = HWY_NAMESPACE::decayed(1, age++ * exponent);
+  return decays;
+}
+
+double read_past_trace(ByteReader& in) {
+  const auto trace = in.get<double>();
+  if (!(trace >= 1 && trace < infinity))
+    throw FormatError("the trace of a neuron's past spikes is out of range");
+  return trace;
+}
+
+}  // namespace
+
+Step longest_learning_delay(const Model& model) {
+  Step longest = 0;
+  for (const Projection& projection : model.projections) {
+    if (!learns(model.synapse_types[projection.type])) continue;
+    longest = std::max(longest, bounds_of(model, projection).max_delay);
+  }
+  return longest;
+}
+
+void SpikeHistory::Impl::copy_newest(std::uint32_t index) {
+  const PastSpikes& all = past[index];
+  auto& steps = earlier[index].steps;
+  steps.fill(no_spike);
+  newest[index] = {};
+  traces_before[index] = all.traces.size() < 2 ? 0 : all.traces.end()[-2];
+  if (all.steps.empty()) return;
+  std::copy_n(all.steps.rbegin() + 1, std::min(all.steps.size() - 1, steps.size()), steps.begin());
+  newest[index] = {all.traces.back(), all.steps.back(), steps.front()};
+}
+
+std::span<const double> SpikeHistory::Impl::decays() const {
+  if (common_exponent) std::call_once(has_decays_, [&] { decays_ = decays_by_age(*common_exponent); });
+  return decays_;
+}
+
+void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double trace) {
+  PastSpikes& all = past[index];
+  all.steps.push_back(step);
+  all.traces.push_back(trace);
+  const auto in_reach = std::lower_bound(all.steps.end() - all.traces.size(), all.steps.end(), step - reach);
+  keep_last(all.traces, all.steps.end() - in_reach + 1);
+  copy_newest(index);
+}
+
+SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons)
+    : impl_(std::make_unique<Impl>()) {
+  if (neurons.size() > Impl::most_neurons) {
+    throw InputError(
+        fmt::format("{} neurons are too many for one process with STDP: use more processes", neurons.size()));
+  }
+  impl_->reach = longest_learning_delay(model) + 2 * model.interval_steps + model.held_steps;
+  impl_->past.resize(neurons.size());
+  impl_->is_branch = model.is_branch;
+  if (model.origin) impl_->origin_exponents = trace_exponents(model.origin->model, neurons, TraceUse::adding);
+  if (std::ranges::any_of(model.populations,
+                          [](const Population& each) { return each.tau_minus_at_spikes.has_value(); }))
+    impl_->adding_exponents = trace_exponents(model, neurons, TraceUse::adding);
+  impl_->exponents = trace_exponents(model, neurons);
+  impl_->common_exponent = common_exponent(model, neurons, impl_->exponents);
+  impl_->traces_before = LargeArray<double>(neurons.size());
+  impl_->earlier = LargeArray<EarlierSpikes>(neurons.size());
+  impl_->newest = LargeArray<NewestSpikes>(neurons.size());
+  for (std::uint32_t index = 0; index < neurons.size(); ++index) impl_->copy_newest(index);
+}
+
+SpikeHistory::~SpikeHistory() = default;
+
+void SpikeHistory::add(std::uint32_t index, Step step) {
+  const NewestSpikes& last = impl_->newest[index];
+  impl_->append(index, static_cast<std::int32_t>(step),
+                trace_after(last, step, impl_->adding_exponent(index)));
+}
+
+void SpikeHistory::prefetch_for_adding(std::span<const std::uint32_t> indices) const {
+  for (const std::uint32_t index : indices) {
+    prefetch_to_write(&impl_->past[index].steps);
+    prefetch_to_write(&impl_->past[index].traces + 1);
+    prefetch_to_write(&impl_->newest[index]);
+    prefetch_to_write(&impl_->earlier[index]);
+    prefetch_to_write(&impl_->traces_before[index]);
+    prefetch(&impl_->exponents[index]);
+  }
+  for (const std::uint32_t index : indices) {
+    const PastSpikes& past = impl_->past[index];
+    prefetch_to_write(std::to_address(past.steps.end()));
+    prefetch_to_write(past.traces.data());
+  }
+}
+
+void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> ranges) {
+  PastSpikes& past = impl_->past[index];
+  const auto traced = past.steps.end() - past.traces.size();
+  auto kept = past.steps.begin();
+  auto range = ranges.begin();
+  for (auto spike = kept; spike != traced; ++spike) {
+    const auto step = static_cast<Step>(*spike);
+    while (range->last < step) ++range;
+    if (step >= range->first) *kept++ = *spike;
+  }
+  if (kept == traced) return;
+  past.steps.erase(kept, traced);
+  impl_->copy_newest(index);
+}
+
+/// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.
+/// The later traces follow from those. In a branch they may come from several values of tau_minus, so it puts
+/// a 0 before their number, and each after its gap.
+void SpikeHistory::save(std::uint32_t index, ByteWriter& out) const {
+  const PastSpikes& past = impl_->past[index];
+  out.varint(past.steps.size());
+  if (past.steps.empty()) return;
+  const bool lists_traces = impl_->is_branch;
+  if (lists_traces) out.varint(0);
+  out.varint(past.traces.size());
+  out.put(past.traces.front());
+  std::int32_t previous = 0;
+  std::size_t left = past.steps.size();
+  for (const std::int32_t step : past.steps) {
+    out.varint(step - std::exchange(previous, step));
+    if (lists_traces && left < past.traces.size()) out.put(past.traces[past.traces.size() - left]);
+    --left;
+  }
+}
+
+void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
+  clear(index);
+  const std::size_t spikes = in.count();
+  if (spikes == 0) return;
+  std::uint64_t traced = in.varint();
+  const bool lists_traces = traced == 0;
+  if (lists_traces) traced = in.varint();
+  if (traced == 0 || traced > spikes) throw FormatError("a neuron has a wrong number of past traces");
+  double trace = read_past_trace(in);
+  const NewestSpikes& last = impl_->newest[index];
+  // A branch lists its own traces, so any that it must work out are its origin's.
+  const double exponent =
+      impl_->origin_exponents.empty() ? impl_->adding_exponent(index) : impl_->origin_exponents[index];
+  Step step = 0;
+  for (std::size_t left = spikes; left > 0; --left) {
+    const std::uint64_t gap = in.varint();
+    if (gap > max_step - step || step + gap == 0) throw FormatError("a past spike's step is out of range");
+    step += gap;
+    // The older ones take the first trace as a stand-in that nothing reads.
+    if (left < traced) trace = lists_traces ? read_past_trace(in) : trace_after(last, step, exponent);
+    impl_->append(index, static_cast<std::int32_t>(step), trace);
+  }
+  keep_last(impl_->past[index].traces, traced);
+}
+
+void SpikeHistory::clear(std::uint32_t index) {
+  impl_->past[index] = {};
+  impl_->copy_newest(index);
+}
+
+std::size_t SpikeHistory::bytes() const {
+  std::size_t bytes = impl_->past.size() * (2 * sizeof(double) + sizeof(EarlierSpikes) +
+                                            sizeof(NewestSpikes) + sizeof(PastSpikes));
+  for (const PastSpikes& past : impl_->past) {
+    bytes += past.steps.capacity() * sizeof(std::int32_t) + past.traces.capacity() * sizeof(double);
+  }
+  return bytes;
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,106 @@
+#include "simulator/model/document/model_file.hpp"
+
+#include <fmt/format.h>
+
+#include "simulator/model/by_source.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/document/edge_store.hpp"
+#include "simulator/model/sections/sections.hpp"
+#include "simulator/model/time_grid.hpp"
+#include "simulator/model/values/values.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr double longest_step_ms = 1000;
+
+double read_step(const Field& field) {
+  const double step_ms = in_microseconds(field.number()) / 1000;
+  if (step_ms <= 0 || step_ms > longest_step_ms || std::abs(field.number() - step_ms) > 1e-12 * step_ms) {
+    field.must_be(fmt::format("a whole number of microseconds, from 0.001 to {}", longest_step_ms));
+  }
+  return step_ms;
+}
+
+void read_simulation(const Table& document, Model& model) {
+  if (!document.find("simulation")) document.refuse("a model needs [simulation], with its duration_ms");
+  const Table table = document.get("simulation").table();
+  table.allow_only({"seed", "step_ms", "duration_ms", "longest_tau_plus", "wiring"});
+  if (const auto seed = table.find("seed")) model.seed = seed->whole_number(0, INT64_MAX);
+  if (const auto step = table.find("step_ms")) model.step_ms = read_step(*step);
+  model.last_step = read_time(table.get("duration_ms"), model.step_ms);
+  if (const auto longest = table.find("longest_tau_plus")) {
+    model.longest_tau_plus = longest->number_or(infinity);
+    if (model.longest_tau_plus < 0) longest->must_be("at least 0");
+  }
+}
+
+/// It saves nearly all memory of static synapses, and suits large models. It is off by default, since a seed
+/// must keep its network. See journal/drawn-synapses.md.
+bool asks_for_wiring_by_source(const Table& document) {
+  constexpr Named<bool> ways[] = {{"by-target", false}, {"by-source", true}};
+  const auto wiring = document.get("simulation").table().find("wiring");
+  return wiring && wiring->choice("wiring", ways);
+}
+
+Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
+                 std::span<const Projection> surveyed = {}) {
+  const Table document(root, "the model");
+  document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder"});
+  ModelDraft draft;
+  draft.folder = file.parent_path();
+  draft.model.read_edge_text = overrides.read_edge_text;
+  read_simulation(document, draft.model);
+  const bool by_source = asks_for_wiring_by_source(document);
+  read_synapse_types(document, draft);
+  read_populations(document, draft);
+  read_recorders(document, draft);
+  read_stimuli(document, draft);
+  read_projections(document, surveyed, draft);
+  if (by_source) wire_by_source(draft.model);
+  draft.model.file = file;
+  draft.model.digest = model_digest(draft.model);
+  return std::move(draft.model);
+}
+
+Model read_outline(const toml::table& root) {
+  const Table document(root, "the model");
+  ModelDraft draft;
+  read_simulation(document, draft.model);
+  if (document.find("recorder")) read_synapse_types(document, draft);
+  read_populations(document, draft);
+  read_recorders(document, draft);
+  return std::move(draft.model);
+}
+
+}  // namespace
+
+Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
+  return read_model(load_document(file, overrides), file, overrides, surveyed);
+}
+
+Model load_populations(const Path& file) { return read_outline(load_document(file, {})); }
+
+Model parse_populations(std::string_view text, const Path& file) {
+  return read_outline(parse_document(text, file, {}));
+}
+
+Model parse_model(std::string_view text, const Path& file, const ModelOverrides& overrides) {
+  return read_model(parse_document(text, file, overrides), file, overrides);
+}
+
+std::vector<std::string> copy_model(const Path& file, const ModelOverrides& overrides, const Path& folder) {
+  toml::table document = load_document(file, overrides);
+  std::vector<std::string> names;
+  try {
+    create_directories(folder);
+    names = store_edge_files(document, file.parent_path(), folder, overrides.read_edge_text);
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw DiskError(error.what());
+  }
+  write_document(document, folder / names.emplace_back("model.toml"));
+  return names;
+}
+
+}  // namespace spikemux::sim
