@@ -1,4 +1,4 @@
-# Installs the libraries that a host embeds, as the CMake package `spikemux`, and the program if it is built.
+# Installs the libraries that an application embeds, as the CMake package `spikemux`, and the program if it is built.
 include(CMakePackageConfigHelpers)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/spikemux)
@@ -8,7 +8,7 @@ install(TARGETS spikemux_base spikemux_transport spikemux_exchange spikemux_chec
 install(EXPORT spikemux-targets NAMESPACE spikemux:: DESTINATION ${package_folder} COMPONENT library)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/spikemux TYPE INCLUDE COMPONENT library)
 
-# A file of its own, so that only a host that asks for it needs MPI.
+# A file of its own, so that only an application that asks for it needs MPI.
 if(TARGET spikemux_mpi)
   install(TARGETS spikemux_mpi EXPORT spikemux-mpi-targets COMPONENT library)
   install(EXPORT spikemux-mpi-targets NAMESPACE spikemux:: DESTINATION ${package_folder} COMPONENT library)

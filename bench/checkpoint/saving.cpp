@@ -1,5 +1,5 @@
-// What run() costs around a host that computes nothing: a run, resumes, a branch, and reading the record.
-// Ranks are threads of this process, and each machine has a folder of its own.
+// What run() costs around an application that computes nothing: a run, resumes, a branch, and reading the
+// record. Ranks are threads of this process, and each machine has a folder of its own.
 #include <fmt/format.h>
 #include <sys/resource.h>
 

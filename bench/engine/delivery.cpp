@@ -1,5 +1,5 @@
 // Times one worker's way from rows of static synapses to its neurons' input, in the engine's two ways, and
-// a host's through InputSums. All must give the same input.
+// an application's through InputSums. All must give the same input.
 //
 //   bench_delivery MODEL WORKERS RATE_HZ [STEPS [WAY...]]
 //

@@ -1,4 +1,4 @@
-// A host with plain synapses of its own, which adds their input through spikemux::InputSums.
+// An application with plain synapses of its own, which adds their input through spikemux::InputSums.
 #pragma once
 
 #include <vector>
@@ -35,7 +35,7 @@ class Host {
       return;
     }
     for_each_prefetched(rows, SlotArray(synapses), [&](const RowSpike row) {
-      // As in a host that is compiled for its processor.
+      // As in an application that is compiled for its processor.
       with_wide_vectors([=, this] {
         sums_.add(std::span(synapses + row.first, row.count),
                   [=](const Synapse& synapse) { return input_of(synapse, row.step); });
@@ -53,7 +53,7 @@ class Host {
   InputSums copy_synapses(Network& network) {
     const InputGeometry& geometry = network.geometry();
     if (network.share().size() >> 16 != 0 || geometry.max_delay >> 16 != 0)
-      throw InputError("too many neurons or too long a delay for the host's synapses");
+      throw InputError("too many neurons or too long a delay for the application's synapses");
     WeightBounds bounds{.small = infinity,
                         .indegree = static_cast<double>(network.synapses()) / network.share().size()};
     DeliveryBatch batch;

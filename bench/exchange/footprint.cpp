@@ -6,7 +6,7 @@
 namespace spikemux::bench {
 namespace {
 
-/// Stores no synapses, but fills the buffers as a host with 8-byte deliveries would.
+/// Stores no synapses, but fills the buffers as an application with 8-byte deliveries would.
 struct Scatterer {
   using Item = Input;
 

@@ -6,7 +6,7 @@
 
 namespace spikemux::bench {
 
-/// How the host takes its deliveries.
+/// How the application takes its deliveries.
 enum class Host {
   visitor,
   masked_rows,

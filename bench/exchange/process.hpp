@@ -1,4 +1,4 @@
-// The host program of the process under test.
+// The application program of the process under test.
 #pragma once
 
 #include <optional>
@@ -53,7 +53,8 @@ class Process {
   Exchange exchange_;
   std::size_t ring_width_;
   std::vector<LargeArray<std::int64_t>> rings_;  // by worker
-  std::vector<LargeArray<Synapse>> synapses_;    // by type and slot; or one array, in the host's own order
+  std::vector<LargeArray<Synapse>>
+      synapses_;  // by type and slot; or one array, in the application's own order
   std::optional<Dispatcher> dispatcher_;
   std::optional<OwnOrderDispatcher<>> own_order_;
   std::optional<SortedDispatcher> sorted_;  // `synapses_` is then by worker and type

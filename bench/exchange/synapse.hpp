@@ -1,4 +1,4 @@
-// The benchmark host's static synapses, and the input that they add to.
+// The benchmark application's static synapses, and the input that they add to.
 #pragma once
 
 #include "spikemux/large_array.hpp"

@@ -1,5 +1,5 @@
 // Compares ways to compute during the exchange. The computing is plain arithmetic; the spikes are real, and
-// checked. On one machine, --delay-us and --stolen stand in for a network and for a host that is overbooked.
+// checked. On one machine, --delay-us and --stolen stand in for a network and for an overbooked machine.
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/prctl.h>

@@ -20,7 +20,7 @@ namespace {
 
 constexpr int default_port = 7600;
 
-/// A host's processes listen on its port and the following ones.
+/// A machine's processes listen on its port and the following ones.
 TcpOptions options_from_hosts(const Setup& setup) {
   TcpOptions options{0, Machines::in_blocks(setup.hosts, setup.processes), {}, {}};
   for (Machine machine = 0; machine < setup.hosts.size(); ++machine) {
@@ -92,7 +92,7 @@ void Setup::add_options(CLI::App& app) {
       ->needs(secret);
   app.add_option("--host-index", host_index);
   app.add_option("--machines", pretended_machines, "Without --hosts: route as if on so many machines");
-  app.add_option("--processes", processes, "On all hosts together");
+  app.add_option("--processes", processes, "On all machines together");
   app.add_flag("--tcp-only", tcp_only, "Use no shared memory");
 #ifdef SPIKEMUX_HAVE_MPI
   app.add_flag("--mpi", mpi, "Under mpirun, which must start as many as --processes says");
@@ -138,7 +138,7 @@ int run_processes(const Setup& setup, const std::function<void(Communicator&)>& 
     std::iota(ranks.begin(), ranks.end(), 0);
     return fork_ranks(setup, loopback.options(0), ranks, body);
   }
-  if (setup.host_index >= setup.hosts.size()) throw InputError("--host-index is past the last host");
+  if (setup.host_index >= setup.hosts.size()) throw InputError("--host-index is past the last machine");
   const TcpOptions options = options_from_hosts(setup);
   const auto ranks = options.machines.ranks_on(setup.host_index);
   return fork_ranks(setup, options, {ranks.begin(), ranks.end()}, body);

@@ -40,7 +40,7 @@ struct Setup {
   std::vector<std::uint64_t> all_sources() const;
 };
 
-/// Runs `body` in each of this host's processes, between join() and leave(). Returns the exit status.
+/// Runs `body` in each of this machine's processes, between join() and leave(). Returns the exit status.
 int run_processes(const Setup& setup, const std::function<void(Communicator&)>& body);
 
 class Audit {

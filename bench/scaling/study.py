@@ -73,7 +73,7 @@ def parse_arguments() -> argparse.Namespace:
     hosts = len(args.hosts)
     args.machines = args.machines or [hosts, *(4**power for power in range(1, 9) if 4**power < hosts)]
     if max(args.machines) > hosts or not 0 <= args.host_index < hosts:
-        parser.error(f"--machines and --host-index must fit the {hosts} hosts listed")
+        parser.error(f"--machines and --host-index must fit the {hosts} machines listed")
     return args
 
 

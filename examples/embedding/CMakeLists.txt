@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(hosts LANGUAGES CXX)
+project(applications LANGUAGES CXX)
 
 find_package(spikemux 0.1 REQUIRED COMPONENTS mpi)
 find_package(OpenMP REQUIRED)

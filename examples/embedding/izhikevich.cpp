@@ -53,9 +53,9 @@ double draw(std::uint64_t neuron, std::uint64_t number, std::uint64_t purpose) {
   return static_cast<double>(mix(mix(mix(neuron) + number) + purpose) >> 11) * 0x1p-53;
 }
 
-class Host final : public Simulation {
+class Application final : public Simulation {
  public:
-  Host(Communicator& communicator, const Placement& placement, Compression compression)
+  Application(Communicator& communicator, const Placement& placement, Compression compression)
       : placement_(placement),
         rank_(communicator.rank()),
         exchange_(communicator, workers_, {placement, workers_.size(), models.size(), compression}),
@@ -80,7 +80,7 @@ class Host final : public Simulation {
 
   Digest connect() override {
     exchange_.connect();
-    return mix(neuron_count) + inputs_per_neuron;  // a real host digests its whole model
+    return mix(neuron_count) + inputs_per_neuron;  // a real application digests its whole model
   }
 
   void reset() override {
@@ -210,13 +210,13 @@ void simulate(Transport& transport, const Path& folder, Step steps, Compression 
   const Rank processes = communicator.size();
   const Placement placement =
       Placement::custom(neuron_count, processes, [&](SourceId id) { return id / 100 % processes; });
-  Host host(communicator, placement, compression);
+  Application application(communicator, placement, compression);
 
   Progress progress;
   RunObserver silent;
   const RunOptions options{folder, placement, min_delay, steps, {CheckpointPolicy::When::periodic, 300}};
-  const RunResult result =
-      run(host, communicator, *make_system_disk(), options, communicator.rank() == 0 ? progress : silent);
+  const RunResult result = run(application, communicator, *make_system_disk(), options,
+                               communicator.rank() == 0 ? progress : silent);
   if (communicator.rank() == 0) {
     const Digest states = result.totals.empty() ? 0 : result.totals[0];
     std::cout << "began after step " << result.first_step << "\nrecord: " << result.recorded_spikes

@@ -176,9 +176,9 @@ class Partition {
   std::abort();
 }
 
-class Host final : public Simulation {
+class Application final : public Simulation {
  public:
-  Host(Communicator& communicator, bool by_deadline)
+  Application(Communicator& communicator, bool by_deadline)
       : communicator_(communicator),
         by_deadline_(by_deadline),
         exchange_(communicator, workers_,
@@ -236,7 +236,7 @@ class Host final : public Simulation {
 
   Digest connect() override {
     exchange_.connect();
-    return mix(neuron_count) + inputs_per_neuron;  // a real host digests its whole model
+    return mix(neuron_count) + inputs_per_neuron;  // a real application digests its whole model
   }
 
   void reset() override {
@@ -313,9 +313,9 @@ class Host final : public Simulation {
 void simulate(Transport& transport, Step steps, bool by_deadline, const Path& folder) {
   const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
   Communicator communicator(transport, *scheduler, {});
-  Host host(communicator, by_deadline);
+  Application application(communicator, by_deadline);
   const Totals all =
-      folder.empty() ? host.run_in_one_region(steps) : host.run_with_checkpoints(steps, folder);
+      folder.empty() ? application.run_in_one_region(steps) : application.run_with_checkpoints(steps, folder);
   if (communicator.rank() == 0) {
     std::cout << "record: " << all[0] << " spikes, digest " << all[1] << ", states " << all[2]
               << "\nrows that waited: " << all[3] << std::endl;

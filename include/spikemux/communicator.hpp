@@ -24,7 +24,7 @@ struct EpochEnded : Error {
   using Error::Error;
 };
 
-/// Peers stayed silent, or made no progress, past the limit. The message names ranks, hosts and step.
+/// Peers stayed silent, or made no progress, past the limit. The message names ranks, machines and step.
 struct PeerTimeout : Fault {
   PeerTimeout(const std::string& message, std::vector<Rank> missing)
       : Fault(message), ranks(std::move(missing)) {}
@@ -46,7 +46,7 @@ enum class Routing {
 };
 
 /// Independent streams of messages and collectives. One task at a time uses each. The last two yield to spike
-/// frames, and are the host's alone, also under run().
+/// frames, and are the application's alone, also under run().
 enum class Channel : std::uint8_t { main, checkpoint, record };
 
 /// What this process knows of the run.
@@ -77,7 +77,8 @@ using Launchers = std::vector<std::uint64_t>;
 struct CommunicatorOptions {
   std::uint64_t run = 0;  ///< Carried by every frame.
   Routing routing = Routing::automatic;
-  /// For a peer that completes no round trip, and a worker of the host's own region that others wait for.
+  /// For a peer that completes no round trip, and a worker of the application's own region that others wait
+  /// for.
   Duration timeout = std::chrono::seconds(300);
   Duration progress_timeout = std::chrono::hours(1);  ///< For one that answers but does not advance.
   Launchers launchers = {};                           ///< As this process's launcher knows them.

@@ -20,7 +20,8 @@ namespace spikemux {
 enum class Order {
   any,  ///< Only that each synapse gets its spikes in step order.
   /// Each target gets its deliveries by step, then source, then type, then in the order of place(). If the
-  /// host places each target's connections in one fixed order, no layout changes its floating-point sums.
+  /// application places each target's connections in one fixed order, no layout changes its floating-point
+  /// sums.
   canonical,
 };
 
@@ -111,8 +112,8 @@ class Dispatcher {
   std::atomic<Slot> unplaced_{0};
 };
 
-/// For a host that keeps its connections in an order of its own. It names each with a handle, such as an
-/// index, which takes memory for every synapse and is handed back in place of the slot.
+/// For an application that keeps its connections in an order of its own. It names each with a handle, such as
+/// an index, which takes memory for every synapse and is handed back in place of the slot.
 template <Plain Handle = std::uint32_t>
 class OwnOrderDispatcher {
  public:

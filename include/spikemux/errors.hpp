@@ -14,7 +14,7 @@ struct InputError : Error {
   using Error::Error;
 };
 
-/// The host program broke a rule of the library's interface.
+/// The application program broke a rule of the library's interface.
 struct UsageError : Error {
   using Error::Error;
 };

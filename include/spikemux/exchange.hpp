@@ -1,18 +1,20 @@
 // The spike exchange: one entry per spike and target process, expanded there to threads, types and slots.
 //
-// The host keeps its synapses and the library says where. In order:
+// The application keeps its synapses and the library says where. In order:
 //   1. count() every connection, then assign_slots()
 //   2. place() every connection, storing each synapse at its slot, then finish()
 //   3. connect(), once in every epoch
 //   4. for each interval: exchange(), then deliver()
 //   5. close()
-// count, place and deliver are called from inside the host's parallel region; the rest from outside it.
+// count, place and deliver are called from inside the application's parallel region; the rest from outside
+// it.
 //
-// A host that keeps each worker's synapses sorted by source calls index() and finish() in place of 1 and 2.
+// An application that keeps each worker's synapses sorted by source calls index() and finish() in place of 1
+// and 2.
 //
-// In place of 4, the exchange can run beside the host's work. Each worker then calls contribute(), deliver()
-// and end_exchange() in every interval, with no barrier of the host's and without leaving its parallel
-// region.
+// In place of 4, the exchange can run beside the application's work. Each worker then calls contribute(),
+// deliver() and end_exchange() in every interval, with no barrier of the application's and without leaving
+// its parallel region.
 //
 // An application that keeps rows of its own calls subscribe() before finish(), and pull() in each
 // interval. It may have other rows in the library's tables as well.
@@ -49,8 +51,8 @@ enum class Sharing {
 /// Who decides where a synapse lies.
 enum class Storage {
   by_slot,  ///< The library, in place().
-  /// The host, which has an array for each worker and type, sorted by source. A row's slots are places in
-  /// the reading worker's array, and rows have no ids. There is one thread for each worker.
+  /// The application, which has an array for each worker and type, sorted by source. A row's slots are places
+  /// in the reading worker's array, and rows have no ids. There is one thread for each worker.
   sorted,
 };
 
@@ -162,7 +164,8 @@ class Exchange {
   /// The same connections again, in any order and batches. Those of one thread, type and source get
   /// ascending slots.
   void place(Thread thread, SynapseType type, std::span<const SourceId> sources, std::span<Slot> slots);
-  /// In place of every place(), for a host that fills the rows of for_each_row() by itself. Frees the counts.
+  /// In place of every place(), for an application that fills the rows of for_each_row() by itself. Frees the
+  /// counts.
   void skip_placing();
   /// With Storage::sorted, in place of all those: tells of one of the worker's arrays. Called by that worker,
   /// once for each type that it has. finish() and connect() then need no other worker, so one thread may call
@@ -236,9 +239,9 @@ class Exchange {
   /// Unless `Out::hands_over`, both may run before the other workers have contributed.
   template <class Visitor>
   Duration deliver(Worker worker, Visitor& visitor);
-  /// In place of deliver(), for a host whose targets belong to no worker: it only shares out the rows, and
-  /// the host takes the deliveries to their targets, say through SharedQueues. It returns when no row is
-  /// left to begin, while other workers may still be reading theirs.
+  /// In place of deliver(), for an application whose targets belong to no worker: it only shares out the
+  /// rows, and the application takes the deliveries to their targets, say through SharedQueues. It returns
+  /// when no row is left to begin, while other workers may still be reading theirs.
   Duration read_rows(Worker worker, RowReader& reader);
   /// The subscribed spikes of the worker's latest exchange. It relays and waits until all have come. The
   /// workers that call it first then unpack them together, and none waits for one that has not called. The

@@ -1,7 +1,7 @@
 // One worker's pending input, in sums that do not depend on the order of the deliveries.
 //
-// It takes the place of a host's ring buffers, and adds with the built-in simulator's own code. Each weight
-// is rounded by itself (see sum_grid.hpp), and the sums of those are exact.
+// It takes the place of an application's ring buffers, and adds with the built-in simulator's own code. Each
+// weight is rounded by itself (see sum_grid.hpp), and the sums of those are exact.
 #pragma once
 
 #include <algorithm>

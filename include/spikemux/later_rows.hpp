@@ -1,7 +1,8 @@
 // Delivery by deadline: a spike's synapses with long delays need not hold up the next interval.
 //
-// A host that sorts each row by delay reads only the synapses whose input arrives in the next interval, and
-// keeps the rest of the row here. Its visitor's catch_up() reads on while the next exchange is under way.
+// An application that sorts each row by delay reads only the synapses whose input arrives in the next
+// interval, and keeps the rest of the row here. Its visitor's catch_up() reads on while the next exchange is
+// under way.
 #pragma once
 
 #include <map>
@@ -25,7 +26,7 @@ class LaterRows {
   explicit LaterRows(std::size_t most_rows) : most_rows_(most_rows) {}
 
   bool empty() const { return size_ == 0; }
-  /// If not, the host should read so many new rows whole.
+  /// If not, the application should read so many new rows whole.
   bool has_room(std::size_t rows) const { return size_ + rows <= most_rows_; }
   /// Copies the rows. They keep their order, so rows that came by ascending address are read that way again.
   void keep(const Batch& batch);

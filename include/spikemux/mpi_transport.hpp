@@ -20,14 +20,14 @@ int mpi_thread_level();
 /// nothing of it.
 std::string mpi_network_warning();
 
-/// Collective. Ranks are those of `communicator`, which is duplicated, so the host's messages never mix
-/// with the library's. Throws Fault when an MPI call fails, here or later.
+/// Collective. Ranks are those of `communicator`, which is duplicated, so the application's messages never
+/// mix with the library's. Throws Fault when an MPI call fails, here or later.
 ///
 /// The transport calls MPI from several threads, one at a time, and so throws UsageError at a level
-/// that is not safe for that. A Communicator uses it in the background: a host that makes MPI calls of its
-/// own before leave() needs MPI_THREAD_MULTIPLE, or must hold `calls` for them, blocking ones too. Below that
-/// level the transport holds it for each of its own, except while it is made or destroyed, and transports
-/// that are used at once must share it.
+/// that is not safe for that. A Communicator uses it in the background: an application that makes MPI calls
+/// of its own before leave() needs MPI_THREAD_MULTIPLE, or must hold `calls` for them, blocking ones too.
+/// Below that level the transport holds it for each of its own, except while it is made or destroyed, and
+/// transports that are used at once must share it.
 ///
 /// Destroy it on all ranks, or leave its end to MPI_Finalize. Either waits a few seconds at most for the
 /// others to do the same. If they do not, requests stay open, and the job should end with MPI_Abort.

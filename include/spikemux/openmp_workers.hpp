@@ -1,4 +1,5 @@
-// Lends a host's OpenMP threads to the library. Only the host needs to be compiled with OpenMP.
+// Lends an application's OpenMP threads to the library. Only the application needs to be compiled with
+// OpenMP.
 #pragma once
 
 #include <omp.h>
@@ -14,7 +15,8 @@
 
 namespace spikemux {
 
-/// Worker w is OpenMP's thread w, in the library's parallel regions and in the host's own of the same size.
+/// Worker w is OpenMP's thread w, in the library's parallel regions and in the application's own of the same
+/// size.
 class OpenMpWorkers final : public Workers {
  public:
   /// Workers wait for each other, so it turns OpenMP's dynamic sizing of teams off for the calling thread.

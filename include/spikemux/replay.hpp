@@ -19,8 +19,8 @@ namespace spikemux {
 class ItemReader;
 class ItemWriter;
 
-/// A set of the 64 slices into which a host cuts its replayable state, with one bit for each. The cut is the
-/// same on every layout, and gives a process about the same amount of each slice.
+/// A set of the 64 slices into which an application cuts its replayable state, with one bit for each. The cut
+/// is the same on every layout, and gives a process about the same amount of each slice.
 using Slices = std::uint64_t;
 inline constexpr int slice_count = 64;
 inline constexpr Slices all_slices = ~Slices{0};
@@ -64,8 +64,8 @@ struct Past {
   const Past* next = nullptr;  ///< Only outside a run: the following stage.
 };
 
-/// What a host adds to its Simulation if much of its state is an exact function of an earlier state and of
-/// all sources' spikes since. All calls come from the thread that called run().
+/// What an application adds to its Simulation if much of its state is an exact function of an earlier state
+/// and of all sources' spikes since. All calls come from the thread that called run().
 class Replayer {
  public:
   virtual ~Replayer() = default;

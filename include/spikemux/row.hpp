@@ -1,4 +1,4 @@
-// Where the host's synapses lie.
+// Where the application's synapses lie.
 #pragma once
 
 #include "spikemux/types.hpp"

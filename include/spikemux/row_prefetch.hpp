@@ -1,4 +1,4 @@
-// Has the host's synapses in the cache by the time a visitor reads their rows.
+// Has the application's synapses in the cache by the time a visitor reads their rows.
 #pragma once
 
 #include <algorithm>

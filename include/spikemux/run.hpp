@@ -1,4 +1,4 @@
-// Drives a host's simulation through its intervals, with checkpoints, a durable record and recovery.
+// Drives an application's simulation through its intervals, with checkpoints, a durable record and recovery.
 #pragma once
 
 #include <functional>
@@ -39,14 +39,15 @@ using Totals = std::vector<std::uint64_t>;
 
 class PortionedSimulation;
 
-/// What the host implements. All calls come from the thread that called run().
+/// What the application implements. All calls come from the thread that called run().
 class Simulation {
  public:
   virtual ~Simulation() = default;
   /// Collective, at the start of every epoch. Returns a digest, equal on every process and layout, of all
   /// that stored state and the record depend on. A checkpoint with another one is refused.
   virtual Digest connect() = 0;
-  /// Asked after connect(), for a host that chooses its placement there. It replaces RunOptions::placement.
+  /// Asked after connect(), for an application that chooses its placement there. It replaces
+  /// RunOptions::placement.
   virtual std::optional<Placement> placement() const { return {}; }
   /// Goes to step 0.
   virtual void reset() = 0;
@@ -57,12 +58,13 @@ class Simulation {
   virtual void save(ItemWriter& items) = 0;
   /// Collective: simulates the interval, passes `ballot` to its one exchange and returns the tally.
   /// Appends this process's spikes for the record to `record`, in any order. Bits 16 to 31 of Ballot::any
-  /// are the host's.
+  /// are the application's.
   virtual Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) = 0;
   /// Once after each advance(): appends all of this process's samples of that interval, in any order. They
   /// are stored with the spikes, and under the same promises.
   virtual void take_samples(std::vector<Sample>& /*samples*/) {}
-  /// Derive from PortionedSimulation instead. This keeps a host that would never be asked from compiling.
+  /// Derive from PortionedSimulation instead. This keeps an application that would never be asked from
+  /// compiling.
   virtual bool has_more_samples() const final = delete;
   /// Collective: completes the last interval, and makes the exchange's closing round.
   virtual void close() = 0;
@@ -71,21 +73,21 @@ class Simulation {
   /// Roughly the size of all items of save(), if known. A large state postpones the first automatic
   /// checkpoint.
   virtual std::uint64_t state_bytes() const { return 0; }
-  /// For a host with state that follows from the spikes: see replay.hpp. Asked after connect(), and null on
-  /// all processes or on none.
+  /// For an application with state that follows from the spikes: see replay.hpp. Asked after connect(), and
+  /// null on all processes or on none.
   virtual Replayer* replayer() { return nullptr; }
-  /// For a host that learns on the way where its run ends: the run finishes at this step, if that is before
-  /// RunOptions::last_step. It may change in reset(), load() and advance(), alike on all processes. An
+  /// For an application that learns on the way where its run ends: the run finishes at this step, if that is
+  /// before RunOptions::last_step. It may change in reset(), load() and advance(), alike on all processes. An
   /// advance() in which it falls makes only the steps up to it, and at least one.
   virtual Step last_step() const { return max_step; }
 
  private:
   friend PortionedSimulation;
-  /// In place of a dynamic_cast, since hosts may be built without RTTI.
+  /// In place of a dynamic_cast, since applications may be built without RTTI.
   virtual PortionedSimulation* as_portioned() { return nullptr; }
 };
 
-/// A host with millions of samples in an interval. run() packs each portion while it is in the cache.
+/// An application with millions of samples in an interval. run() packs each portion while it is in the cache.
 class PortionedSimulation : public Simulation {
  public:
   /// After each advance(), until it returns false: appends the next few thousand samples, and tells whether
@@ -94,12 +96,12 @@ class PortionedSimulation : public Simulation {
   /// So a wrapper that knows nothing of portions gets them all.
   void take_samples(std::vector<Sample>& samples) final {
     for (bool has_more = true; has_more;) {
-      std::vector<Sample> portion;  // A host may assign to it, since run() gives an empty one.
+      std::vector<Sample> portion;  // An application may assign to it, since run() gives an empty one.
       has_more = take_portion(portion);
       samples.insert(samples.end(), portion.begin(), portion.end());
     }
   }
-  /// Null for any other host.
+  /// Null for any other application.
   static PortionedSimulation* of(Simulation& host) { return host.as_portioned(); }
 
  private:
@@ -117,8 +119,8 @@ struct CheckpointPolicy {
   /// Unless it is 0, the first brief checkpoint after each multiple of it comes with a base, and none has
   /// slices. With `replayed`, a replay after a lost disk is then as long as the log.
   Step base_period = 0;
-  /// For a host with slices: so many go into each checkpoint. With 0, enough go in to keep a recovery within
-  /// two minutes, as far as the disks allow.
+  /// For an application with slices: so many go into each checkpoint. With 0, enough go in to keep a recovery
+  /// within two minutes, as far as the disks allow.
   int slices_at_once = 0;
 };
 
@@ -165,7 +167,7 @@ struct RunOptions {
   Step last_step = 0;
   CheckpointPolicy checkpoints = {};
   /// For a branch, in every call. It begins with the origin's state, record and totals, whatever connect()
-  /// gives: the host must know that it can load those items. It never goes back behind that step.
+  /// gives: the application must know that it can load those items. It never goes back behind that step.
   std::optional<Origin> origin = {};
   /// If the last saved checkpoint is lost. Otherwise that is a Fault, which removes nothing: for a run
   /// without some of its machines, whose disks may yet come back.
@@ -175,9 +177,9 @@ struct RunOptions {
   /// If it is lost because machines have left the list. Unless some process accepts that, it is an
   /// InputError.
   bool accepts_lost_steps = false;
-  /// A run that has finished at `last_step` without a checkpoint is simulated again, for the host's state. If
-  /// this is false, such a call only completes the record and gives the result, and leaves that state as it
-  /// is.
+  /// A run that has finished at `last_step` without a checkpoint is simulated again, for the application's
+  /// state. If this is false, such a call only completes the record and gives the result, and leaves that
+  /// state as it is.
   bool needs_final_state = true;
   SaveWitness* witness = nullptr;  ///< On all processes or on none.
   /// Tells this run's files from those of another run of the same model, which are then refused. It is the
@@ -219,10 +221,11 @@ struct StepPassed : InputError {
 };
 
 /// Collective. Returns when the last step, or the step of a requested stop, is saved; a finished run's whole
-/// record is then synced on machine 0, and the host has the state of RunResult::last_step. The caller may
-/// have joined before. It may use the communicator further, also for another run(), and must leave() it. It
-/// is a UsageError if the processes' options, but for their paths, or the digests from connect() differ. On
-/// any error but StepPassed it aborts the run for all, with exit_status_of(error) as the code, and rethrows.
+/// record is then synced on machine 0, and the application has the state of RunResult::last_step. The caller
+/// may have joined before. It may use the communicator further, also for another run(), and must leave() it.
+/// It is a UsageError if the processes' options, but for their paths, or the digests from connect() differ.
+/// On any error but StepPassed it aborts the run for all, with exit_status_of(error) as the code, and
+/// rethrows.
 RunResult run(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
               RunObserver& observer);
 

@@ -9,7 +9,8 @@
 
 namespace spikemux {
 
-/// All but the step and the value mean what the host wants. No two samples may agree in all but the value.
+/// All but the step and the value mean what the application wants. No two samples may agree in all but the
+/// value.
 struct Sample {
   Step step = 0;
   std::uint32_t recorder = 0;

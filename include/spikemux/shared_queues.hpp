@@ -1,8 +1,8 @@
 // Queues of small items, to which all workers append and which any one of them empties.
 //
-// They free deliveries from cores: a host gives each small tile of targets and each span of arrival times a
-// queue. Whichever worker reads a row appends its deliveries, and whichever worker claims a tile adds them
-// up in its own cache.
+// They free deliveries from cores: an application gives each small tile of targets and each span of arrival
+// times a queue. Whichever worker reads a row appends its deliveries, and whichever worker claims a tile adds
+// them up in its own cache.
 //
 // A queue has a lane for each worker, so appending takes no atomic instruction. A lane is a list of chunks.
 // Whoever empties a chunk fills it next, while its lines are still in that core's cache.

@@ -1,4 +1,4 @@
-// Deliveries for a host that keeps an array of synapses for each worker and type, sorted by source.
+// Deliveries for an application that keeps an array of synapses for each worker and type, sorted by source.
 //
 // Make the Exchange with Storage::sorted, and call this class's index() and deliver() instead of the
 // exchange's. All other calls go to the exchange as usual.
@@ -42,9 +42,9 @@ class SortedDispatcher {
   Duration deliver(Worker worker, const Receive& receive, Then then = Then::anything);
   /// Delivers all that is waiting for its deadline, if you change your mind after Then::next_interval.
   void deliver_waiting(Worker worker, const Receive& receive);
-  /// Forgets all that is waiting, for a host that goes back to an earlier state. So does a join(),
-  /// for run() and for such a host. Otherwise it is a UsageError if rows wait and the next interval does not
-  /// follow theirs at once.
+  /// Forgets all that is waiting, for an application that goes back to an earlier state. So does a join(),
+  /// for run() and for such an application. Otherwise it is a UsageError if rows wait and the next interval
+  /// does not follow theirs at once.
   void drop_waiting();
 
   /// Beside the exchange's tables and buffers.
@@ -55,7 +55,7 @@ class SortedDispatcher {
   class Visitor;
 
   WorkerState& state_of(Worker worker);
-  /// Without what was waiting in an earlier epoch. Throws if the host may still need that.
+  /// Without what was waiting in an earlier epoch. Throws if the application may still need that.
   WorkerState& state_in_epoch(Worker worker, bool went_back);
 
   Exchange& exchange_;

@@ -6,8 +6,8 @@
 //   StandIns others(machines, rank);
 //   Communicator communicator(others.transport(), scheduler, {.stand_ins = &others});
 //
-// After Exchange::connect(), each exchange needs prepare(), as early as the host likes, and then release().
-// Compression::off is not supported.
+// After Exchange::connect(), each exchange needs prepare(), as early as the application likes, and then
+// release(). Compression::off is not supported.
 #pragma once
 
 #include <memory>

@@ -32,8 +32,8 @@ class Transport {
   virtual const Machines& machines() const = 0;
   /// For reports: "mpi", "tcp", "shared_memory" on one machine, or "none" for a lone process.
   virtual const char* name() const { return "custom"; }
-  /// Whether the host may block all calls of this transport while it waits for a peer. Messages then leave
-  /// without poll(), and nothing that a peer needs is held back for later.
+  /// Whether the application may block all calls of this transport while it waits for a peer. Messages then
+  /// leave without poll(), and nothing that a peer needs is held back for later.
   virtual bool can_be_shut_out() const { return false; }
 
   /// Copies the concatenated `parts`, at most max_message_bytes, for another rank, and never blocks. A

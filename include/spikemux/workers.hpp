@@ -1,4 +1,4 @@
-// The threads of one process. The library starts none for computing: the host lends its own.
+// The threads of one process. The library starts none for computing: the application lends its own.
 #pragma once
 
 #include <atomic>
@@ -51,7 +51,8 @@ class FirstFailure {
   std::exception_ptr first_;
 };
 
-/// Workers for a host without threads of its own. `on_start` runs once on each, say to bind it to a core.
+/// Workers for an application without threads of its own. `on_start` runs once on each, say to bind it to a
+/// core.
 std::unique_ptr<Workers> make_thread_pool(Worker size, const std::function<void(Worker)>& on_start = {});
 
 /// A counter that threads can wait on. They spin briefly, since most waits last microseconds, then sleep.

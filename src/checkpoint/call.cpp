@@ -45,8 +45,8 @@ std::vector<Term> terms_of(const RunOptions& options) {
 
 enum class Stage { before_join, after_join };
 
-/// Collective. False if the processes are in different stages. That happens when a host's own join() in a new
-/// process has met that of the others' run().
+/// Collective. False if the processes are in different stages. That happens when an application's own join()
+/// in a new process has met that of the others' run().
 bool meet(Communicator& communicator, Stage stage, bool is_first_call, const std::vector<Term>& terms) {
   std::vector<std::uint64_t> bounds;
   const auto add = [&](std::uint64_t value) {
@@ -120,7 +120,7 @@ void Call::end_with(const StepPassed& passed) const {
     // Only a peer that has passed the barrier gives this reason.
     if (!std::string_view(aborted.what()).ends_with(passed.what())) throw;
   }
-  // A host that does not catch it never leaves, and a peer may yet lack the barrier's last message.
+  // An application that does not catch it never leaves, and a peer may yet lack the barrier's last message.
   // One that catches it may yet fail for another cause, which is all that a peer beyond the barrier can know.
   const Fault exit(
       fmt::format("it has exited without leave(), for a cause that its own log may name; its last "

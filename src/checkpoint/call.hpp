@@ -15,8 +15,8 @@ class Call {
   Epoch join();
   /// Collective. Throws unless all have these.
   void compare(Digest model, const Placement& placement, Step origin_step) const;
-  /// Collective, once this process knows how the call ends for all. Afterwards all know it, so the host may
-  /// end the epoch.
+  /// Collective, once this process knows how the call ends for all. Afterwards all know it, so the
+  /// application may end the epoch.
   void end() const;
   /// The same for a call that is about to throw this.
   void end_with(const StepPassed& passed) const;

@@ -140,8 +140,8 @@ bool IntervalLoop::advance() {
   return true;
 }
 
-/// Simulates a finished run's unsaved steps for the host's state. It records nothing, so the folder stays
-/// finished however this ends. A stop saves the state, if that fits the record.
+/// Simulates a finished run's unsaved steps for the application's state. It records nothing, so the folder
+/// stays finished however this ends. A stop saves the state, if that fits the record.
 Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
   log_.reset();
   forms_.reset();

@@ -76,7 +76,7 @@ class Runner {
   /// A disk that spoils every file written to it must not make the run go round in circles.
   static constexpr int max_damages_without_progress = 8;
 
-  /// A host calls run() again if the epoch ends while it leaves.
+  /// An application calls run() again if the epoch ends while it leaves.
   Mark mark_of_earlier_call() const {
     const Epoch joined = communicator_.liveness().epoch;
     if (joined == 0 || !is_first_on_machine(communicator_)) return {};

@@ -20,7 +20,7 @@ namespace spikemux::cli {
 namespace {
 
 constexpr std::string_view where_the_record_is =
-    "the whole record is on the machine with host index 0, or after an eviction on the first that remained";
+    "the whole record is on the machine with --host-index 0, or after an eviction on the first that remained";
 
 void require_run(const Path& folder) {
   if (!launch::has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));

@@ -134,7 +134,8 @@ class Exchange::Impl {
   }
 
   void require_slots() const {
-    require(options.storage == Storage::by_slot, "with Storage::sorted the host says where its synapses lie");
+    require(options.storage == Storage::by_slot,
+            "with Storage::sorted the application says where its synapses lie");
   }
 
   void check_type(SynapseType type) const {
@@ -173,8 +174,8 @@ class Exchange::Impl {
 
   bool is_connected() const { return phase == Phase::connected && joins == communicator.impl().joins; }
 
-  /// Whether the host has just forgotten the last exchange. If only some workers have left it out, they
-  /// threw.
+  /// Whether the application has just forgotten the last exchange. If only some workers have left it out,
+  /// they threw.
   bool is_forgotten() const {
     return is_connected() && !only_pulls && !driver->has_failed() &&
            std::ranges::none_of(readers,

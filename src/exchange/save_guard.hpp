@@ -1,5 +1,5 @@
-// What run() and a host's exchanges tell each other, so that no checkpoint leaves out spikes that have come.
-// The host stands between the two, so they meet at the communicator that they share.
+// What run() and an application's exchanges tell each other, so that no checkpoint leaves out spikes that
+// have come. The application stands between the two, so they meet at the communicator that they share.
 #pragma once
 
 #include <functional>
@@ -13,7 +13,7 @@ namespace spikemux {
 
 class SaveGuard {
  public:
-  /// Throws if its owner holds spikes that the host's state lacks.
+  /// Throws if its owner holds spikes that the application's state lacks.
   using Check = std::function<void()>;
   /// Whether the state is saved, or the run ends, after an interval with this tally.
   using Rule = std::function<bool(const Ballot&)>;

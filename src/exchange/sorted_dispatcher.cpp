@@ -71,7 +71,7 @@ struct alignas(64) SortedDispatcher::WorkerState {
   LaterRows waiting{most_waiting_rows};
   Step last_step = 0;         // of the interval whose rows are waiting
   std::uint64_t joins = 0;    // the communicator's, at that time
-  bool is_under_run = false;  // whose joins take the host back
+  bool is_under_run = false;  // whose joins take the application back
   std::vector<std::uint32_t> lengths;
   std::vector<RowSpike> due;
   std::vector<RowSpike> rests;

@@ -31,11 +31,11 @@ const char* describe(Mismatch mismatch) {
     case Mismatch::generation:
       return "it belongs to an earlier or later layout of this run";
     case Mismatch::rank:
-      return "it disagrees about which rank is where; check that all have the same list of hosts";
+      return "it disagrees about which rank is where; check that all have the same list of machines";
     case Mismatch::secret:
       return "it has another secret";
     case Mismatch::address:
-      return "it does not answer at the address of its rank; check its list of hosts and its place in it";
+      return "it does not answer at the address of its rank; check its list of machines and its place in it";
   }
   return "";
 }

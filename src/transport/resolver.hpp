@@ -16,10 +16,10 @@ class Resolver {
   /// A look-up cannot be cancelled. One that does not end within a moment is left to itself.
   ~Resolver();
 
-  /// The host's addresses in turn, for attempt 0, 1, ...; nothing while none is known. After a failed
+  /// The name's addresses in turn, for attempt 0, 1, ...; nothing while none is known. After a failed
   /// attempt the name is looked up again, since a replaced machine may have another address.
   std::optional<Address> find(const Endpoint& endpoint, unsigned attempt, TimePoint now);
-  /// All of the host's addresses, for a caller that never learns of a failure. So they are looked up again
+  /// All of the name's addresses, for a caller that never learns of a failure. So they are looked up again
   /// once they are old.
   std::vector<Address> find_all(const Endpoint& endpoint, TimePoint now);
 

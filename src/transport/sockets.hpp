@@ -22,7 +22,7 @@ struct Address {
   static Address abstract(const std::string& name);
 };
 
-/// The addresses of a host that is given as a number, or by a usual name of loopback. Never blocks.
+/// The addresses of a machine that is given as a number, or by a usual name of loopback. Never blocks.
 std::vector<Address> parse_host(const std::string& host);
 /// Asks the system's resolver, and so may block.
 std::vector<Address> look_up_host(const std::string& host);

@@ -16,7 +16,7 @@ def test_a_start_waits_a_moment_for_its_port(lab):
     cluster = Cluster(lab, 2)
     with occupy(cluster.ports_seen_by[0][0]):
         commands = [cluster.run(0)]
-        commands[0].when_logged("host 0 of 2")
+        commands[0].when_logged("machine 0 of 2")
         time.sleep(0.3)
     assert commands[0].process.poll() is None
     commands.append(cluster.run(1))

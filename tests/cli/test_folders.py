@@ -65,9 +65,9 @@ def test_an_old_disk_is_no_success(lab):
 def test_only_the_machines_with_the_record_print_it(lab):
     finished_cluster(lab, 3)
     assert lab.call("spikes", "disk1").stdout == lab.call("spikes", "run").stdout != ""
-    assert "host index 0, or after an eviction" in lab.call("spikes", "disk2", expect=2).stderr
+    assert "--host-index 0, or after an eviction" in lab.call("spikes", "disk2", expect=2).stderr
     (lab.path / "disk2" / "report.json").unlink()
-    assert "host index 0" in lab.call("spikes", "disk2", expect=2).stderr
+    assert "--host-index 0" in lab.call("spikes", "disk2", expect=2).stderr
 
 
 def rename_mark(folder):

@@ -39,4 +39,4 @@ def test_copies_of_a_run_that_has_saved_since_are_left_over(lab):
     saved, duration = lab.status()["last_saved_step"], lab.soon("run")
     runs = [lab.start("resume", folder, *duration) for folder in cluster.folders]
     assert runs[0].end() == 0 and lab.report()["first_step"] == saved
-    assert "host 0 of 2" in runs[0].log and runs[1].end() == 0
+    assert "machine 0 of 2" in runs[0].log and runs[1].end() == 0

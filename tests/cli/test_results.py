@@ -104,7 +104,7 @@ def test_compare_refuses_machines_that_lack_their_records(lab):
         runs = [cluster.run(machine, "--seed", seed) for machine in cluster.all]
         assert [run.end() for run in runs] == [0] * 3
     lab.call("compare", "seed1-0", "seed2-0", expect=1)
-    assert "host index 0" in lab.call("compare", "seed1-2", "seed2-2", expect=2).stderr
+    assert "--host-index 0" in lab.call("compare", "seed1-2", "seed2-2", expect=2).stderr
 
 
 def test_compare_refuses_runs_that_have_saved_nothing(lab):

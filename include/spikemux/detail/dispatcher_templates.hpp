@@ -1,4 +1,5 @@
-// The loops of Dispatcher::deliver, into which the host's callbacks are inlined. Included by dispatcher.hpp.
+// The loops of Dispatcher::deliver, into which the application's callbacks are inlined. Included by
+// dispatcher.hpp.
 #pragma once
 
 #include <bit>

@@ -25,7 +25,7 @@ namespace checkpoint {
 namespace {
 
 /// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
-/// host's state, and more would push what it knows of its own sources out of the cache.
+/// application's state, and more would push what it knows of its own sources out of the cache.
 constexpr std::uint64_t train_bytes_at_once = 24;
 /// So many fit a second-level cache.
 constexpr std::size_t trains_per_group = 4096;

@@ -10,8 +10,8 @@
 namespace spikemux::checkpoint {
 
 /// A source's *train* is the gaps between its spikes' steps, as varints, from the anchor on. In a stored
-/// brief item, it comes as an array before the host's bytes. So the log is copied, checked and moved to other
-/// layouts with the items, and needs no files of its own.
+/// brief item, it comes as an array before the application's bytes. So the log is copied, checked and moved
+/// to other layouts with the items, and needs no files of its own.
 class SpikeLog {
  public:
   /// Empty. `anchor` is the step of a whole checkpoint, or 0.
@@ -30,7 +30,7 @@ class SpikeLog {
   }
 
   void add(std::span<const Spike> spikes);
-  /// Has the host save its brief items, and passes them on with their trains.
+  /// Has the application save its brief items, and passes them on with their trains.
   void save(Replayer& host, Slices slices, ItemWriter& stored) const;
 
  private:
@@ -61,7 +61,7 @@ class SpikeLog {
   mutable std::uint64_t bytes_ = 0;
 };
 
-/// The host's bytes of stored brief items.
+/// The application's bytes of stored brief items.
 class WithoutTrains final : public ItemReader {
  public:
   explicit WithoutTrains(ItemReader& stored) : stored_(stored) {}

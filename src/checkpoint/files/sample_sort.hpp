@@ -7,8 +7,8 @@
 
 namespace spikemux::checkpoint {
 
-/// Takes linear time for what hosts usually give: runs of one step and recorder, for most of a range of
-/// sources, with each source's indices ascending.
+/// Takes linear time for what applications usually give: runs of one step and recorder, for most of a range
+/// of sources, with each source's indices ascending.
 void sort_samples(std::vector<Sample>& samples);
 
 /// Throws a UsageError if two of the sorted samples differ only in their value. `before` precedes them.

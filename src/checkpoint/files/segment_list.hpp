@@ -1,5 +1,5 @@
-// The segments that count, as a mark lists them. A crash leaves others, which were never saved, and a host
-// may compute their steps otherwise next time.
+// The segments that count, as a mark lists them. A crash leaves others, which were never saved, and an
+// application may compute their steps otherwise next time.
 //
 // An epoch has only one version of each step, however its files are cut. So the list names stretches of steps
 // with the epoch of their files, which keeps it short, and lets an epoch merge its files without a new mark.

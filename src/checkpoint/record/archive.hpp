@@ -17,7 +17,7 @@ class SeriesArchive {
       : context_(context), folder_(record_in(context.folder)), series_(series), list_(std::move(list)) {}
 
   /// For steps that an earlier epoch has computed. It ranks just below this epoch's own segments, since the
-  /// host may compute the steps again, and otherwise. Epochs lie far apart.
+  /// application may compute the steps again, and otherwise. Epochs lie far apart.
   static Epoch epoch_of_copies(const Context& context) { return context.epoch - 1; }
   SegmentWriter begin_copy(StepRange range) const {
     return begin_segment({range, epoch_of_copies(context_)});

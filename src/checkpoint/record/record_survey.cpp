@@ -196,8 +196,8 @@ std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Series series, std::sp
   return united(std::move(gaps));
 }
 
-/// Collective. Where a keeper's pieces differ from those that count, since a host may compute steps otherwise
-/// after a crash.
+/// Collective. Where a keeper's pieces differ from those that count, since an application may compute steps
+/// otherwise after a crash.
 std::vector<StepRange> RecordSurvey::outdated_among(std::span<const SegmentPiece> pieces,
                                                     Step through) const {
   const std::vector<SegmentPiece> latest = cover(ids_, {0, through});

@@ -1,4 +1,4 @@
-// Packs a host's samples as it gives them, while they are in the cache.
+// Packs an application's samples as it gives them, while they are in the cache.
 #pragma once
 
 #include "checkpoint/files/record_blocks.hpp"

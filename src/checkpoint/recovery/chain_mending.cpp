@@ -216,7 +216,7 @@ class Mending {
 
   PartSurvey await_link(std::size_t nth) {
     PartSurvey parts = links_[nth];
-    // A peer that goes on into a call of the host's could shut out the task that sends the file.
+    // A peer that goes on into a call of the application's could shut out the task that sends the file.
     if (!parts.can_come_home || context_.communicator.impl().member.can_be_shut_out()) return parts;
     if (!parts.own) {
       for (; mended_ <= nth; news_->wait(std::chrono::hours(1))) rethrow_error();

@@ -55,7 +55,7 @@ Origin find_origin(Communicator& communicator, Disk& disk, Origin given) {
   if (highest[3] != 0 && highest[3] != ~highest[4])
     throw InputError(fmt::format("the machines have different runs in {}", given.folder.string()));
   given.model = highest[3];
-  if (is_open && given.step > 0) return given;  // The host has said which step it means.
+  if (is_open && given.step > 0) return given;  // The application has said which step it means.
   if (is_open) given.step = static_cast<Step>(highest[0]);
   const auto if_later = [&](std::uint64_t step) { return static_cast<Step>(step > given.step ? step : 0); };
   given.unsaved_end = if_later(highest[1]);

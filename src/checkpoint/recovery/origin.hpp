@@ -6,8 +6,8 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective. Fills in what the host has left open, from the latest that any machine knows. What none knows
-/// stays 0.
+/// Collective. Fills in what the application has left open, from the latest that any machine knows. What none
+/// knows stays 0.
 Origin find_origin(Communicator& communicator, Disk& disk, Origin given);
 
 /// Throws InputError unless a new branch is sure of its first step.

@@ -1,5 +1,5 @@
 // Whether the record that is left is the one that led to a saved state. If all files of some steps are lost,
-// a crashed call's segment may hold them, and a host may have computed them otherwise then.
+// a crashed call's segment may hold them, and an application may have computed them otherwise then.
 #pragma once
 
 #include "checkpoint/files/counts.hpp"

@@ -249,7 +249,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
   const Mark mark = agree_on_mark(context, stored);
   const Step reached = last_reached(context, stored, mark);
   if (options.last_step < reached) {
-    // The host may go on as if this step were done, so it must be this run's.
+    // The application may go on as if this step were done, so it must be this run's.
     if (context.leads())
       require_own_run(context.run(), stored_run(context.disk, context.folder).value_or(context.run()),
                       context.folder);

@@ -1,4 +1,4 @@
-// Takes a host to the state of a brief checkpoint.
+// Takes an application to the state of a brief checkpoint.
 #pragma once
 
 #include "checkpoint/epoch/spike_log.hpp"
@@ -7,8 +7,8 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective. Has the host replay the log of `brief`, this process's part, and returns the log that the run
-/// goes on with.
+/// Collective. Has the application replay the log of `brief`, this process's part, and returns the log that
+/// the run goes on with.
 SpikeLog replay_log(const Context& context, Replayer& host, PartReader& brief, const Chain& chain,
                     const ReplayStart& start, const LinkFiles& links);
 

@@ -85,7 +85,8 @@ void Saver::submit(SaveJob job) {
       tasks_.push_back(spawn(loop));
     }
   }
-  // A peer that went on alone could shut its tasks out, and wait for this process in a call of the host's.
+  // A peer that went on alone could shut its tasks out, and wait for this process in a call of the
+  // application's.
   if (context_.communicator.impl().member.can_be_shut_out())
     await(simulation, [&] { return collected_step_ >= submitted_step_; });
   submitted_step_ = job.step;

@@ -20,7 +20,7 @@ struct StartingPoint {
   std::optional<SpikeLog> log = {};  ///< Up to `step`, if the epoch needs one.
   Step replayed_steps = 0;
   Duration replay{};
-  /// This process's share at `saved`, if the host has that state, and must repeat the finished steps.
+  /// This process's share at `saved`, if the application has that state, and must repeat the finished steps.
   std::optional<Counts> repeats_from = {};
 };
 

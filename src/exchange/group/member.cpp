@@ -105,7 +105,7 @@ void Member::finish() {
     pump_.sleep(Channel::main, lock);
   }
   lock.unlock();
-  if (can_be_shut_out()) pump_.stop();  // so that the host's last calls need no lock
+  if (can_be_shut_out()) pump_.stop();  // so that the application's last calls need no lock
 }
 
 bool Member::has_finished() const {

@@ -42,7 +42,8 @@ class Member final : Pump::Client, Roster::Listener {
   void finish();
   bool has_finished() const;
   void abort(int code, const std::string& reason);
-  /// For an error that the host may catch: abort() comes only if this is destroyed before its next wait.
+  /// For an error that the application may catch: abort() comes only if this is destroyed before its next
+  /// wait.
   void abort_unless_going_on(int code, const std::string& reason);
 
   /// Throws what any blocking call would. Returns the epoch.
@@ -158,9 +159,9 @@ class Communicator::Impl {
   std::uint64_t joins = 0;
   std::string joined_folder;  // that the last join has seen, if it was run()'s
   bool has_run = false;
-  bool is_awaited_in_run = false;  // since the host's own join has met that of the others' run()
+  bool is_awaited_in_run = false;  // since the application's own join has met that of the others' run()
   SaveGuard save_guard;
-  /// One for each Exchange: its router, if the host has given up an interval that is still under way.
+  /// One for each Exchange: its router, if the application has given up an interval that is still under way.
   std::vector<std::weak_ptr<std::function<SpikeRouter*()>>> given_up;
   std::uint32_t connects = 0;                    // of all exchanges since the last join, which numbers them
   std::atomic<std::uint32_t> open_exchange = 0;  // the number of the one that is under way, or 0

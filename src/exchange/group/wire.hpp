@@ -17,7 +17,7 @@ inline constexpr std::uint8_t protocol_version = 6;
 using Incarnation = std::uint32_t;
 using Sequence = std::uint32_t;  ///< Wraps.
 
-/// The channels of run()'s background tasks, after the host's.
+/// The channels of run()'s background tasks, after the application's.
 inline constexpr Channel checkpoint_channel{3};
 inline constexpr Channel record_channel{4};
 

@@ -41,7 +41,8 @@ const char* describe(Dismissal dismissal) {
              "replaced, resume its successor instead. If it was not, give its command again if that is still "
              "meant";
     case Dismissal::displaced:
-      return "another machine has taken over this one's place in the list of hosts, or --host-index is wrong";
+      return "another machine has taken over this one's place in the list of machines, or --host-index is "
+             "wrong";
     case Dismissal::only_witness:
       return "no second disk vouches for this machine, since each is empty, a copy, or may be an old one, as "
              "after a reboot or this machine's pause. So this machine cannot tell whether it was replaced "

@@ -156,7 +156,8 @@ class MpiTransport final : public Transport {
   int key_ = MPI_KEYVAL_INVALID;
 
   mutable CallLock calls_;  ///< Held for every MPI call, and for the next three members.
-  /// Null after the end. If the host can shut it out, the host's own call must find all sends begun.
+  /// Null after the end. If the application can shut it out, the application's own call must find all sends
+  /// begun.
   std::unique_ptr<Transfers> transfers_ = std::make_unique<Transfers>(
       communicator_.get(), machines_.processes(),
       can_be_shut_out_ ? std::numeric_limits<std::size_t>::max() : most_open_sends);

@@ -9,8 +9,8 @@
 
 namespace spikemux::tables {
 
-/// Long rows go by step, so that the host's input for a few steps stays in the cache. Others go by source,
-/// which makes finding their pages cheap, and lets spikes share the lines of sorted tables.
+/// Long rows go by step, so that the application's input for a few steps stays in the cache. Others go by
+/// source, which makes finding their pages cheap, and lets spikes share the lines of sorted tables.
 enum class SpikeOrder { any, by_step, by_source };
 
 inline SpikeOrder order_for(const Tables& tables) {

@@ -1,4 +1,5 @@
-// Finds a source's synapses in an array that the host keeps sorted by source, with a few bits for each.
+// Finds a source's synapses in an array that the application keeps sorted by source, with a few bits for
+// each.
 //
 // This is Elias and Fano's code for the ascending sources. They are cut into buckets, about as many as there
 // are synapses but of at least one source. A string of bits has, bucket by bucket, a 1 for each synapse and

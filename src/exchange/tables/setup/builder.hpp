@@ -1,4 +1,4 @@
-// Turns the host's two enumerations of its connections into tables and slots.
+// Turns the application's two enumerations of its connections into tables and slots.
 #pragma once
 
 #include <memory>

@@ -49,8 +49,8 @@ bool has_machine_file(const Path& folder) {
   });
 }
 
-/// Without its run.json, no single sign is enough: a command that only waited leaves a lock, a library's host
-/// leaves checkpoints, and users copy a run's model.
+/// Without its run.json, no single sign is enough: a command that only waited leaves a lock, a library's
+/// application leaves checkpoints, and users copy a run's model.
 bool has_held_a_run(const Path& folder) {
   if (readable_manifest(folder)) return true;
   const auto copy_has = [&](const char* name) {

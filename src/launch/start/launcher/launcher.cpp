@@ -80,7 +80,7 @@ class Launcher {
         session_(request, group(request)) {}
 
   int run() {
-    if (!alone()) mention(fmt::format("host {} of {}, over TCP", machine_, list_.count()));
+    if (!alone()) mention(fmt::format("machine {} of {}, over TCP", machine_, list_.count()));
     Outcome outcome;
     try {
       const std::optional<Ending> ending = session_.agree([this] {

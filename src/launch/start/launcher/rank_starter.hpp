@@ -11,7 +11,7 @@ namespace spikemux::launch {
 class RankStarter {
  public:
   /// `machine` is this one's position in `list`, and `generation` is TcpOptions::generation. `first_numbers`
-  /// are those that the machine's ranks have among all hosts. Keeps `job` and `launcher`.
+  /// are those that the machine's ranks have among all machines. Keeps `job` and `launcher`.
   RankStarter(const Job& job, const MachineList& list, Machine machine, Bytes secret, Digest generation,
               StatusFile& launcher, std::span<const Rank> first_numbers);
 

@@ -64,7 +64,7 @@ std::string MachineList::text() const { return fmt::to_string(fmt::join(names_, 
 Machines MachineList::machines(Rank processes) const {
   if (processes < count()) {
     throw InputError(
-        fmt::format("--processes {} leaves some of the {} hosts without one", processes, count()));
+        fmt::format("--processes {} leaves some of the {} machines without one", processes, count()));
   }
   return Machines::in_blocks(names_, processes);
 }

@@ -76,7 +76,7 @@ Session::Session(Request request, Group group, bool reference)
 
 FolderLock::Patience Session::patience() const {
   const Settings timeouts = early_timeouts(request_);
-  return {timeouts.timeout, timeouts.progress_timeout, group_.role == Role::rank ? "rank" : "host",
+  return {timeouts.timeout, timeouts.progress_timeout, group_.role == Role::rank ? "rank" : "machine",
           group_.tells_of_waits(), is_requeued_job()};
 }
 
