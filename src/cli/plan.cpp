@@ -1,5 +1,5 @@
 // The command that predicts a run.
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 
 #include <fmt/format.h>
 

@@ -8,7 +8,7 @@
 #include "simulator/engine/layout/feeds.hpp"
 #include "simulator/engine/layout/pool.hpp"
 #include "simulator/engine/layout/share.hpp"
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 #include "simulator/engine/rows/row_index.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 

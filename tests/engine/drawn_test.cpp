@@ -4,7 +4,7 @@
 
 #include "engine/harness.hpp"
 #include "simulator/engine/drawn/drawn_layout.hpp"
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 
 namespace spikemux::sim::test {
 namespace {

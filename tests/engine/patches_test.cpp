@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/harness.hpp"
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 #include "simulator/space/layer.hpp"
 
 namespace spikemux::sim::test {

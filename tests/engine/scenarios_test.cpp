@@ -6,7 +6,7 @@
 #include <set>
 
 #include "engine/harness.hpp"
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim::test {

@@ -9,43 +9,40 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..nest_rules.nodes import sends_spikes, shares_train
 from ..nest_rules.sections import rounds_of
-from ..nest_rules.synapses import connection_obstacle, synapse_rules
-from . import ports
+from ..nest_rules.synapses import synapse_rules
 from .catalog import Catalog, NestModel
 from .conn_spec import DEGREES, check_sizes, check_spatial_synapse, connects_nothing
 from .conversion import converted, without_labels
-from .devices import Devices, recordables
 from .errors import NESTError, WrongType, script_line, unaccessed, unsupported
-from .laws import Law, expression_law
+from .laws import expression_law
 from .layers import Layer
+from .link_checks import LinkChecks
+from .link_laws import MOST_TRIED, LinkLaws
 from .links import Link, Piece
-from .neurons import MOST_DRAWN_AT_ONCE, Neurons
+from .neurons import MOST_DRAWN_AT_ONCE
 from .nodes import Ids, Nodes
 from .pairs import RULES, as_total_number, draw_pairs, pairing_of, shape_of
 from .parameters import Parameter
 from .pieces import Span, cut_rule
 from .places import Places
-from .receptors import check_receptors, note_connected, whole_as_integers
+from .receptors import whole_as_integers
 from .settings import Settings
 from .sketch import Sketch
 
 MOST_LISTED = 20_000_000  # Connections of one link. Each is a line of an edge file.
-MOST_DELAY_STEPS = 65535
 # A list is cheaper than many projections with few connections each.
 FEW_PIECES = 4
 CONNECTIONS_PER_PIECE = 100
-MOST_TRIED = 1_000_000  # Connections, to find at Connect what NEST would reject there.
 NEURONS = ("neuron", "neuron")
 
 
 class Connector:
     def __init__(self, catalog: Catalog, nodes: Nodes, settings: Settings) -> None:
         self.links: list[Link] = []
+        self.link_laws = LinkLaws(nodes, settings)
+        self._checks = LinkChecks(nodes, settings, self.link_laws)
         self._calls = 0
-        self._metered: set[int] = set()  # Each pair of a multimeter and a neuron, as one number.
-        self._synapse_of: dict[int, NestModel] = {}  # By generator.
         self._catalog = catalog
         self._nodes = nodes
         self._settings = settings
@@ -128,12 +125,7 @@ class Connector:
             self._add([link])
 
     def _add(self, links: list[Link]) -> None:
-        for each in links:
-            self._check(each)
-        self._note_driving([each for each in links if each.roles[0] == "generator"])
-        self._note_metered([each for each in links if each.roles[0] == "multimeter"])
-        for each in links:
-            note_connected(each, self._nodes)
+        self._checks.admit(links)
         self.links += links
 
     def _is_large_drive_of_many(self, sources: Ids, targets: Ids, rule: Table, values: Table) -> bool:
@@ -143,69 +135,6 @@ class Connector:
             and not _arrays(values)
             and list(self._by_role(sources)) == ["generator"]
         )
-
-    def as_law(self, key: str, value: Parameter, link: Link) -> Parameter | None:
-        """The Parameter as the program is to draw it for a rule's weight or delay, or else None."""
-        if key not in ("weight", "delay"):
-            return None
-        if value.is_spatial():
-            return self._as_spatial_law(key, value, link)
-        law, count = value.law, link.expected
-        if law and key == "weight" and not law.survives_float32() and self._nodes.take_jumps(link.targets):
-            law = None  # An expression keeps such weights as doubles.
-        if law and key == "delay":
-            law = law.as_delay() if self._allows_delays(law) else None
-        if law is None and (count > MOST_DRAWN_AT_ONCE or link.sketch):
-            law = expression_law(value.text)
-            if key == "delay" and not (law and self._allows_delays(law)):
-                law = self._allowed_delays(value, count)
-        return value.with_law(law) if law else None
-
-    def _as_spatial_law(self, key: str, value: Parameter, link: Link) -> Parameter | None:
-        """Its bounds follow from the layers and the mask."""
-        sketch = link.sketch
-        if sketch is None:
-            return None
-        if key == "weight":
-            needs_doubles = link.expected <= MOST_DRAWN_AT_ONCE and self._nodes.take_jumps(link.targets)
-            is_rule = not needs_doubles and sketch.outline(weight=value.text)
-            return value.with_law(Law("expression", text=value.text)) if is_rule else None
-        law = sketch.delay_law(value.text)
-        if not (law and self._allows_delays(law)):  # NEST fails only if it meets a delay outside its limits.
-            tried = value.draw_at(np.random.default_rng(0), sketch.sample(MOST_TRIED))
-            if len(tried) > 0:
-                self.check_delays(tried.min(), tried.max())
-            low, high = map(self._settings.file_ms, self._delay_limits())
-            law = sketch.delay_law(f"min(max({value.text}, {low}), {high})")
-        return value.with_law(law) if law else None
-
-    def _allows_delays(self, law: Law) -> bool:
-        least, most = self._delay_limits()
-        shortest, longest = self._settings.delay_steps(law.extremes())
-        return bool(least <= shortest and longest <= most)
-
-    def _allowed_delays(self, value: Parameter, count: float) -> Law | None:
-        """NEST fails if it draws a delay outside its limits. Whenever it does not, its delays are these."""
-        tried = value.draw(np.random.default_rng(0), min(int(count) or 1, MOST_TRIED))
-        self.check_delays(tried.min(), tried.max())
-        least, most = self._delay_limits()
-        reach = 0.5 - 1e-9  # Steps, of rounding.
-        low, high = (self._settings.delay_ms(steps) for steps in (least - reach, most + reach))
-        return expression_law(f"redraw({value.text}, {low}, {high})")
-
-    def check_delays(self, shortest_ms: float, longest_ms: float) -> None:
-        settings = self._settings
-        least, most = self._delay_limits()
-        for delay_ms in (shortest_ms, longest_ms):
-            if not least <= settings.delay_steps(delay_ms) <= most:
-                allowed = f"from {settings.file_ms(least)} to {settings.file_ms(most)} ms"
-                if delay_ms > settings.file_ms(most) and settings.delay_limits()[1] is None:
-                    raise unsupported(f"a delay of {delay_ms} ms: a delay must be {allowed}")
-                raise NESTError(f"a delay must be {allowed}, not {delay_ms}")
-
-    def _delay_limits(self) -> tuple[int, int]:
-        low, high = self._settings.delay_limits()
-        return low or 1, high or MOST_DELAY_STEPS
 
     def _read_synapse(self, syn_spec: Any) -> tuple[NestModel, Table]:
         if not (syn_spec is None or isinstance(syn_spec, str | Mapping)):
@@ -232,7 +161,7 @@ class Connector:
         ):
             return None
         laws: Table = {
-            key: self.as_law(key, value, link)
+            key: self.link_laws.as_law(key, value, link)
             for key, value in link.values.items()
             if isinstance(value, Parameter)
         }
@@ -284,7 +213,7 @@ class Connector:
         for key, value in values.items():
             if isinstance(value, Parameter):
                 sketch = link.sketch if value.is_spatial() else None
-                law = is_large_drive and not sketch and self.as_law(key, value, link)
+                law = is_large_drive and not sketch and self.link_laws.as_law(key, value, link)
                 values[key] = law or value.draw_at(
                     rng, sketch.places(sources, targets) if sketch else Places(len(sources))
                 )
@@ -333,61 +262,6 @@ class Connector:
         for creation, part in self._nodes.group(ids):
             masks[creation.model.rules.role][part] = True
         return masks
-
-    def _check(self, link: Link) -> None:
-        if obstacle := connection_obstacle(*link.roles, link.rules.model):
-            raise unsupported(obstacle)
-        if link.rules.model != "static_synapse" and (
-            link.roles[0] == "multimeter" or (link.learns and link.roles[1] != "neuron")
-        ):
-            raise NESTError(f"a recorder cannot be connected by a {link.synapse.name}")
-        if link.joins_neurons and self._settings.step > 0:
-            raise unsupported("new connections between neurons after Simulate")
-        self.check_delays(*link.delay_extremes())
-        check_receptors(link, self._nodes)
-        if link.roles == ("generator", "spike_recorder"):
-            self._check_recorded_generators(link.sources)
-        if link.roles[0] != "multimeter":
-            return
-        for creation, part in self._nodes.group(link.targets):
-            known = recordables(creation.model)
-            if link.roles[1] == "generator" and not known:
-                raise unsupported(f"a multimeter on a {creation.model.name}")
-            if isinstance(creation, Neurons) and creation.ports:
-                fewest = creation.ports.counts[link.targets[part] - creation.first_node].min()
-                known = ports.facts(creation.model, fewest)["recordables"]
-            for node in np.unique(link.sources[part]).tolist():
-                meters = self._nodes.creation_of(node)
-                assert isinstance(meters, Devices)
-                for name in set(meters.values_of(node)["record_from"]) - set(known):
-                    raise unsupported(f"recording {name} from {creation.model.name}")
-
-    def _check_recorded_generators(self, ids: Ids) -> None:
-        for generators, _ in self._nodes.group(ids):
-            assert isinstance(generators, Devices)
-            if not sends_spikes(generators.model.original):
-                raise NESTError(f"a spike_recorder cannot record the current of a {generators.model.name}")
-            if shares_train(generators.tables[0]):
-                raise unsupported(
-                    "a spike_recorder on a generator without individual_spike_trains, at which NEST aborts "
-                    "(put a parrot_neuron between them)"
-                )
-
-    def _note_driving(self, links: list[Link]) -> None:
-        for link in links:
-            for node in self._nodes.present(link.sources).tolist():
-                if self._synapse_of.setdefault(node, link.synapse) is link.synapse:
-                    continue
-                if self._settings.values["local_num_threads"] > 1:  # NEST minds it only within a thread.
-                    raise unsupported(f"connections of generator {node} with different synapse models")
-                raise NESTError(f"all connections of generator {node} must have the same synapse model")
-
-    def _note_metered(self, links: list[Link]) -> None:
-        for link in links:
-            pairs = set((link.sources.astype(np.int64) << 32 | link.targets).tolist())
-            if len(pairs) < len(link.targets) or not self._metered.isdisjoint(pairs):
-                raise NESTError("a multimeter can be connected to a neuron only once")
-            self._metered |= pairs
 
 
 def _arrays(values: Table) -> list[NDArray[Any]]:

@@ -11,9 +11,9 @@ import numpy as np
 from ..model import Table
 from ..nest_rules.sections import rounds_of, target_keys
 from ..nest_rules.synapses import by_receptor
-from .connect import MOST_DELAY_STEPS
 from .devices import stimulus_of
 from .generators import equal_generators
+from .link_laws import MOST_DELAY_STEPS
 from .links import Link
 from .model_files import content
 from .neurons import Neurons

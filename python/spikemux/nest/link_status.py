@@ -128,7 +128,7 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     if rows is None and _might_rewire(kernel, link, key, value):
         rows = np.arange(len(kernel.listing.listed(link).sources))
     if rows is None and isinstance(value, Parameter) and link.rule is not None:
-        if law := kernel.connector.as_law(key, value, link):
+        if law := kernel.connector.link_laws.as_law(key, value, link):
             value = law.with_draws(kernel.settings.draws("value", 1, streams=len(link.pieces)))
         else:
             value = value.draw(kernel.settings.rng, kernel.listing.count(link))
@@ -142,7 +142,7 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
             value.draw(kernel.settings.rng, len(chosen)) if isinstance(value, Parameter) else value
         )
         changed = replace(listed, values=listed.values | {key: column})
-    kernel.connector.check_delays(*changed.delay_extremes())
+    kernel.connector.link_laws.check_delays(*changed.delay_extremes())
     if key == "delay" and link.learns and link.joins_neurons:
         kernel.delays.refuse_longer_learning(changed)
     vars(link).update(vars(changed))

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/prefetch.hpp"
 

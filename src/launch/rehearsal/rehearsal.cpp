@@ -14,7 +14,7 @@
 #include "launch/system/cores.hpp"
 #include "launch/system/limits.hpp"
 #include "launch/system/shared_array.hpp"
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 
 namespace spikemux::launch {
 namespace {

@@ -10,7 +10,7 @@
 #include "launch/status/console.hpp"
 #include "launch/system/cores.hpp"
 #include "launch/system/limits.hpp"
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 #include "simulator/model/by_source.hpp"
 #include "simulator/wiring/wiring.hpp"
 

@@ -1,11 +1,10 @@
-#include "simulator/engine/plan.hpp"
+#include "simulator/engine/plan/plan.hpp"
 
 #include <cmath>
 #include <map>
 #include <tuple>
 
 #include "simulator/dynamics/groups/neuron_group.hpp"
-#include "simulator/engine/block_plan.hpp"
 #include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/input/pending_input.hpp"
@@ -13,6 +12,9 @@
 #include "simulator/engine/layout/patches.hpp"
 #include "simulator/engine/neurons/source_traces.hpp"
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
+#include "simulator/engine/plan/block_plan.hpp"
+#include "simulator/engine/plan/fullest.hpp"
+#include "simulator/engine/plan/recording_bytes.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/model/members.hpp"
 #include "simulator/model/projection_space.hpp"
@@ -27,16 +29,8 @@ constexpr double worker_bytes = 0.5e6;
 constexpr double learner_bytes = 0.9e6;
 /// Measured: a neuron's place in lists and in a checkpoint's index.
 constexpr double listed_neuron_bytes = 48;
-/// Measured: the record's buffers take so much for each spike of a second, until they are full.
-constexpr double recorded_spike_bytes = 16;
-constexpr double most_record_bytes = 14e6;
 /// A spike in its worker's list, the process's, the record's and those in flight, which all grow by doubling.
 constexpr double fired_spike_bytes = 2 * (3 * sizeof(Spike) + sizeof(Volley));
-/// A sample as it is stored, what may wait for the disk before the simulation does, and a round of
-/// collecting.
-constexpr double packed_sample_bytes = 9;
-constexpr double sample_backlog_bytes = 32 << 20;
-constexpr double sample_round_bytes = 15e6;
 /// A row of an edge file, while the file is being read and afterwards.
 constexpr double read_edge_bytes = 34;
 constexpr double kept_edge_bytes = 10;
@@ -87,114 +81,6 @@ double entries_of_all_sources(const Model& model, Rank processes, double patches
   for (const auto& [group, miss] : misses)
     entries += std::get<2>(group) * std::min(1 - miss, in_reach[group]) * parts;
   return entries;
-}
-
-/// Synapses that spread evenly over their targets.
-struct Bundle {
-  std::size_t projection;
-  NeuronRange targets;
-  double synapses;
-  std::span<const SourceId> sample = {};  ///< Of a file's targets, which may show that they do not.
-};
-
-std::vector<Bundle> bundles_of(const Model& model) {
-  std::vector<Bundle> bundles;
-  for (std::size_t index = 0; index < model.projections.size(); ++index) {
-    const Projection& projection = model.projections[index];
-    const double synapses = bounds_of(model, projection).expected_connections;
-    double rest = synapses;
-    for (const Hub& hub : projection.file.hubs)
-      rest -= bundles.emplace_back(Bundle{index, {hub.target, 1}, synapses * hub.part}).synapses;
-    if (rest > 0) bundles.push_back({index, projection.targets, rest, projection.file.other_targets});
-  }
-  return bundles;
-}
-
-/// Whether some process has more of these targets than chance explains.
-bool is_lopsided(const Model& model, const Placement& placement, std::span<const SourceId> sample) {
-  std::map<Rank, double> hits;
-  for (const SourceId target : sample) ++hits[placement.rank_of(target)];
-  const double per_neuron = static_cast<double>(sample.size()) / static_cast<double>(model.neurons());
-  return std::ranges::any_of(hits, [&](const auto& hit) {
-    const double expected = per_neuron * placement.count_on(hit.first);
-    return hit.second > expected + 5 * (std::sqrt(expected) + 1);
-  });
-}
-
-/// A file goes by its sample if that is whole or lopsided. For others, it would only add noise.
-std::vector<Bundle> placed_bundles(const Model& model, const Placement& placement) {
-  std::vector<Bundle> bundles;
-  for (const Bundle& each : bundles_of(model)) {
-    const bool is_whole =
-        !each.sample.empty() && static_cast<double>(each.sample.size()) + 0.5 > each.synapses;
-    if (!is_whole && !is_lopsided(model, placement, each.sample)) {
-      bundles.push_back(each);
-      continue;
-    }
-    std::map<Rank, Bundle> by_rank;  // One target stands for all of its process.
-    for (const SourceId target : each.sample) {
-      by_rank.try_emplace(placement.rank_of(target), Bundle{each.projection, {target, 1}, 0})
-          .first->second.synapses += each.synapses / static_cast<double>(each.sample.size());
-    }
-    for (const auto& [rank, bundle] : by_rank) bundles.push_back(bundle);
-  }
-  return bundles;
-}
-
-/// The process whose synapses take the most memory.
-struct Fullest {
-  Rank rank;
-  std::vector<double> synapses;  ///< By projection.
-};
-
-/// Few targets spread unevenly, and so do blocks.
-Fullest find_fullest(const Model& model, const Placement& placement, double parts) {
-  const std::vector<Bundle> bundles = placed_bundles(model, placement);
-  const auto is_small = [&](NeuronRange targets) {
-    return targets.size < 20.0 * placement.processes() * placement.block_size();
-  };
-  const auto part_on = [&](Rank rank, SourceId first, std::uint32_t size) {
-    return 1.0 * (placement.count_below(rank, first + size) - placement.count_below(rank, first)) / size;
-  };
-  std::map<std::pair<SourceId, std::uint32_t>, double> onto_small;
-  double others = 0;
-  for (const Bundle& each : bundles) {
-    const double size = learns(model.synapse_types[model.projections[each.projection].type]) ? 2 : 1;
-    (is_small(each.targets) ? onto_small[{each.targets.first, each.targets.size}] : others) +=
-        size * each.synapses;
-  }
-  std::vector<double> by_rank(placement.processes());
-  const double most_neurons = placement.largest_count();
-  for (Rank rank = 0; rank < by_rank.size(); ++rank)
-    by_rank[rank] = others / parts * placement.count_on(rank) / most_neurons;
-  for (const auto& [targets, synapses] : onto_small) {
-    const bool has_few = targets.second < by_rank.size();
-    for (std::uint32_t i = 0; has_few && i < targets.second; ++i)
-      by_rank[placement.rank_of(targets.first + i)] += synapses / targets.second;
-    for (Rank rank = 0; !has_few && rank < by_rank.size(); ++rank)
-      by_rank[rank] += synapses * part_on(rank, targets.first, targets.second);
-  }
-  const auto fullest = static_cast<Rank>(std::ranges::max_element(by_rank) - by_rank.begin());
-  std::vector<double> synapses(model.projections.size());
-  for (const Bundle& each : bundles) {
-    synapses[each.projection] += is_small(each.targets)
-                                     ? each.synapses * part_on(fullest, each.targets.first, each.targets.size)
-                                     : each.synapses / parts;
-  }
-  return {fullest, synapses};
-}
-
-/// The most learning synapses that one neuron is expected to have.
-double largest_learning_indegree(const Model& model) {
-  std::map<std::uint64_t, double> changes;  // by target
-  for (const Bundle& each : bundles_of(model)) {
-    if (!learns(model.synapse_types[model.projections[each.projection].type])) continue;
-    changes[each.targets.first] += each.synapses / each.targets.size;
-    changes[std::uint64_t{each.targets.first} + each.targets.size] -= each.synapses / each.targets.size;
-  }
-  double indegree = 0, largest = 0;
-  for (const auto& [target, change] : changes) largest = std::max(largest, indegree += change);
-  return largest;
 }
 
 /// What the fullest process's synapses add up to.
@@ -300,53 +186,6 @@ struct StoreBytes {
 double bytes_per_entry(double spikes_per_step, Compression compression) {
   if (compression == Compression::off) return sizeof(std::uint64_t);
   return spikes_per_step > 0 ? (std::max(0.0, -std::log2(spikes_per_step)) + 1.5) / 8 : 0;
-}
-
-double learning_synapses_onto(const Model& model, SynapseType type, const NeuronSet& neurons) {
-  double synapses = 0;
-  for (const Projection& projection : model.projections) {
-    const NeuronRange targets = projection.targets;
-    if (projection.type != type || !learns(model.synapse_types[type]) || targets.size == 0) continue;
-    const auto reached =
-        neurons.position_of(targets.first + targets.size) - neurons.position_of(targets.first);
-    synapses +=
-        bounds_of(model, projection).expected_connections * static_cast<double>(reached) / targets.size;
-  }
-  return synapses;
-}
-
-/// In a process that gathers the record.
-double record_bytes(const Model& model, double rate_hz) {
-  double recorded = 0;
-  for (const Population& population : model.populations) recorded += population.recorded;
-  return std::min(most_record_bytes, recorded * rate_hz * recorded_spike_bytes);
-}
-
-/// In a process that has one of so many `parts` of the neurons, if the disk falls behind.
-double sample_bytes(const Model& model, double parts) {
-  double fixed = 0, in_a_batch = 0, in_the_run = 0;
-  for (const Recorder& recorder : model.recorders) {
-    const auto neurons = static_cast<double>(recorder.neurons.size()) / parts;
-    const auto of_meter = [&](const Multimeter& meter) {
-      return neurons * static_cast<double>(meter.recordables.size());
-    };
-    const auto of_sampler = [&](const WeightSampler& sampler) {
-      const double synapses = learning_synapses_onto(model, sampler.type, recorder.neurons) / parts;
-      fixed += synapses * sizeof(double*);
-      return synapses;
-    };
-    const double frame = std::visit(Cases{of_meter, of_sampler}, recorder.model);
-    fixed += frame * SampleFrames::depth(recorder, model.interval_steps) * sizeof(double) +
-             neurons * 2 * sizeof(SampleFrames::Place);
-    in_a_batch +=
-        frame * SampleFrames::depth(recorder, 2 * model.interval_steps);  // A vote on it takes an interval.
-    const Step last = std::min(recorder.stop, model.last_step);
-    const Step frames = last / recorder.interval - std::min(recorder.start, last) / recorder.interval;
-    in_the_run += frame * frames;
-  }
-  const double all_packed = in_the_run * packed_sample_bytes;
-  return fixed + std::min(all_packed, sample_backlog_bytes + 2 * in_a_batch * packed_sample_bytes) +
-         (parts > 1 ? std::min(all_packed * parts, sample_round_bytes) : 0);
 }
 
 }  // namespace

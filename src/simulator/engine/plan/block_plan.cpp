@@ -1,4 +1,4 @@
-#include "simulator/engine/block_plan.hpp"
+#include "simulator/engine/plan/block_plan.hpp"
 
 #include <map>
 

@@ -1,0 +1,89 @@
+"""Refuses the new links that NEST rejects, or that the program cannot simulate."""
+
+import numpy as np
+
+from ..nest_rules.nodes import sends_spikes, shares_train
+from ..nest_rules.synapses import connection_obstacle
+from . import ports
+from .catalog import NestModel
+from .devices import Devices, recordables
+from .errors import NESTError, unsupported
+from .link_laws import LinkLaws
+from .links import Link
+from .neurons import Neurons
+from .nodes import Ids, Nodes
+from .receptors import check_receptors, note_connected
+from .settings import Settings
+
+
+class LinkChecks:
+    def __init__(self, nodes: Nodes, settings: Settings, laws: LinkLaws) -> None:
+        self._metered: set[int] = set()  # Each pair of a multimeter and a neuron, as one number.
+        self._synapse_of: dict[int, NestModel] = {}  # By generator.
+        self._nodes = nodes
+        self._settings = settings
+        self._laws = laws
+
+    def admit(self, links: list[Link]) -> None:
+        """Also notes what later links must agree with."""
+        for each in links:
+            self._check(each)
+        self._note_driving([each for each in links if each.roles[0] == "generator"])
+        self._note_metered([each for each in links if each.roles[0] == "multimeter"])
+        for each in links:
+            note_connected(each, self._nodes)
+
+    def _check(self, link: Link) -> None:
+        if obstacle := connection_obstacle(*link.roles, link.rules.model):
+            raise unsupported(obstacle)
+        if link.rules.model != "static_synapse" and (
+            link.roles[0] == "multimeter" or (link.learns and link.roles[1] != "neuron")
+        ):
+            raise NESTError(f"a recorder cannot be connected by a {link.synapse.name}")
+        if link.joins_neurons and self._settings.step > 0:
+            raise unsupported("new connections between neurons after Simulate")
+        self._laws.check_delays(*link.delay_extremes())
+        check_receptors(link, self._nodes)
+        if link.roles == ("generator", "spike_recorder"):
+            self._check_recorded_generators(link.sources)
+        if link.roles[0] != "multimeter":
+            return
+        for creation, part in self._nodes.group(link.targets):
+            known = recordables(creation.model)
+            if link.roles[1] == "generator" and not known:
+                raise unsupported(f"a multimeter on a {creation.model.name}")
+            if isinstance(creation, Neurons) and creation.ports:
+                fewest = creation.ports.counts[link.targets[part] - creation.first_node].min()
+                known = ports.facts(creation.model, fewest)["recordables"]
+            for node in np.unique(link.sources[part]).tolist():
+                meters = self._nodes.creation_of(node)
+                assert isinstance(meters, Devices)
+                for name in set(meters.values_of(node)["record_from"]) - set(known):
+                    raise unsupported(f"recording {name} from {creation.model.name}")
+
+    def _check_recorded_generators(self, ids: Ids) -> None:
+        for generators, _ in self._nodes.group(ids):
+            assert isinstance(generators, Devices)
+            if not sends_spikes(generators.model.original):
+                raise NESTError(f"a spike_recorder cannot record the current of a {generators.model.name}")
+            if shares_train(generators.tables[0]):
+                raise unsupported(
+                    "a spike_recorder on a generator without individual_spike_trains, at which NEST aborts "
+                    "(put a parrot_neuron between them)"
+                )
+
+    def _note_driving(self, links: list[Link]) -> None:
+        for link in links:
+            for node in self._nodes.present(link.sources).tolist():
+                if self._synapse_of.setdefault(node, link.synapse) is link.synapse:
+                    continue
+                if self._settings.values["local_num_threads"] > 1:  # NEST minds it only within a thread.
+                    raise unsupported(f"connections of generator {node} with different synapse models")
+                raise NESTError(f"all connections of generator {node} must have the same synapse model")
+
+    def _note_metered(self, links: list[Link]) -> None:
+        for link in links:
+            pairs = set((link.sources.astype(np.int64) << 32 | link.targets).tolist())
+            if len(pairs) < len(link.targets) or not self._metered.isdisjoint(pairs):
+                raise NESTError("a multimeter can be connected to a neuron only once")
+            self._metered |= pairs
