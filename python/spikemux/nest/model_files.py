@@ -14,7 +14,6 @@ from ..toml_text import COMMENT
 
 SYNAPSES = ("synapse_type", "projection")
 NETWORK = ("population", *SYNAPSES)
-DEVICES = ("stimulus", "recorder")
 MOST_EDGE_FILES = 32  # Each run copies and syncs every one, so more lists share a file.
 
 

@@ -8,10 +8,9 @@
 namespace spikemux::sim {
 
 /// A family of 2^32 pseudo-random permutations of 0 ... size - 1: a Feistel network on a number's upper and
-/// lower part, which is applied again while the result is too large.
+/// lower part, which is applied again while the result is too large. The size is at most 2^48.
 class Permutations {
  public:
-  static constexpr std::uint64_t largest_size = std::uint64_t{1} << 48;
   static constexpr std::size_t rounds = 8;
 
   struct Network {
