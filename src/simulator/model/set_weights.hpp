@@ -6,7 +6,6 @@
 
 namespace spikemux::sim {
 
-class Field;
 struct Model;
 struct Projection;
 
@@ -28,7 +27,6 @@ struct SetWeights {
   std::vector<double> weights;
 };
 
-std::vector<SetWeights> read_set_weights(const Field& field);
 /// Those of all entries.
 std::vector<double> set_weights_of(const Projection& projection);
 

@@ -1,4 +1,4 @@
-// Reads an edge file that is text, by the grammar in docs/model-file.md.
+// Reads an edge file that is text, by the grammar in journal/edge-grammar.md.
 #pragma once
 
 #include <map>

@@ -7,6 +7,7 @@
 
 #include "simulator/model/limits.hpp"
 #include "simulator/model/values/expression_parser.hpp"
+#include "simulator/model/values/set_weights_reader.hpp"
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
