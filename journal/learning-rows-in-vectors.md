@@ -45,6 +45,8 @@ variant every three intervals of one rehearsal, and the figure is the median rat
 | The queues' lines asked for 1,536 bytes ahead | | +1% | No |
 | No line of each page asked for back to back | | +13% | No |
 
+[bench/lost_designs](../bench/lost_designs/README.md) has the code of the groups of eight (`groups-of-eight.patch`) and of the compressed pairings (`packed-pairings.patch`).
+
 In a probe, appends with their ranks from `vpconflictd`, or in two passes, took 1.1 to 1.4 ns where the present ones take 0.9 to 1.0. Skipping the rounding where no weight needs it gained nothing on a rank of 256.
 
 ## Not built

@@ -64,6 +64,8 @@ The others are single runs. Times are µs of a worker in an interval, for a rank
 | Saving the pool for the end of an interval; traces passed by those who read their rows (*within*) | The interval | Within 2% | No |
 | Rings beyond the caches for 10,000 neurons a worker, also with a sweep ahead | Learning, Zen 5: blocks of 1,985; of 993 | 5,300 → 6,430; 5,310 | No |
 
+`feed-variants.patch` in [bench/lost_designs](../bench/lost_designs/README.md) has the probes, and the last build that switched between variants of reading.
+
 The size of a block still follows the threads and not the workers, which may differ between machines. With the pool, two blocks of 326 for a worker took 807 and 938 µs an interval, where one of 652 took 840 and 872.
 
 ## Wrong guesses
