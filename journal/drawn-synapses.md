@@ -67,7 +67,7 @@ At first, a worker that helped another queued what it drew, so the slow one had 
 it also helps with the update. Those two changes were measured only together, and the table has both.
 
 The help with the update was taken out again, because it gave wrong records. A ring's worker [reads late rows](meetings.md) as soon as its own update ends, and so added to cells that the helper was still taking.
-Each change had been right without the other. The thread sanitizer saw nothing, since no test had 16 rings on a worker beside such rows. A tester's random model found it. All of `cortex_4m` is as fast without that help: a factor of 73 to 74, against 69 to 75. The other rows were not timed again.
+Each change had been right without the other. The thread sanitizer saw nothing, since no test had 16 rings on a worker beside such rows. A randomly drawn network found it. All of `cortex_4m` is as fast without that help: a factor of 73 to 74, against 69 to 75. The other rows were not timed again.
 
 **So drawing wins on memory and on the build, and not on speed.** The aim of being no slower than stored rows is missed by a quarter on this processor, and by more for the areas, whose distant
 deliveries still pass queues. The probes had promised better, with half the random bits, a cruder deviate and no exchange. On a rank of 256, a worker also has only one to three blocks, so the load is uneven.

@@ -31,4 +31,4 @@ Models that tested the version before its release saw or read these. None was sh
 - A branch from a running origin may reopen segments that the origin has merged away.
 - An evicted host 0 whose script catches the error still reads `Rank()` as 0. Other evicted hosts often keep their temporary folder.
 - With a shared `--out`, a cut of host 0 at a run's end once made the others exit with "is in use". It did not recur in 27 tries.
-- Learned weights below 1e-7 with `mu = 0` were 1e-15 from a tester's own equations in 2 of 346 models, probably by the cut at 28 `tau_plus`.
+- Learned weights below 1e-7 with `mu = 0` were 1e-15 from independently written equations in 2 of 346 models, probably by the cut at 28 `tau_plus`.

@@ -3,7 +3,7 @@
 ## The problem
 
 With rows for the process, a rank of the users' shape (43 synapses a row, 24 workers) was no faster than with 0.3.0's engine: 717 µs an
-interval for both, where the probe `short_rows.cpp` takes 320. [The first look](rows-for-the-process.md#where-the-time-goes-beside-the-probes)
+interval for both, where a probe outside the project takes 320. [The first look](rows-for-the-process.md#where-the-time-goes-beside-the-probes)
 blamed the look-up by type and the frames, and called the rest out of reach. That was wrong.
 
 All figures are medians of `spikemux rehearse models/cortex_4m.toml --processes 256 --threads 48 --workers 24 --rate 6`, in µs an interval, on 32 vCPUs of

@@ -1,6 +1,6 @@
 # Bug 151: a restored folder voted again
 
-**Found** by a model that tested the running cluster of 0.4.0 during this round.
+**Found** by a model that tested the running cluster of 0.4.0.
 
 **How it showed.** A folder from before an eviction made a majority with the evicted machines. Saved steps went back in silence, and across
 a cut two generations ran.

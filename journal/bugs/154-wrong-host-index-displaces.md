@@ -1,6 +1,6 @@
 # Bug 154: a resume with another host's index threw that machine out
 
-**Found** by a model that tested the running cluster of 0.4.0 during this round.
+**Found** by a model that tested the running cluster of 0.4.0.
 
 **How it showed.** A crashed host 2 was resumed with `--host-index 1`. The healthy host 1 was dismissed as replaced.
 

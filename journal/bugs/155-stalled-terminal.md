@@ -1,6 +1,6 @@
 # Bug 155: a terminal that took no output held the monitor up
 
-**Found** by a model that tested the running cluster of 0.4.0 during this round.
+**Found** by a model that tested the running cluster of 0.4.0.
 
 **How it showed.** After Ctrl-S the simulation went on, but `status` said `waiting`, SIGTERM did nothing, and the machine was evicted.
 

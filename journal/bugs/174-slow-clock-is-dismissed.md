@@ -1,6 +1,6 @@
 # Bug 174: a replacement with a slow clock was dismissed at every try
 
-**Found** by a model that tested the running cluster of 0.4.0 during this round.
+**Found** by a model that tested the running cluster of 0.4.0.
 
 **How it showed.** With an empty disk, a clock that was behind and a start of over 2 s, it exited with "taken over".
 

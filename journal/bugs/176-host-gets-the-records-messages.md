@@ -1,6 +1,6 @@
 # Bug 176: a host got the record's messages
 
-**Found by.** A model that tested the clients in this round.
+**Found by.** A model that tested the clients.
 
 **How it showed.** Under `run()`, a host's collective on `Channel::record` gave wrong sums or unrelated errors.
 

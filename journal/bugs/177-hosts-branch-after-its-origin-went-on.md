@@ -1,6 +1,6 @@
 # Bug 177: a host's branch could not resume once its origin had gone on
 
-**Found by.** A model that tested the clients in this round.
+**Found by.** A model that tested the clients.
 
 **How it showed.** A host that set `RunOptions::origin` from `origin_in()` in every start was refused with "saved for
 another model".

@@ -1,6 +1,6 @@
 # Bug 179: a machine was evicted before `--evict-after`
 
-**Found** by a model that tested the running cluster of 0.4.0 during this round.
+**Found** by a model that tested the running cluster of 0.4.0.
 
 **How it showed.** Just after a start, a pause of 2.4 s was enough with `--evict-after 3`.
 

@@ -1,6 +1,6 @@
 # Bug 191: `InputSums` lost the digits of tiny weights
 
-**Found by.** It was a lead of the model that tested the clients in this round.
+**Found by.** It was a lead of the model that tested the clients.
 
 **How it showed.** With `doubles` and a `small` of 1e-30, a weight kept 9 digits. At 1e-50 it became 0.
 

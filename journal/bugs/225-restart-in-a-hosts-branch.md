@@ -6,6 +6,6 @@
 
 **Cause.** The origins were compared as they were given, before the branch's own first step took their place.
 
-**Fix.** Their steps are compared after that, and a process that names the stored step itself now vouches for it too; without that, the tester's script still failed. A new branch whose processes name different steps is still refused.
+**Fix.** Their steps are compared after that, and a process that names the stored step itself now vouches for it too; without that, the script that found it still failed. A new branch whose processes name different steps is still refused.
 
 **Test.** `Branch.GoesOnIfOnlySomeProcessesHaveSeenTheOriginGoOn`.

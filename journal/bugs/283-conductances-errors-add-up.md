@@ -13,7 +13,7 @@ now within 5e-6 mV. A step within the new tolerance keeps its bits.
 A stored run keeps the tolerance of its edition. Refusing it would have locked out every large run with this model, since only simulating again shows
 whether it met such steps, and no spike was seen to differ.
 
-The tester's two other cases, 0.00013 and 0.00066 mV from NEST, are NEST's own error, and belong to what remains of bug 60.
+Two other reported cases, 0.00013 and 0.00066 mV from NEST, are NEST's own error, and belong to what remains of bug 60.
 
 **Cost.** Steps near the old limit, about 100 to 150 nS with the defaults, are now halved once.
 

@@ -1,6 +1,6 @@
 # Bug 307: the restart of a rank began the wait for an eviction anew
 
-**Found** by the model that fixed the cluster, from a tester's lead.
+**Found** by the model that fixed the cluster, from a lead of an earlier test.
 
 **How it showed.** With `--evict-after 10`, a machine died, and 7 s later a rank of another. The eviction came after 19.5 s.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The empty title counted as a column, and raised no doubt.
 
-**Fix.** Values under the first of the padding's titles raise the doubt of bug 35, and the rows decide. The tester's two files with a repeated row number and an invalid
+**Fix.** Values under the first of the padding's titles raise the doubt of bug 35, and the rows decide. Two reported files with a repeated row number and an invalid
 delay are what remains of that bug.
 
 **Test.** `EdgeMeaningTest.APaddedHeaderHidesNoRowNames`, which also holds the files to the rows that 0.5.0 read.

@@ -7,6 +7,6 @@
 **Cause.** Both exceptions were wider than the files that needed them.
 
 **Fix.** A fraction ends the doubt only under `weight` or `delay`. A comment is let pass only if it repeats the header's titles in order, as single words.
-The tester's third case, another run's record under an empty mark, had been ended meanwhile: a reader now compares such a record with the checkpoints.
+A third reported case, another run's record under an empty mark, had been ended meanwhile: a reader now compares such a record with the checkpoints.
 
 **Test.** `EdgeMeaningTest.TheNameOfARowThatRCopiedIsAName` and `ACommentedHeaderWithAnotherSeparatorKeepsItsUnitsAndOrder`, which also hold the files to the rows that 0.5.0 read.

@@ -9,7 +9,7 @@
 **Fix.** For given weights onto a potential, the planes go up to 53 bits further. That alone mended the reference and the rings, but not the queues: their float32 parts cannot hold such digits, and the engine
 parted from the reference at 1.3e-38. Those digits now go straight into their block. Forcing rings instead would have ruled out sharing by source.
 
-**What failed.** At first every such weight asked for those planes. A tester measured a Gaussian kernel of 20,000 neurons, whose tail is that small: 677 MB in place of 178, 916 MB of `plan` in place of 83, and about twice the time,
+**What failed.** At first every such weight asked for those planes. A model that tested this measured a Gaussian kernel of 20,000 neurons, whose tail is that small: 677 MB in place of 178, 916 MB of `plan` in place of 83, and about twice the time,
 for digits that no ordinary neuron can show. So the planes now come only if all of a projection's doubles onto a population are tiny, and every other model keeps its grid. By the same rule, a stored run is refused by name.
 
 **Mended for good** by a refusal: tiny weights beside larger ones, tiny float32 ones and [plastic deliveries](450-tiny-plastic-deliveries-lose-bits.md) still lost bits, so a new run

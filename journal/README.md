@@ -1,0 +1,189 @@
+# The journal
+
+Each file here tells how one design decision came about: the problem, the options that were tried, their figures, and the choice.
+A file describes the code as it was at that time, and its figures were taken then. [The architecture](../docs/builders/architecture.md) describes the present.
+Older files say *host* both for a machine and for an application that embeds the library.
+
+The column *Replaced by* names the later decision that took an earlier one's place, wholly or in part.
+
+## Sending spikes
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [routing](routing.md) | Frames travel in stages of four, or in two stages among up to 32 machines, since the number of messages is the cost. | |
+| [bursts](bursts.md) | Each frame carries its length, so a burst needs no second round. | |
+| [acknowledgements](acknowledgements.md) | The next interval's frames acknowledge an interval, which has no round of its own for that. | |
+| [background-exchange](background-exchange.md) | An exchange is a state machine that the workers drive between their deliveries. | |
+| [placement-by-blocks](placement-by-blocks.md) | Blocks of consecutive neurons are dealt out to the processes, so that each hears only some areas. | |
+| [subscriptions](subscriptions.md) | A process subscribes to ranges of sources, and pulls their spikes as one sorted array. | |
+| [transport](transport.md) | Processes on one machine use shared memory, and the others use TCP with epoll. | |
+| [authenticated-links](authenticated-links.md) | Every TCP message carries Poly1305 tags, with keys that follow from the run's secret. | |
+| [protocol-4](protocol-4.md) | This lists the bytes, thresholds and timers of release 0.4.0. | In part: [short-messages](short-messages.md) |
+
+## Delivering spikes
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [table-layout](table-layout.md) | A receiver has rows either for each worker or for the whole process. Rows with masks lost. | In part: [hand-over](hand-over.md) |
+| [heuristic](heuristic.md) | A fitted model of time chooses between those two layouts. | |
+| [hand-over](hand-over.md) | The library's workers hand deliveries to each other in rounds, through lanes that swap. | |
+| [pending-input](pending-input.md) | Pending input was summed in a ring of up to 2 MB for each worker, and queued above that. | [rows-for-the-process](rows-for-the-process.md) |
+| [delivery-by-deadline](delivery-by-deadline.md) | Rows were read in pieces, so that late input could wait for the next exchange. | [rows-for-the-process](rows-for-the-process.md) |
+| [rows-for-the-process](rows-for-the-process.md) | A source has one row in a process. Any worker reads it, and queues its deliveries by tile. | |
+| [short-rows](short-rows.md) | The heads of each worker's queues lie on pages of their own, and worker 0 begins every exchange. | |
+| [blocks](blocks.md) | Where a cost model expects a gain, each block of neurons has its own rows and sums. | In part: [pooled-feeds](pooled-feeds.md), [meetings](meetings.md) |
+| [pooled-feeds](pooled-feeds.md) | Projections that would give a block only very short rows share one pool in the process. | |
+| [meetings](meetings.md) | Workers read posted spikes and late rows while others still update, instead of waiting for them. | |
+| [one-step-intervals](one-step-intervals.md) | An interval of one step has one meeting, and a worker that waits draws the next random input. | |
+| [synapse-records](synapse-records.md) | A synapse's target and delay take only the bits that they need, and a source's state is kept once for a row. | |
+| [the-build](the-build.md) | The build appends synapses to bins of sources, and then sorts one bin at a time. | |
+| [drawn-synapses](drawn-synapses.md) | Static synapses can be drawn again at each spike, so that they need no rows. | |
+
+## Applications that embed the library
+
+| File | Decision |
+| --- | --- |
+| [sorted-hosts](sorted-hosts.md) | An Elias-Fano code finds the synapses that an application keeps sorted by source. |
+| [forgotten-calls](forgotten-calls.md) | A call that an application could forget is made needless, or its absence is an error, wherever the library can see it. |
+
+## Exact results
+
+| File | Decision |
+| --- | --- |
+| [exact-sums](exact-sums.md) | Weights are rounded to multiples of a power of two, so that their sums are exact in any order. |
+| [given-weights](given-weights.md) | Where a float32 could decide a threshold wrongly, a weight arrives as the double that was given. |
+| [wide-weights](wide-weights.md) | A sum stays in one double for as long as that is exact. |
+| [random-draws](random-draws.md) | Each draw is keyed by what is drawn, so none depends on the layout or the processor. |
+| [verify](verify.md) | `verify` simulates a sample of neurons with the reference, and takes their input from the record. |
+
+## Neurons, stimuli and recorders
+
+| File | Decision |
+| --- | --- |
+| [neuron-models](neuron-models.md) | Each neuron model is one file, and an entry in one list. |
+| [neuron-update](neuron-update.md) | Subgroups of up to 256 neurons go through many steps with their state in registers. |
+| [large-updates](large-updates.md) | A group's state lies in one prefetched stream, and its random input takes fewer instructions. |
+| [conductances](conductances.md) | `iaf_cond_exp` uses a fourth-order Magnus method. |
+| [membrane-series](membrane-series.md) | The later models without an exact solution use a Taylor series, whose lanes choose their own steps. |
+| [receptor-ports](receptor-ports.md) | Each receptor port has its own pending input, which the type of a row picks. |
+| [stimuli](stimuli.md) | A stimulus sends listed spikes, Poisson spikes or a current, and has no state to save. |
+| [correlated-noise](correlated-noise.md) | Correlated noise is drawn by bridges, so it too is a function of the step. |
+| [recorders](recorders.md) | A sample splits a subgroup's steps, or the interval, so the kernels know nothing of recorders. |
+
+## Learning
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [stdp-kernel](stdp-kernel.md) | The learning kernel up to 0.6.0 took the synapses' chains of potentiations through vectors. | [learning-on-blocks](learning-on-blocks.md) |
+| [learning-on-blocks](learning-on-blocks.md) | A batch numbers its synapses across rows, so that short rows fill whole vectors. | |
+| [learning-rows-in-vectors](learning-rows-in-vectors.md) | With AVX-512, the records of long rows are read and written 16 at a time. | |
+
+## Model files and output
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [expressions](expressions.md) | An expression is text in Python's syntax with NEST's names, and is evaluated for many connections at once. | |
+| [space](space.md) | Wiring by distance bounds the kernel for each cell of a grid, and draws only candidates. | |
+| [edge-files](edge-files.md) | The header decides an edge file's separator and columns. | [edge-grammar](edge-grammar.md) |
+| [edge-grammar](edge-grammar.md) | One grammar reads all edge files, and a run keeps their rows in binary. | |
+| [neuron-ids](neuron-ids.md) | A neuron has NEST's id in all that users read and write. | |
+| [exports](exports.md) | SONATA is written in two passes, and a raster shows a sample of bounded size. | |
+
+## Python and PyNEST scripts
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [python-package](python-package.md) | The package bundles the program and reads its binary exports. | |
+| [pynest-scripts](pynest-scripts.md) | A stand-in for the `nest` module notes each call, and writes a model file at `Simulate`. | In part: [live-kernel](live-kernel.md), [one-script-many-machines](one-script-many-machines.md) |
+| [live-kernel](live-kernel.md) | The program lives on between a script's calls. A run is its first model and a log of changes. | |
+| [one-script-many-machines](one-script-many-machines.md) | Only the first machine runs the script, and the others serve it. | |
+| [nests-result-or-a-refusal](nests-result-or-a-refusal.md) | Every error passes one boundary, so that a script gets NEST's result or a refusal. | |
+| [spatial-scripts](spatial-scripts.md) | Only the program knows masks, and a script asks it for positions and pairs. | |
+| [short-lists](short-lists.md) | Thousands of short lists of connections are bundled into a few projections. | |
+
+## Checkpoints
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [what-a-checkpoint-holds](what-a-checkpoint-holds.md) | A checkpoint holds one opaque item for each source, and the record streams to two keepers. | |
+| [committing-a-checkpoint](committing-a-checkpoint.md) | Background tasks commit a checkpoint with two barriers and a mark. | |
+| [final-save](final-save.md) | Automatic checkpoints go by their measured cost, and an unfinished one gives way to the final save. | |
+| [where-copies-lie](where-copies-lie.md) | A part's copy lies about half the list of machines away. | |
+| [saving-spikes](saving-spikes.md) | Most checkpoints log spikes in place of learned weights, and a recovery replays them. | In part: [weights-in-slices](weights-in-slices.md) |
+| [weights-in-slices](weights-in-slices.md) | Each checkpoint stores a few slices of the learned weights. | In part: [slices-on-a-slow-network](slices-on-a-slow-network.md) |
+| [slices-on-a-slow-network](slices-on-a-slow-network.md) | The slices take the longest cycle whose recovery fits 120 s. | |
+| [gathering-and-replaying](gathering-and-replaying.md) | This shortens the gathering and the replay of weights, so that fewer need to be saved. | |
+| [stored-facts](stored-facts.md) | Format 5 stores a run's identity, its origin and the segments of its record, which were inferred before. | |
+
+## A run's folder, and branches
+
+| File | Decision |
+| --- | --- |
+| [what-status-0-means](what-status-0-means.md) | Every file that decides something has a checksum, and each fact has one source. |
+| [one-folder](one-folder.md) | A folder is one unit: nothing is written through a link, and other machines' folders inside it are taken in. |
+| [one-converter](one-converter.md) | One converter knows the earlier releases, and marks results that may be wrong. |
+| [branching](branching.md) | A branch gets its past from its first recovery, which also searches the origin's folder. |
+| [branch-changes](branch-changes.md) | A branch keeps its origin's values, and rewrites the saved state as it loads it. |
+
+## Starting, and failing machines
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [starting-a-run](starting-a-run.md) | A launcher forks its ranks, and each process keeps its status in a locked file. | In part: [generations](generations.md) |
+| [starting-on-a-cluster](starting-on-a-cluster.md) | A process tells a Slurm shell from a task, and only rank 0 reads the notes of all ranks. | |
+| [ranks-that-differ-in-loading](ranks-that-differ-in-loading.md) | An MPI rank that is still checking the model is waited for. | |
+| [epochs-and-waiting](epochs-and-waiting.md) | Processes agree on epochs without a master. They named missing ranks by accusations. | In part: [signs-of-life](signs-of-life.md), [sleepers](sleepers.md) |
+| [epochs-and-the-clock](epochs-and-the-clock.md) | Rank 0 took the clock into an epoch's number, so that later epochs were larger even after damage. | In part: [signs-of-life](signs-of-life.md) |
+| [sleepers](sleepers.md) | A machine that wakes gives way if a later launcher has had its place. | In part: [signs-of-life](signs-of-life.md) |
+| [signs-of-life](signs-of-life.md) | Each rank's own sign of life travels along the links, and launchers have numbers in place of start times. | |
+| [short-messages](short-messages.md) | Processes compare digests of what they know, so that messages do not grow with the machines. | |
+| [done-step-in-a-recovery](done-step-in-a-recovery.md) | While a recovery is held up, all machines show the highest saved step as done. | |
+| [generations](generations.md) | A majority of the machines can go on without the others, by dynamic voting. | In part: [votes-in-memory](votes-in-memory.md) |
+| [a-second-disk-vouches](a-second-disk-vouches.md) | A waiting machine lets a newcomer in only if a machine on another disk vouches for it. | |
+| [votes-in-memory](votes-in-memory.md) | Only running launchers vote, and each command begins with all machines of its list. | |
+| [one-bad-machine](one-bad-machine.md) | A failing disk or a cut link gets a machine evicted, as silence does. | |
+| [slurm-goes-on](slurm-goes-on.md) | The job script starts `srun` again on the nodes that are left, and the program needs no protocol for that. | |
+| [cluster-traps](cluster-traps.md) | This mends losses of speed and false alarms under Open MPI, OpenMP, NFS and Slurm. | |
+
+## Slow machines
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [waiting](waiting.md) | A machine delivers the frames that have come while it waits for the rest. | In part: [background-exchange](background-exchange.md), [balancing](balancing.md) |
+| [the-tail](the-tail.md) | This finds what makes the slowest intervals slow. Of its remedies, hubs remain for machines of one core. | In part: [balancing](balancing.md) |
+| [balancing](balancing.md) | Machines time themselves before the build, and move their shares later if that repays its cost. | |
+| [binding](binding.md) | The rule for binding workers counts physical cores, and each worker touches its own memory first. | |
+
+## Measuring
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [baseline](baseline.md) | The first working version is the baseline of speed. | |
+| [scaling-model](scaling-model.md) | A cost model, fitted to runs of a stand-in, forecast large runs. | [rehearsal](rehearsal.md) |
+| [rehearsal](rehearsal.md) | One real rank is timed with frames that were made beforehand. | |
+| [every-feature](every-feature.md) | Every feature is timed at two sizes, so that the worst gap shows. | |
+| [cliffs](cliffs.md) | A suite of drawn models is compared with a cost model, to find those that are far too slow. | |
+| [freed-memory](freed-memory.md) | Slow intervals on virtual machines came from memory that the run before had freed. | |
+| [real-machines](real-machines.md) | Learning areas ran on real machines, to answer what a rehearsal cannot. | |
+
+## Testing and building
+
+| File | Decision |
+| --- | --- |
+| [fault-simulation](fault-simulation.md) | The production code runs on fibers, with a simulated clock, network and disk. |
+| [independent-check](independent-check.md) | `tests/promises` judges what users see under faults, and was written from the documents alone. |
+| [exemptions-of-the-checks](exemptions-of-the-checks.md) | Each thing that the fault checks excuse has a stated reason. |
+| [drawn-tests](drawn-tests.md) | Seeded generators draw the kinds of case in which 0.4.0 had its bugs. |
+| [seeded-scripts](seeded-scripts.md) | Drawn PyNEST scripts are compared with a plain model of NEST, and with their own uninterrupted run. |
+| [manuals](manuals.md) | The calls to MPI, Slurm and the file system were read against their manuals. |
+| [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Tests were repeated under load, with random threads held up, to find those that depend on timing. |
+| [steady-ci](steady-ci.md) | All builds end before the tests with timeouts begin, and tests that mostly wait share cores. |
+| [folders](folders.md) | The sources have a folder for each idea, and the folders have an order. |
+| [building-elsewhere](building-elsewhere.md) | The project also builds with conda-forge, with Spack and for aarch64, and has its own Philox. |
+
+## Other records
+
+- [bugs/](bugs) has the numbered bugs' files, each with the cause and the mend.
+- [bench/lost_designs](../bench/lost_designs/README.md) keeps the code of trials that are in no commit.
+- These files list suspected faults, and what came of them: [leads-folders](leads-folders.md), [leads-of-folders-and-disks](leads-of-folders-and-disks.md), [leads-of-inputs-and-outputs](leads-of-inputs-and-outputs.md), [leads-of-pynest-scripts](leads-of-pynest-scripts.md), [leads-of-saving](leads-of-saving.md), [leads-of-the-cluster](leads-of-the-cluster.md), [leads-of-the-last-tests](leads-of-the-last-tests.md), [leads-of-the-library](leads-of-the-library.md).
+- These describe old releases: [earlier-releases](earlier-releases.md), [earlier-formats](earlier-formats.md), [figures-of-0.2.1](figures-of-0.2.1.md), [figures-of-0.3.0](figures-of-0.3.0.md).
