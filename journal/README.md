@@ -38,6 +38,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [synapse-records](synapse-records.md) | A synapse's target and delay take only the bits that they need, and a source's state is kept once for a row. | |
 | [the-build](the-build.md) | The build appends synapses to bins of sources, and then sorts one bin at a time. | |
 | [drawn-synapses](drawn-synapses.md) | Static synapses can be drawn again at each spike, so that they need no rows. | |
+| [engine-details](engine-details.md) | This lists the finer rules of the engine in 0.7.0, none of which changes a result. | |
 
 ## Applications that embed the library
 
