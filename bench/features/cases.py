@@ -1,5 +1,6 @@
-"""The command line's features. Each checks its answer."""
+"""The commands. Each checks its answer."""
 
+import csv
 import json
 import os
 import struct
@@ -11,8 +12,8 @@ from functools import partial
 from pathlib import Path
 
 import networks
-from harness import Case, Cost, Figure, Harness, Run, expect
-from networks import INDEGREE, model, population, uniform
+from harness import Case, Cost, Figure, Harness, Lacking, Run, expect
+from networks import INDEGREE
 
 Network = Callable[[int], str]
 
@@ -32,29 +33,8 @@ def building(run: Run) -> Figure:
     return Figure("synapse built", run.report["synapses"], seconds, run.cost.peak_bytes)
 
 
-def setting_up(run: Run) -> Figure:
-    return replace(building(run), unit="neuron built", work=run.report["neurons"])
-
-
 def delivering(run: Run) -> Figure:
     return Figure("delivery", run.report["synaptic_events"], run.report["simulate_s"], run.cost.peak_bytes)
-
-
-def updating(run: Run) -> Figure:
-    steps = run.report["neurons"] * run.report["last_step"]
-    return Figure("neuron step", steps, run.report["simulate_s"], run.cost.peak_bytes)
-
-
-def simulation(network: Network, count: int, *figures: Callable[[Run], Figure]) -> Case:
-    def measure(harness: Harness, size: float) -> list[Figure]:
-        run = harness.checked_run(network(max(1, round(count * size))))
-        return [read(run) for read in figures]
-
-    return measure
-
-
-def edge_file(harness: Harness, size: float) -> list[Figure]:
-    return [building(harness.checked_run(networks.from_file(round(1e7 * size), harness.new_path(".csv"))))]
 
 
 def reference(harness: Harness, size: float) -> list[Figure]:
@@ -64,10 +44,27 @@ def reference(harness: Harness, size: float) -> list[Figure]:
     return [building(run), delivering(run)]
 
 
-def resume(harness: Harness, size: float, network: Network, saving: tuple[object, ...] = ()) -> list[Figure]:
+def resume(harness: Harness, size: float, network: Network, options: tuple[object, ...] = ()) -> list[Figure]:
     """Loads a checkpoint, simulates 3 ms and saves again."""
     file = harness.write(network(round(NEURONS * size)))
-    folder = harness.run(file, "--duration", 297, *saving).folder
+    return resumed(harness, file, harness.run(file, "--duration", 297, *options).folder)
+
+
+def convert(harness: Harness, size: float) -> list[Figure]:
+    """As `resume`, of an earlier release's folder."""
+    if harness.earlier is None:
+        raise Lacking("--earlier")
+    file = harness.write(plastic(round(NEURONS * size)))
+    old = harness.simulate(harness.earlier, "run", file, "--threads", harness.threads, "--duration", 297)
+    return resumed(harness, file, old.folder)
+
+
+def saving(harness: Harness, size: float, options: tuple[object, ...]) -> list[Figure]:
+    run = harness.checked_run(plastic(round(NEURONS * size)), *options)
+    return [figure("delivery", run.report["synaptic_events"], run.cost)]
+
+
+def resumed(harness: Harness, file: Path, folder: Path) -> list[Figure]:
     cost = harness.execute(harness.spikemux, "resume", folder, "--duration", 300)
     run = Run(file, folder, cost, json.loads((folder / "report.json").read_text()))
     harness.check(run)
@@ -149,6 +146,33 @@ def spikes(harness: Harness, size: float, form: str) -> list[Figure]:
     return [figure("spike", run.report["spikes"], cost)]
 
 
+def chosen_spikes(harness: Harness, size: float) -> list[Figure]:
+    """Every seventh of the first 1,000 neurons. The work is the whole record."""
+    run = record(harness, size)
+    chosen = range(1, min(1000, run.report["neurons"]), 7)
+    command = ("spikes", run.folder, "--neurons", ",".join(map(str, chosen)), "--format", "binary")
+    cost = harness.best(harness.spikemux, *command, "--output", os.devnull)
+    pairs = struct.iter_unpack("<II", read_export(harness.spikemux, 1, *command)[1])
+    expect({neuron for _, neuron in pairs} == set(chosen), "other neurons were chosen")
+    return [figure("spike", run.report["spikes"], cost)]
+
+
+def stats(harness: Harness, size: float) -> list[Figure]:
+    run = record(harness, size)
+    cost = harness.best(harness.spikemux, "stats", run.folder, "--window", 130)
+    counted = sum(int(row["spikes"]) for row in csv.DictReader(cost.output.splitlines()))
+    expect(counted == run.report["spikes"], "spikes are missing")
+    return [figure("spike", counted, cost)]
+
+
+def verify(harness: Harness, size: float, network: Network) -> list[Figure]:
+    """Of one neuron in a hundred. It fails unless they agree."""
+    neurons = round(NEURONS * size)
+    run, sample = harness.run(harness.write(network(neurons))), max(1, neurons // 100)
+    cost = harness.best(harness.spikemux, "verify", run.folder, "--neurons", sample)
+    return [figure("delivery", run.report["synaptic_events"] * sample / neurons, cost)]
+
+
 def sonata(harness: Harness, size: float) -> list[Figure]:
     run = record(harness, size)
     file = harness.new_path(".h5")
@@ -205,109 +229,24 @@ def forecast(harness: Harness, size: float, verb: str) -> list[Figure]:
     return [figure("synapse", synapses, cost)]
 
 
-def rule(name: str, keys: Callable[[int], dict[str, object]], neurons: int = NEURONS) -> Case:
-    return simulation(lambda count: networks.wired(count, name, **keys(count)), neurons, building)
-
-
-def neuron(name: str, *stimuli: str, **params: object) -> Case:
-    def network(count: int) -> str:
-        return model(300, population(count, "n", name, **params), *stimuli)
-
-    return simulation(network, 10 * NEURONS, updating)
-
-
-def synapse(name: str, types: int) -> Case:
-    return simulation(partial(networks.typed, synapse=name, types=types), NEURONS, building, delivering)
-
-
-def all_to_all(synapses: int) -> str:
-    return networks.wired(round(synapses**0.5), "all_to_all")
-
-
-def relay(neurons: int) -> str:
-    """Parrots with Poisson input, which 100 parrots each repeat."""
-    sources = networks.parrots(neurons) + networks.poisson(20)
-    targets = networks.parrots(neurons, "out")
-    return model(300, sources, targets, networks.projection(target="out", indegree=100))
-
-
 def by_total_number(neurons: int) -> str:
     return networks.wired(neurons, "fixed_total_number", N=INDEGREE * neurons)
 
 
-def sparse_total_number(neurons: int) -> str:
-    """Ten projections, each with one synapse for a neuron."""
-    return model(20, population(neurons), networks.projection("fixed_total_number", N=neurons) * 10)
-
-
-DISTINCT: dict[str, object] = {"allow_multapses": False, "allow_autapses": False}
-LOGNORMAL = {"distribution": "lognormal", "mean": 0, "std": 1, "min": 1.5, "max": 10}
-TIMES_MS = list(range(1, 300))
-GENERATORS: dict[str, dict[str, object]] = {
-    "inhomogeneous_poisson_generator": {"rate_times": TIMES_MS, "rate_values": TIMES_MS},
-    "dc_generator": {"amplitude": 5},
-    "step_current_generator": {"amplitude_times": TIMES_MS, "amplitude_values": TIMES_MS, "weight": 0.01},
-    "noise_generator": {"std": 50},
-}
+SLICES = ("--checkpoint-every", 21, "--weights-every", "8checkpoints")
+WHOLE = ("--checkpoint-every", 21, "--weights-every", "checkpoint")
 plastic = partial(networks.typed, synapse=STDP, types=1)
 
 CASES: dict[str, Case] = {
-    "fixed_indegree": rule("fixed_indegree", lambda _: {"indegree": INDEGREE}),
-    "fixed_indegree, no multapses": rule(
-        "fixed_indegree", lambda n: {"indegree": min(n - 1, INDEGREE)} | DISTINCT
-    ),
-    "fixed_indegree, truncated lognormal delays": rule(
-        "fixed_indegree", lambda _: {"indegree": INDEGREE, "delay": LOGNORMAL}
-    ),
-    "fixed_total_number": simulation(by_total_number, NEURONS, building),
-    "fixed_total_number, no multapses": rule(
-        "fixed_total_number", lambda n: {"N": min(n // 2, INDEGREE) * n} | DISTINCT
-    ),
-    "fixed_total_number, sparse": simulation(sparse_total_number, 1_000_000, building),
-    "pairwise_bernoulli": rule("pairwise_bernoulli", lambda n: {"p": min(0.5, INDEGREE / n)}),
-    "pairwise_bernoulli, sparse": rule("pairwise_bernoulli", lambda n: {"p": 10 / n}, 1_000_000),
-    "one_to_one": rule("one_to_one", lambda _: {}, 2_000_000),
-    "all_to_all": simulation(all_to_all, NEURONS * INDEGREE, building),
-    "from_file": edge_file,
-    "iaf_psc_exp": neuron("iaf_psc_exp"),
-    "iaf_psc_alpha": neuron("iaf_psc_alpha"),
-    "iaf_psc_delta": neuron("iaf_psc_delta"),
-    "iaf_cond_exp": neuron("iaf_cond_exp"),
-    "iaf_psc_alpha, own time constants": neuron(
-        "iaf_psc_alpha", tau_m=uniform(10, 11), tau_syn_ex=uniform(1, 3)
-    ),
-    "poisson_generator, 10 Hz": neuron("iaf_psc_exp", networks.poisson(10)),
-    "poisson_generator, 8 kHz": neuron("iaf_psc_exp", networks.poisson(8000, weight=0.1)),
-    "poisson_generator, 1 MHz": neuron("iaf_psc_exp", networks.poisson(1e6, weight=0.001)),
-    **{name: neuron("iaf_psc_exp", networks.stimulus(name, **keys)) for name, keys in GENERATORS.items()},
-    "spike_generator": simulation(networks.spike_generators, NEURONS, updating),
-    "parrot_neuron": simulation(relay, NEURONS, delivering),
-    "static_synapse": synapse("static_synapse", 1),
-    "tsodyks2_synapse": synapse("tsodyks2_synapse", 1),
-    STDP: synapse(STDP, 1),
-    "1,000 static types": synapse("static_synapse", 1000),
-    "100 tsodyks2 types": synapse("tsodyks2_synapse", 100),
-    "100 STDP types": synapse(STDP, 100),
-    "delays of one step": simulation(partial(networks.recurrent, delay=0.1), NEURONS, delivering),
-    "delays from 0.1 to 20 ms": simulation(
-        partial(networks.recurrent, delay=uniform(0.1, 20)), NEURONS, delivering
-    ),
-    "delays from 1.5 ms to 1 s": simulation(
-        partial(networks.recurrent, duration_ms=1500, delay=uniform(1.5, 1000)), NEURONS, delivering
-    ),
-    "500 populations, 10,000 projections": simulation(
-        partial(networks.areas, size=80, rule="fixed_indegree"), 500, building, delivering
-    ),
-    "the same by fixed_total_number": simulation(
-        partial(networks.areas, size=80, rule="fixed_total_number"), 500, building
-    ),
-    "20,000 populations of one, with generators": simulation(networks.inputs, 20_000, building, updating),
-    "parameters as lists": simulation(networks.listed_parameters, 200_000, setting_up),
     "start-up": start_up,
     "reference": reference,
     "resume, static": partial(resume, network=networks.recurrent),
-    "resume, STDP, whole": partial(resume, network=plastic, saving=("--weights-every", "checkpoint")),
-    "resume, STDP, brief": partial(resume, network=plastic, saving=("--weights-every", 1000)),
+    "resume, STDP, whole": partial(resume, network=plastic, options=("--weights-every", "checkpoint")),
+    "resume, STDP, brief": partial(resume, network=plastic, options=("--weights-every", 1000)),
+    "resume, STDP, slices": partial(resume, network=plastic, options=SLICES),
+    "resume, STDP, of an earlier format": convert,
+    "a run with 15 whole checkpoints": partial(saving, options=WHOLE),
+    "a run with 15 checkpoints of slices": partial(saving, options=SLICES),
     "resume, 100 tsodyks2 types": partial(
         resume, network=partial(networks.typed, synapse="tsodyks2_synapse", types=100)
     ),
@@ -320,6 +259,10 @@ CASES: dict[str, Case] = {
     "recording": recording,
     **{f"spikes, {form}": partial(spikes, form=form) for form in ("text", "nest", "gdf", "binary")},
     "spikes, sonata": sonata,
+    "spikes, chosen neurons": chosen_spikes,
+    "stats": stats,
+    "verify, static": partial(verify, network=networks.recurrent),
+    "verify, STDP": partial(verify, network=plastic),
     "plot, SVG": partial(plot, ending=".svg", start=b"<svg"),
     "plot, PNG": partial(plot, ending=".png", start=b"PNG"),
     "compare": compare,

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -16,6 +17,10 @@ TOP = Path(__file__).resolve().parents[2]
 
 class WrongAnswer(Exception):
     pass
+
+
+class Lacking(Exception):
+    """The case needs something that was not given."""
 
 
 def expect(holds: bool, otherwise: str) -> None:
@@ -64,6 +69,8 @@ class Harness:
     repeats: int
     scratch: Path
     is_large: bool
+    earlier: Path | None = None  # A release that wrote another format.
+    package: Path = TOP / "python"  # The folder that has `spikemux`, or NEST's `nest`.
 
     def __post_init__(self) -> None:
         self._numbers = count()
@@ -76,11 +83,17 @@ class Harness:
         expect(program.exists(), f"there is no {program}: build with -DSPIKEMUX_BENCHMARKS=ON")
         return program
 
+    def pynest(self) -> tuple[object, ...]:
+        """The command that runs a script."""
+        if (self.package / "nest").exists():
+            return (sys.executable,)
+        return sys.executable, "-m", "spikemux.nest", "--threads", self.threads
+
     def execute(self, *command: object) -> Cost:
         """A child starts with its parent's peak memory, so this script must stay small."""
         words = [str(word) for word in command]
-        environment = os.environ | {"SPIKEMUX_PROGRAM": str(self.spikemux), "PYTHONPATH": str(TOP / "python")}
-        environment["TMPDIR"] = str(self.scratch)
+        environment = os.environ | {"SPIKEMUX_PROGRAM": str(self.spikemux), "PYTHONPATH": str(self.package)}
+        environment |= {"TMPDIR": str(self.scratch), "PYNEST_QUIET": "1"}
         with tempfile.TemporaryFile("w+") as output:
             start = time.perf_counter()
             child = subprocess.Popen(words, stdout=output, stderr=output, env=environment)
@@ -118,9 +131,11 @@ class Harness:
         for key in ("record_digest", "synapses", "synaptic_events"):
             expect(run.report[key] == other.report[key], f"{key} differs from the expected one")
 
-    def checked_run(self, text: str) -> Run:
+    def checked_run(self, text: str, *options: object) -> Run:
         model = self.write(text)
-        run = min((self.run(model) for _ in range(self.repeats)), key=lambda each: each.cost.seconds)
+        run = min(
+            (self.run(model, *options) for _ in range(self.repeats)), key=lambda each: each.cost.seconds
+        )
         self.check(run)
         return run
 

@@ -46,6 +46,14 @@ def exchange(harness: Harness, size: float, options: tuple[object, ...]) -> list
     return [Figure("spike", processes * spikes, printed(cost, "p50 # us") / 1e6, cost.peak_bytes)]
 
 
+def pull(harness: Harness, size: float) -> list[Figure]:
+    """One of 16 processes that have blocks of ten areas. Each area fires at 6 Hz for 15 steps."""
+    area_size = max(100, round(SOURCES / 10 * size))
+    cortex = ("--processes", 16, "--workers", harness.threads, "--areas", 10, "--area-size", area_size)
+    cost = harness.best(harness.bench("pull"), *cortex, "--block-size", max(1, area_size // 700))
+    return [Figure("spike", 6e-4 * 15 * 10 * area_size, printed(cost, "read #") / 1e6, cost.peak_bytes)]
+
+
 def checkpoints(harness: Harness, size: float) -> list[Figure]:
     """Two machines, with items of 200 bytes and sources that fire at 5 Hz."""
     sources, intervals = round(2 * SOURCES * size), 1000
@@ -89,5 +97,6 @@ EXCHANGES: dict[str, tuple[object, ...]] = {
 CASES: dict[str, Case] = {
     **{name: partial(delivery, options=options) for name, options in DELIVERIES.items()},
     **{f"exchange over {name}": partial(exchange, options=options) for name, options in EXCHANGES.items()},
+    "Placement::blocks, subscribe and pull": pull,
     "run()": checkpoints,
 }

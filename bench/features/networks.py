@@ -12,6 +12,8 @@ INDEGREE = 1000
 def value(item: object) -> str:
     if isinstance(item, dict):
         return "{ " + ", ".join(f"{key} = {value(each)}" for key, each in item.items()) + " }"
+    if isinstance(item, list):
+        return "[" + ", ".join(map(value, item)) + "]"
     return json.dumps(item)
 
 
@@ -63,17 +65,54 @@ def recurrent(neurons: int, duration_ms: float = 300, **keys: object) -> str:
 
 def typed(neurons: int, synapse: str, types: int) -> str:
     """Every source has synapses of every type."""
-    learns = synapse == "stdp_pl_synapse_hom"
+    learns = synapse.startswith("stdp")
     sections = [population(neurons)]
     for index in range(types):
         params = {
             "static_synapse": {},
             "tsodyks2_synapse": {"tau_rec": 100 + index, "tau_fac": 20},
             "stdp_pl_synapse_hom": {"lambda": 0.001, "tau_plus": 15 + index / 10},
+            "tsodyks_synapse": {"tau_rec": 130 + index, "tau_fac": 30},
+            "stdp_synapse": {"lambda": 0.001, "mu_plus": 0.7, "Wmax": 0.3, "tau_plus": 17 + index / 10},
         }[synapse]
         weight = uniform(0.01, 0.1) if learns else uniform(-3, 3)
         sections.append(section("synapse_type", name=f"t{index}", model=synapse, params=params))
         sections.append(projection(indegree=INDEGREE // types, synapse_type=f"t{index}", weight=weight))
+    return model(300, *sections)
+
+
+def driven(neurons: int, neuron: str, rate_hz: float, weight: float, params: dict[str, Any]) -> str:
+    """They fire from Poisson input, which reaches each of their ports."""
+    cells = section("population", name="n", size=neurons, model=neuron, params=params)
+    ports = [{"receptor_type": port + 1} for port in range(len(params.get("tau_syn", [])))] or [{}]
+    return model(
+        300, cells, *(stimulus("poisson_generator", rate=rate_hz, weight=weight, **port) for port in ports)
+    )
+
+
+def onto_ports(neurons: int) -> str:
+    cells = population(neurons, neuron="iaf_psc_exp_multisynapse", tau_syn=[0.7, 1.1, 1.9, 3, 4])
+    return model(300, cells, *(projection(indegree=INDEGREE // 5, receptor_type=1 + at) for at in range(5)))
+
+
+def with_gaps(neurons: int) -> str:
+    """The sources are every third neuron of one half, and a random tenth of the other."""
+    half = neurons // 2
+    chosen = sorted(random.Random(1).sample(range(half + 1, neurons + 1), half // 10))
+    return recurrent(neurons, source=[{"first": 1, "last": half - (half - 1) % 3, "step": 3}, *chosen])
+
+
+def drawn_by_source(neurons: int) -> str:
+    return model(300, 'wiring = "by-source"\n', population(neurons), projection(indegree=INDEGREE))
+
+
+def eight_areas(neurons: int) -> str:
+    """On a ring. Each gets 70% of its synapses from itself, and the rest from its two neighbours."""
+    sections = [population(neurons // 8, f"a{index}") for index in range(8)]
+    for index in range(8):
+        for distance, percent in ((0, 70), (1, 15), (7, 15)):
+            ends = {"source": f"a{(index + distance) % 8}", "target": f"a{index}"}
+            sections.append(projection(indegree=INDEGREE * percent // 100, **ends))
     return model(300, *sections)
 
 

@@ -1,37 +1,15 @@
-"""What the benchmark does in a PyNEST script: `pynest_user.py ACTION COUNT`. It runs in NEST too."""
+"""What the benchmark does in a PyNEST script: `pynest_user.py ACTION COUNT THREADS`. It runs in NEST too."""
 
 import sys
 import tempfile
-from collections.abc import Callable
 from typing import Any
 
 import nest
 import numpy as np
+import pynest_calls
+import pynest_space
 from harness import Stopwatch, expect
-
-CALL_MS = 10.0
-
-
-def driven_neurons(count: int) -> Any:
-    """All of them fire within 30 ms."""
-    return nest.Create("iaf_psc_exp", count, {"I_e": np.linspace(400, 500, count)})
-
-
-def recorder_of(neurons: Any, **params: object) -> Any:
-    recorder = nest.Create("spike_recorder", params=params)
-    nest.Connect(neurons, recorder)
-    return recorder
-
-
-def relayed(size: int, connect: Callable[[Any, Any], object], synapses: int) -> Any:
-    """Times the connecting and simulating of neurons that fire once. Returns their targets' input counts."""
-    watch = Stopwatch()
-    sources = nest.Create("iaf_psc_delta", size, {"V_m": -50.0})
-    targets = nest.Create("iaf_psc_delta", size, {"E_L": 0.0, "V_m": 0.0, "V_th": 1e9, "tau_m": 1e12})
-    connect(sources, targets)
-    nest.Simulate(5)
-    watch.report(synapses)
-    return np.rint(targets.V_m)
+from pynest_parts import FIRING_ONCE, driven_neurons, recorder_of, relayed
 
 
 def connect_by_rule(synapses: int) -> None:
@@ -44,6 +22,35 @@ def connect_by_outdegree(synapses: int) -> None:
     rule = {"rule": "fixed_outdegree", "outdegree": 1000}
     inputs = relayed(synapses // 1000, lambda *ends: nest.Connect(*ends, rule), synapses)
     expect(inputs.sum() == synapses, "synapses are missing")
+
+
+def connect_with_gaps(synapses: int) -> None:
+    rule = {"rule": "fixed_indegree", "indegree": 1000}
+    inputs = relayed(
+        synapses // 1000, lambda sources, targets: nest.Connect(sources[::3], targets, rule), synapses
+    )
+    expect(bool(np.all(inputs == 1000)), "the indegrees are wrong")
+
+
+def connect_by_expressions(synapses: int) -> None:
+    rule = {"rule": "fixed_indegree", "indegree": 1000}
+    weight = nest.logic.conditional(nest.random.uniform() < 0.25, 4 + nest.random.normal(), 0.0)
+    values = {"weight": weight, "delay": 1.2 + nest.math.min(nest.random.exponential(0.7), 3.0)}
+    inputs = relayed(synapses // 1000, lambda *ends: nest.Connect(*ends, rule, values), synapses)
+    expect(abs(inputs.mean() - 1000) < 400 / len(inputs) ** 0.5, "the mean weight is wrong")
+
+
+def connect_to_ports(synapses: int) -> None:
+    size = synapses // 1000
+    watch = Stopwatch()
+    sources = nest.Create("iaf_psc_delta", size, FIRING_ONCE)
+    times = {"tau_syn": [0.1, 0.2, 0.3, 0.4], "tau_m": 1e6, "V_th": 1e9}
+    targets = nest.Create("iaf_psc_exp_multisynapse", size, times)
+    for port in range(1, 5):
+        nest.Connect(sources, targets, {"rule": "fixed_indegree", "indegree": 250}, {"receptor_type": port})
+    nest.Simulate(5)
+    watch.report(synapses)
+    expect(np.allclose(targets.V_m, -69), "the charges are wrong")
 
 
 def connect_arrays(synapses: int) -> None:
@@ -133,46 +140,10 @@ def multimeter(samples: int) -> None:
     expect(np.allclose(events["V_m"], -70 + 10 * np.exp(-events["times"] / 10)), "the potentials are wrong")
 
 
-def network() -> tuple[Any, Any, Any]:
-    """Its neurons, which have 2.5 million synapses, their generator and their recorder."""
-    nest.ResetKernel()
-    neurons, generator = driven_neurons(2500), nest.Create("spike_generator")
-    synapse = {"weight": nest.random.uniform(-3, 3), "delay": 1.0}
-    nest.Connect(neurons, neurons, {"rule": "fixed_indegree", "indegree": 1000}, synapse)
-    nest.Connect(generator, neurons, syn_spec={"weight": 500.0})
-    return neurons, generator, recorder_of(neurons)
-
-
-def in_calls(calls: int, each_call: Callable[[Any, Any, Any], object], input_ms: Any = ()) -> None:
-    """Checks the spikes against those of one Simulate, whose generator has these times."""
-    neurons, generator, recorder = network()
-    watch = Stopwatch()
-    for _ in range(calls):
-        nest.Simulate(CALL_MS)
-        each_call(neurons, generator, recorder)
-    events = recorder.events
-    watch.report(calls)
-    _, generator, recorder = network()
-    generator.spike_times = list(input_ms)
-    nest.Simulate(calls * CALL_MS)
-    for key, expected in recorder.events.items():
-        expect(np.array_equal(events[key], expected), f"the {key} differ from those of one Simulate")
-
-
-def simulate_often(calls: int) -> None:
-    in_calls(calls, lambda neurons, generator, recorder: recorder.n_events)
-
-
-def simulate_with_new_input(calls: int) -> None:
-    def give_input(neurons: Any, generator: Any, recorder: Any) -> None:
-        generator.spike_times = [nest.biological_time + 1]
-
-    in_calls(calls, give_input, np.arange(1, calls) * CALL_MS + 1)
-
-
-def simulate_and_read_potentials(calls: int) -> None:
-    in_calls(calls, lambda neurons, generator, recorder: neurons.V_m)
+def main(action: str, count: str, threads: str) -> None:
+    nest.set(verbosity=nest.VerbosityLevel.ERROR, local_num_threads=int(threads))
+    (vars(pynest_calls) | vars(pynest_space) | globals())[action](int(count))
 
 
 if __name__ == "__main__":
-    globals()[sys.argv[1]](int(sys.argv[2]))
+    main(*sys.argv[1:])

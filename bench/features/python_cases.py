@@ -1,25 +1,32 @@
 """The Python package's features. The scripts that use it check their answers, and print their seconds."""
 
+import secrets
+import socket
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 import networks
 from cases import NEURONS, USER, plastic, record, sampled_run
-from harness import Case, Figure, Harness, Run
+from harness import Case, Figure, Harness, Lacking, Run
 
 PYNEST_USER = Path(__file__).with_name("pynest_user.py")
 
 
-def timed(harness: Harness, unit: str, *arguments: object) -> list[Figure]:
-    cost = harness.best(sys.executable, *arguments)
-    work, seconds = map(float, cost.output.split())
+def timed(harness: Harness, unit: str, *command: object) -> list[Figure]:
+    cost = harness.best(*command)
+    work, seconds = map(float, cost.output.splitlines()[-1].split())
     return [Figure(unit, work, seconds, cost.peak_bytes)]
 
 
 def reading(action: str, unit: str, make_run: Callable[[Harness, float], Run]) -> Case:
-    return lambda harness, size: timed(harness, unit, USER, action, make_run(harness, size).folder)
+    return lambda harness, size: timed(
+        harness, unit, sys.executable, USER, action, make_run(harness, size).folder
+    )
 
 
 def learned(harness: Harness, size: float) -> Run:
@@ -31,17 +38,60 @@ def recurrent(harness: Harness, size: float) -> Run:
 
 
 def running(harness: Harness, size: float, action: str, unit: str, count: int) -> list[Figure]:
-    return timed(harness, unit, USER, action, harness.scratch, max(1, round(count * size)), harness.threads)
+    return timed(
+        harness,
+        unit,
+        sys.executable,
+        USER,
+        action,
+        harness.scratch,
+        max(1, round(count * size)),
+        harness.threads,
+    )
 
 
 def script(harness: Harness, size: float, action: str, unit: str, count: int) -> list[Figure]:
-    pynest = ("-m", "spikemux.nest", "--threads", harness.threads, PYNEST_USER)
-    return timed(harness, unit, *pynest, action, max(1, round(count * size)))
+    return timed(
+        harness, unit, *harness.pynest(), PYNEST_USER, action, max(1, round(count * size)), harness.threads
+    )
+
+
+def free_ports(count: int) -> int:
+    """The first of so many in a row on this machine."""
+    for first in range(21_000, 30_000, count):
+        with suppress(OSError), ExitStack() as stack:
+            for port in range(first, first + count):
+                stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first
+    raise Lacking("free ports")
+
+
+def on_two_machines(harness: Harness, size: float) -> list[Figure]:
+    """Both are this one, and each has half of the threads."""
+    secret, first = harness.new_path(), free_ports(20)
+    secret.touch(0o600)
+    secret.write_text(secrets.token_hex())
+    half = replace(harness, threads=max(1, harness.threads // 2), repeats=1)
+    cluster = (
+        "--hosts",
+        f"127.0.0.1:{first},127.0.0.1:{first + 10}",
+        "--secret-file",
+        secret,
+        "--timeout",
+        60,
+    )
+    user = (PYNEST_USER, "simulate_with_new_input", max(1, round(200 * size)), harness.threads)
+    commands = [(*half.pynest(), *cluster, "--host-index", index, *user) for index in (0, 1)]
+    with ThreadPoolExecutor(1) as pool:
+        serving = pool.submit(half.execute, *commands[1])
+        figures = timed(half, "call", *commands[0])
+        serving.result()
+    return figures
 
 
 SCRIPTS = {
     "a rule": ("connect_by_rule", "synapse", 40_000_000),
-    "a listed rule": ("connect_by_outdegree", "synapse", 10_000_000),
+    "fixed_outdegree": ("connect_by_outdegree", "synapse", 10_000_000),
     "Connect with arrays": ("connect_arrays", "synapse", 10_000_000),
     "a Connect for each neuron": ("connect_each", "call", 10_000),
     "a Create for each neuron": ("create_each", "call", 10_000),
@@ -53,12 +103,28 @@ SCRIPTS = {
     "short Simulates": ("simulate_often", "call", 200),
     "short Simulates, with new input": ("simulate_with_new_input", "call", 200),
     "short Simulates, reading V_m": ("simulate_and_read_potentials", "call", 200),
+    "short Simulates, new rates for 500 generators": ("loop_over_rates", "call", 100),
+    "short Simulates, new times for 500 generators": ("loop_over_spike_times", "call", 100),
+    "short Simulates, new amplitudes for 500 generators": ("loop_over_amplitudes", "call", 100),
+    "short Simulates, new potentials": ("loop_over_potentials", "neuron set", 2_000_000),
+    "lesions": ("lesions", "synapse and lesion", 40_000_000),
+    "sources with gaps": ("connect_with_gaps", "synapse", 40_000_000),
+    "expressions": ("connect_by_expressions", "synapse", 40_000_000),
+    "receptor ports": ("connect_to_ports", "synapse", 40_000_000),
+    "space, a mask and a kernel": ("connect_by_distance", "synapse", 10_000_000),
+    "space, a Create and a Connect for each layer": ("connect_layers", "layer", 100),
+    "space, a Connect for each neuron": ("connect_each_by_distance", "call", 400),
+    "space, SelectNodesByMask": ("select_by_mask", "call", 400),
+    "space, FindNearestElement": ("find_nearest", "call", 400),
+    "space, GetTargetNodes": ("get_target_nodes", "call", 400),
+    "space, GetPosition and Distance": ("get_distances", "neuron", 1_000_000),
 }
 
 CASES: dict[str, Case] = {
     "spikes": reading("read_spikes", "spike", record),
     "iter_spikes": reading("iterate_spikes", "spike", record),
     "to_neo": reading("to_neo", "neuron", recurrent),
+    "stats": reading("read_stats", "spike", record),
     "weights": reading("read_weights", "row", learned),
     "traces": reading("read_traces", "sample", sampled_run),
     "run from edge arrays": partial(running, action="run_edges", unit="synapse", count=10_000_000),
@@ -68,4 +134,5 @@ CASES: dict[str, Case] = {
         f"PyNEST, {name}": partial(script, action=action, unit=unit, count=count)
         for name, (action, unit, count) in SCRIPTS.items()
     },
+    "a script on two machines, with new input": on_two_machines,
 }

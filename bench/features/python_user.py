@@ -39,6 +39,14 @@ def to_neo(folder: str) -> None:
     expect([len(train) for train in trains] == counts.tolist(), "the trains have other spikes")
 
 
+def read_stats(folder: str) -> None:
+    run = spikemux.Run(folder)
+    watch = Stopwatch()
+    count = int(run.stats()["spikes"].sum())
+    watch.report(count)
+    expect(count == run.report()["spikes"], "spikes are missing")
+
+
 def read_weights(folder: str) -> None:
     run = spikemux.Run(folder)
     watch = Stopwatch()
