@@ -14,7 +14,7 @@ from .conversion import key_list, to_json
 from .errors import Mistake, NESTError, WrongIndex, WrongType, missing_name, unsupported
 from .kernel import Kernel, current
 from .layers import Layer
-from .node_status import get_values, keys_of, set_values, status_of
+from .node_status import get_values, keys_of, set_each, set_values, status_of
 from .nodes import Ids
 from .parameters import Parameter
 
@@ -154,8 +154,10 @@ class NodeCollection:
         tables = [given] if isinstance(given, Mapping) else given
         if len(tables) not in (1, len(self)):
             raise NESTError(f"set needs a dict for each of the {len(self)} nodes, not {len(tables)}")
-        for nodes, values in zip([self] if len(tables) == 1 else list(self), tables, strict=True):
-            set_values(self._kernel, ids_of(nodes), values)
+        if len(tables) == 1:
+            set_values(self._kernel, ids_of(self), *tables)
+        else:
+            set_each(self._kernel, ids_of(self), list(tables))
 
     def _of(self, ids: Ids) -> NodeCollection:
         return collection_of(ids, self._kernel, self._layer)

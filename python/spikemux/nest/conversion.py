@@ -19,8 +19,8 @@ def is_sequence(value: Any) -> bool:
 
 def _refuse_any_units(value: Any) -> None:
     refuse_units(value)
-    for each in value if isinstance(value, list | tuple) else ():
-        if type(each) not in (int, float):
+    if isinstance(value, list | tuple) and not set(map(type, value)) <= {int, float}:
+        for each in value:
             _refuse_any_units(each)
 
 

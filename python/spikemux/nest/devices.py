@@ -1,6 +1,9 @@
 """The generators or recorders of one `Create`."""
 
 import math
+from collections.abc import Sequence
+from itertools import accumulate, chain, pairwise
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
@@ -24,6 +27,8 @@ LEVELS = {"rate", "amplitude", "offset", "frequency", "phase", "mean", "std"}
 MOST_UNUSED_TABLES = 100
 GENERATOR_RECORDABLES = {"sinusoidal_poisson_generator": "rate", "ac_generator": "I"}
 SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
+
+_timing_of = itemgetter("origin", "start", "stop", "precise_times", "allow_offgrid_times", "shift_now_spikes")
 
 
 class Devices:
@@ -66,21 +71,42 @@ class Devices:
             for i in range(len(offsets)):
                 self.set(offsets[i : i + 1], values | {key: values[key][i].item() for key in own}, settings)
             return
-        tables = self.table_of[offsets]
-        self.version = object()
+        tables, line = self.table_of[offsets], {"line": script_line()}
         if own:
-            head = values | {"line": script_line()}
-            new = [self.tables[table] | head for table in tables.tolist()]
-            for key in own:
-                for each, level in zip(new, values[key].tolist(), strict=True):
-                    each[key] = level
-            self.tables += new
-            self.table_of[offsets] = np.arange(len(self.tables) - len(new), len(self.tables))
-        for table in () if own else sorted(set(tables.tolist())):
-            self.tables.append(
-                changed(self.model, self.tables[table], values, settings) | {"line": script_line()}
-            )
-            self.table_of[offsets[tables == table]] = len(self.tables) - 1
+            self._give_own(offsets, values | line, {key: values[key].tolist() for key in own})
+            return
+        before = {table: self.tables[table] for table in sorted(set(tables.tolist()))}
+        for table, old in before.items():
+            self._give(offsets[tables == table], [changed(self.model, old, values, settings) | line])
+
+    def set_spike_times(self, offsets: NDArray[Any], trains: Sequence[Any], settings: Settings) -> bool:
+        """Gives each its own list of numbers, or none. False if they would not all read them alike."""
+        before = [self.tables[table] for table in self.table_of[offsets].tolist()]
+        if len(set(map(_timing_of, before))) > 1 or any(len(each["spike_multiplicities"]) for each in before):
+            return False
+        first = changed(self.model, before[0], {"spike_times": np.empty(0)}, settings)
+        given = self.model.checked({"spike_times": list(chain.from_iterable(trains))})
+        cuts = [0, *accumulate(map(len, trains))]
+        on_grid = _spike_times(first | given, settings, cuts)
+        columns = {
+            key: [times[start:end] for start, end in pairwise(cuts)]
+            for key, times in (("given_times", given["spike_times"]), ("spike_times", on_grid))
+        }
+        self._give_own(offsets, {"stop": first["stop"], "line": script_line()}, columns)
+        return True
+
+    def _give_own(self, offsets: NDArray[Any], common: Table, columns: Table) -> None:
+        new = [self.tables[table] | common for table in self.table_of[offsets].tolist()]
+        for key, column in columns.items():
+            for each, value in zip(new, column, strict=True):
+                each[key] = value
+        self._give(offsets, new)
+
+    def _give(self, offsets: NDArray[Any], tables: list[Table]) -> None:
+        """One for all, or one for each. It may renumber all tables."""
+        self.version = object()
+        self.tables += tables
+        self.table_of[offsets] = np.arange(len(self.tables) - len(tables), len(self.tables))
         if len(self.tables) > 2 * self.size + MOST_UNUSED_TABLES:
             used, table_of = np.unique(self.table_of, return_inverse=True)
             self.tables, self.table_of = [self.tables[each] for each in used], table_of.astype(np.int32)
@@ -146,7 +172,7 @@ def _check_options(before: Table, changes: Table) -> None:
 
 
 def stimulus_of(model: NestModel, values: Table) -> Table:
-    return stimulus_keys(model.original, values | values.get("in_force", {}))
+    return stimulus_keys(model.original, values | values["in_force"] if "in_force" in values else values)
 
 
 def recordables(model: NestModel) -> list[str]:
@@ -169,11 +195,12 @@ def _steps(times_ms: NDArray[Any], key: str, values: Table, settings: Settings) 
     return np.asarray(steps + (rest != 0))
 
 
-def _spike_times(values: Table, settings: Settings) -> NDArray[Any]:
+def _spike_times(values: Table, settings: Settings, cuts: Sequence[int] = ()) -> NDArray[Any]:
+    """At the `cuts`, another generator's times begin."""
     steps = _steps(values["spike_times"], "spike_times", values, settings)
     if values["shift_now_spikes"] and math.isfinite(values["origin"]):
         steps[steps + settings.steps_in(values["origin"], "origin") == settings.step] += 1
-    if (steps <= 0).any() or (np.diff(steps) < 0).any():
+    if (steps <= 0).any() or set((np.flatnonzero(steps[1:] < steps[:-1]) + 1).tolist()).difference(cuts):
         raise NESTError("spike_times must be above 0 and must not decrease")
     return np.asarray(settings.nest_ms(steps))
 

@@ -1,12 +1,14 @@
 """Gets and sets the values of nodes."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from functools import partial
 from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ..errors import InputError
 from ..interrupts import uninterrupted
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST, UNSEEN_STATE, shares_train
@@ -145,18 +147,47 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
                 lists[key] = value[part]
         if isinstance(creation, Neurons):
             _set_neurons(kernel, creation, ids[part], own | lists)
-        elif not lists or (creation.takes_levels(own | lists) and _are_numbers(own, lists)):
-            _set_devices(kernel, creation, ids[part], own | lists)
-        else:
+        elif not lists:
+            _set_devices(kernel, creation, ids[part], own)
+        elif not _set_together(kernel, creation, ids[part], own, lists):
             for i, node in enumerate(ids[part]):
                 _set_devices(
                     kernel, creation, np.array([node]), own | {key: each[i] for key, each in lists.items()}
                 )
 
 
-def _are_numbers(own: Table, lists: Table) -> bool:
+def set_each(kernel: Kernel, ids: Ids, tables: list[Any]) -> None:
+    """Takes a dict for each node."""
+    for creation, part in kernel.nodes.split(ids):
+        own = tables[part]
+        if isinstance(creation, Devices) and all(
+            type(each) is dict and each.keys() == own[0].keys() for each in own
+        ):
+            lists = {key: [each[key] for each in own] for key in own[0]}
+            if lists and _set_together(kernel, creation, ids[part], {}, lists):
+                continue
+        for node, values in zip(ids[part].reshape(-1, 1), own, strict=True):
+            set_values(kernel, node, values)
+
+
+def _set_together(kernel: Kernel, devices: Devices, ids: Ids, own: Table, lists: Table) -> bool:
+    """False if they must be set one by one. As in NEST, those before a mistake then get their values."""
+    with suppress(InputError):
+        if devices.takes_levels(own | lists) and _are_numbers(own, lists.values()):
+            _set_devices(kernel, devices, ids, own | lists)
+            return True
+        are_times = not own and list(lists) == ["spike_times"] and "spike_times" in devices.model.defaults
+        if are_times and _are_numbers({}, lists["spike_times"]):
+            return devices.set_spike_times(ids - devices.first_node, lists["spike_times"], kernel.settings)
+    return False
+
+
+def _are_numbers(own: Table, lists: Iterable[Any]) -> bool:
     return all(np.asarray(each).dtype.kind in "iuf" for each in own.values()) and all(
-        set(map(type, each)) <= {int, float, np.float64} for each in lists.values()
+        type(each) in (list, tuple, range, np.ndarray)
+        and is_sequence(each)
+        and set(map(type, each)) <= {int, float, np.float64}
+        for each in lists
     )
 
 
