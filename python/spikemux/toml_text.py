@@ -21,7 +21,11 @@ def format_value(value: Any) -> str:
         return repr(value)
     if type(value) is list and (kinds := set(map(type, value))) in ({int}, {float}, {str}):
         return _QUOTER.encode(value) if kinds == {str} else repr(value)
-    if type(value) not in (str, dict):
+    if type(value) is str:
+        return _QUOTER.encode(value)
+    if type(value) is np.ndarray and value.ndim == 1 and value.dtype == np.float64:
+        return repr(value.tolist())
+    if type(value) is not dict:
         refuse_units(value)
     if hasattr(value, "__array__"):
         value = as_printed(own_copy(value))

@@ -2,8 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import count
-from typing import Any
+from itertools import compress, count, repeat
 
 import numpy as np
 
@@ -13,7 +12,7 @@ from ..toml_text import COMMENT, format_document
 from .model_files import content
 from .neurons import STATE
 from .settings import Settings
-from .stimuli import Section
+from .stimuli import Section, signals
 from .windows import Window
 
 NEW = -1
@@ -75,41 +74,43 @@ def _order_of_stimuli(
             if window is not old[section]:
                 endings[window.stop].append(positions[section])
         elif section.reach in by_reach:
-            signal = section.signal(window, settings)
-            variants[signal.pop("model"), len(signal)].append((section, signal))
+            keys = section.keys
+            variants[keys["model"], len(keys) - ("stop" in keys)].append(section)
         else:
             edit["stimulus"].append(section.table(window, settings))
     edit["ending"] = [{"of": of, "stop": settings.file_ms(stop)} for stop, of in endings.items()]
     for alike in variants.values():
-        for sections, columns in _in_columns(alike):
+        for sections, columns in _in_columns(alike, new, settings):
             positions.update(zip(sections, count(len(positions))))
             edit["variants"].append({"of": [by_reach[each.reach] for each in sections], **columns})
-    return [positions.get(section, NEW) for section in new]
+    return list(map(positions.get, new, repeat(NEW)))
 
 
-def _in_columns(rows: list[tuple[Section, Table]]) -> Iterator[tuple[list[Section], Table]]:
-    """A column can have no gaps, so the rows that lack a value make a group of their own."""
-    columns: Table = {"all": {}, "each": {}}
-    if (gaps := _fill_columns([table for _, table in rows], columns["all"], columns["each"])) is None:
-        yield [section for section, _ in rows], columns
+def _in_columns(
+    sections: list[Section], windows: dict[Section, Window], settings: Settings
+) -> Iterator[tuple[list[Section], Table]]:
+    """A column can have no gaps, so the sections that lack a value make a group of their own."""
+    parts: Table = {"all": {}, "each": {}}
+    columns = signals(sections, [windows[each] for each in sections], settings)
+    if (gaps := _divide(columns, parts["all"], parts["each"])) is None:
+        yield sections, parts
         return
-    for side in (True, False):
-        yield from _in_columns([row for row, is_gap in zip(rows, gaps, strict=True) if is_gap == side])
+    for side in (gaps, [not each for each in gaps]):
+        yield from _in_columns(list(compress(sections, side)), windows, settings)
 
 
-def _fill_columns(tables: list[Table], common: Table, columns: Table) -> list[bool] | None:
+def _divide(columns: Table, common: Table, varying: Table) -> list[bool] | None:
     """It stops at the first column with gaps, and gives those."""
-    for key, first in tables[0].items():
-        column: list[Any] = [table[key] for table in tables]
-        if len(kinds := set(map(type, column))) > 1 and type(None) in kinds:
-            return [each is None for each in column]
-        if isinstance(first, dict):
-            if gaps := _fill_columns(column, common.setdefault(key, {}), columns.setdefault(key, {})):
+    for key, column in columns.items():
+        if isinstance(column, dict):
+            if gaps := _divide(column, common.setdefault(key, {}), varying.setdefault(key, {})):
                 return gaps
-        elif isinstance(first, np.ndarray) or column.count(first) < len(column):
-            columns[key] = column
+        elif len(kinds := set(map(type, column))) > 1 and type(None) in kinds:
+            return [each is None for each in column]
+        elif isinstance(column[0], np.ndarray) or column.count(column[0]) < len(column):
+            varying[key] = column
         else:
-            common[key] = first
+            common[key] = column[0]
     return None
 
 

@@ -4,6 +4,8 @@ A script may give hundreds of generators new values before each call, so all els
 """
 
 from collections.abc import Hashable, Iterator, Mapping
+from itertools import chain
+from operator import attrgetter
 from typing import Any
 
 import numpy as np
@@ -20,6 +22,8 @@ from .neurons import Neurons
 from .nodes import Ids, Nodes
 from .settings import Settings
 from .windows import Window, window_of
+
+_reach_of = attrgetter("reach")
 
 
 class Reach:
@@ -68,16 +72,18 @@ class LinkFeeds:
         found: dict[bytes, list[Feed]] = {}
         windows: dict[Hashable, Window] = {}
         for generators, values, rows in equal_generators(self._nodes, self._link.sources):
-            feeds = self._by_rows.get(key := rows.tobytes())
-            if feeds is None or feeds[0].values is not values:
-                keys = stimulus_of(generators.model, values)
-                if (window := windows.get(times := (keys["start"], keys.get("stop")))) is None:
-                    window = windows[times] = window_of(keys, self._settings)
-                reaches = [feed.reach for feed in feeds] if feeds else self._reaches(rows)
-                feeds = [Feed(reach, generators.model.name, values, keys, window) for reach in reaches]
-            found[key] = feeds
+            old = self._by_rows.get(rows)
+            if old and old[0].values is values:
+                found[rows] = old
+                continue
+            keys = stimulus_of(generators.model, values)
+            if (window := windows.get(times := (keys["start"], keys.get("stop")))) is None:
+                window = windows[times] = window_of(keys, self._settings)
+            feeds = found.setdefault(rows, [])
+            for reach in map(_reach_of, old) if old else self._reaches(np.frombuffer(rows, np.int32)):
+                feeds.append(Feed(reach, generators.model.name, values, keys, window))
         self._by_rows = found
-        return [feed for feeds in found.values() for feed in feeds]
+        return list(chain.from_iterable(found.values()))
 
     def _reaches(self, rows: Ids) -> Iterator[Reach]:
         link = self._link

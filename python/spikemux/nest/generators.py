@@ -29,10 +29,10 @@ def sending_steps(model: str, window: Window) -> Window:
     return Window(window.start - LAGS[model], window.stop - LAGS[model])
 
 
-def equal_generators(nodes: Nodes, ids: Ids) -> Iterator[tuple[Devices, Table, Ids]]:
+def equal_generators(nodes: Nodes, ids: Ids) -> Iterator[tuple[Devices, Table, bytes]]:
     """The positions of those with the same values, which can share stimuli: each target has its own draws.
 
-    One that sends the same train to all is like no other.
+    One that sends the same train to all is like no other. The positions are the bytes of an int32 array.
     """
     all_rows = np.arange(len(ids), dtype=np.int32)
     for generators, part in nodes.group(ids):
@@ -40,10 +40,11 @@ def equal_generators(nodes: Nodes, ids: Ids) -> Iterator[tuple[Devices, Table, I
         offsets = ids[part] - np.int32(generators.first_node)
         kinds = offsets if shares_train(generators.tables[0]) else generators.table_of[offsets]
         if (kinds == kinds[0]).all():
-            yield generators, generators.values_of(int(ids[part][0])), all_rows[part]
+            yield generators, generators.values_of(int(ids[part][0])), all_rows[part].tobytes()
             continue
         order = np.argsort(kinds, kind="stable")
-        rows, firsts = all_rows[part][order], [0, *(np.flatnonzero(np.diff(kinds[order])) + 1).tolist()]
+        firsts = np.flatnonzero(np.diff(kinds[order], prepend=-1))
         tables = generators.table_of[offsets[order[firsts]]].tolist()
-        for table, first, end in zip(tables, firsts, [*firsts[1:], len(rows)], strict=True):
+        rows, cuts = all_rows[part][order].tobytes(), (firsts * all_rows.itemsize).tolist()
+        for table, first, end in zip(tables, cuts, [*cuts[1:], len(rows)], strict=True):
             yield generators, generators.tables[table], rows[first:end]

@@ -5,9 +5,11 @@ So a changed generator's old section stops at the change, and a new one starts t
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cache
 from operator import attrgetter
+from typing import Any
 
 import numpy as np
 
@@ -21,9 +23,11 @@ from .ou_clock import OU_NOISE
 from .ou_noise import OuNoise
 from .seeding import Draws
 from .settings import Settings
-from .windows import MOST_STEPS, Window
+from .windows import MOST_STEPS, NEVER, Window
 
 NOISE = "noise_generator"
+NOISES = (NOISE, OU_NOISE)
+WINDOW = ("start", "stop")
 ALWAYS = Window(0)
 
 
@@ -38,15 +42,32 @@ class Section:
     is_held: bool = False  # It only goes on with a generator's last draw.
     name: str = ""
 
-    def signal(self, window: Window, settings: Settings) -> Table:
-        """Its keys in a model, but for those of its reach."""
-        if draws := self.draws and self.draws.table():
-            draws["start"] = settings.file_ms(min(self.draws_start, MOST_STEPS)) or None
-        return {"name": self.name, **self.keys, **window.keys(settings), "draws": draws}
-
     def table(self, window: Window, settings: Settings) -> Table:
         head = {COMMENT: f"{self.feed.values['line']}, {self.reach.link.line}"}
-        return head | self.signal(window, settings) | self.reach.table
+        return head | _only_row(signals([self], [window], settings)) | self.reach.table
+
+
+def signals(sections: list[Section], windows: list[Window], settings: Settings) -> Table:
+    """A column for each key of these sections, which have the same ones. Their reaches' are left out."""
+
+    def times(steps: list[int], default: int) -> list[float | None]:
+        in_ms = {each: None if each == default else settings.file_ms(each) for each in set(steps)}
+        return [in_ms[each] for each in steps]
+
+    columns: Table = {"name": [each.name for each in sections]}
+    columns |= {key: [each.keys[key] for each in sections] for key in sections[0].keys if key not in WINDOW}
+    columns["start"] = times([each.start for each in windows], 0)
+    columns["stop"] = times([each.stop for each in windows], NEVER)
+    draws: list[Any] = [each.draws for each in sections]
+    if not all(draws):
+        return columns | {"draws": draws}
+    starts = times([min(each.draws_start, MOST_STEPS) for each in sections], 0)
+    named = {key: list(map(attrgetter(key), draws)) for key in draws[0].table()}
+    return columns | {"draws": named | {"start": starts}}
+
+
+def _only_row(columns: Table) -> Table:
+    return {key: _only_row(each) if type(each) is dict else each[0] for key, each in columns.items()}
 
 
 def with_stimulus_tables(document: Table, settings: Settings) -> Table:
@@ -61,7 +82,7 @@ class Stimuli:
         # In the model's order, and replaced at each change. Of a section, only its window's stop changes.
         self.sections: dict[Section, Window] = {}
         self._settings = settings
-        self._open: dict[Hashable, tuple[Feed, list[Section]]] = {}  # By the feed's text.
+        self._open: dict[Feed, list[Section]] = {}
         self._seeding = settings.seeding
         self._held = HeldNoise(settings)
         self._ou_noise = OuNoise(settings)
@@ -71,38 +92,49 @@ class Stimuli:
 
     def update(self, feeds: list[Feed], first_step: int) -> None:
         """Makes these the feeds from the next step on. The model is to serve the steps after `first_step`."""
-        wanted = {feed.text: feed for feed in feeds}
         noisy = [feed.reach.link for feed in feeds if feed.keys["model"] == NOISE]
         redrawn = self._held.rows_to_redraw(list(dict.fromkeys(noisy)))
         is_reseeded, self._seeding = self._seeding is not self._settings.seeding, self._settings.seeding
-        ended = [
-            text
-            for text, (feed, _) in self._open.items()
-            if text not in wanted
-            or feed.reach.link in redrawn
-            or (is_reseeded and self._first_draw(feed.keys, ALWAYS) is not None)
-        ]
-        for text in ended:
-            for section in self._open.pop(text)[1]:
-                self._stop(section)
+        wanted = self._as_known(feeds)
+        staying = set(wanted)
+        if redrawn or is_reseeded:
+            staying -= {
+                feed
+                for feed in self._open
+                if feed.reach.link in redrawn
+                or (is_reseeded and self._first_draw(feed.keys, ALWAYS) is not None)
+            }
+        ended = [feed for feed in self._open if feed not in staying]
+        self._stop([section for feed in ended for section in self._open.pop(feed)])
         for link, rows in redrawn.items():
             self._held.hold(link, rows, None)
-        begun = {text: (feed, self._begin(feed)) for text, feed in wanted.items() if text not in self._open}
+        begun = self._begin([feed for feed in wanted if feed not in self._open])
         if ended or begun:  # Dropping a section must not itself make a branch necessary.
             kept = self._without_past(first_step)
-            new = [section for _, sections in begun.values() for section in sections if section.window]
-            self._give_draws_and_names(new)
+            new = [section for sections in begun.values() for section in sections if section.window]
+            self._give_names(new)
+            self._give_draws(new)
             self.sections = {section: section.window for section in kept + new}
             self._open |= begun
 
-    def _next_step(self, keys: Table) -> int:
-        return self._settings.step and self._settings.step + LAGS[keys["model"]]
+    def _as_known(self, feeds: list[Feed]) -> list[Feed]:
+        """An open feed stands for any that says the same."""
+        given = set(feeds)
+        replaced = {feed.text: feed for feed in self._open if feed not in given}
+        return [feed if feed in self._open else replaced.get(feed.text, feed) for feed in feeds]
 
-    def _stop(self, section: Section) -> None:
+    def _next_step(self, model: str) -> int:
+        return self._settings.step and self._settings.step + LAGS[model]
+
+    def _stop(self, sections: list[Section]) -> None:
+        until_now = cache(lambda window, model: window.before(self._next_step(model)))
+        for section in sections:
+            section.window = until_now(section.window, model := section.keys["model"])
+            if model in NOISES and not section.is_held and (sent := section.window.after(1)):
+                self._stop_noise(section, sent)
+
+    def _stop_noise(self, section: Section, sent: Window) -> None:
         keys, reach = section.keys, section.reach
-        window = section.window = section.window.before(self._next_step(keys))
-        if keys["model"] not in (NOISE, OU_NOISE) or section.is_held or not (sent := window.after(1)):
-            return
         if keys["model"] == OU_NOISE:
             assert section.draws is not None
             self._ou_noise.note_sent(reach.link, reach.rows, keys, sent, section.draws)
@@ -113,11 +145,15 @@ class Stimuli:
         draw = NoiseDraw(values, section.draws, last - section.draws_start, last + dt)
         self._held.hold(reach.link, reach.rows, draw)
 
-    def _begin(self, feed: Feed) -> list[Section]:
-        window = feed.window.after(self._next_step(feed.keys))
-        if feed.keys["model"] in (NOISE, OU_NOISE):
-            return list(self._begin_noise(feed, window))
-        return [Section(feed, feed.reach, feed.keys, window)]
+    def _begin(self, feeds: list[Feed]) -> dict[Feed, list[Section]]:
+        begun, from_now = {}, cache(lambda window, model: window.after(self._next_step(model)))
+        for feed in feeds:
+            window = from_now(feed.window, model := feed.keys["model"])
+            if model in NOISES:
+                begun[feed] = list(self._begin_noise(feed, window))
+            else:
+                begun[feed] = [Section(feed, feed.reach, feed.keys, window)]
+        return begun
 
     def _begin_noise(self, feed: Feed, window: Window) -> Iterator[Section]:
         reach = feed.reach
@@ -135,37 +171,44 @@ class Stimuli:
                 )
             yield Section(feed, own, feed.keys, window if draw is None else window.after(draw.next_step))
 
-    def _give_draws_and_names(self, sections: list[Section]) -> None:
-        """NEST draws only while a generator sends, so the same seed gives the same noise from there on."""
-        settings, drawing = self._settings, []
+    def _give_names(self, sections: list[Section]) -> None:
         for section in sections:
-            free = self._free_names[section.feed.name]
-            self._names_given += not free
-            section.name = free.pop() if free else f"{section.feed.name}_{self._names_given}"
+            if free := self._free_names[section.feed.name]:
+                section.name = free.pop()
+            else:
+                self._names_given += 1
+                section.name = f"{section.feed.name}_{self._names_given}"
+
+    def _give_draws(self, sections: list[Section]) -> None:
+        """NEST draws only while a generator sends, so the same seed gives the same noise from there on."""
+        settings, drawing, own = self._settings, [], []
+        for section in sections:
             if not section.is_held and (first := self._first_draw(section.keys, section.window)) is not None:
                 section.draws_start = first
                 drawing.append(section)
         for section in sorted(drawing, key=attrgetter("draws_start")):
-            reach = section.reach
             if shares_train(section.keys):
-                train = settings.train(int(reach.link.sources[reach.rows[0]]))
+                train = settings.train(int(section.reach.link.sources[section.reach.rows[0]]))
                 section.draws, section.draws_start = settings.draws_of(train.stream, 1), train.first_step
             else:
-                section.draws = settings.draws("noise", reach.first_id)
+                own.append(section)
+        of_all = settings.draws("noise", 1, len(own))
+        for stream, section in enumerate(own, of_all.stream):
+            section.draws = Draws(of_all.seed, stream, section.reach.first_id)
 
     def _first_draw(self, table: Table, window: Window) -> int | None:
         """When a section begins to send something random; for Poisson spikes, as the `start` that does it.
 
         So the usual start of 0 stays a multiple of four steps, from which the program draws fastest.
         """
+        if table["model"] == "poisson_generator":
+            return window.start if table["rate"] > 0 else None
         if table["model"] == NOISE:
             return max(window.start, 1) if table["std"] > 0 else None
         if table["model"] == OU_NOISE:
             return max(window.start, 1)
         if table["model"] == "sinusoidal_poisson_generator":
             return max(window.start - 1, 0) if table["rate"] + abs(table["amplitude"]) > 0 else None
-        if table["model"] == "poisson_generator":
-            return window.start if table["rate"] > 0 else None
         if table["model"] != "inhomogeneous_poisson_generator":
             return None
         steps = np.rint(table["rate_times"] / self._settings.file_ms(1)) - 2

@@ -40,7 +40,8 @@ def taps_of(links: list[Link], role: str, nodes: Nodes, settings: Settings) -> I
         if link.roles not in (("generator", role), (role, "generator")):
             continue
         ids, recorders = (link.sources, link.targets)[:: -1 if link.roles[0] == role else 1]
-        for generators, values, rows in equal_generators(nodes, ids):
+        for generators, values, packed in equal_generators(nodes, ids):
+            rows = np.frombuffer(packed, np.int32)
             keys, train = stimulus_of(generators.model, values), None
             if role == "spike_recorder" and keys["model"] != "spike_generator":
                 train = settings.train(link)

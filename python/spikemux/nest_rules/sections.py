@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from functools import cache, lru_cache
 from typing import Any
 
 import numpy as np
@@ -37,7 +38,12 @@ def list_params(lists: Mapping[str, Sequence[Sequence[float] | NDArray[Any]]]) -
 
 def window(values: Mapping[str, Any]) -> Table:
     """A model file has no `origin`. In NEST it moves the window and spike times, but no other times."""
-    start, stop = (values["origin"] + values[key] for key in ("start", "stop"))
+    return _window(values["origin"], values["start"], values["stop"]).copy()
+
+
+@lru_cache(1024, typed=True)
+def _window(origin: float, start: float, stop: float) -> Table:
+    start, stop = origin + start, origin + stop
     if start >= UNLIMITED:
         return {"start": 0.0, "stop": 0.0}
     return {"start": round(start, 3)} | ({} if stop >= UNLIMITED else {"stop": round(stop, 3)})
@@ -58,19 +64,25 @@ def multimeter_keys(values: Mapping[str, Any], step_ms: float) -> Table:
 
 
 def stimulus_keys(model: str, values: Mapping[str, Any]) -> Table:
-    keys = {
-        key: np.atleast_1d(values[key]) if isinstance(default, list) else values[key]
-        for key, default in node_rules()[model].carried.items()
-        if key not in ("origin", "start", "stop")
-    }
+    keys: Table = {"model": model}
+    for key, is_list in _sent_keys(model):
+        keys[key] = np.array(values[key], ndmin=1) if is_list else values[key]
     if model == "spike_generator":
-        times = np.round(values["origin"] + keys["spike_times"], 3)
+        times = (values["origin"] + keys["spike_times"]).round(3)
         weights, repeats = keys["spike_weights"], keys["spike_multiplicities"]
         if len(weights) not in (0, len(times)):
             raise UnsupportedError("spike_weights that were set for another number of spike_times")
-        keys = {"spike_times": _repeated(times, repeats)}
+        keys = {"model": model, "spike_times": _repeated(times, repeats)}
         keys |= {"spike_weights": _repeated(weights, repeats)} if len(weights) > 0 else {}
-    return {"model": model, **keys, **window(values)}
+    keys |= window(values)
+    return keys
+
+
+@cache
+def _sent_keys(model: str) -> list[tuple[str, bool]]:
+    """With whether each is a list."""
+    defaults = node_rules()[model].carried.items()
+    return [(key, isinstance(each, list)) for key, each in defaults if key not in ("origin", "start", "stop")]
 
 
 def require_on_grid(times_ms: Any, step_ms: float) -> None:
