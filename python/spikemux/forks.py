@@ -3,8 +3,8 @@
 A pool's own thread does that whenever it replaces a worker.
 """
 
+import _signal  # type: ignore[import]
 import os
-import signal
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -18,20 +18,20 @@ _replaced: list[tuple[int, Any]] = []
 @contextmanager
 def handling(number: int, handler: Callable[..., None]) -> Iterator[None]:
     """On the main thread. A worker that is forked within the block has the handler from before it."""
-    with no_fork:
-        before = signal.signal(number, handler)
+    with no_fork:  # `signal.signal` takes ten times as long, since it tries to make an enum of each handler.
+        before = _signal.signal(number, handler)
         _replaced.append((number, before))
     try:
         yield
     finally:
         with no_fork:
             del _replaced[-1:]
-            signal.signal(number, before)
+            _signal.signal(number, before)
 
 
 def _in_child() -> None:
     while _replaced:
-        signal.signal(*_replaced.pop())
+        _signal.signal(*_replaced.pop())
     no_fork.release()
 
 

@@ -3,7 +3,6 @@
 import _signal  # type: ignore[import]
 import signal
 import tempfile
-import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -17,15 +16,15 @@ SIGNALS = [int(each) for each in signal.valid_signals()]
 @contextmanager
 def uninterrupted() -> Iterator[None]:
     """A SIGINT within the block acts after it."""
-    if not is_main_thread() or not callable(signal.getsignal(signal.SIGINT)):
+    if not is_main_thread() or not callable(_signal.getsignal(signal.SIGINT)):
         yield
         return
-    came = threading.Event()
+    came: list[None] = []
     try:
-        with handling(signal.SIGINT, lambda *_: came.set()):
+        with handling(signal.SIGINT, lambda *_: came.append(None)):
             yield
     finally:
-        if came.is_set():
+        if came:
             signal.raise_signal(signal.SIGINT)
 
 

@@ -112,7 +112,10 @@ class Nodes:
 
     def nest_ids(self, ids: NDArray[Any]) -> NDArray[Any]:
         first_nodes, first_ids = self._firsts()
-        return np.asarray(ids + (first_nodes - first_ids)[first_ids.searchsorted(ids, "right") - 1])
+        shifts = first_nodes - first_ids  # They ascend.
+        if len(shifts) > 0 and shifts[0] == shifts[-1]:
+            return np.asarray(np.add(ids, shifts[0], dtype=shifts.dtype))
+        return np.asarray(ids + shifts[first_ids.searchsorted(ids, "right") - 1])
 
     def _firsts(self) -> NDArray[Any]:
         if self._first_columns.shape[1] < len(self.populations):

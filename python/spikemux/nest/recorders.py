@@ -56,9 +56,16 @@ class Observed:
             np.bincount(self.nodes - self.nodes[0] + 2, minlength=np.ptp(self.nodes) + 4), dtype=np.int32
         )
 
-    def look_up(self, senders: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+    @cached_property
+    def _is_range(self) -> bool:
+        return bool((np.diff(self.nodes) == 1).all())
+
+    def look_up(self, senders: NDArray[Any]) -> tuple[NDArray[Any] | slice, NDArray[Any]]:
         """The positions of all equal pairs, among the senders and among the nodes."""
-        at = np.clip(senders - (self.nodes[0] - 1), 0, len(self._firsts) - 2)
+        first, last = self.nodes[0], self.nodes[-1]
+        if self._is_range and first <= senders.min(initial=first) and senders.max(initial=last) <= last:
+            return slice(None), senders - first
+        at = np.minimum(np.maximum(senders - (first - 1), 0), len(self._firsts) - 2)
         return _pairs_within(self._firsts[at], self._firsts[at + 1])
 
     def search(self, senders: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:

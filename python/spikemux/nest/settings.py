@@ -19,7 +19,7 @@ MS_PER_TIC = 0.001
 
 def in_tics(time_ms: Any) -> Any:
     """As floats, with NEST's rounding of halves."""
-    return np.floor(np.multiply(time_ms, 1000.0) + 0.5)
+    return np.floor(time_ms * 1000.0 + 0.5)
 
 
 class VerbosityLevel(enum.IntEnum):
