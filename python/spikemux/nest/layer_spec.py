@@ -1,6 +1,7 @@
 """Reads the `positions` of a `Create`."""
 
 import math
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -31,10 +32,18 @@ def read_layer(positions: Any, n: int, first_node: int, settings: Settings) -> L
         return Layer(first_node, math.prod(shape), keys)
     if all(isinstance(each, Parameter) for each in positions.pos):
         return Layer(first_node, n, _drawn_axes(positions.pos, n, settings) | keys, settings.model_seed())
-    points = [vector("a position", each) or [] for each in positions.pos]
+    points = _points(positions.pos)
+    return Layer(first_node, len(points), dict(zip(AXES, np.transpose(points), strict=False)) | keys)
+
+
+def _points(given: Any) -> Any:
+    are_lists = set(map(type, given)) <= {list, tuple} and set(map(len, given)) in ({2}, {3})
+    if are_lists and set(map(type, chain.from_iterable(given))) == {float}:
+        return given
+    points = [vector("a position", each) or [] for each in given]
     if len(set(map(len, points))) > 1:
         raise NESTError("all positions must have the same number of dimensions")
-    return Layer(first_node, len(points), dict(zip(AXES, np.transpose(points), strict=False)) | keys)
+    return points
 
 
 def vector(key: str, value: Any) -> list[float] | None:

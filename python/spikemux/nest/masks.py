@@ -55,13 +55,14 @@ def new_mask(shape: str, specs: Mapping[str, Any], anchor: Any) -> Mask:
     keys = mask_keys({shape: specs, "anchor": anchor})
     rule = {"rule": "pairwise_bernoulli", "mask": keys, "use_on_source": True}
 
-    def sketch(layer: Layer, ids: Ids, middle: Layer) -> Sketch:
-        return Sketch((layer, middle), (ids, middle.ids), rule, Draws(None, 0, 1), {})
+    def select(layer: Layer, ids: Ids, middle: Layer) -> Ids:
+        sketch = Sketch((layer, middle), (ids, middle.ids), rule, Draws(None, 0, 1), {}, len(ids))
+        return np.unique(sketch.pairs[0])
 
     dimensions = len(specs.get("shape", ())) or (3 if shape in SOLID_SHAPES else 2)
     node = Layer(1, 1, {"shape": [1] * dimensions})
-    sketch(node, node.ids, node)  # The program checks the keys.
-    return Mask(lambda *where: np.unique(sketch(*where).pairs[0]), dimensions, keys)
+    select(node, node.ids, node)  # The program checks the keys.
+    return Mask(select, dimensions, keys)
 
 
 def layer_at(point: Any) -> Layer:

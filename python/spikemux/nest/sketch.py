@@ -36,8 +36,15 @@ class Sketch:
     """
 
     def __init__(
-        self, layers: tuple[Layer, Layer], ids: tuple[Ids, Ids], rule: Table, draws: Draws, simulation: Table
+        self,
+        layers: tuple[Layer, Layer],
+        ids: tuple[Ids, Ids],
+        rule: Table,
+        draws: Draws,
+        simulation: Table,
+        expected: float | None = None,
     ) -> None:
+        """A rule without a kernel may come with its `expected` connections, which saves a question."""
         self.rule = rule
         self.draws = draws
         self._layers = layers
@@ -46,7 +53,7 @@ class Sketch:
         before_targets = 0 if layers[0] is layers[1] else layers[0].size
         self._shifts = 1 - layers[0].first_node, 1 + before_targets - layers[1].first_node
         self._ends = ids[0] + self._shifts[0], ids[1] + self._shifts[1]  # In this model.
-        self.expected = self._settle_rule()
+        self.expected = self._settle_rule() if expected is None else expected
 
     def _settle_rule(self) -> float:
         """Returns the expected number of connections. A `p` with a pole, such as 1 / distance, is cut off."""
