@@ -190,9 +190,8 @@ void PartnerFinder::test_queue(const Mask& mask, std::size_t size, Offsets& offs
   if (!quadrants || (mask.shape == Mask::Shape::box && mask.is_turned())) return;
   for (std::size_t i = 0; i < size; ++i) {
     if (!quadrants->is_on_an_edge(queue_[i].slot)) continue;
-    const std::optional<bool> holds =
-        quadrants->verdict(mask, surroundings_.image(queue_[i].image), partners_[i]);
-    if (holds.has_value()) offsets[0][i] = *holds ? 1 : 0;
+    const Point& seeker = surroundings_.image(queue_[i].image);
+    offsets[0][i] = quadrants->verdict(mask, seeker, partners_[i], offsets[0][i] > 0) ? 1 : 0;
   }
 }
 

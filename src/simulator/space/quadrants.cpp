@@ -114,7 +114,7 @@ std::optional<std::uint32_t> Quadrants::first_leaf(const Mask& mask, const Point
   return leaf;
 }
 
-std::optional<bool> Quadrants::verdict(const Mask& mask, const Point& seeker, SourceId neuron) const {
+bool Quadrants::verdict(const Mask& mask, const Point& seeker, SourceId neuron, bool own) const {
   Quadrant quadrant = whole_;
   std::optional<bool> holds = verdict_on(quadrant, mask, seeker);
   for (std::uint32_t node = 0; !holds.has_value() && nodes_[node].first_part != 0;) {
@@ -123,10 +123,10 @@ std::optional<bool> Quadrants::verdict(const Mask& mask, const Point& seeker, So
     quadrant = quadrant.part(nth);
     holds = verdict_on(quadrant, mask, seeker);
   }
-  if (!holds.value_or(false)) return holds;
+  if (own || !holds.value_or(false)) return holds.value_or(own);
   // The very first neuron that NEST comes to is always tested itself.
   const std::optional<std::uint32_t> first = first_leaf(mask, seeker, 0, whole_);
-  return first && nodes_[*first].first_neuron == neuron ? std::nullopt : holds;
+  return !first || nodes_[*first].first_neuron != neuron;
 }
 
 }  // namespace spikemux::sim

@@ -20,8 +20,8 @@ class Quadrants {
   Quadrants(Located pool, std::span<const SourceId> neurons, const Quadrant& whole);
 
   bool is_on_an_edge(std::uint32_t slot) const { return is_on_an_edge_[slot]; }
-  /// Whether the mask around `seeker` holds the neuron. None if no quadrant decides that.
-  std::optional<bool> verdict(const Mask& mask, const Point& seeker, SourceId neuron) const;
+  /// Whether the mask around `seeker` holds the neuron, whose `own` test counts unless a quadrant decides.
+  bool verdict(const Mask& mask, const Point& seeker, SourceId neuron, bool own) const;
 
  private:
   struct Node {
