@@ -95,6 +95,7 @@ std::vector<SourceId> take_listed(const Table& table, const NeuronParameter& par
 
 std::vector<Stimulus> read_variants(const Table& edit, const Model& model) {
   std::vector<Stimulus> variants;
+  variants.reserve(model.stimuli.size());
   for_each_variant(edit, model.stimuli.size(), [&](std::size_t old, const toml::table& keys) {
     read_signal({keys, "variants"}, model, variants.emplace_back(model.stimuli[old]));
   });
@@ -225,8 +226,8 @@ void Edit::apply(Model& model) {
       model.stimuli[at].settings.stop = stop;
       make_signal(model, model.stimuli[at]);
     }
-    std::ranges::move(sections_->variants, std::back_inserter(model.stimuli));
-    model.stimuli = sections_->stimuli.merge(std::move(model.stimuli), std::move(devices.stimuli));
+    model.stimuli = sections_->stimuli.merge(std::move(model.stimuli), std::move(devices.stimuli),
+                                             std::move(sections_->variants));
     for (Stream at = 0; at < model.stimuli.size(); ++at) model.stimuli[at].stream = at;
   }
   if (renewal_.recorders)

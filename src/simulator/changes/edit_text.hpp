@@ -19,12 +19,17 @@ class SectionOrder {
   /// The positions of the new sections. It refuses an order in which they do not just replace old ones.
   std::vector<std::size_t> replaced() const;
 
+  /// The `variants` have the positions after the old sections.
   template <class Section>
-  std::vector<Section> merge(std::vector<Section> old, std::vector<Section> given) const {
+  std::vector<Section> merge(std::vector<Section> old, std::vector<Section> given,
+                             std::vector<Section> variants = {}) const {
+    const auto at = [&](std::size_t position) -> Section& {
+      return position < old.size() ? old[position] : variants[position - old.size()];
+    };
     std::vector<Section> all;
     all.reserve(sources_.size());
     auto next = given.begin();
-    for (const auto& source : sources_) all.push_back(std::move(source ? old[*source] : *next++));
+    for (const auto& source : sources_) all.push_back(std::move(source ? at(*source) : *next++));
     return all;
   }
 

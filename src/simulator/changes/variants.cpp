@@ -9,13 +9,24 @@ std::size_t position_in(const Field& field, std::size_t stimuli) {
   return position;
 }
 
+/// Without making a new node, if both are of this type.
+template <class Value>
+bool overwrite(toml::node* old, const toml::node& given) {
+  if (old == nullptr || !old->is<Value>() || !given.is<Value>()) return false;
+  old->ref<Value>() = given.ref<Value>();
+  return true;
+}
+
 void take_row(const Table& columns, std::size_t row, toml::table& keys) {
   for (const auto& [key, column] : *columns.node().as_table()) {
     const Field field(column, key.str());
-    if (toml::table* inner = keys[key].as_table(); inner != nullptr && column.is_table()) {
-      take_row(field.table(), row, *inner);
+    if (toml::node* old = keys.get(key); old != nullptr && old->is_table() && column.is_table()) {
+      take_row(field.table(), row, *old->as_table());
     } else if (column.is_array() && row < column.as_array()->size()) {
-      keys.insert_or_assign(key, (*column.as_array())[row]);
+      const toml::node& given = (*column.as_array())[row];
+      if (!overwrite<std::int64_t>(old, given) && !overwrite<double>(old, given) &&
+          !overwrite<std::string>(old, given))
+        keys.insert_or_assign(key, given);
     } else {
       field.must_be("an array with a value for each variant");
     }

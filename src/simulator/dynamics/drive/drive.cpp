@@ -60,10 +60,12 @@ constexpr std::int64_t never = std::int64_t{max_step} + 1;
 constexpr std::size_t cost_of_scattering = 4;
 
 /// Empty if no weight has the sign.
-SubgroupValues with_sign(std::vector<double> weights, double sign) {
-  for (double& weight : weights) weight = weight * sign > 0 ? weight : 0;
-  const bool any = std::any_of(weights.begin(), weights.end(), [](double weight) { return weight != 0; });
-  return any ? SubgroupValues(weights) : SubgroupValues();
+SubgroupValues with_sign(std::span<const double> weights, double sign) {
+  const auto has_sign = [&](double weight) { return weight * sign > 0; };
+  if (std::ranges::none_of(weights, has_sign)) return {};
+  std::array<double, max_subgroup_size> kept;
+  std::ranges::replace_copy_if(weights, kept.begin(), std::not_fn(has_sign), 0.0);
+  return SubgroupValues({kept.data(), weights.size()});
 }
 
 std::span<const Step> between(std::span<const Step> steps, std::int64_t first, std::int64_t last) {
@@ -81,12 +83,14 @@ struct Drive::Counts {
   std::uint32_t& at(std::size_t row, std::size_t neuron) { return cells[row * stride + neuron]; }
 };
 
-Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, Port port)
+Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons,
+             std::span<const std::uint32_t> stimuli, Port port)
     : stride_(padded(neurons.size()) + max_doubles),
       currents_(model, neurons.size()),
       size_(neurons.size()),
       neurons_(neurons.begin(), neurons.end()) {
-  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
+  feeds_.reserve(stimuli.size());
+  for (const std::uint32_t index : stimuli) {
     if (port_of(model.stimuli[index].receptor) == port) add_feed(model, tables, index);
   }
   single_out_background(neurons.size(), model.interval_steps);
@@ -169,7 +173,7 @@ void Drive::single_out_background(std::size_t neurons, Step interval_steps) {
 }
 
 void Drive::scatter_if_sparse(Feed& feed) {
-  if (!feed.is_drawn()) return;
+  if (!feed.is_drawn() || feed.size < cost_of_scattering) return;
   std::vector<Target> targets;
   for (std::uint32_t i = 0; i < feed.size; ++i) {
     double weight = 0;

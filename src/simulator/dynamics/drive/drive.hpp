@@ -36,7 +36,9 @@ class Drive {
     const double* current = nullptr;  ///< In pA. This one row acts throughout all the steps.
   };
 
-  Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, Port port);
+  /// `stimuli` has the ascending positions of at least all that reach these neurons.
+  Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons,
+        std::span<const std::uint32_t> stimuli, Port port);
 
   /// Room for the background's counts, which all subgroups use in turn.
   using Scratch = std::array<std::uint8_t, CountRows::blocks_for(most_steps) *

@@ -193,8 +193,10 @@ struct Frequencies {
 Frequencies poisson_frequencies(double mean) {
   constexpr double negligible = 0x1p-80;
   const auto mode = static_cast<std::uint32_t>(mean);
-  Frequencies result{mode, {1}};
+  Frequencies result{mode, {}};
   std::vector<double>& values = result.values;
+  values.reserve(32);  // which is enough up to a mean of 1
+  values.push_back(1);
   for (; result.first > 0 && values.back() > negligible; --result.first) {
     values.push_back(values.back() * result.first / mean);
   }
@@ -213,6 +215,7 @@ PoissonCounts::PoissonCounts(const RandomKey& key, double mean, Step first_step)
   std::vector<double>& at_least = frequencies.values;
   std::partial_sum(at_least.rbegin(), at_least.rend(), at_least.rbegin());
   least_ = frequencies.first;
+  tails_.reserve(at_least.size());
   for (std::size_t i = 1; i < at_least.size(); ++i) {
     const double tail = at_least[i] / at_least[0];
     const auto upper_half = static_cast<std::uint64_t>(std::round(tail * 0x1p32));

@@ -43,6 +43,19 @@ std::vector<NeuronSetup> set_up_subgroup(const Model& model, std::span<const Sou
   return setups;
 }
 
+/// Whether any of these ascending neurons must be set up again.
+bool concerns(const Model& model, const Renewal& renewal, std::span<const SourceId> neurons) {
+  const auto is_here = [&](const auto& entry) {
+    const NeuronRange range = model.populations[entry.first].neurons;
+    const auto first = std::ranges::lower_bound(neurons, range.first);
+    return first != neurons.end() && range.contains(*first);
+  };
+  return renewal.recorders || std::ranges::any_of(renewal.populations, is_here) ||
+         std::any_of(renewal.neurons.lower_bound(neurons.front()),
+                     renewal.neurons.upper_bound(neurons.back()),
+                     [&](const auto& entry) { return std::ranges::binary_search(neurons, entry.first); });
+}
+
 bool varies(const NeuronValue& value) {
   const auto* distribution = std::get_if<Distribution>(&value);
   return distribution == nullptr || distribution->kind != Distribution::Kind::constant;
@@ -72,11 +85,7 @@ class NeuronGroup::Impl {
                         samples_ != nullptr ? Probes(*samples_, neurons) : Probes()});
       ports = std::max(ports, shape.ports);
     }
-    numbers_ = LargeArray<double>(numbers.size(), RaggedEnd::thrifty);
-    std::ranges::copy(numbers, numbers_.begin());
-    double* next = numbers_.data();
-    for (Part& part : parts_)
-      part.subgroup.numbers = std::exchange(next, next + part.subgroup.number_count());
+    take_numbers(numbers);
     parts_.shrink_to_fit();
     make_drives();
     inherited_.assign(ports, InheritedInput(neurons_.size()));
@@ -84,35 +93,22 @@ class NeuronGroup::Impl {
   }
 
   void renew(const Renewal& renewal) {
-    const auto is_here = [&](const auto& entry) {
-      const NeuronRange range = model_.populations[entry.first].neurons;
-      const auto first = std::ranges::lower_bound(neurons_, range.first);
-      return first != neurons_.end() && range.contains(*first);
-    };
-    const auto has = [&](const auto& entry) { return std::ranges::binary_search(neurons_, entry.first); };
-    if (!renewal.recorders && std::ranges::none_of(renewal.populations, is_here) &&
-        std::ranges::none_of(renewal.neurons, has)) {
-      if (renewal.stimuli) make_drives();
-      return;
-    }
-    std::vector<SavedNeuron> states(neurons_.size());
-    for (std::uint32_t index = 0; index < neurons_.size(); ++index) states[index] = state_of(index);
-    reset();
-    for (std::uint32_t index = 0; index < neurons_.size(); ++index) {
-      const auto renewed = renewal.populations.find(find_population(model_.populations, neurons_[index]));
-      if (renewed != renewal.populations.end() && !renewed->second.empty()) {
-        const SavedNeuron initial = state_of(index);
-        if (initial.resting) states[index].set_resting(*initial.resting);
-        for (const std::size_t each : renewed->second)
-          states[index].variables[each] = initial.variables[each];
+    const auto is_renewed = [&](const Part& part) { return concerns(model_, renewal, neurons_of(part)); };
+    if (std::ranges::any_of(parts_, is_renewed)) {
+      std::vector<double> numbers;
+      numbers.reserve(numbers_.size());
+      for (Part& part : parts_) {
+        Subgroup& subgroup = part.subgroup;
+        if (is_renewed(part)) {
+          subgroup = Subgroup(subgroup.shape, set_up_again(part, renewal), numbers);
+        } else {
+          numbers.insert(numbers.end(), subgroup.numbers, subgroup.numbers + subgroup.number_count());
+        }
+        if (renewal.recorders && samples_ != nullptr) part.probes = Probes(*samples_, neurons_of(part));
       }
-      set_state(index, std::move(states[index]));
-      if (const auto own = renewal.neurons.find(neurons_[index]); own != renewal.neurons.end()) {
-        SavedNeuron state = state_of(index);
-        for (const auto& [variable, value] : own->second) state.variables[variable] = value;
-        set_state(index, std::move(state));
-      }
+      take_numbers(numbers);
     }
+    if (renewal.stimuli) make_drives();
   }
 
   double read(std::uint32_t index, const Recordable& what) const {
@@ -185,15 +181,65 @@ class NeuronGroup::Impl {
     Probes probes;
   };
 
+  std::span<const SourceId> neurons_of(const Part& part) const {
+    return {&neurons_[part.first], part.subgroup.size};
+  }
+
+  void take_numbers(std::span<const double> numbers) {
+    if (numbers_.size() != numbers.size()) numbers_ = LargeArray<double>(numbers.size(), RaggedEnd::thrifty);
+    std::ranges::copy(numbers, numbers_.begin());
+    double* next = numbers_.data();
+    for (Part& part : parts_)
+      part.subgroup.numbers = std::exchange(next, next + part.subgroup.number_count());
+  }
+
+  /// The neurons keep their state, but for the variables that were set.
+  std::vector<NeuronSetup> set_up_again(const Part& part, const Renewal& renewal) const {
+    const Subgroup& old = part.subgroup;
+    std::vector<NeuronSetup> setups = set_up_subgroup(model_, neurons_, part.first);
+    SavedNeuron kept{std::vector<double>(old.variables)};
+    for (std::size_t i = 0; old.variables > 0 && i < old.size; ++i) {
+      const SourceId neuron = neurons_[part.first + i];
+      for (std::size_t each = 0; each < old.variables; ++each) kept.variables[each] = old.at(i, each);
+      kept.resting = old.coefficient_of(i, coefficient::resting);
+      kept.set_resting(setups[i].coefficients[coefficient::resting]);
+      if (const auto restarts = renewal.populations.find(find_population(model_.populations, neuron));
+          restarts != renewal.populations.end()) {
+        for (const std::size_t each : restarts->second) kept.variables[each] = setups[i].state[each];
+      }
+      if (const auto own = renewal.neurons.find(neuron); own != renewal.neurons.end()) {
+        for (const auto& [each, value] : own->second) kept.variables[each] = value;
+      }
+      std::swap(setups[i].state, kept.variables);
+    }
+    return setups;
+  }
+
+  /// For each part, the positions of the stimuli whose range it lies in.
+  std::vector<std::vector<std::uint32_t>> stimuli_by_part() const {
+    std::vector<std::vector<std::uint32_t>> lists(parts_.size());
+    for (std::uint32_t index = 0; !parts_.empty() && index < model_.stimuli.size(); ++index) {
+      const NeuronRange range = model_.stimuli[index].targets.range;
+      const std::uint64_t end = std::uint64_t{range.first} + range.size;
+      if (end <= neurons_.front() || range.first > neurons_.back()) continue;
+      const auto first =
+          static_cast<std::uint32_t>(std::ranges::lower_bound(neurons_, range.first) - neurons_.begin());
+      for (std::size_t part = part_of(first); part < parts_.size() && neurons_[parts_[part].first] < end;
+           ++part)
+        lists[part].push_back(index);
+    }
+    return lists;
+  }
+
   void make_drives() {
     drives_.clear();
     poisson_tables_.clear();
     drawn_ahead_ = 0;
+    const auto stimuli = stimuli_by_part();
     for (Part& part : parts_) {
       part.first_drive = drives_.size();
       for (Port port = 0; port < part.subgroup.shape.ports; ++port)
-        drives_.emplace_back(model_, poisson_tables_, std::span(&neurons_[part.first], part.subgroup.size),
-                             port);
+        drives_.emplace_back(model_, poisson_tables_, neurons_of(part), stimuli[&part - parts_.data()], port);
     }
     drives_.shrink_to_fit();
   }
