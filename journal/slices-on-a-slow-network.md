@@ -49,6 +49,19 @@ A lost machine leaves two shares of every link without a copy. These were tried 
 
 On disks of 3 times, a later link filled a disk, since it was 12% larger than its share of the weights. So the room of one slice is now held back.
 
+## A chain that stops for lack of room
+
+With 2.3 times the weights free, as the manual then asked, a run of 4,000 neurons × 4,400 synapses a machine stored 6 of 16 links. Then it said that it lacked 1 MB, and stored no more.
+Each link also holds every neuron's state and history, there about 190 bytes, which made it 7.5% larger than its slices.
+
+| Way | Verdict |
+| --- | --- |
+| A chain that has begun goes on with narrower links | Built, and dropped. More links hold that state more often, so the same run stopped at 1.66 times the weights. |
+| Measure the first link, and begin no chain that would not fit | Not built. Links differ by 12%, so it would refuse chains that fit. |
+| The manual counts the neurons' state, and the message asks for 8 slices more than the least | **Chosen.** The message comes again whenever the lack has doubled. |
+
+Cheap whole checkpoints could also leave a single disk no room for the slices that must follow when they become dear. They are now taken only while that room stays.
+
 ## Replaying only the lost share, on all machines
 
 This was probed, and not built. It has two halves.

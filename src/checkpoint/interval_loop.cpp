@@ -372,7 +372,8 @@ void IntervalLoop::tell_of_long_replay() {
 
 void IntervalLoop::tell_of_lack_of_room() {
   const std::uint64_t lack = forms_->lacking_bytes();
-  if (lack == 0 || std::exchange(so_far_.has_told_of_room, true)) return;
+  if (lack <= 2 * so_far_.told_lack) return;
+  so_far_.told_lack = lack;
   observer_.on_notice(
       fmt::format("{} lacks about {} MB of room to store what was learned; until it has that, the replay in "
                   "a recovery grows with the run",

@@ -16,9 +16,9 @@ struct RunSoFar {
   TimePoint unsaved_since;  ///< When the state of the last saved checkpoint was taken.
   Duration build{};         ///< The first Simulation::connect().
   bool stop_requested = false;
-  double told_percent = 0;  ///< The cost of saving, as the user has last heard it.
-  Duration told_replay{};   ///< Likewise.
-  bool has_told_of_room = false;
+  double told_percent = 0;      ///< The cost of saving, as the user has last heard it.
+  Duration told_replay{};       ///< Likewise.
+  std::uint64_t told_lack = 0;  ///< Likewise, of room.
 };
 
 class IntervalLoop {

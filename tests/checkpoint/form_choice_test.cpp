@@ -55,6 +55,17 @@ class Forms : public testing::Test {
     return sum / slice_count;
   }
 
+  /// In the links of the two kept checkpoints. Call it once before each checkpoint.
+  int kept_slices() {
+    std::map<Step, int> kept;
+    for (const checkpoint::Chain& chain : {std::exchange(older, choice->chain()), choice->chain()}) {
+      for (const auto& [id, slices] : chain.links) kept[id.step] = id.step > 0 ? std::popcount(slices) : 0;
+    }
+    int count = 0;
+    for (const auto& [link, slices] : kept) count += slices;
+    return count;
+  }
+
   LocalNetwork network{make_machines(1)};
   std::unique_ptr<Transport> transport = network.attach(0);
   SkippingScheduler scheduler;
@@ -66,6 +77,7 @@ class Forms : public testing::Test {
   SizedHost host;
   checkpoint::SpikeLog log{context.placement, 0, 0};
   std::optional<FormChoice> choice;
+  checkpoint::Chain older;
   Step step = 0;
 };
 
@@ -132,22 +144,58 @@ TEST_F(Forms, KeepToTheRoomOfTheDisk) {
   for (const int room : {72, 73, 77, 100}) {
     log = checkpoint::SpikeLog(context.placement, 0, step = 0);
     begin(6400);
-    checkpoint::Chain older;
+    older = {};
     SCOPED_TRACE(room);
     for (std::uint64_t turn = 0; turn < 200; ++turn) {
-      std::map<Step, int> kept;
-      for (const checkpoint::Chain& chain : {std::exchange(older, choice->chain()), choice->chain()}) {
-        for (const auto& [id, slices] : chain.links) kept[id.step] = id.step > 0 ? std::popcount(slices) : 0;
-      }
-      int free = room;
-      for (const auto& [link, slices] : kept) free -= slices;
+      const int free = room - kept_slices();
       disk.room = free * slice_bytes;
       after(std::chrono::seconds(9 + mix(turn) % 20));
       choice->on_saved(50ms * std::popcount(choice->chosen_slices()));
       ASSERT_LE(std::popcount(choice->chosen_slices()), room == 72 ? 0 : free - 1);
-      ASSERT_EQ(choice->lacking_bytes(), room == 72 ? slice_bytes : 0);
+      ASSERT_EQ(choice->lacking_bytes(), room == 72 ? 9 * slice_bytes : 0);
     }
     EXPECT_EQ(mean_age_s() < 200, room > 72);
+  }
+}
+
+TEST_F(Forms, NameRoomThatIsEnoughThoughLinksAreLargerThanTheirSlices) {
+  host.is_sliced = true;
+  constexpr std::uint64_t slice_bytes = 2 * 6'400'000'000 / slice_count;
+  context.placement = Placement::round_robin(2, 2);
+  begin(6400);
+  std::uint64_t room = 74 * slice_bytes;
+  int requests = 0;
+  for (int turn = 0; turn < 200; ++turn) {
+    disk.room = room - kept_slices() * slice_bytes * 11 / 10;
+    after(9s);
+    room += choice->lacking_bytes();
+    requests += choice->lacking_bytes() > 0 ? 1 : 0;
+  }
+  EXPECT_EQ(requests, 1);
+  EXPECT_LT(mean_age_s(), 100);
+}
+
+TEST_F(Forms, AreWholeOnlyWhileSlicesCouldFollow) {
+  host.is_sliced = true;
+  constexpr std::uint64_t slice_bytes = 2 * 64'000'000 / slice_count;
+  for (const Machine sites : {1, 2}) {
+    context.sites = make_machines(sites, sites);
+    context.placement = Placement::round_robin(sites, sites);
+    for (int room = 73; room < 4 * slice_count; ++room) {
+      SCOPED_TRACE(testing::Message() << sites << " sites, room for " << room << " slices");
+      log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+      older = {};
+      begin(64);
+      for (int turn = 0, wholes = 0; turn < 50; ++turn) {
+        const int free = room - kept_slices() - wholes * static_cast<int>(sites) * slice_count / 2;
+        ASSERT_GT(free, 0);
+        disk.room = free * slice_bytes;
+        wholes = after(9s) == whole ? std::min(wholes + 1, 2) : 0;
+        choice->on_saved(turn < 5 ? 1ms : 2s);
+        ASSERT_EQ(choice->lacking_bytes(), 0U);
+      }
+      EXPECT_LT(mean_age_s(), 100);
+    }
   }
 }
 

@@ -23,6 +23,8 @@ constexpr Duration time_to_notice = std::chrono::seconds(10);
 constexpr Duration least_replay = std::chrono::seconds(30);
 /// Fewer would make the chain long, and each link costs a recovery its rounds.
 constexpr int least_width = 4;
+/// Beside all slices, room for so many more lets a chain go on although its size was only estimated.
+constexpr int ample_spare = 4 * least_width;
 /// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
 constexpr int most_owed_width = 12;
 /// Every brief checkpoint repeats the log. A whole one begins it anew once it has this part of what it stands
@@ -153,19 +155,27 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   // One slice is held back, since a link also has spikes, and its slices may be larger than the mean.
   const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) - slice_bytes -
                       (3 - kept_checkpoints_) * shares * static_cast<double>(brief_bytes);
-  const double spare = free / slice_bytes + kept_slices_ - slice_count;
-  lacking_bytes_ = static_cast<std::uint64_t>(std::max(0.0, 2 * least_width - spare) * slice_bytes);
+  const Machine sites = context_.sites.count();
+  // From here on, room is counted in slices. A single disk gets a whole checkpoint's copy only once slices
+  // build on it.
+  const int whole = sites > 1 ? slice_count : slice_count / 2;
+  const double beside_chain = free / slice_bytes + kept_slices_ - slice_count;
+  const double beside_chain_and_whole = beside_chain + kept_wholes_ * whole - slice_count;
+  const double spare = kept_wholes_ > 0 ? beside_chain_and_whole : beside_chain;
+  // Each link also holds the neurons' own state, so the least room by this count may not last for a cycle.
+  lacking_bytes_ =
+      spare < 2 * least_width ? static_cast<std::uint64_t>((ample_spare - spare) * slice_bytes) : 0;
   // Wider links leave half of the spare room to a recovery on fewer machines.
   const double width = std::min({spare / 2, std::max<double>(least_width, spare / 4), free / slice_bytes});
-  const double whole_bytes = slice_bytes * slice_count / (context_.sites.count() > 1 ? 1 : 2);
   // Unless they are owed, they leave all that it takes to go on without one disk.
-  const Machine sites = context_.sites.count();
   const double growth = sites > 2 ? 1 + 2.0 / sites : 1;
   const double unowed = std::max<double>(least_width, ((spare + slice_count) / growth - slice_count) / 2);
   const auto in_slices = [](double count) {
     return static_cast<int>(std::clamp<double>(count, 0, slice_count));
   };
-  return {in_slices(width), in_slices(std::min(width, unowed)), free >= (3 - kept_wholes_) * whole_bytes};
+  // Whole checkpoints may become dear, or the record may take their room. So they end while slices still fit.
+  return {in_slices(width), in_slices(std::min(width, unowed)),
+          free >= (3 - kept_wholes_) * whole * slice_bytes && beside_chain_and_whole >= ample_spare};
 }
 
 FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const {
