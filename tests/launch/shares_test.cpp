@@ -6,6 +6,7 @@
 #include <memory>
 #include <numeric>
 
+#include "launch/start/fit.hpp"
 #include "spikemux/digest.hpp"
 
 namespace spikemux::launch {
@@ -181,6 +182,17 @@ TEST(Shares, AnIdleHubGetsNoReturn) {
   run.go_on(10, always(100));
   ASSERT_LT(run.shares()[8], 0.1);
   EXPECT_EQ(run.go_on(1000, always(100)), 0);
+}
+
+TEST(LargestShare, FitsTheDiskWhetherOrNotOtherMembersOfTheMachineUseIt) {
+  EXPECT_EQ(most_tenths_in(400, 100, 100), 15);
+  EXPECT_EQ(most_tenths_in(300, 100, 800), 10);
+  EXPECT_EQ(most_tenths_in(3200, 100, 800), 15);
+}
+
+TEST(LargestShare, IsNotLimitedByADiskThatStoresNoWeights) {
+  EXPECT_EQ(most_tenths_in(190, 100, 100), 19);
+  EXPECT_EQ(most_tenths_in(0, 0, 0), 19);
 }
 
 }  // namespace

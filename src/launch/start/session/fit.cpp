@@ -35,14 +35,18 @@ unsigned cores_per_rank(Rank processes, const Group& group) {
   return std::clamp(shared / group.ranks_here(processes), 1U, usable);
 }
 
+std::vector<Rank> ranks_of(const Group& group, const Settings& settings) {
+  const Machines members = Machines::in_blocks(std::vector<std::string>(group.members), settings.processes);
+  return {members.ranks_on(group.member).begin(), members.ranks_on(group.member).end()};
+}
+
 /// How many processes as large as the largest this machine's ranks come to. Those of other members on it are
 /// taken to be like this member's.
 double load_here(const sim::Model& model, const Settings& settings, const Group& group) {
   const double ranks = group.ranks_here(settings.processes);
   if (settings.engine.shares.empty()) return ranks;
   const Placement placement = settings.engine.placement(model, settings.processes);
-  const Machines members = Machines::in_blocks(std::vector<std::string>(group.members), settings.processes);
-  const std::span<const Rank> own = members.ranks_on(group.member);
+  const std::vector<Rank> own = ranks_of(group, settings);
   double neurons = 0;
   for (const Rank rank : own) neurons += placement.count_on(rank) * ranks / static_cast<double>(own.size());
   return std::min(neurons, static_cast<double>(placement.sources())) / placement.largest_count();
@@ -54,17 +58,15 @@ sim::Plan largest_plan(const sim::Model& model, const Settings& settings, const 
   return sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz);
 }
 
-/// Of this machine and of the one whose copies it stores, if their slices are to fit its disk. A disk that is
-/// too small even for equal shares sets no limit.
 int most_tenths_by_room(const sim::Model& model, const Settings& settings, const Group& group,
                         const Path& folder) {
-  const sim::Plan plan = largest_plan(model, settings, group);
-  const double needed = group.ranks_here(settings.processes) * room_per_weight_byte * plan.weight_bytes;
+  const double of_rank = largest_plan(model, settings, group).weight_bytes;
+  const Rank here = group.ranks_here(settings.processes);
+  const auto own = group.role == Role::launcher ? static_cast<Rank>(ranks_of(group, settings).size()) : here;
   auto room = static_cast<double>(free_bytes(folder));
-  if (room < 2 * needed) room += static_cast<double>(bytes_in(folder / "checkpoints"));
-  return room < needed * 2 / room_per_weight_byte || room >= 2 * needed
-             ? 19
-             : static_cast<int>(10 * room / needed);
+  if (room < 2 * room_per_weight_byte * here * of_rank)
+    room += static_cast<double>(bytes_in(folder / "checkpoints"));
+  return most_tenths_in(room, own * of_rank, here * of_rank);
 }
 
 /// Empty unless the model would fit if its synapses were drawn at each spike.
@@ -110,6 +112,15 @@ void check_memory(const sim::Model& model, const Path& model_file, const Setting
                   const Group& group) {
   const std::string misfit = find_misfit(model, settings, group);
   if (!misfit.empty()) throw InputError(model_file.string() + ": " + misfit);
+}
+
+int most_tenths_in(double room, double own_weights, double weights_on_machine) {
+  constexpr double unlimited = 19;
+  const bool holds_equal_shares = room >= 2 * own_weights && own_weights > 0;
+  return static_cast<int>(
+      holds_equal_shares
+          ? std::clamp(10 * room / (room_per_weight_byte * weights_on_machine), 10.0, unlimited)
+          : unlimited);
 }
 
 double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
