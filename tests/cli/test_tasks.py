@@ -21,6 +21,10 @@ OPEN_MPI = {
 }
 
 
+def is_open_mpi():
+    return "Open" in subprocess.run([MPIEXEC, "--version"], capture_output=True, text=True).stdout
+
+
 def mpirun(lab, ranks, *words):
     command = lab.start(*words, through=(MPIEXEC, "-n", ranks), env=os.environ | OPEN_MPI)
     lab.callback(lambda: send((lab.status() or {"pids": []})["pids"], signal.SIGKILL))
@@ -95,7 +99,7 @@ def test_a_single_task_of_mpirun_is_a_rank(lab, monkeypatch):
 
 def on_nodes(lab, nodes, *words, workplace="$NODE"):
     """One rank for each entry of `nodes`, which are daemons of Open MPI with a working folder each."""
-    if "Open" not in subprocess.run([MPIEXEC, "--version"], capture_output=True, text=True).stdout:
+    if not is_open_mpi():
         pytest.skip("needs Open MPI")
     agent = lab.path / "agent"
     if not agent.exists():
@@ -164,6 +168,7 @@ def test_a_paused_rank_under_mpirun(lab):
     send(pids[1:2], signal.SIGSTOP)
     assert run.end() != 0
     assert "waiting for rank 1" in run.log and "mpirun -n 3" in run.log
+    assert ("mpirun -n 3 --bind-to none " in run.log) == is_open_mpi()
     finish(lab, pids)
 
 

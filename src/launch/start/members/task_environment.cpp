@@ -88,7 +88,8 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
     task.by_mpirun = true;
     if (by_open_mpi) task.job = digest_of({"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"});
     if (by_hydra) task.control_port = option_of_an_ancestor("--control-port");
-    task.starter = fmt::format("mpirun -n {} ", task.size);
+    // Open MPI would otherwise give each rank of a small job a single core.
+    task.starter = fmt::format("mpirun -n {} {}", task.size, by_open_mpi ? "--bind-to none " : "");
   } else if (!only_inherits && take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
     const Rank nodes = std::max(number("SLURM_STEP_NUM_NODES").value_or(task.size), 1U);
     task.size_here = tasks_on_node(variable("SLURM_STEP_TASKS_PER_NODE"), number("SLURM_NODEID"))
