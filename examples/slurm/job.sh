@@ -158,11 +158,13 @@ become_step() {
     spikemux "$command" "$start" --out "$folder" --resume "$@"
 }
 
+step_ends_within() { timeout "$1" tail --pid="$step" --sleep-interval=0.1 --follow /dev/null; }
+
 # Slurm restarts no rank, so a failed one ends the step. srun would wait for minutes to hear from a lost node.
 end_step() {
   for signal in TERM KILL; do
-    timeout 2 tail --pid="$step" --sleep-interval=0.1 --follow /dev/null && return
-    kill -"$signal" "$step"
+    step_ends_within 2 && return
+    kill -"$signal" "$step" 2>/dev/null
   done
 }
 
@@ -175,7 +177,7 @@ note_failure() {
 # Sets `status`, the `silent_ranks` for which the others gave up, and the node that failed first, with its words.
 attempt() {
   silent_ranks='' first_failed='' first_failure='' was_locked_out=''
-  local line messages
+  local line messages has_finished
   local gave_up='^spikemux: .*(no answer from|no progress for .* waiting for|waited .* for) ranks? ([0-9].*)'
   local task_failed='^srun: error: ([^ :]+): tasks? [-0-9,]+: (.*)'
   local node_lost='^srun: error: (Node failure on|Task launch .* failed on node) ([^] :[]+)(:|$)'
@@ -194,6 +196,9 @@ attempt() {
       was_locked_out=yes
     elif [[ $line == "spikemux: asked to stop, "* ]]; then
       stop_wanted=yes
+    elif [[ $line == "spikemux: finished at "* ]]; then
+      has_finished=yes
+      step_ends_within 30 || end_step & # No rank is left to miss a node that is lost now.
     elif [[ $line =~ $task_failed ]]; then
       note_failure "${BASH_REMATCH[@]:1}"
     fi
@@ -203,8 +208,9 @@ attempt() {
   while kill -0 "$step" 2>/dev/null; do wait "$step"; done
   wait "$step"
   status=$?
-  # The tasks that srun has killed hide a refusal.
+  # The tasks that srun has killed hide a refusal, or the run's end.
   if [[ $first_failure == *"exit code 2" ]]; then status=2; fi
+  if [[ $has_finished ]]; then status=0; fi
 }
 
 # Only the folder knows whether the run has finished or was stopped: a starter may exit with 0 all the same.

@@ -15,7 +15,8 @@ COMMANDS = {
     # The n-th step only prints the file failure-n, if there is one.
     "srun": 'echo "$*" >> steps; '
     'if cat "failure-$(wc -l < steps)" >&2 2>&-; then exit "${FAILURE_STATUS:-137}"; fi; '
-    'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
+    'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; '
+    'if [ "$LOST_AT_THE_END" ]; then "$@" --duration 1000; exec sleep 600; fi; exec "$@"',
     "squeue": 'case "$*" in *%N) exec sed "s/^/7 /" nodes;; *%e) exec sed "s/^/7 /" end;; esac; '
     '[ "$*" = "--noheader --all --array --states=all --jobs=7 --format=%A %i %T %r" ] && '
     '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
@@ -220,3 +221,9 @@ def test_a_cancelled_job_whose_ranks_were_killed_does_not_go_on(lab):
     job.set_state("COMPLETING None")
     job.signal_step(signal.SIGKILL)
     assert job.end() == 128 + signal.SIGKILL and len(job.steps()) == 1 and job.requeues() == []
+
+
+def test_a_node_that_is_lost_as_the_run_ends_does_not_hold_up_the_job(lab):
+    job = Job(lab, LOST_AT_THE_END="yes")
+    assert job.end() == 0 and len(job.steps()) == 1 and job.requeues() == []
+    lab.check()

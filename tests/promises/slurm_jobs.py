@@ -30,14 +30,14 @@ class Job:
             "OMPI_MCA_btl": "tcp,self",
         }
 
-    def submit(self, *options, spares=0):
+    def submit(self, *options, spares=0, duration=1e8):
         words = ["sbatch", "--parsable", "--cpus-per-task=1", "--output=log", *options]
         words += [
             ROOT / "examples/slurm/job.sh",
             MODEL,
             self.run,
             "--duration",
-            "1e8",
+            str(duration),
             "--checkpoint-every",
             "30",
         ]
@@ -145,3 +145,12 @@ def test_a_fault_in_the_last_minutes_requeues_the_job(job):
     send(job.ranks()[3], signal.SIGKILL)
     wait_until(lambda: "Restarts=1" in ask("scontrol", "show", "job", job.id), "the requeue")
     assert "job.sh: going on" not in job.log
+
+
+def test_a_node_that_never_tells_srun_of_its_end_does_not_hold_up_the_job(job):
+    job.submit(duration=3000)
+    send(job.nodes[2].processes("slurmstepd"), signal.SIGSTOP)
+    assert job.status()["state"] != "finished"
+    wait_until(lambda: ask("squeue", "--noheader", "--states=RUNNING") == "", "the job's end")
+    assert "ExitCode=0:0" in ask("scontrol", "show", "job", job.id)
+    assert job.status()["state"] == "finished"
