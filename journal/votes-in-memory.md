@@ -22,6 +22,9 @@ The agreement of the launchers had 67 of the 326 bugs from 149 to 475, and 38 of
 `agreement.cpp` went from 689 lines to about 480, beside 130 for the choice of whom to evict, and it touches no disk. Users lose `resume --evict-after`,
 and get the command with the shorter list. A machine that is lost during a command's first build ends it.
 
+A script begins a command after every `ResetKernel`, so a cut link or a loss in those builds ended it, or cost `--timeout`. The launchers that begin a script's run therefore vote at once.
+Neither reason for waiting holds for them: the run has saved nothing, and all its generations share the first machine.
+
 ## What could not go
 
 **The notes in `/dev/shm`.** [A second disk must vouch](a-second-disk-vouches.md), and a plain crash of one of two machines must still recover by itself. A crashed

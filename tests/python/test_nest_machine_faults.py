@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import time
+from pathlib import Path
 
 import pytest
 import spikemux
@@ -125,6 +126,20 @@ def test_a_kept_run_that_cannot_be_finished_starts_anew(fault, ending, tmp_path)
     status = spikemux.Run(run).status()
     assert (status.state, status.last_saved_step) == ("finished", 606)
     assert_equals_reference(run)
+
+
+def test_a_kept_run_may_be_killed_once_it_has_finished(tmp_path):
+    text = NETWORK + "trial()\nrest()\n" + AGAIN
+    with Machines(tmp_path, text, 2, "--out", "kept") as machines:
+        run = spikemux.Run(machines.folders[0] / "kept/run-1")
+        with machines.resting():
+            rank = Path(f"/proc/{run.status().pids[0]}/stat").read_text()
+            os.kill(int(rank.rpartition(")")[2].split()[1]), signal.SIGSTOP)  # Its launcher cannot exit.
+        wait_until(lambda: run.status().state == "finished")
+        machines.signal(0, signal.SIGKILL, "serve")
+        assert machines.ends() == [alone(text, tmp_path), SERVED]
+    assert {each.name for each in tmp_path.glob("*/kept/*")} == {"run-1", "run-2"}
+    assert_equals_reference(run.folder)
 
 
 @pytest.mark.parametrize("count", [2, 3])

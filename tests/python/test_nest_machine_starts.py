@@ -5,6 +5,7 @@ import signal
 import pytest
 import spikemux
 from script_machines import EVICTING, FAILED, KILLED, NETWORK, SERVED, Machines, alone, wait_until
+from test_nest_live import assert_equals_reference
 from test_nest_machine_faults import AGAIN, AT_THE_START, LONG, SAVING
 
 FIRST_RUN = NETWORK + "trial()\nnest.ResetKernel()\n"
@@ -62,3 +63,13 @@ def test_a_machine_that_froze_in_a_simulate_does_not_hold_up_the_next_run_in_a_s
         machines.signal(2, signal.SIGSTOP)
         (tmp_path / "sync").unlink()
         assert [machines.end(0), machines.end(1)] == [alone(text, tmp_path), SERVED]
+
+
+def test_a_machine_that_is_lost_before_the_first_interval_is_evicted(tmp_path):
+    (tmp_path / "sync").symlink_to("machine-2/*/checkpoints")
+    text = NETWORK + "trial()\ntrial()\n"
+    with Machines(tmp_path, text, 3, *EVICTING, "--out", "kept") as machines:
+        wait_until((tmp_path / "sync.reached").is_symlink)
+        machines.lose(2)
+        assert machines.ends() == [alone(text, tmp_path), SERVED, KILLED]
+    assert_equals_reference(max((machines.folders[0] / "kept").iterdir()))

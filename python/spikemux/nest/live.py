@@ -20,6 +20,7 @@ from ..errors import InputError, RunStopped, SpikemuxError
 from ..interrupts import handlers_put_off, uninterrupted
 from ..model import Model, Table
 from ..program import as_options
+from ..runs import Run
 from ..sigterm import sigterm_passed_on_to
 from .arrivals import NO_SAMPLES, Arrivals
 from .boundary import turn
@@ -122,7 +123,11 @@ class LiveRun:
 
     def _finish(self) -> None:
         with self._caught_up() as server:
-            server.finish()
+            try:
+                server.finish()
+            except RunStopped:  # It may have been killed with only its exit left to do.
+                if Run(self._folder).status().state != "finished":
+                    raise
 
     def _note(self, requests: list[Request]) -> None:
         assert self._transcript is not None

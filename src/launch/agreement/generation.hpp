@@ -7,7 +7,8 @@
 // again. No second round of messages is needed.
 //
 // None of this is on a disk. A launcher that is started anew has forgotten its predecessor's votes, so it has
-// none until its ranks have loaded their state together with all others.
+// none until its ranks have loaded their state together with all others. Only those that begin a script's run
+// vote at once.
 #pragma once
 
 #include <vector>

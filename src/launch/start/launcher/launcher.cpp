@@ -162,7 +162,11 @@ class Launcher {
   Outcome run_generations() {
     session_.job().check_folder();
     shares_disk_ = members_in(request_.folder);
-    for (MemberState state = session_.state();;) {
+    MemberState state = session_.state();
+    // A script's new run has nothing to lose, and cannot split, since it never goes on without its first
+    // machine.
+    state.history.votes |= session_.job().is_served && state.attended == 0;
+    for (;;) {
       const std::optional<Outcome> outcome = run_generation(state);
       session_.job().check_folder();  // or the report may be another run's
       if (!outcome) continue;
