@@ -36,4 +36,5 @@ def test_they_do_not_evict_the_only_one_that_has_it(lab, monkeypatch, prepare):
         holder.crash()
     until(lambda: others[0].process.poll() or "without" in others[0].log, "an outcome")
     assert others[0].process.poll() == 3 and others[1].end() == 3
+    assert "counts only once it has simulated" in others[0].log
     cluster.finish("--evict-after", "never", "--timeout", 300, at_least=1000)

@@ -60,7 +60,9 @@ void Progress::tell_of_blocked_datagrams() const {
 
 std::string Progress::line(const ProcessStatus& status, TimePoint now) const {
   if (status.state == State::building) {
-    return fmt::format("building the network, {} so far", time_text(now - began_.value_or(now)));
+    return fmt::format("building the network{}, {} so far",
+                       status.done_step > 0 ? " and restoring its state" : "",
+                       time_text(now - began_.value_or(now)));
   }
   const std::string saved = fmt::format(", saved until {:.10g} ms", status.last_saved_step * model_.step_ms);
   if (status.done_step > model_.last_step)  // A script has asked for more.

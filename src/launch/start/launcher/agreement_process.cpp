@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <utility>
 
 #include "launch/start/session/model_transfer.hpp"
 #include "launch/status/console.hpp"
@@ -28,6 +29,7 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
       {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout, job.is_served});
   const MemberState& own = agreement.own();
   SignalQueue signals;
+  bool lacked_majority = false;
   while (own.history.latest() == state.history.latest()) {
     agreement.wait();
     const RankHealth ranks = look(rank_watch);
@@ -39,6 +41,13 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
     if (agreement.dismissal() != Dismissal::none)
       return outcome_of(Fault(explain(agreement, transport.machines())));
     pass_on(own);
+    const bool lacks_majority = agreement.waited() > job.settings.evict_after.value_or(Duration::max());
+    if (lacks_majority > std::exchange(lacked_majority, lacks_majority) && !own.missing.empty()) {
+      mention(
+          fmt::format("the run cannot give up on {}: that takes a majority, in which a newly started "
+                      "machine counts only once it has simulated",
+                      name_machines(own.missing, transport.machines())));
+    }
     // SIGINT is passed on as SIGTERM, since the launcher may have had it too, and would take it for a second
     // Ctrl-C.
     if (const auto signal = signals.wait(is_leaving ? tick : Duration()))
