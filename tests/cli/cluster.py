@@ -83,13 +83,13 @@ class Cluster:
         folder = self.folders[machine]
         return self.lab.start("resume", folder, *self.host_options(machine), *options, folder=folder)
 
-    def run_until(self, duration):
-        runs = [self.run(each, "--duration", duration) for each in self.all]
+    def run_until(self, duration, *options):
+        runs = [self.run(each, "--duration", duration, *options) for each in self.all]
         assert [run.end() for run in runs] == [0] * len(runs)
         return self
 
-    def resume_until(self, duration):
-        runs = [self.resume(each, "--duration", duration) for each in self.all]
+    def resume_until(self, duration, *options):
+        runs = [self.resume(each, "--duration", duration, *options) for each in self.all]
         assert [run.end() for run in runs] == [0] * len(runs)
 
     def start_endless(self, processes, *options):

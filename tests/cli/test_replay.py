@@ -163,3 +163,19 @@ def test_with_slices_neither_the_replay_nor_the_folder_grows(lab):
     assert "missing or damaged" in lab.call("weights", "run", "--synapse-type", "learning", expect=2).stderr
     assert "builds on that of step 5400" in lab.call("resume", "run", "--duration", 630).stderr
     lab.check()
+
+
+@pytest.mark.parametrize("place", ["slices", "slices/step0000001200*/part0.state"])
+def test_a_foreign_file_in_the_place_of_slices_is_named_and_kept(lab, place):
+    lab.call("run", MODEL, "--out", "run", "--duration", 150, *BRIEF, "4checkpoints")
+    (taken,) = lab.path.glob("run/checkpoints/" + place)
+    was_folder = taken.is_dir()
+    taken.rename(lab.path / "lost")
+    foreign = taken if was_folder else taken / "notes"
+    foreign.parent.mkdir(exist_ok=True)
+    foreign.write_text("mine")
+    assert str(taken.relative_to(lab.path)) in lab.call("resume", "run", "--duration", 300, expect=3).stderr
+    assert foreign.read_text() == "mine"
+    taken.rename(lab.path / "moved")
+    lab.call("resume", "run")
+    lab.check()

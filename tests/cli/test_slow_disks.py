@@ -100,3 +100,15 @@ def test_a_hung_disk_is_evicted_with_automatic_saves(lab, monkeypatch):
     with gates.closed("sync", "/disk2/") as reached:
         reached()
         runs[0].when_logged("going on without")
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 477: beside a slow save, more is unsaved than a recovery's plan allows")
+def test_a_learning_run_leaves_at_most_half_a_minute_unsaved(lab, monkeypatch):
+    with Gates(lab, monkeypatch).closed("sync", "/slices/") as reached:
+        run = lab.start_endless(1, "--weights-every", "8checkpoints", every="auto")
+        reached()
+        time.sleep(35)
+        before = run.status()
+        time.sleep(2)
+        assert run.status()["done_step"] == before["done_step"]

@@ -1,4 +1,4 @@
-"""An earlier release's folder gets spares and a copy of its record, which its disk may have no room for."""
+"""Disks with little room for spares, for an earlier release's record twice, or for a recovery."""
 
 import errno
 import os
@@ -9,7 +9,7 @@ import subprocess
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import MODEL, PROGRAM, ROOT
+from lab import MOCKS, MODEL, PROGRAM, ROOT
 from trees import snapshot
 
 PRIVATE = ("unshare", "--map-root-user", "--mount", "sh", "-ec")
@@ -106,3 +106,22 @@ def test_the_room_for_an_upgrade_counts_both_copies_of_the_next_segment(lab):
     os.truncate(segment, 1_000_000)  # The refusal goes by sizes alone.
     done = resume_with_room(lab, "run", 2_500_000, "--duration", 150)
     assert done.returncode == 2 and "for its second copy" in done.stderr, done.stderr
+
+
+@needs_gates
+def test_without_room_the_links_of_a_lost_disk_are_copied_after_the_replay(lab, monkeypatch):
+    cluster = Cluster(lab, 4).run_until(300, "--checkpoint-every", 30, "--weights-every", "8checkpoints")
+    (lab.path / "free").symlink_to("0")
+    with monkeypatch.context() as tight:
+        tight.setenv("LD_PRELOAD", f"{MOCKS}/libbad_disk.so:{MOCKS}/libdisk_log.so")
+        tight.setenv("MOCK_BAD_DISK", str(lab.path))
+        tight.setenv("MOCK_DISK_LOG", str(lab.path / "log"))
+        cluster.only([0, 1, 2]).resume_until(301, "--processes", 3)
+
+    writes = [line for line in (lab.path / "log").read_text().splitlines() if line.startswith("write")]
+    copies = [at for at, line in enumerate(writes) if "/slices/" in line and "-parts4-" in line]
+    assert copies
+    for folder in cluster.folders[:3]:
+        last_scratch = max(at for at, line in enumerate(writes) if f"/{folder}/checkpoints/bases/" in line)
+        assert all(at > last_scratch for at in copies if f"/{folder}/checkpoints/" in writes[at])
+    cluster.only([0, 2]).finish()  # Machine 1 had held the only copies of the lost one.

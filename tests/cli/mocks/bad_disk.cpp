@@ -2,9 +2,11 @@
 //
 //   open-INODE, read-INODE   the errno with which that call fails on that file
 //   quota                    how many files of checkpoints a folder may hold
+//   free                     the bytes that every disk says are free
 #include <fcntl.h>
 #include <glob.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <cerrno>
 #include <cstdarg>
@@ -69,4 +71,11 @@ extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
   static const auto real = systems<ssize_t(int, void*, size_t, off_t)>("pread");
   const int error = error_of("read", fd);
   return error != 0 ? fail_with(error) : real(fd, buf, nbytes, offset);
+}
+
+extern "C" int statvfs(const char* file, struct statvfs* buf) noexcept {
+  const int result = systems<int(const char*, struct statvfs*)>("statvfs")(file, buf);
+  if (const std::string free = setting("free"); result == 0 && !free.empty())
+    buf->f_bavail = std::strtoull(free.c_str(), nullptr, 10) / buf->f_frsize;
+  return result;
 }
