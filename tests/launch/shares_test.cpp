@@ -6,7 +6,7 @@
 #include <memory>
 #include <numeric>
 
-#include "launch/start/fit.hpp"
+#include "launch/start/session/fit.hpp"
 #include "spikemux/digest.hpp"
 
 namespace spikemux::launch {
