@@ -120,6 +120,9 @@ class CommandLine {
     add_folder(resume);
     add_options(resume);
     add_hosts(resume);
+    add_text(resume, "--set", "", "", [](const std::string&) {
+      throw InputError("a run keeps its model; to go on with changes, give --set to `spikemux branch`");
+    })->group("");
     resume.add_option("--script-run", request_.script_run)->group("");
 
     CLI::App& branch = add_command(
@@ -273,6 +276,7 @@ class CommandLine {
         add_command("plan", "Predict memory and traffic, without building the network", plan);
     add_model(planning);
     add_options(planning, {"processes", "threads", "compression", "sharing", "shares", "workers"});
+    planning.get_option("--threads")->description("Thread partitions in each process (default: 1)");
     add_machines(planning);
     add_rate(planning, "Mean firing rate (default: 5)");
     planning.add_flag("--json", arguments_.json, "For programs");

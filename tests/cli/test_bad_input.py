@@ -110,6 +110,18 @@ def test_a_folder_without_a_run(lab, words):
     assert "holds no run" in refusal(lab, *words, "nothing")
 
 
+def test_a_newcomers_mistakes_are_answered_with_the_remedy(lab):
+    lab.call("run", MODEL, "--out", "run")
+    assert "spikemux branch" in lab.call("resume", "run", "--set", "projection.0.gain=2", expect=2).stderr
+    assert "run/model/model.toml" in lab.call("positions", "run", expect=2).stderr
+    learning = ("--set", 'projection.0.synapse_type="stdp_synapse"')
+    assert "in a [[synapse_type]]" in lab.call("plan", MODEL, *learning, expect=2).stderr
+    copy_model(lab)
+    with (lab.path / "plastic.toml").open("a") as model:
+        model.write('[[recorder]]\nname = "r"\nmodel = "spike_recorder"\ntarget = "E"\n')
+    assert "spikes are recorded without one" in lab.call("plan", "plastic.toml", expect=2).stderr
+
+
 def test_run_overwrites_nothing(lab):
     lab.call("run", MODEL, "--out", "run")
     assert "resume run" in refusal(lab, "run", MODEL, "--out", "run")

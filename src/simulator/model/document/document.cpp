@@ -32,6 +32,8 @@ toml::table parse(Input&& input, const Path& file, const ModelOverrides& overrid
 
 toml::table load_document(const Path& file, const ModelOverrides& overrides) {
   std::error_code error;
+  if (const Path copy = file / "model/model.toml"; is_regular_file(copy, error))
+    throw InputError(fmt::format("{} is a run's folder; its model file is {}", file.string(), copy.string()));
   if (!is_regular_file(file, error)) {
     throw InputError(fmt::format("{}: cannot read the model file: {}", file.string(),
                                  error ? error.message() : "it is not a regular file"));

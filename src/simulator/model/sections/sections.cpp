@@ -22,7 +22,7 @@ void NameIndex::declare(const Field& name) {
 
 std::size_t NameIndex::position_of(const Field& name) const {
   const auto entry = positions_.find(name.text());
-  if (entry == positions_.end()) name.refuse(describe_unknown(kind_, name.text(), names_));
+  if (entry == positions_.end()) name.refuse(describe_unknown(kind_, name.text(), names_).append(remedy_));
   return entry->second;
 }
 

@@ -12,7 +12,8 @@ namespace spikemux::sim {
 /// Gives the names of one section the positions 0, 1, ...
 class NameIndex {
  public:
-  explicit NameIndex(std::string_view kind) : kind_(kind) {}
+  /// The `remedy` follows the refusal of an unknown name.
+  explicit NameIndex(std::string_view kind, std::string_view remedy = {}) : kind_(kind), remedy_(remedy) {}
 
   /// Keeps `name` by reference. False if it is taken.
   bool add(std::string_view name);
@@ -23,6 +24,7 @@ class NameIndex {
 
  private:
   std::string_view kind_;
+  std::string_view remedy_;
   Names names_;
   std::unordered_map<std::string_view, std::size_t> positions_;
 };
@@ -40,7 +42,8 @@ class StreamNumbers {
 struct ModelDraft {
   Model model;
   std::filesystem::path folder;  ///< Edge files are relative to it.
-  NameIndex synapse_types{"synapse type"};
+  NameIndex synapse_types{"synapse type",
+                          "; to use another synapse model, give it a name in a [[synapse_type]]"};
   NameIndex populations{"population"};
 
   NeuronRange neurons_of(const Field& name) const {

@@ -21,7 +21,7 @@ constexpr std::string_view unsupported_names =
     " bernoulli_synapse clopath_synapse cont_delay_synapse vogels_sprekeler_synapse gap_junction"
     " ac_generator sinusoidal_poisson_generator"
     " poisson_generator_ps pulsepacket_generator mip_generator"
-    " voltmeter spike_recorder weight_recorder"
+    " voltmeter weight_recorder"
     " symmetric_pairwise_bernoulli pairwise_poisson exponential"
     " make_symmetric mask positions delta rho frozen"
     " std_mod frequency phase origin precise_times allow_offgrid_times spike_weights spike_multiplicities ";
@@ -56,6 +56,7 @@ constexpr Advice advice[] = {{" taum ", "g_L", "this model takes g_L = C_m / tau
                              {" rates ", "rate_values"},
                              {" params ", "start", "its keys stand in the section itself"},
                              {" recordto ", "record_from", "samples always go to the run's record"},
+                             {" spikerecorder ", "multimeter", "spikes are recorded without one"},
                              {" duration simtime ", "duration_ms"},
                              {" resolution dt step ", "step_ms"},
                              {" rngseed ", "seed"},
