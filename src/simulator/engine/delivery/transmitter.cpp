@@ -46,20 +46,23 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows, con
     return arrivals != nullptr ? learner_->add(type, rows, arrivals)
                                : learner_->add_unsorted(type, rows, pass_traces(store, rows).data());
   }
+  // The traces of one batch's few rows would not fill a vector.
+  const Arrival* passed =
+      arrivals == nullptr && has_trace(store.type()) ? pass_traces(store, rows).data() : nullptr;
   RowBatches batches(store, rows);
   for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next()) {
-    fetch_all(batches.list_lines());
+    Lines lines = batches.list_lines();
+    const std::size_t third = lines.size() / 3;
+    lines = fetch_first(lines, third);
     network_.unpack(worker_, type, some, batch_);
-    releases_.resize(has_trace(store.type()) ? some.size() : 0);
-    if (has_trace(store.type())) {
-      if (arrivals != nullptr) {
-        std::ranges::transform(some, releases_.begin(),
-                               [&](const RowSpike& row) { return arrivals[row.id].value; });
-      } else {
-        std::ranges::transform(pass_traces(store, some), releases_.begin(), &Arrival::value);
-      }
+    lines = fetch_first(lines, third);
+    releases_.clear();
+    if (passed != nullptr || (arrivals != nullptr && has_trace(store.type()))) {
+      for (const RowSpike& row : some)
+        releases_.push_back((passed != nullptr ? passed[&row - rows.data()] : arrivals[row.id]).value);
       network_.grid().round_plastic(batch_.weights.data(), some, releases_);
     }
+    fetch_all(lines);
     pass_on(type, some, releases_, batch_);
   }
 }
