@@ -117,6 +117,13 @@ class QueueChunks {
 
 }  // namespace detail
 
+/// As the `use` of a queue's reader, this gets each SharedQueues::Batch in place of each item.
+template <class Use>
+struct InBatches {
+  explicit InBatches(Use function) : use(std::move(function)) {}
+  Use use;
+};
+
 /// One worker at a time may drain a queue. It gets each writer's items in the order of their appending.
 template <std::size_t item_bytes>
 class SharedQueues : public detail::QueueChunks {
@@ -200,6 +207,41 @@ class SharedQueues : public detail::QueueChunks {
     Worker worker_;
   };
 
+  /// Some consecutive items, which a reader may go through more than once.
+  class Batch {
+    static constexpr std::size_t group = std::max<std::size_t>(1, 64 / item_bytes);
+
+   public:
+    static constexpr std::size_t most_items = 48 * group;
+
+    std::size_t size() const { return bytes() / item_bytes; }
+
+    /// Gives `use` each item's address. The prefetches keep their lead from one chunk into the next.
+    template <class Use>
+    [[gnu::always_inline]] void for_each(Use&& use) const {
+      const Batch own = *this;  // The stores cannot alias a copy.
+      const std::byte *at = rest_.data(), *const end = at + bytes();
+      for (; static_cast<std::size_t>(end - at) >= group * item_bytes; at += group * item_bytes) {
+        const auto left = static_cast<std::size_t>(own.rest_.data() + own.rest_.size() - at);
+        own.fetch(left > read_lead ? at + read_lead
+                                   : own.next_.data() + std::min(read_lead - left, own.next_.size()));
+#pragma GCC unroll 16
+        for (std::size_t i = 0; i < group; ++i) use(at + i * item_bytes);
+      }
+      for (; at != end; at += item_bytes) use(at);
+    }
+
+   private:
+    friend SharedQueues;
+
+    std::size_t bytes() const { return std::min(rest_.size(), most_items * item_bytes); }
+    void fetch(const void* line) const { stays_cached_ ? prefetch_to_write(line) : prefetch_once(line); }
+
+    Items rest_;  // of its chunk, from its first item on
+    Items next_;
+    bool stays_cached_ = false;
+  };
+
   /// Empties a queue to which nobody is appending. `use` gets each item's address, and must not append.
   template <class Use>
   void drain(Worker reader, std::uint32_t queue, Use use) {
@@ -219,37 +261,22 @@ class SharedQueues : public detail::QueueChunks {
  private:
   template <class Use>
   void read(std::span<const Items> chunks, Use use) const {
-    if (stays_cached()) return read(chunks, use, [](const void* line) { prefetch_to_write(line); });
-    read(chunks, use, [](const void* line) { prefetch_once(line); });
+    read(chunks, InBatches([use](const Batch& batch) mutable { batch.for_each(use); }));
   }
 
-  /// The prefetches keep their lead from one chunk into the next.
-  template <class Use, class Fetch>
-  [[gnu::noinline]] static void read(std::span<const Items> chunks, Use use, Fetch fetch) {
-    constexpr std::size_t group = std::max<std::size_t>(1, 64 / item_bytes);
+  template <class Use>
+  [[gnu::noinline]] void read(std::span<const Items> chunks, InBatches<Use> reader) const {
+    Batch batch;
+    batch.stays_cached_ = stays_cached();
     const auto fetch_front = [&](Items items, std::size_t bytes) {
-      for (std::size_t at = 0; at < std::min(bytes, items.size()); at += 64) fetch(items.data() + at);
-    };
-    const auto use_group = [&](const std::byte* first) {
-#pragma GCC unroll 16
-      for (std::size_t i = 0; i < group; ++i) use(first + i * item_bytes);
+      for (std::size_t at = 0; at < std::min(bytes, items.size()); at += 64) batch.fetch(items.data() + at);
     };
     if (!chunks.empty()) fetch_front(chunks.front(), read_lead);
     for (std::size_t chunk = 0; chunk < chunks.size(); ++chunk) {
-      const Items items = chunks[chunk];
-      const Items next = chunk + 1 < chunks.size() ? chunks[chunk + 1] : Items();
-      fetch_front(next, read_lead - std::min(read_lead, items.size()));
-      const std::byte* at = items.data();
-      const auto left = [&] { return static_cast<std::size_t>(items.data() + items.size() - at); };
-      for (; left() > read_lead; at += group * item_bytes) {
-        fetch(at + read_lead);
-        use_group(at);
-      }
-      for (; left() >= group * item_bytes; at += group * item_bytes) {
-        fetch(next.data() + std::min(read_lead - left(), next.size()));
-        use_group(at);
-      }
-      for (; left() > 0; at += item_bytes) use(at);
+      batch.rest_ = chunks[chunk];
+      batch.next_ = chunk + 1 < chunks.size() ? chunks[chunk + 1] : Items();
+      fetch_front(batch.next_, read_lead - std::min(read_lead, batch.rest_.size()));
+      for (; !batch.rest_.empty(); batch.rest_ = batch.rest_.subspan(batch.bytes())) reader.use(batch);
     }
   }
 };

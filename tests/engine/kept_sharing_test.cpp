@@ -74,7 +74,7 @@ TEST(KeptSharing, AHelpersSumsAddUpExactly) {
         const Cell cell = geometry.row_of(1 + random() % 15, false) + random() % 64;
         const Amount amount = draw(static_cast<int>(random() % 1000) < (helps ? helpers_fine : own_fine));
         for (SumBlock* block : {&whole, helps ? &helpers : &own})
-          block->add_all(false, [&](const auto* /*sums*/, auto add) { add(cell, amount); });
+          block->add_all(false, 0, [&](const auto* /*sums*/, auto add) { add(cell, amount); });
         if (nth % 5000 != 4999) continue;
         own.add_block(helpers);
         helpers.clear();

@@ -20,7 +20,7 @@ class NextRing {
   void begin_block(SumBlock* ring, std::size_t cells) {
     rest_ = {};
     if (ring != nullptr)
-      ring->add_all(true, [&](const auto* sums, auto) { rest_ = std::as_bytes(std::span(sums, cells)); });
+      ring->add_all(true, 0, [&](const auto* sums, auto) { rest_ = std::as_bytes(std::span(sums, cells)); });
     bytes_per_delivery_ = rest_.size() / (std::exchange(deliveries_, 0) + 1) + 1;
     if (bytes_per_delivery_ > most_bytes_per_delivery) rest_ = {};
   }

@@ -69,11 +69,13 @@ void add_to_ring(const PendingInput& input, SumBlock& ring, const Candidates& dr
           });
   }
   const std::size_t size = drawn.size;
-  ring.add_all(are_coarse(grid, staged.amounts.data(), size), [&](const auto* /*sums*/, auto add) HWY_ATTR {
-    for_each_place(
-        staged.cells.data(), size,
-        [add, amounts = staged.amounts.data()](std::size_t cell, std::size_t i) { add(cell, amounts[i]); });
-  });
+  ring.add_all(are_coarse(grid, staged.amounts.data(), size), size,
+               [&](const auto* /*sums*/, auto add) HWY_ATTR {
+                 for_each_place(staged.cells.data(), size,
+                                [add, amounts = staged.amounts.data()](std::size_t cell, std::size_t i) {
+                                  add(cell, amounts[i]);
+                                });
+               });
 }
 
 void list_deliveries(const PendingInput& input, const Candidates& drawn, std::uint32_t first_position,

@@ -58,30 +58,33 @@ class Direct {
   HWY_NOINLINE void flush(std::size_t size, Lines lines = {}) {
     if (doubles_ != nullptr)
       return ring_.add_doubles({std::exchange(doubles_, doubles_ + size), size}, cells_.data());
-    ring_.add_all(are_coarse(input_.grid(), amounts_.data(), size), [&](const auto* sums, auto add) {
-      std::size_t i = 0;
-      if (!prefetches_) {
-        const Lines spread = lines.first(std::min(lines.size(), size / 8));
-        for (const std::byte* line : spread) {
-          prefetch(line);
+    // Where the cells miss the cache, the further stores for undoing a batch cost more than its checks.
+    const std::size_t batch_size = prefetches_ ? 0 : size;
+    ring_.add_all(are_coarse(input_.grid(), amounts_.data(), size), batch_size,
+                  [&](const auto* sums, auto add) {
+                    std::size_t i = 0;
+                    if (!prefetches_) {
+                      const Lines spread = lines.first(std::min(lines.size(), size / 8));
+                      for (const std::byte* line : spread) {
+                        prefetch(line);
 #pragma GCC unroll 8
-          for (std::size_t nth = 0; nth < 8; ++nth) add(cells_[i + nth], amounts_[i + nth]);
-          i += 8;
-        }
-        fetch_all(lines.subspan(spread.size()));
-      } else {
-        fetch_all(lines);
-        for (const Cell cell : std::span(cells_).first(std::min(size, cell_lead)))
-          prefetch_to_write(sums + cell);
+                        for (std::size_t nth = 0; nth < 8; ++nth) add(cells_[i + nth], amounts_[i + nth]);
+                        i += 8;
+                      }
+                      fetch_all(lines.subspan(spread.size()));
+                    } else {
+                      fetch_all(lines);
+                      for (const Cell cell : std::span(cells_).first(std::min(size, cell_lead)))
+                        prefetch_to_write(sums + cell);
 #pragma GCC unroll 8
-        for (; i + cell_lead < size; ++i) {
-          prefetch_to_write(sums + cells_[i + cell_lead]);
-          add(cells_[i], amounts_[i]);
-        }
-      }
+                      for (; i + cell_lead < size; ++i) {
+                        prefetch_to_write(sums + cells_[i + cell_lead]);
+                        add(cells_[i], amounts_[i]);
+                      }
+                    }
 #pragma GCC unroll 8
-      for (; i < size; ++i) add(cells_[i], amounts_[i]);
-    });
+                    for (; i < size; ++i) add(cells_[i], amounts_[i]);
+                  });
   }
 
  private:

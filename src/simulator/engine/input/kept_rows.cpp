@@ -68,7 +68,7 @@ class DueFetcher {
 
 struct Staged {
   HWY_NOINLINE void add_to(SumBlock& sums, const InputGrid& grid, std::size_t size) const {
-    sums.add_all(are_coarse(grid, amounts.data(), size), [&](const auto* /*sums*/, auto add) {
+    sums.add_all(are_coarse(grid, amounts.data(), size), size, [&](const auto* /*sums*/, auto add) {
 #pragma GCC unroll 8
       for (std::size_t i = 0; i < size; ++i) add(cells[i], amounts[i]);
     });

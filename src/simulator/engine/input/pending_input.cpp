@@ -36,17 +36,19 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
 
 template <class Read>
 void PendingInput::add_queued(bool are_coarse, SumBlock& block, Read read, Cell first) {
-  block.add_all(are_coarse, [&]<class Sum>(const Sum*, auto add) {
-    constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
-    read([add, first](const std::byte* item) {
-      std::uint32_t front = 0;
-      std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
-      std::memcpy(&front, item, sizeof front);
-      std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
-      add(first + (back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back))),
-          front & ~0U >> (32 - amount_bits));
+  read(InBatches([are_coarse, &block, first](const Queues::Batch& batch) {
+    block.add_all(are_coarse, batch.size(), [&]<class Sum>(const Sum*, auto add) {
+      constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
+      batch.for_each([add, first = std::size_t{first}](const std::byte* item) {
+        std::uint32_t front = 0;
+        std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
+        std::memcpy(&front, item, sizeof front);
+        std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
+        add(first + (back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back))),
+            front & ~0U >> (32 - amount_bits));
+      });
     });
-  });
+  }));
 }
 
 double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,

@@ -131,7 +131,7 @@ class PendingInput {
   bool has_only_coarse(Worker worker) const {
     return now(worker) >= fine_until_.load(std::memory_order_relaxed);
   }
-  /// `read(use)` is to call use(item) for queued deliveries, whose window begins at cell `first`.
+  /// `read(use)` is to give `use` to the reading of a queue, whose window begins at cell `first`.
   template <class Read>
   static void add_queued(bool are_coarse, SumBlock& block, Read read, Cell first = 0);
   void move_to_ring(Worker worker, std::uint32_t tile, Step step);

@@ -154,7 +154,7 @@ void SumBlock::add_block(const SumBlock& other) {
   const double* const terms = other.doubles_.data();
   has_wide_weights_ |= other.has_wide_weights_;
   if (!counts_.empty()) {
-    add_all(true, [&, counts = other.counts_.data()](const auto* /*sums*/, auto add) {
+    add_all(true, 0, [&, counts = other.counts_.data()](const auto* /*sums*/, auto add) {
       for (Cell cell = 0; cell < cells; ++cell) add(cell, counts[cell]);
     });
   } else if (has_wide_weights_) {

@@ -14,6 +14,7 @@
 
 #include "simulator/dynamics/input/input_rows.hpp"
 #include "simulator/engine/layout/input_geometry.hpp"
+#include "simulator/numerics/inexact_flag.hpp"
 
 namespace spikemux::sim {
 
@@ -36,8 +37,9 @@ class SumBlock {
 
   /// Calls `for_each(sums, add)`, which is to call add(cell, amount). `sums` is for prefetching, and its
   /// type tells counts from doubles. `are_coarse` promises that no weight but 0 is below smallest_coarse().
+  /// Unless `batch_size` is 0, it is the number of those calls, and `for_each` must be able to repeat them.
   template <class ForEach>
-  void add_all(bool are_coarse, ForEach for_each) {
+  [[gnu::flatten]] void add_all(bool are_coarse, std::size_t batch_size, ForEach for_each) {
     if (std::uint32_t* counts = counts_.data()) {
       return for_each(counts, [this, counts](std::size_t cell, Amount amount) {
         if (__builtin_add_overflow(counts[cell], amount, &counts[cell])) [[unlikely]]
@@ -66,6 +68,7 @@ class SumBlock {
         sums[cell] += weight;
       });
     }
+    if (try_as_a_whole(batch_size, for_each)) return;
     for_each(sums,
              [this, sums](Cell cell, Amount amount) { add_wide(sums, cell, std::bit_cast<float>(amount)); });
   }
@@ -91,6 +94,31 @@ class SumBlock {
   void clear();
 
  private:
+  /// Adds a batch to the first plane, and then asks the processor whether it has rounded. If so, or if that
+  /// is not worth a try, it returns false and leaves the sums as they were.
+  template <class ForEach>
+  bool try_as_a_whole(std::size_t size, ForEach for_each) {
+    constexpr std::size_t fewest = 24, most = 1024;
+    constexpr std::uint64_t pause = 16;  // in batches, since a failure costs as much as two or three
+    if (size < fewest || size > most || ++batches_ < next_try_) return false;
+    double* const sums = doubles_.data();
+    double before[most];
+    if (is_done_exactly([&] {
+          double* next = before;
+          for_each(sums, [sums, &next](std::size_t cell, Amount amount) {
+            const double sum = *next++ = sums[cell];
+            sums[cell] = sum + std::bit_cast<float>(amount);
+          });
+        })) [[likely]]
+      return true;
+    Cell cells[most];
+    std::size_t left = 0;
+    for_each(sums, [&](Cell cell, Amount) { cells[left++] = cell; });
+    while (left-- > 0) sums[cells[left]] = before[left];
+    next_try_ = batches_ + pause;
+    return false;
+  }
+
   [[gnu::always_inline]] void add_wide(double* sums, Cell cell, double weight) {
     const double before = sums[cell], after = before + weight;
     // Taking the larger term away again is exact, and shows what the smaller has lost.
@@ -98,7 +126,7 @@ class SumBlock {
       return deal_out(cell, weight);
     sums[cell] = after;
   }
-  [[gnu::cold]] void carry(const std::uint32_t* count);
+  [[gnu::cold, gnu::noinline]] void carry(const std::uint32_t* count);
   /// Before a row of doubles is changed or read, if there are counts.
   void use_doubles(std::uint32_t row);
   void move_counts(Step step);
@@ -114,6 +142,8 @@ class SumBlock {
   std::size_t plane_cells_;
   std::size_t usual_planes_;
   bool has_wide_weights_ = false;  // Until many cells have been listed, the first plane keeps to its quantum.
+  std::uint64_t batches_ = 0;      // that were long enough for a try
+  std::uint64_t next_try_ = notes_rounding() ? 0 : UINT64_MAX;
   std::span<std::uint32_t> counts_;
   std::span<double> doubles_;                  // plane by plane
   std::vector<double> rests_;                  // of the last take(), if that asked for them
