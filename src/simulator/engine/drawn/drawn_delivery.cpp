@@ -17,10 +17,8 @@ constexpr std::uint32_t many_blocks = 8;
 class NextRing {
  public:
   /// `ring` may be null. The block that begins is taken to get as many deliveries as the last one.
-  void begin_block(SumBlock* ring, std::size_t cells) {
-    rest_ = {};
-    if (ring != nullptr)
-      ring->add_all(true, 0, [&](const auto* sums, auto) { rest_ = std::as_bytes(std::span(sums, cells)); });
+  void begin_block(const SumBlock* ring) {
+    rest_ = ring != nullptr ? ring->first_plane() : ByteView();
     bytes_per_delivery_ = rest_.size() / (std::exchange(deliveries_, 0) + 1) + 1;
     if (bytes_per_delivery_ > most_bytes_per_delivery) rest_ = {};
   }
@@ -131,8 +129,7 @@ void DrawnDelivery::deliver(Worker worker, const PulledSpikes& spikes) {
     const Job& job = home.jobs[claim->piece];
     const Worker ring_owner = home.lends_rings.load(std::memory_order_acquire) ? claim->owner : worker;
     if (job.next_tile) {
-      workers_[worker]->next_ring.begin_block(input_[0].ring_for(ring_owner, *job.next_tile, 0),
-                                              input_[0].ring_geometry().block_cells());
+      workers_[worker]->next_ring.begin_block(input_[0].ring_for(ring_owner, *job.next_tile, 0));
     }
     for (const Piece& piece : std::span(home.pieces).subspan(job.first, job.size))
       draw(worker, ring_owner, piece, spikes.of(piece.sources), true);

@@ -32,6 +32,22 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
       .long_lane_bytes = long_lane_bytes(geometry, writers)};
 }
 
+/// An update goes down a block's rows, and the processor's prefetcher runs on for about as many again. It
+/// must not take another worker's sums out of that one's cache. Further planes are gap enough.
+std::size_t bytes_with_gap(const InputGeometry& geometry, const InputGrid& grid) {
+  constexpr Step longest_overrun = 16;
+  const std::size_t bytes = SumBlock::bytes_for(geometry, grid);
+  const Step steps = std::min({geometry.window_steps, geometry.min_delay, longest_overrun});
+  return grid.planes() > 1 || steps == 1 ? bytes : bytes + bytes / geometry.window_steps * steps;
+}
+
+/// Many rings stay in no cache anyway.
+std::size_t ring_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers) {
+  constexpr std::uint32_t few = 8;
+  return geometry.used_tiles <= few * workers ? bytes_with_gap(geometry.of_ring(), grid)
+                                              : SumBlock::bytes_for(geometry.of_ring(), grid);
+}
+
 }  // namespace
 
 template <class Read>
@@ -53,7 +69,7 @@ void PendingInput::add_queued(bool are_coarse, SumBlock& block, Read read, Cell 
 
 double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
                                    double synapses, double queued) {
-  const auto block = static_cast<double>(SumBlock::bytes_for(geometry, grid));
+  const auto block = static_cast<double>(bytes_with_gap(geometry, grid));
   if (geometry.is_direct) return workers * block;
   const QueueShape shape = shape_for(geometry, workers, synapses);
   const double open_windows =
@@ -64,8 +80,9 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const double blocks = wanted > allowed || grid.has_tiny_planes() ? geometry.used_tiles * geometry.windows()
                         : geometry.cuts_windows() && geometry.ring_steps == 0 ? geometry.used_tiles
                                                                               : workers;
-  const double rings = 1.0 * geometry.used_tiles * geometry.ring_steps / geometry.window_steps;
-  return (blocks + rings) * block + Queues::predict_empty_bytes(shape) +
+  const std::size_t rings =
+      geometry.ring_steps > 0 ? geometry.used_tiles * ring_bytes(geometry, grid, workers) : 0;
+  return blocks * block + static_cast<double>(rings) + Queues::predict_empty_bytes(shape) +
          lanes * Queues::predict_lane_bytes(shape, QueuedDelivery::bytes, std::min(wanted, allowed));
 }
 
@@ -78,8 +95,8 @@ PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid,
       tiles_(geometry.tiles),
       rings_(geometry.tiles),
       workers_(workers.size()),
-      block_memory_(SumBlock::bytes_for(geometry, grid)),
-      ring_memory_(SumBlock::bytes_for(ring_geometry_, grid)) {
+      block_memory_(bytes_with_gap(geometry, grid)),
+      ring_memory_(ring_bytes(geometry, grid, workers.size())) {
   for (Tile& tile : tiles_) tile.blocks.resize(geometry.windows());
   for (Worker worker = 0; worker < workers.size(); ++worker) sharings_.emplace_back(geometry, grid);
   // A fresh page can take milliseconds in a virtual machine, for which all processes would wait.

@@ -72,6 +72,10 @@ class SumBlock {
     for_each(sums,
              [this, sums](Cell cell, Amount amount) { add_wide(sums, cell, std::bit_cast<float>(amount)); });
   }
+  /// For prefetching, also while another worker adds to it.
+  std::span<const std::byte> first_plane() const {
+    return counts_.empty() ? std::as_bytes(doubles_.first(plane_cells_)) : std::as_bytes(counts_);
+  }
   /// For InputGrid::has_doubles(). It overwrites the weights.
   void add_doubles(std::span<double> weights, const Cell* cells);
   /// Adds one of those that sums_of() gave.
