@@ -8,13 +8,15 @@ import pytest
 from lab import ENDLESS, MOCKS, MODEL, ROOT, SANITIZED, send
 
 DRAWN = MODEL.with_name("by_source.toml")
+DRAWING = ("--sharing", "by-block")  # So small a model is stored by default.
 STORING = ("--sharing", "by-target")
 
 
 def test_drawn_and_stored_synapses_give_the_references_record(lab):
     layouts = {
-        "drawn": ("--processes", 2, "--threads", 2),
-        "audited": ("--processes", 7, "--threads", 1, "--audit"),
+        "chosen": ("--threads", 2),
+        "drawn": (*DRAWING, "--processes", 2, "--threads", 2),
+        "audited": (*DRAWING, "--processes", 7, "--threads", 1, "--audit"),
         "stored": (*STORING, "--threads", 2, "--audit"),
         "plain": ("--compression", "off", "--processes", 2, "--audit"),
     }
@@ -23,6 +25,7 @@ def test_drawn_and_stored_synapses_give_the_references_record(lab):
         lab.check(folder, DRAWN)
     drawn, stored = lab.report("drawn"), lab.report("stored")
     assert drawn["spikes"] > 1000
+    assert lab.report("chosen")["block_size"] == 1
     assert drawn["memory_bytes"]["synapses"] < stored["memory_bytes"]["synapses"] / 10
     assert (
         f"got {drawn['synaptic_events']} deliveries" in lab.call("verify", "drawn", "--neurons", 2000).stdout
@@ -42,7 +45,7 @@ def test_drawn_and_stored_synapses_give_the_references_record(lab):
 def test_a_run_outlasts_a_killed_rank_and_other_layouts(lab, other):
     model = lab.path / "model.toml"
     model.write_text(DRAWN.read_text().replace('"static_synapse"', f'"{other}"'))
-    layout = ("--processes", 3, "--threads", 1, "--checkpoint-every", 30)
+    layout = (*DRAWING, "--processes", 3, "--threads", 1, "--checkpoint-every", 30)
     run = lab.start("run", model, "--out", "run", *lab.audit, *ENDLESS, *layout)
     victim = run.when_saved_again()["pids"][1]
     send([victim], signal.SIGKILL)
@@ -50,20 +53,23 @@ def test_a_run_outlasts_a_killed_rank_and_other_layouts(lab, other):
     run.when_saved_again()
     run.stop()
     lab.call("resume", "run", *lab.soon(), "--processes", 2, *STORING)
-    lab.call("resume", "run", *lab.soon(), "--processes", 1, "--threads", 2, "--sharing", "auto")
+    lab.call("resume", "run", *lab.soon(), "--processes", 1, "--threads", 2, *DRAWING)
     assert lab.report()["block_size"] % 256 == 0
     lab.check(model=model)
 
 
 def test_a_branch_keeps_the_input_that_is_under_way(lab):
-    lab.call("run", DRAWN, "--out", "origin", "--duration", 30)
+    lab.call("run", DRAWN, "--out", "origin", "--duration", 30, *DRAWING)
     # The second gain undoes the first, but both make the branch add up the spikes in flight.
-    lab.call("branch", "origin", "--out", "muted", "--duration", 30, "--set", "projection.0.gain=0")
-    lab.call("branch", "muted", "--out", "back", "--duration", 60, "--set", "projection.0.gain=1")
+    lab.call("branch", "origin", "--out", "muted", "--duration", 30, "--set", "projection.0.gain=0", *DRAWING)
+    lab.call("branch", "muted", "--out", "back", "--duration", 60, "--set", "projection.0.gain=1", *DRAWING)
     lab.call("reference", DRAWN, "--out", "whole")
     assert lab.report("back")["record_digest"] == lab.report("whole")["record_digest"]
 
-    for folder, layout in {"drawn": ("--processes", 2), "stored": ("--processes", 3, *STORING)}.items():
+    for folder, layout in {
+        "drawn": ("--processes", 2, *DRAWING),
+        "stored": ("--processes", 3, *STORING),
+    }.items():
         lab.call(
             "branch", "origin", "--out", folder, "--duration", 60, "--set", "projection.2.gain=3", *layout
         )

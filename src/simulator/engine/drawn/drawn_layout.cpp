@@ -18,6 +18,21 @@ std::optional<std::uint32_t> block_size_for_drawing(const Model& model, std::uin
   });
 }
 
+bool is_better_stored(const Model& model) {
+  // About 3 GB. Each thread must draw all of them to find its own, which takes up to 20 s.
+  constexpr double most_synapses = 4e8;
+  // With fewer deliveries for a projection's tile in an interval, drawing takes over twice as long.
+  constexpr double fewest_deliveries = 128;
+  double synapses = 0, tiles = 0;
+  for (const Projection& projection : model.projections) {
+    if (!projection.by_source) continue;
+    synapses += bounds_of(model, projection).expected_connections;
+    tiles += std::ceil(1.0 * projection.targets.size / TargetTile::width);
+  }
+  return synapses <= most_synapses &&
+         usual_activity * model.interval_steps * synapses < fewest_deliveries * tiles;
+}
+
 double drawn_queue_bytes(const Model& model) {
   double steps = 0;  // summed over synapses
   for (const Projection& projection : model.projections) {

@@ -15,6 +15,9 @@ inline bool has_drawn_synapses(const Model& model) {
 /// Blocks of whole tiles for so many threads in all. Empty unless most of the synapses can be drawn.
 std::optional<std::uint32_t> block_size_for_drawing(const Model& model, std::uint64_t threads);
 
+/// Whether they are few enough to be stored, and would be far slower to draw.
+bool is_better_stored(const Model& model);
+
 /// What the drawn deliveries to one neuron would usually take in queues. A ring may take as much instead.
 double drawn_queue_bytes(const Model& model);
 

@@ -138,7 +138,8 @@ std::uint32_t choose_block_size(const Model& model, Rank processes, const Engine
   if (options.compression == Compression::off) return 1;
   if (options.delivery.block_neurons > 0) return options.delivery.block_neurons;
   const auto for_drawing = block_size_for_drawing(model, std::uint64_t{processes} * options.threads);
-  if (for_drawing && options.sharing == Sharing::automatic) return *for_drawing;
+  if (for_drawing && options.sharing == Sharing::automatic)
+    return options.always_blocks || !is_better_stored(model) ? *for_drawing : 1;
   const std::uint32_t size = block_size_for(model, processes, options.threads);
   if (options.always_blocks) return size;
   if (options.sharing != Sharing::automatic || size < smallest_block ||
