@@ -14,9 +14,9 @@ digests() { jq -c '[.spikes, .record_digest, .delivery_digest]' "$1/report.json"
 check() {
   local name folder
   name=$scratch/$(basename "$1" .toml)
-  "$this" run "$1" --out "$name-this" --audit --duration "$2" --threads 2
-  "$other" run "$1" --out "$name-other" --audit --duration "$2" --processes 2 --threads 2
-  "$this" run "$1" --out "$name-both" --audit --duration $(($2 / 2)) --threads 2
+  "$this" run "$1" --out "$name-this" --audit --duration "$2" --threads 2 --sharing "$sharing"
+  "$other" run "$1" --out "$name-other" --audit --duration "$2" --processes 2 --threads 2 --sharing "$sharing"
+  "$this" run "$1" --out "$name-both" --audit --duration $(($2 / 2)) --threads 2 --sharing "$sharing"
   "$other" resume "$name-both" --duration "$2"
   jq -e '.spikes > 100' "$name-this/report.json" >/dev/null
   for folder in "$name-other" "$name-both"; do
@@ -29,6 +29,8 @@ check() {
   echo "Equal, with vectors $(jq -r .vector_target "$name-this/report.json" "$name-other/report.json" | xargs)"
 }
 
+sharing=auto
 check models/cortex_small.toml 40
 check tests/cli/plastic.toml 2000 learning
+sharing=by-block # or so few synapses would be stored
 check tests/cli/by_source.toml 100 static_synapse
