@@ -16,11 +16,15 @@ ALL = sorted(
 SAFE = [
     *(f"0.4.0/{name}" for name in ("static", "clipped", "unused")),
     *(f"0.5.0/{name}" for name in ("static", "brief", "branch", "overfull")),
-    *(name for name in ALL if name.startswith(("0.5.1/", "0.6.0/")) and name != "0.5.1/from-doubtful"),
+    *(name for name in ALL if name.startswith(("0.5.1/", "0.6", "0.7")) and name != "0.5.1/from-doubtful"),
 ]
 DOUBTFUL = [name for name in ALL if name not in SAFE]
 CONTINUED = json.loads((DATA / "release-0.5.1/continued.json").read_text())
-CONTINUED_BY_0_6_0 = json.loads((DATA / "release-0.6.0/continued.json").read_text())
+CONTINUED_BY_OWN_RELEASE = {
+    name: digests
+    for release in ("0.6.0", "0.7.0")
+    for name, digests in json.loads((DATA / f"release-{release}/continued.json").read_text()).items()
+}
 
 
 def stored(lab, name, to="run"):

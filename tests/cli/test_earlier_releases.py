@@ -12,7 +12,7 @@ from earlier import (
     ACCEPT,
     ALL,
     CONTINUED,
-    CONTINUED_BY_0_6_0,
+    CONTINUED_BY_OWN_RELEASE,
     DOUBT,
     SAFE,
     earlier_model,
@@ -98,8 +98,8 @@ def test_a_run_that_is_about_to_meet_a_flaw_goes_on_in_todays_arithmetic(lab, na
         assert lab.report()["delivery_digest"] == lab.report("run-reference")["delivery_digest"]
 
 
-@pytest.mark.parametrize("name", ["0.6.0/static", "0.6.0/brief", "0.6.0/branch"])
-def test_a_run_of_0_6_0_and_its_branch_go_on_to_its_record_also_in_slices(lab, name):
+@pytest.mark.parametrize("name", [name for name in CONTINUED_BY_OWN_RELEASE if "host" not in name])
+def test_a_run_of_format_5_and_its_branch_go_on_to_its_releases_record_also_in_slices(lab, name):
     stored(lab, name)
     saved = lab.report()["last_step"]
     lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1)
@@ -108,7 +108,26 @@ def test_a_run_of_0_6_0_and_its_branch_go_on_to_its_record_also_in_slices(lab, n
     lab.call("resume", "run", "--duration", 450, "--processes", 3)
     assert lab.report()["first_step"] == 2000
     for folder in "run", "branch":
-        assert CONTINUED_BY_0_6_0[name].items() <= lab.report(folder).items()
+        assert CONTINUED_BY_OWN_RELEASE[name].items() <= lab.report(folder).items()
+
+
+def test_a_stored_log_of_changes_gives_its_run_again(lab):
+    run = stored(lab, "0.7.0/script")
+    model, changes = run / "model/model.toml", run / "model/changes.log"
+    lab.call("reference", model, "--changes", changes, "--out", "reference", "--duration", 450)
+    shutil.rmtree(run / "checkpoints")
+    lab.call("resume", "run", "--duration", 450, "--sharing", "by-block")
+    assert lab.report()["first_step"] == 0
+    for folder in "run", "reference":
+        assert CONTINUED_BY_OWN_RELEASE["0.7.0/script"].items() <= lab.report(folder).items()
+
+
+def test_a_stored_branch_of_a_scripts_run_still_knows_its_origin(lab):
+    stored(lab, "0.7.0/script", "script")
+    shutil.rmtree(stored(lab, "0.7.0/script-branch") / "checkpoints")
+    change = ("--set", "population.iaf_psc_exp_1.params.V_th=-54")
+    lab.call("branch", "script", "--out", "run", "--resume", "--duration", 450, *change)
+    assert CONTINUED_BY_OWN_RELEASE["0.7.0/script-branch"].items() <= lab.report().items()
 
 
 @pytest.mark.parametrize("name", ["static", "brief", "branch"])

@@ -5,7 +5,16 @@ import shutil
 
 import pytest
 from cluster import Cluster
-from earlier import ACCEPT, CONTINUED, CONTINUED_BY_0_6_0, DOUBT, earlier_model, files_of, manifest_of, stored
+from earlier import (
+    ACCEPT,
+    CONTINUED,
+    CONTINUED_BY_OWN_RELEASE,
+    DOUBT,
+    earlier_model,
+    files_of,
+    manifest_of,
+    stored,
+)
 from gates import Gates, needs_gates
 from lab import until
 from test_identity import ends
@@ -31,7 +40,7 @@ def test_machines_of_0_6_0_may_leave_unless_they_are_neighbours(lab):
         cluster.folders = ["host0", other]
         assert set(ends([cluster.resume(each, "--duration", 450) for each in cluster.all])) == {status}
     assert lab.report("host0")["first_step"] == 200
-    assert CONTINUED_BY_0_6_0["0.6.0/host0"].items() <= lab.report("host0").items()
+    assert CONTINUED_BY_OWN_RELEASE["0.6.0/host0"].items() <= lab.report("host0").items()
 
 
 @pytest.mark.parametrize("release", ["0.5.1", "0.6.0"])
