@@ -11,6 +11,7 @@ import pytest
 import spikemux
 import spikemux.nest as nest
 from spikemux.nest import detached, questions
+from test_nest_scripts import run_text
 
 PATIENCE_S = 120
 
@@ -79,3 +80,15 @@ def test_an_interrupted_command_ends_and_the_next_gets_its_own_answer(tmp_path, 
     with writers[0] as writer:
         assert detached.has_news(writer, PATIENCE_S, select.POLLERR)  # Its reader is gone.
     assert highest(6) == 6
+
+
+def test_a_script_may_close_its_standard_input(tmp_path):
+    text = """
+import os, nest
+os.close(0)
+layer = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([2, 1]))
+nest.Simulate(1)
+print(nest.GetPosition(layer), layer.V_m)
+"""
+    result = run_text(text, "--threads", "1", "--out", "kept", folder=tmp_path)
+    assert result.stdout == "[[-0.25, 0.0], [0.25, 0.0]] (-70.0, -70.0)\n", result.stderr

@@ -1,10 +1,12 @@
 """Starts a command of the program that lives beside the script, and talks to it through a packet socket."""
 
+import fcntl
 import os
 import select
 import signal
 import socket
 import subprocess
+from contextlib import ExitStack
 from typing import IO
 from weakref import WeakSet
 
@@ -20,24 +22,29 @@ _sockets: "WeakSet[socket.socket]" = WeakSet()
 
 
 def start_detached(
-    arguments: list[PathLike], messages: IO[bytes] | None = None, held: tuple[int, ...] = ()
+    arguments: list[PathLike | int], messages: IO[bytes] | None = None, held: tuple[int, ...] = ()
 ) -> tuple[socket.socket, int]:
     """Gives the socket, which is closed in a forked child, and the command's process group.
 
-    The command keeps the descriptors that are `held` open until its end.
+    The command keeps the descriptors that are `held` open until its end. An argument may be one of them.
     """
-    with on_all_cores(), no_fork:
+    with on_all_cores(), no_fork, ExitStack() as stack:
+        # If the script has closed a standard stream, a descriptor may have that stream's number.
+        copies = {each: fcntl.fcntl(each, fcntl.F_DUPFD_CLOEXEC, 3) for each in held}
+        for copy in copies.values():
+            stack.callback(os.close, copy)
+        words = [str(copies[each]) if isinstance(each, int) else each for each in arguments]
         own, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         own.settimeout(None)
         _sockets.add(own)
         with theirs:
             shell = subprocess.Popen(
-                ["/bin/sh", "-c", DETACHED, "sh", program_path(), *arguments],
+                ["/bin/sh", "-c", DETACHED, "sh", program_path(), *words],
                 stdin=subprocess.DEVNULL,
                 stdout=theirs.fileno(),
                 stderr=messages,
                 env=os.environ | at_a_prompt(),
-                pass_fds=held,
+                pass_fds=list(copies.values()),
                 start_new_session=True,
             )
     shell.wait()

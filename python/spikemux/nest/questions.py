@@ -25,7 +25,7 @@ class _Program:
                 stack.enter_context(FileIO(os.memfd_create(name), "r+")) for name in ("output", "messages")
             )
             number = self._output.fileno()
-            self._socket, _ = start_detached(["--questions", str(number)], self._messages, (number,))
+            self._socket, _ = start_detached(["--questions", number], self._messages, (number,))
             stack.enter_context(self._socket)
             self.close = stack.pop_all().close
 
