@@ -88,6 +88,12 @@ def test_an_import_of_what_is_lacking_is_refused_by_name(line, named, tmp_path):
     assert result.stderr.endswith(f"    {line}\nUnsupportedError: spikemux.nest does not support {named}\n")
 
 
+@pytest.mark.parametrize("code, ending", [("None", (0, "")), ("7", (7, "")), ("'why'", (1, "why\n"))])
+def test_sys_exit_ends_a_script_as_in_python(code, ending, tmp_path):
+    result = run_text(f"import sys\nsys.exit({code})", folder=tmp_path)
+    assert (result.returncode, result.stderr) == ending
+
+
 def swallowing(call, then=""):
     return f"import nest\ntry:\n    {call}\nexcept Exception:\n    print('caught')\n{then}"
 

@@ -78,6 +78,10 @@ def parse_arguments() -> tuple[Options, list[str]]:
             given |= {} if given["hosts"] else machines_of_tasks(tasks)
         except InputError as error:
             parser.error(str(error))
+        if not given["secret_file"]:
+            parser.error(
+                "a script on several machines needs --secret-file, with the same random text on each"
+            )
     paths = {key: given[key] and Path(given[key]).absolute() for key in ("out", "write_model", "secret_file")}
     given |= paths  # The script may change the working folder.
     out, model, progress, any_order, wiring = map(
@@ -155,8 +159,8 @@ def carry_out(options: Options, command: list[str]) -> tuple[int, str]:
         print(f"{kind}: {error}", file=sys.stderr)
         return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1, str(error)
     except SystemExit as end:
-        if isinstance(end.code, int):
-            return end.code, ""
+        if end.code is None or isinstance(end.code, int):
+            return end.code or 0, ""
         print(end.code, file=sys.stderr)
     except Exception:
         sys.excepthook(*sys.exc_info())
