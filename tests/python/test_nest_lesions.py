@@ -9,7 +9,7 @@ import spikemux.nest as nest
 from spikemux.nest import kernel, listing, static_weights
 from spikemux.nest.options import Options
 from spikemux.program import attempt
-from test_nest_live import assert_equals_reference
+from test_nest_live import assert_equals_reference, kill_a_rank, start
 from test_nest_scaling import STILL, fresh_kernel  # noqa: F401
 
 RULE = {"rule": "fixed_indegree", "indegree": 30}  # With many multapses.
@@ -165,3 +165,24 @@ def test_a_branch_may_make_a_lesion(tmp_path):
 def test_a_bad_set_in_a_model_file_is_refused(entry, keys, words, tmp_path):
     result = attempt("plan", lesioned(entry, **keys).save(tmp_path / "model.toml"))
     assert result.returncode == 2 and words in result.stderr and "model.toml:" in result.stderr
+
+
+def test_weights_for_which_blocks_do_not_pay_move_no_neuron(tmp_path):
+    start(tmp_path, processes=2, checkpoint_every=10)
+    for _ in range(32):
+        area = nest.Create("iaf_psc_exp", 256, {"I_e": 400.0, "V_m": nest.random.uniform(-70, -55)})
+        learning = {"synapse_model": "stdp_pl_synapse_hom", "delay": 10.0}
+        nest.Connect(area, area, {"rule": "fixed_indegree", "indegree": 60}, learning)
+    jumping = nest.Create("iaf_psc_delta", 2, {"I_e": 370.0})
+    nest.Connect(area, jumping, syn_spec={"weight": 0.25, "delay": 10.0})
+    nest.Connect(jumping, nest.Create("spike_recorder"))
+    nest.Simulate(5)
+    nest.GetConnections(area[:99], jumping).weight = 0.1  # which stays a double
+    nest.Simulate(20)
+    kill_a_rank(random.Random(0))
+    nest.Simulate(10)
+    nest.ResetKernel()
+    run = spikemux.Run(tmp_path / "run-1")
+    assert_equals_reference(run.folder)
+    branch = spikemux.branch(run, tmp_path / "branch", duration=40, progress=False)
+    assert run.report()["block_size"] > branch.report()["block_size"] == 1

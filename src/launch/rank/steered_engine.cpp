@@ -23,6 +23,14 @@ sim::Model changeable(sim::Model model, Step slice_steps) {
   return model;
 }
 
+/// Other weights may make the engine prefer other blocks, but neurons cannot move within an epoch, and a
+/// restarted rank knows only the first model.
+Job with_first_placement(Job job, Rank processes) {
+  sim::EngineOptions& engine = job.settings.engine;
+  engine.delivery.block_neurons = engine.placement(job.model, processes).block_size();
+  return job;
+}
+
 /// NEST judges a slice's samples by the window that its multimeter has when the next slice begins. So while
 /// this lives, the model's multimeters sample at all times.
 class OpenWindows {
@@ -50,7 +58,7 @@ class OpenWindows {
 
 SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor)
     : first_(job.model),
-      job_(job),
+      job_(with_first_placement(job, communicator.size())),
       communicator_(communicator),
       monitor_(monitor),
       balanced_(job_, communicator, workers, monitor),
