@@ -10,6 +10,7 @@ import spikemux.nest as nest
 from spikemux.nest import kernel, listing
 from spikemux.nest.options import Options
 from spikemux.nest.spatial import distance, free, grid
+from spikemux.program import call
 
 DISC = {"circular": {"radius": 0.3}}
 IN_DISC = {"rule": "pairwise_bernoulli", "mask": DISC}
@@ -65,6 +66,27 @@ def test_a_run_has_the_connections_and_positions_that_the_script_reads(tmp_path)
     nest.Simulate(1)
     rows = spikemux.run(tmp_path / "model.toml", tmp_path / "run", progress=False).weights("static_synapse")
     assert sorted(((row["source"], row["target"]), row["weight"]) for row in rows) == read != []
+
+
+USES = {
+    "none": lambda layer: None,
+    "values": lambda layer: layer.set(I_e=nest.spatial.pos.x),
+    "query": nest.FindCenterElement,
+    "devices": lambda layer: nest.Connect(sheet(3, "dc_generator"), layer, IN_DISC),
+    "list": lambda layer: nest.GetConnections(layer[0]).set(weight=2.0),
+}
+
+
+@pytest.mark.parametrize("use", USES)
+def test_another_seed_moves_no_positions_from_which_a_written_model_has_values(use, tmp_path):
+    kernel.start(Options(write_model=tmp_path / "model.toml"))
+    layer = sheet(20)
+    nest.Connect(layer, layer, IN_DISC, {"weight": distance, "delay": 1 + distance})
+    USES[use](layer)
+    nest.Simulate(1)
+    run = spikemux.run(tmp_path / "model.toml", tmp_path / "run", seed=5, progress=False)
+    rows = call("positions", run.folder / "model/model.toml").splitlines()[1:]
+    assert (np.loadtxt(rows, delimiter=",")[:, 1:].tolist() == nest.GetPosition(layer)) == (use != "none")
 
 
 @pytest.mark.parametrize("model", ["spike_generator", "parrot_neuron"])

@@ -24,7 +24,19 @@ class Layer:
         self.keys = keys  # The `positions` of a population.
         # What the program has said of projections from here. Scripts repeat a Connect to get multapses.
         self.outlines: dict[tuple[Layer, str], Table | None] = {}
+        self.is_read = False  # Whether anything may have been worked out from its positions.
         self._seed = seed
+
+    def check(self) -> None:
+        """Raises if the program rejects the positions."""
+        _ = self._answer
+
+    def written_keys(self) -> Table:
+        """A written model lists what was worked out from drawn positions, so `--seed` must not move those."""
+        draws = self.keys.get("draws")
+        if not (self.is_read and draws and draws["seed"] is None):
+            return self.keys
+        return self.keys | {"draws": draws | {"seed": self._seed}}
 
     @cached_property
     def _answer(self) -> tuple[Table, bytes]:
@@ -46,6 +58,7 @@ class Layer:
         return np.arange(self.first_node, self.first_node + self.size, dtype=np.int32)
 
     def points(self, ids: NDArray[Any]) -> Points:
+        self.is_read = True
         return np.asarray(np.frombuffer(self._answer[1], "<f8").reshape(self.size, -1)[ids - self.first_node])
 
     def status(self, ids: NDArray[Any]) -> Table:

@@ -138,6 +138,8 @@ class Listing:
     def _draw(self, link: Link, sources: Ids, targets: Ids) -> Link:
         if link.expected * len(sources) / len(link.sources) * len(targets) / len(link.targets) > MOST_LISTED:
             raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
+        if link.sketch:
+            link.sketch.note_listed()
         rows = drawn_rows(self._model_of([link]), *map(self._nodes.model_ids, (sources, targets)))
         sources, targets = (self._nodes.nest_ids(rows[key]).astype(np.int32) for key in ("source", "target"))
         values = {

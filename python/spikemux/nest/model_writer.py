@@ -52,6 +52,8 @@ class ModelWriter:
         model = Model()
         duration = {"duration_ms": self._settings.file_ms(stage.last_step)}
         document = with_nest_ids(stage.document, self._nodes)
+        for keys, population in zip(document["population"], self._nodes.populations, strict=False):
+            keys["positions"] = population.layer and population.layer.written_keys()
         model.document = document | {"simulation": stage.document["simulation"] | duration}
         file = self._files.save(model, file)
         neurons = sum(population["size"] for population in model.document["population"])

@@ -39,7 +39,7 @@ class Nodes:
         if not 0 < size <= MOST_NODES - self.size:
             raise NESTError(f"Create needs from 1 to {MOST_NODES - self.size} nodes, not {size}")
         if layer:
-            layer.points(layer.ids[:1])  # Positions that the program rejects must leave no nodes behind.
+            layer.check()  # Positions that the program rejects must leave no nodes behind.
         if model.rules.role == "neuron":
             # The name holds no size, so that a small and a large copy of a script agree in it.
             stem = re.sub(r"[^\w-]", "_", model.name)  # It stands in the keys of options.

@@ -94,8 +94,13 @@ class Sketch:
         with as_mistakes():
             return int(self._census({})["connections"])
 
+    def note_listed(self) -> None:
+        for layer in self._layers:
+            layer.is_read = True
+
     @cached_property
     def pairs(self) -> tuple[Ids, Ids]:
+        self.note_listed()
         with as_mistakes():
             rows = drawn_rows(
                 self._model({}), *self._ends, ask=answer_to if self.expected <= FEW_PAIRS else stream
