@@ -23,7 +23,12 @@ constexpr std::string_view where_the_record_is =
     "the whole record is on the machine with --host-index 0, or after an eviction on the first that remained";
 
 void require_run(const Path& folder) {
-  if (!launch::has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
+  if (!launch::has_manifest(folder)) {
+    const Path of_script = folder / "run-1";
+    throw InputError(
+        fmt::format("{} holds no run{}", folder.string(),
+                    launch::has_manifest(of_script) ? ", but " + of_script.string() + " does" : ""));
+  }
   launch::require_own_label(folder);
 }
 

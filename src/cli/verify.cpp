@@ -7,6 +7,7 @@
 #include "cli/run_reader.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
+#include "launch/system/files.hpp"
 #include "simulator/output/selection.hpp"
 #include "spikemux/core_set.hpp"
 
@@ -39,9 +40,13 @@ int verify(const Arguments& arguments) {
         fmt::format("{} is a branch, whose first steps followed another model; verify its origin instead",
                     folder.string()));
   }
-  if (manifest.has_changes())
-    throw InputError(folder.string() +
-                     " was changed by a script on its way; check it with reference --changes, and compare");
+  if (manifest.has_changes()) {
+    throw InputError(
+        fmt::format("{0} is a script's run, whose model may have changed on its way; check it with: {1} "
+                    "reference --changes "
+                    "{2}/model/changes.log {2}/model/model.toml --out ref && {1} compare {2} ref",
+                    folder.string(), arguments.request.program, launch::shell_word(folder)));
+  }
   const Recorded run(folder);
   sim::Selection record(run.folder(), arguments.filter);
   const Step last_step = record.steps().last;

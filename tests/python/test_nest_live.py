@@ -446,6 +446,7 @@ def test_a_kept_run_exports_what_the_script_saw(kept):
     assert len(set(run.weights(LEARNING)["weight"]) - {1}) > 1
     assert json.loads((run.folder / "run.json").read_text())["needs"] == ["changes"]
     assert "reference --changes" in attempt("verify", run.folder).stderr
+    assert f"but {run.folder} does" in attempt("stats", run.folder.parent).stderr
 
 
 def test_a_branch_of_a_kept_run_has_its_last_model(kept, tmp_path):

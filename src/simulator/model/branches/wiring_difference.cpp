@@ -6,6 +6,7 @@
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/values/names.hpp"
+#include "simulator/numerics/expression.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -80,8 +81,12 @@ void compare(const Projection& before, const Projection& now, Differences& diffe
                       before.count, now.count);
   const auto space_of = [](const Projection& each) { return each.space ? each.space->digest : 0; };
   differences.require_same("mask or use_on_source", space_of(before) == space_of(now));
-  differences.compare(now.rule == Rule::pairwise_poisson ? "pairwise_avg_num_conns" : "p", before.probability,
-                      now.probability);
+  const char* kernel = now.rule == Rule::pairwise_poisson ? "pairwise_avg_num_conns" : "p";
+  const auto expression_of = [](const Projection& each) {
+    return each.varying_probability ? each.varying_probability->whole().digest : 0;
+  };
+  differences.require_same(kernel, expression_of(before) == expression_of(now));
+  differences.compare(kernel, before.probability, now.probability);
   differences.compare("allow_autapses", before.allow_autapses, now.allow_autapses);
   differences.compare("allow_multapses", before.allow_multapses, now.allow_multapses);
   differences.require_same("weight", agree_in(&Projection::weight, before, now));
