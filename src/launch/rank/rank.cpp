@@ -2,6 +2,7 @@
 #include "launch/folder/checks/label.hpp"
 
 #include "launch/folder/checks/finish.hpp"
+#include "launch/folder/checks/identity.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/learning_report.hpp"
@@ -77,7 +78,7 @@ class RankRun {
                        job_.model.interval_steps,
                        job_.model.last_step,
                        checkpoint_policy(job_.settings, job_.model.step_ms),
-                       job_.manifest.origin,
+                       origin_to_load(job_.manifest),
                        !job_.lacks_machines,
                        label_of(job_.manifest),
                        job_.accepts_lost_steps,

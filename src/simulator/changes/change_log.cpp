@@ -76,6 +76,17 @@ LogPlace end_of_log(const std::filesystem::path& file) {
   return reader.place();
 }
 
+std::optional<Digest> digest_of_changes(const std::filesystem::path& file, Step step) {
+  LogReader reader(file);
+  Digest digest = reader.place().chain;
+  while (reader.place().goal.passed < step) {
+    const std::optional<LogEntry> entry = reader.next();
+    if (!entry) return {};
+    if (entry->kind != EntryKind::advance) digest = reader.place().chain;
+  }
+  return digest;
+}
+
 std::filesystem::path spare_log_in(const std::filesystem::path& copy) {
   return copy / change_log_name += ".spare";
 }

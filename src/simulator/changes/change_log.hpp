@@ -1,7 +1,8 @@
 // The log of a run that a script has changed on its way. With the model, it gives every result of that run.
 //
 // Entries act in their order, each where the advance before it has ended. The state that is saved after a
-// step includes all entries before the first advance that passes that step. docs/builders/formats.md has the bytes.
+// step includes all entries before the first advance that passes that step. docs/builders/formats.md has the
+// bytes.
 #pragma once
 
 #include <filesystem>
@@ -66,6 +67,8 @@ class LogReader {
 };
 
 LogPlace end_of_log(const std::filesystem::path& file);
+/// Of the changes that the state saved after `step` includes, with their times. Empty if the log ends before.
+std::optional<Digest> digest_of_changes(const std::filesystem::path& file, Step step);
 
 std::filesystem::path spare_log_in(const std::filesystem::path& copy);
 /// In a run's copy of its model: the log, or its spare if more of that is intact.

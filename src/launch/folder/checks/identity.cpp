@@ -1,16 +1,27 @@
 #include "launch/folder/checks/identity.hpp"
 
+#include <fmt/format.h>
+
+#include "launch/folder/files/change_file.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::launch {
 
 std::string other_identity(const Manifest& wanted, const Manifest& held) {
+  const auto differ = [](std::optional<Digest> a, std::optional<Digest> b) { return a && b && a != b; };
+  if (differ(wanted.origins_log, held.origins_log)) {
+    if (wanted.origins_run != held.origins_run) return "a branch of another origin";
+    return fmt::format(
+        "a branch from another step, and the script has made changes in between; give --from-step {}",
+        std::max(wanted.origin.value().step, held.origin.value().step));
+  }
   if (wanted.model != held.model) return "a run of another model or seed";
   if (wanted.names != held.names && wanted.names != 0 && held.names != 0)
     return "a run whose model gives its sections other names, or its neurons other ids";
+  if (held.has_changes() && !wanted.has_changes())
+    return "a script's run, whose record is not that of its model alone";
   if (!wanted.origin) return held.origin ? "a branch, whose record is not that of its model alone" : "";
   if (!held.origin) return "a run that is no branch";
-  const auto differ = [](std::optional<Digest> a, std::optional<Digest> b) { return a && b && a != b; };
   // At one step, two runs of a model have one state. At two, neither is an old disk of the other.
   const bool are_two_runs =
       wanted.origins_run != 0 && held.origins_run != 0 && wanted.origins_run != held.origins_run;
@@ -21,6 +32,22 @@ std::string other_identity(const Manifest& wanted, const Manifest& held) {
   if (differ(wanted.restarts, held.restarts))
     return "a branch that restarts other initial values, or whose origin does";
   return {};
+}
+
+bool has_other_changes(const Path& folder, const Manifest& branch) try {
+  const std::optional<Manifest> there = readable_manifest(folder);
+  if (!there || !there->has_changes() || there->run == branch.origins_run) return false;
+  return !branch.origins_log ||
+         digest_of_changes_in(folder, branch.origin.value().step) != branch.origins_log;
+} catch (const Error&) {  // A branch that has begun needs nothing there.
+  return false;
+}
+
+std::optional<Origin> origin_to_load(const Manifest& manifest) {
+  std::optional<Origin> origin = manifest.origin;
+  if (origin && has_other_changes(origin->folder, manifest))
+    origin->folder += " (as it was before it was replaced)";
+  return origin;
 }
 
 void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest& held) {

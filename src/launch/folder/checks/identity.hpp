@@ -10,6 +10,13 @@ namespace spikemux::launch {
 /// origin". Machines may differ in where the origin lies, and in the step that they know it to have saved.
 std::string other_identity(const Manifest& wanted, const Manifest& held);
 
+/// Whether `folder` holds a script's run with other changes than the origin of `branch` had. The digest in
+/// its files does not show that, since it is only of the script's first model.
+bool has_other_changes(const Path& folder, const Manifest& branch);
+/// The manifest's origin. If a run with other changes has taken its place, it names a folder that is not
+/// there.
+std::optional<Origin> origin_to_load(const Manifest& manifest);
+
 /// Throws InputError if the run that `folder` holds is another than a command asks for.
 void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest& held);
 

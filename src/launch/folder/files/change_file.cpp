@@ -20,14 +20,22 @@ void require_written(std::ofstream& stream, const Path& file) {
 Step require_change_log(const Path& folder, const Manifest& manifest) {
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
   const Step reached = std::max(stored.saved, stored.recorded);
+  require_changes_until(reached, folder, manifest);
+  return reached;
+}
+
+void require_changes_until(Step step, const Path& folder, const Manifest& manifest) {
   const Path log = sim::best_log_in(model_folder(folder));
   const sim::LogPlace end = sim::end_of_log(log);
-  if (reached == 0 || (end.model == manifest.model && (end.goal.passed >= reached || manifest.reference)))
-    return reached;
+  if (step == 0 || (end.model == manifest.model && (end.goal.passed >= step || manifest.reference))) return;
   throw InputError(
       fmt::format("{} and its spare are missing, damaged or old, so the changes before step {} are not "
                   "known; put one back, or run the script again",
-                  log.string(), reached));
+                  log.string(), step));
+}
+
+std::optional<Digest> digest_of_changes_in(const Path& folder, Step step) {
+  return sim::digest_of_changes(sim::best_log_in(model_folder(folder)), step);
 }
 
 void lengthen(Manifest& manifest, Step last_step, double step_ms) {

@@ -11,6 +11,10 @@ namespace spikemux::launch {
 
 /// The last step that is saved or recorded. Throws InputError if the log has lost a change before it.
 Step require_change_log(const Path& folder, const Manifest& manifest);
+/// The same check for any step.
+void require_changes_until(Step step, const Path& folder, const Manifest& manifest);
+/// sim::digest_of_changes() of the run in `folder`.
+std::optional<Digest> digest_of_changes_in(const Path& folder, Step step);
 
 /// Unless the duration already reaches that step.
 void lengthen(Manifest& manifest, Step last_step, double step_ms);

@@ -43,6 +43,7 @@ Json json_of(const Manifest& manifest) {
   }
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
+  if (manifest.origins_log) json["origins_log"] = hex(*manifest.origins_log);
   if (!manifest.earlier_results.empty()) json["earlier_results"] = manifest.earlier_results;
   if (manifest.recordings_unknown_until > 0)
     json["recordings_unknown_until"] = manifest.recordings_unknown_until;
@@ -95,6 +96,7 @@ Manifest manifest_from(std::string_view text) try {
   }
   manifest.restarts = digest_under("restarts", json);
   manifest.origins_run = digest_under("origins_run", json).value_or(0);
+  manifest.origins_log = digest_under("origins_log", json);
   manifest.origins_gains = digest_under("origins_gains", json);
   if (json.at("format") < manifest_format) return conversion::earlier_manifest(std::move(manifest), text);
   manifest.names = from_hex(json.at("names"));

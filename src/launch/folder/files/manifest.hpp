@@ -41,10 +41,11 @@ struct Manifest {
   Step slice_steps = 0;
 
   // Of a branch.
-  std::optional<Origin> origin = {};    ///< Its folder may differ between machines.
-  std::optional<Digest> restarts = {};  ///< sim::Restarts::digest().
-  std::uint64_t origins_run = 0;        ///< 0 if it is not known.
-  bool knows_origins_path = true;       ///< False if that came with another machine's run.json.
+  std::optional<Origin> origin = {};       ///< Its folder may differ between machines.
+  std::optional<Digest> restarts = {};     ///< sim::Restarts::digest().
+  std::uint64_t origins_run = 0;           ///< 0 if it is not known.
+  std::optional<Digest> origins_log = {};  ///< sim::digest_of_changes(), if the origin is a script's run.
+  bool knows_origins_path = true;          ///< False if that came with another machine's run.json.
 
   // What a conversion has found out. A branch inherits the first three.
   std::string earlier_results =

@@ -15,6 +15,7 @@
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/recordings.hpp"
 #include "simulator/model/temporary_folder.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -48,10 +49,6 @@ sim::Model as_stored(sim::Model model, const Path& copy, const Manifest& manifes
 sim::Model load_from(const Path& copy, const Manifest& manifest, std::span<const sim::Projection> surveyed) {
   return as_stored(sim::load_model(copy / manifest.name_of(model_name), duration_of(manifest), surveyed),
                    copy, manifest);
-}
-
-sim::ChangedModel as_saved(const Path& folder, const Manifest& manifest) {
-  return sim::changed_model(model_folder(folder), require_change_log(folder, manifest));
 }
 
 Path new_scratch_folder() { return sim::temporary_folder() / ("spikemux-" + hex(random_id())); }
@@ -113,9 +110,9 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
 
 ReadModel read_model_copy(const Path& folder, const Manifest& manifest) {
   if (manifest.has_changes()) {
-    sim::Model model = sim::parse_model(as_saved(folder, manifest).text, model_folder(folder) / model_name,
-                                        duration_of(manifest));
-    return {manifest, std::move(model)};
+    const Path copy = model_folder(folder);
+    const sim::ChangedModel changed = sim::changed_model(copy, require_change_log(folder, manifest));
+    return {manifest, sim::parse_model(changed.text, copy / model_name, duration_of(manifest))};
   }
   if (!manifest.is_earlier()) return {manifest, load_from(model_folder(folder), manifest, {})};
   auto [converted, model] = conversion::read_in_memory(folder, manifest, duration_of(manifest));
@@ -126,10 +123,10 @@ StoredModel::Scratch::~Scratch() {
   if (!path.empty()) remove_tree(path);
 }
 
-StoredModel::StoredModel(const Path& folder, const Manifest& manifest)
+StoredModel::StoredModel(const Path& folder, const Manifest& manifest, std::optional<Step> step)
     : manifest_(manifest), copy_(model_folder(folder)) {
   if (manifest.has_changes()) {
-    copy_with_changes(folder);
+    copy_with_changes(folder, step ? *step : last_saved_step(*make_system_disk(), folder));
     return;
   }
   if (manifest.is_earlier()) {
@@ -139,8 +136,9 @@ StoredModel::StoredModel(const Path& folder, const Manifest& manifest)
   model_ = load_from(copy_, manifest_, {});
 }
 
-void StoredModel::copy_with_changes(const Path& folder) try {
-  const sim::ChangedModel changed = as_saved(folder, manifest_);
+void StoredModel::copy_with_changes(const Path& folder, Step step) try {
+  require_changes_until(step, folder, manifest_);
+  const sim::ChangedModel changed = sim::changed_model(model_folder(folder), step);
   copy_ = scratch_.path = new_scratch_folder();
   create_directories(copy_);
   for (const StoredFile& file : manifest_.files) {

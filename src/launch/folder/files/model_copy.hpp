@@ -41,7 +41,8 @@ ReadModel read_model_copy(const Path& folder, const Manifest& manifest);
 /// temporary folder.
 class StoredModel {
  public:
-  StoredModel(const Path& folder, const Manifest& manifest);
+  /// With a script's changes as the checkpoint of `step` has them, by default the last saved one.
+  StoredModel(const Path& folder, const Manifest& manifest, std::optional<Step> step = {});
   StoredModel(const StoredModel&) = delete;
   StoredModel& operator=(const StoredModel&) = delete;
 
@@ -56,7 +57,7 @@ class StoredModel {
     Path path;
   };
 
-  void copy_with_changes(const Path& folder);
+  void copy_with_changes(const Path& folder, Step step);
 
   Scratch scratch_;
   Manifest manifest_;

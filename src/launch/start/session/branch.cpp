@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/report_file.hpp"
@@ -92,6 +93,7 @@ bool is_origins_place(const Path& folder, const Manifest& branch) {
 /// An origin may have been moved, or else extended or removed, since the branch began.
 bool is_origin(const Path& folder, const Manifest& branch) {
   const Origin& origin = branch.origin.value();
+  if (has_other_changes(folder, branch)) return false;
   const bool is_in_place = is_origins_place(folder, branch);
   try {
     const Origin found = origin_in(*make_system_disk(), folder);
@@ -120,7 +122,7 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
   }
   const auto read = [&] {
     const Manifest manifest = intact_manifest(folder);
-    auto point = std::make_unique<BranchPoint>(folder, manifest);
+    auto point = std::make_unique<BranchPoint>(folder, manifest, request.from_step);
     point->doubt_ = doubt_about_duration(folder, manifest);
     point->find_last_step(request, members, reservation);
     return point;
@@ -220,6 +222,7 @@ void BranchPoint::pass_on(Manifest& branch, bool accepts_earlier_results) const 
   branch.earlier_results = converted.earlier_results;
   branch.origin = origin_;
   if (!origin_) return;
+  if (manifest_.has_changes()) branch.origins_log = digest_of_changes_in(folder_, origin_->step);
   branch.recordings_unknown_until = converted.recordings_unknown_until;
   const bool has_made_no_step = converted.origin && converted.origin->step == origin_->step;
   const std::uint8_t bits = has_made_no_step ? converted.sum_keys.origins : converted.sum_keys.own;

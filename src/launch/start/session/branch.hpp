@@ -21,8 +21,8 @@ class BranchPoint {
   /// saved it.
   static std::unique_ptr<BranchPoint> open(const Request& request, Rank members, Reservation& reservation);
 
-  BranchPoint(const Path& folder, Manifest manifest)
-      : folder_(folder), manifest_(std::move(manifest)), stored_(folder, manifest_) {}
+  BranchPoint(const Path& folder, Manifest manifest, std::optional<Step> from_step)
+      : folder_(folder), manifest_(std::move(manifest)), stored_(folder, manifest_, from_step) {}
 
   /// Fills in the model file if the request leaves it open, and what the model inherits. Returns the options
   /// that the origin passes on. Those are only defaults, since another machine's folder may have newer ones.

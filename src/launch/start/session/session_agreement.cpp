@@ -191,7 +191,7 @@ bool Session::yields_to(const Manifest& theirs) const {
 void Session::check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const {
   const std::string folder = job_.folder.string();
   const std::optional<Manifest> own = yields_to(theirs) ? std::nullopt : stored_;
-  if (own && own->model != theirs.model) {
+  if (own && own->model != theirs.model && own->origins_log == theirs.origins_log) {
     throw InputError(fmt::format("this machine and {} have different models or seeds (digests {} and {})",
                                  whose, hex(own->model), hex(theirs.model)));
   }
