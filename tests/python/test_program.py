@@ -94,3 +94,21 @@ def test_the_last_lines_are_shown_after_a_ctrl_c(tmp_path: Path, monkeypatch, ca
     finally:
         signal.signal(signal.SIGINT, before)
     assert capsys.readouterr().err == "stopping\nsaved\n"
+
+
+def test_an_error_has_the_notices_but_not_the_progress(tmp_path: Path, monkeypatch) -> None:
+    lines = [
+        "building the network, 5 s so far",
+        "120.5 of 1000 ms, saved until 0 ms",
+        "rank 1 has died",
+        "480 of 1000 ms, real-time factor 20.8, saved until 300 ms, 11 s left",
+        "1200 ms, saved until 900 ms",
+        "model.toml:3: at 1250 ms (step 12500), neuron 1 got more input than can be summed exactly",
+    ]
+    program = tmp_path / "program"
+    program.write_text('#!/bin/sh\nprintf "spikemux: %s\\n" "$@"; exit 2\n')
+    program.chmod(0o700)
+    monkeypatch.setenv("SPIKEMUX_PROGRAM", str(program))
+    with pytest.raises(spikemux.InputError) as caught:
+        supervise([*lines], False, None)
+    assert str(caught.value) == f"spikemux: {lines[2]}\nspikemux: {lines[5]}"
