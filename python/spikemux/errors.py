@@ -3,7 +3,9 @@
 import re
 
 # They tell how far a long run has come, and say nothing about its failure.
-PROGRESS_LINE = re.compile(r"^spikemux: (building the network, .* so far|\d.* ms\b.*, saved until .*)\n", re.M)
+PROGRESS_LINE = re.compile(
+    r"^spikemux: (building the network, .* so far|\d.* ms\b.*, saved until .*)\n", re.M
+)
 
 
 class SpikemuxError(Exception):

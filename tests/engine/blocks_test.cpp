@@ -262,7 +262,9 @@ TEST(Blocks, EqualTheReferenceIfLateRowsReachManyRingsDuringTheUpdate) {
                                  100);
   const Outcome expected = reference_outcome(model, false);
   EXPECT_GT(expected.synaptic_events, 1000000U);
-  const Layout layout{.processes = 2, .threads = 3, .workers = 3, .delivery = {.block_neurons = 16}};
+  Layout layout{.processes = 2, .threads = 3, .workers = 3, .delivery = {.block_neurons = 16}};
+  EXPECT_EQ(simulate(model, layout, false), expected);
+  layout.holds_workers = true;
   EXPECT_EQ(simulate(model, layout, false), expected);
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/held_workers.hpp"
 #include "simulator/model/document/model_file.hpp"
 #include "simulator/reference/reference.hpp"
 #include "support/local_network.hpp"
@@ -80,7 +81,9 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
       spikemux::test::make_machines(layout.processes, layout.apart ? layout.processes : 1),
       [&](Transport& transport) {
         const auto scheduler = make_system_scheduler();
-        const auto workers = make_thread_pool(layout.workers);
+        const auto workers = layout.holds_workers
+                                 ? make_held_workers(layout.workers, step_ + transport.rank())
+                                 : make_thread_pool(layout.workers);
         Communicator communicator(transport, *scheduler, {});
         Engine engine(model_, communicator, *workers,
                       {layout.threads, layout.compression, layout.sharing, audit_, 0, {}, layout.delivery});

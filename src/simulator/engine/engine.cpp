@@ -26,8 +26,16 @@ constexpr Step steps_between_trims = 2000;
 // An interval is two parallel regions: the workers update, and then deliver its spikes as those come.
 //
 // If the interval before has left late rows, the two are one, and a worker reads those while others still
-// update. Their deliveries then go to later windows than the update takes, and the update leaves the spike
-// histories alone.
+// update. Such an interval has three phases:
+//
+// 1. Each worker offers its rows, and adds its last update's spikes to the histories. await_offers() lets no
+//    row be read before all have done that.
+// 2. Each updates tiles and contributes. It then reads anyone's late rows, and draws ahead for the tiles that
+//    it has updated. The interval ends a window, so late deliveries go to later windows than any update
+//    takes. But a ring spans both, so only its own worker uses it. A tile's mutex guards its kept rows.
+// 3. The new spikes come only once all have contributed. Each worker reads their rows, draws synapses, and
+//    offers its tiles. Only now may it ask for the present step of all, or borrow another's ring. The end of
+//    the region puts all deliveries before the next update.
 //
 // Workers that have rows and tiles of their own need not meet in between. So where an interval is too short
 // for an overlap to pay, its exchange runs outside the workers' one region, and its spikes are delivered at

@@ -79,7 +79,11 @@ class PendingInput {
   void fill_rings(Worker worker);
 
   /// Once an interval, before the worker's first take().
-  void begin_taking(Worker worker) { queues_.share_spare_chunks(worker); }
+  void begin_taking(Worker worker) {
+    // Only a load leaves any. By the worker's next bound_queues(), another might be taking one of them.
+    queues_.take_long_queues(worker);
+    queues_.share_spare_chunks(worker);
+  }
   /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows ...
   InputRows take(Worker worker, std::uint32_t tile, Interval steps, std::span<const SourceId> neurons,
                  bool with_rests = false);
