@@ -66,11 +66,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sizes", type=int, nargs="*", default=[1000, 20000])
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--models", nargs="+", choices=NETWORKS, default=list(NETWORKS))
     arguments = parser.parse_args()
     nest.verbosity = nest.VerbosityLevel.ERROR
     print("model,neurons,nest_s,spikemux_s,nest_spikes,spikemux_spikes")
     for size in arguments.sizes:
-        for neuron in NETWORKS:
+        for neuron in arguments.models:
             measure(neuron, size, arguments.repeats)
 
 

@@ -1,5 +1,6 @@
 """What the benchmark does in a PyNEST script: `pynest_user.py ACTION COUNT THREADS`. It runs in NEST too."""
 
+import fileinput
 import sys
 import tempfile
 from typing import Any
@@ -122,10 +123,10 @@ def spikes_in_memory(spikes: int) -> None:
 def spikes_in_files(spikes: int) -> None:
     with tempfile.TemporaryDirectory() as nest.data_path:
         watch = Stopwatch()
-        [name] = record_parrots(spikes, record_to="ascii").filenames
+        names = record_parrots(spikes, record_to="ascii").filenames
         watch.report(spikes)
-        with open(name, "rb") as file:
-            expect(sum(line[:1].isdigit() for line in file) == spikes, "lines are missing")
+        with fileinput.input(names, mode="rb") as lines:
+            expect(sum(line[:1].isdigit() for line in lines) == spikes, "lines are missing")
 
 
 def multimeter(samples: int) -> None:
