@@ -32,10 +32,14 @@ class Arrivals:
     def samples(self, recorder: str, first_step: int, last_step: int) -> tuple[NDArray[Any], Table]:
         """Their steps and columns."""
         names, rows = self._by_recorder[recorder]
-        own = self._samples[rows]
-        own = own[(own["step"] >= first_step) & (own["step"] <= last_step)].reshape(-1, len(names))
-        columns = dict(zip(names, own["value"].T, strict=True))
-        return own["step"][:, 0].astype(int), columns | {"id": own["neuron"][:, 0].astype(int) + 1}
+
+        def field(name: str) -> NDArray[Any]:  # NumPy picks whole records many times more slowly.
+            return np.asarray(self._samples[name][rows]).reshape(-1, len(names))
+
+        steps = field("step")[:, 0].astype(int)
+        is_due = (steps >= first_step) & (steps <= last_step)
+        columns = {name: values[is_due] for name, values in zip(names, field("value").T, strict=True)}
+        return steps[is_due], columns | {"id": field("neuron")[:, 0][is_due].astype(int) + 1}
 
     @cached_property
     def _by_recorder(self) -> dict[str, tuple[list[str], NDArray[Any]]]:
@@ -49,4 +53,8 @@ class Arrivals:
 
 def _joined(parts: list[NDArray[Any]]) -> NDArray[Any]:
     filled = [each for each in parts if len(each) > 0] or parts[:1]
-    return filled[0] if len(filled) == 1 else np.concatenate(filled)
+    return (
+        filled[0]
+        if len(filled) == 1
+        else np.frombuffer(b"".join(each.data for each in filled), parts[0].dtype)
+    )

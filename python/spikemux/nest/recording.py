@@ -58,8 +58,11 @@ class Recording:
         events = {
             key: np.concatenate([none, *(part[key] for part in self._kept)]) for key, none in empty.items()
         }
-        order = np.argsort(self._thread_of(events["senders"]), kind="stable")
-        columns = self._columns({key: values[order] for key, values in events.items()})
+        if (threads := self._settings.values["local_num_threads"]) > 1:
+            narrow = np.min_scalar_type(threads)  # NumPy sorts such numbers by counting.
+            order = np.argsort(self._thread_of(events["senders"]).astype(narrow), kind="stable")
+            events = {key: values[order] for key, values in events.items()}
+        columns = self._columns(events)
         return {key: columns[key] for key in sorted(columns) if self._has_names or key not in names}
 
     def filenames(self) -> list[str]:
@@ -131,7 +134,14 @@ class Recording:
 
 
 def in_slices(events: Events, turns: NDArray[Any], slice_steps: int) -> Events:
-    order = np.lexsort([events["steps"], turns, (events["steps"] - 1) // slice_steps])
+    starts = (events["steps"].astype(np.int64) - 1) // slice_steps * slice_steps
+    # By slice, turn and step. One key sorts faster than three, and steps are below 2^31.
+    keys = (
+        starts * int(turns.max(initial=0))
+        + turns.astype(np.int64, copy=False) * slice_steps
+        + events["steps"]
+    )
+    order = np.argsort(keys, kind="stable")
     return {key: values[order] for key, values in events.items()}
 
 
