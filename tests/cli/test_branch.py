@@ -105,7 +105,10 @@ def test_other_wiring_is_refused_by_name(lab):
     warm_up(lab)
     for change, cause in [
         ("projection.0.indegree=9", "projection 0 has indegree 9 instead of 8"),
-        ("projection.2.weight=-61", "projection 2 differs in its weight"),
+        (
+            "projection.2.weight=-61",
+            "2 differs in its weight, which a branch can change only through the gain",
+        ),
         ("projection.3.delay=2", "projection 3 differs in its delay"),
         ("projection.1.synapse_type=learning", "synapse_type"),
         ("projection.0.stream=9", "has stream 9 instead of 0"),

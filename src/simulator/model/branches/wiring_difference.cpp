@@ -89,7 +89,8 @@ void compare(const Projection& before, const Projection& now, Differences& diffe
   differences.compare(kernel, before.probability, now.probability);
   differences.compare("allow_autapses", before.allow_autapses, now.allow_autapses);
   differences.compare("allow_multapses", before.allow_multapses, now.allow_multapses);
-  differences.require_same("weight", agree_in(&Projection::weight, before, now));
+  differences.require_same("weight, which a branch can change only through the gain",
+                           agree_in(&Projection::weight, before, now));
   differences.require_same("delay", agree_in(&Projection::delay_ms, before, now));
   differences.compare("stream", before.stream, now.stream);
   differences.require_same("wiring", before.by_source == now.by_source);
