@@ -59,11 +59,25 @@ def summarise(evidence: Evidence) -> None:
         print(text)
 
 
+def load(paths: list[Path]) -> History:
+    return witnessed(History.load(paths))
+
+
+def announce(history: History, reference: Reference, timed: bool) -> bool:
+    """Prints the verdict, and tells whether all promises were kept."""
+    evidence = Evidence(history, reference)
+    summarise(evidence)
+    violations = judge(evidence, timed)
+    for name, texts in violations.items():
+        print(f"VIOLATED: {name}, {len(texts)} times", *texts[:SHOWN_PER_CHECK], sep="\n  ")
+    return not violations
+
+
 def judge_files(
     paths: list[Path], program: Path, model: Path, timed: bool, earlier: Path | None = None
 ) -> bool:
-    """Prints the verdict, and tells whether all promises were kept. `earlier` gives the reference."""
-    history = witnessed(History.load(paths))
+    """Likewise, with the reference that `earlier` or else the program computes."""
+    history = load(paths)
     step_ms = tomllib.loads(model.read_text())["simulation"]["step_ms"]
     last_step = max(sample.done_step for sample in history.of(Sample))
     asked_ms = float(history.command_at(math.inf).option("--duration") or math.inf)
@@ -75,12 +89,7 @@ def judge_files(
         own = Reference.compute(program, model, duration_ms).report
         is_same = own["delivery_digest"] == reference.report["delivery_digest"]
         reference.report["weights_digest"] = own.get("weights_digest") if is_same else UNKNOWN
-    evidence = Evidence(history, reference)
-    summarise(evidence)
-    violations = judge(evidence, timed)
-    for name, texts in violations.items():
-        print(f"VIOLATED: {name}, {len(texts)} times", *texts[:SHOWN_PER_CHECK], sep="\n  ")
-    return not violations
+    return announce(history, reference, timed)
 
 
 def main() -> int:

@@ -3,10 +3,13 @@
 import contextlib
 import hashlib
 import json
+import os
+import random
 import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -42,7 +45,7 @@ class Claim:
         """With a wrong answer, which any claim that says something rejects."""
         if isinstance(self.seen, str):
             return Claim(self.promise, "spikemux: 1" if self.seen else "?", self.wanted)
-        wrong = self.seen[:-1] or [0] if isinstance(self.seen, list) else 10 * self.seen + 1000
+        wrong = self.seen[:-1] or [-1] if isinstance(self.seen, list) else 10 * self.seen + 1000
         return Claim(self.promise, wrong, self.wanted)
 
 
@@ -74,6 +77,9 @@ class Command:
         self.output, self.words = self.bytes().decode(errors="surrogateescape"), self.words_so_far()
         return self
 
+    def has_ended(self) -> bool:
+        return self.process.poll() is not None
+
     def bytes(self) -> bytes:
         return (self._logs / "output").read_bytes()
 
@@ -95,8 +101,9 @@ class Command:
 class Client(contextlib.ExitStack):
     """Works in a folder of its own, which stays after a failure. Closing it kills what it started."""
 
-    def __init__(self, program: Path, earlier: Path | None) -> None:
+    def __init__(self, program: Path, earlier: Path | None, seed: int) -> None:
         super().__init__()
+        self.draws = random.Random(seed)
         self.program = program
         self.earlier = earlier
         self.root = Path(tempfile.mkdtemp(prefix="promises-"))
@@ -120,8 +127,17 @@ class Client(contextlib.ExitStack):
         self.callback(command.process.kill)
         return command
 
+    def start_script(self, line: str, wrapper: str = "") -> Command:
+        package = os.environ.get("PYTHONPATH", HERE.parents[1] / "python")
+        wrapper += f" env PYTHONPATH={package} SPIKEMUX_PROGRAM={self.program} TMPDIR={self.root}"
+        return self.start(f"-B -m spikemux.nest {line}", Path(sys.executable), wrapper)
+
     def do(self, line: str, program: Path | None = None) -> Command:
         return self.start(line, program).finish()
+
+    def compute(self, line: str, program: Path | None = None) -> None:
+        """A yardstick, which meets no fault and may take as long as it needs."""
+        self.start(line, program).process.wait()
 
     def reserve_machines(self, count: int) -> None:
         self._first_port = reserve_ports(count * PORTS_PER_MACHINE, self)
@@ -176,7 +192,7 @@ class Client(contextlib.ExitStack):
     ) -> Claims:
         """`program` computes the reference."""
         reference = f"reference-{model}-{duration_ms}"
-        self.do(f"reference {model} --out {reference} --duration {duration_ms} --audit", program)
+        self.compute(f"reference {model} --out {reference} --duration {duration_ms} --audit", program)
         digests = [self.report(name)["delivery_digest"] for name in (folder, reference)]
         yield Claim("the deliveries are the reference's", *digests)
         if program is None:

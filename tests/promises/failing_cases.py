@@ -4,7 +4,6 @@ import itertools
 import re
 import shutil
 import signal
-import subprocess
 import time
 from pathlib import Path
 
@@ -60,12 +59,9 @@ def full_disk(client: Client) -> Claims:
     client.callback(disks.unmount, disk)
     command = client.start(f"{RUN} --out disk/run --processes 2 --checkpoint-every 3 {FAR_END}")
     client.wait_for("running", "disk/run")
-    with (disk / "filler").open("wb") as filler:
-        while command.process.poll() is None:
-            subprocess.run(["cat", "/dev/zero"], stdout=filler, stderr=subprocess.DEVNULL)
-    yield Claim("a full disk stops the run", command.finish().status, 3)
-    yield Claim("it names the file and the reason", command.words, re.compile("disk/run/.*No space"))
-    (disk / "filler").unlink()
+    with disks.full(disk, until=command.has_ended):
+        yield Claim("a full disk stops the run", command.finish().status, 3)
+        yield Claim("it names the file and the reason", command.words, re.compile("disk/run/.*No space"))
     yield from finish_a_little_later(client, "disk/run")
 
 

@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import dataclass, fields, replace
+from typing import ClassVar
 
 SLICED = ("2checkpoints", "3checkpoints", "8checkpoints", "16checkpoints")
 UNSLICED = ("10", "100", "1000000", "checkpoint")
@@ -18,6 +19,7 @@ class Layout:
     shares: str | None = None  # Releases before this option must not be given it.
     evict_after: int | str | None = None  # Likewise.
     weights_every: str | None = None  # Likewise.
+    sharings: ClassVar[tuple[str, ...]] = ("by-source", "by-source", "by-target")
 
     def options(self) -> list[str]:
         """All but the processes, which `mpirun` and `srun` take instead."""
@@ -36,8 +38,14 @@ class Layout:
             threads=max(workers, draws.choice([workers, 4, 7])),
             workers=workers,
             compression=draws.choice(["auto", "auto", "on", "off"]),
-            sharing=draws.choice(["by-source", "by-source", "by-target"]),
+            sharing=draws.choice(self.sharings),
             shares=draws.choice([uneven, uneven, uneven, "equal"]),
             weights_every=self.weights_every
             and draws.choice(SLICED if self.weights_every in SLICED else UNSLICED),
         )
+
+
+class Blocks(Layout):
+    """Its checkpoints pass between neurons that are placed by blocks or patches, and one by one."""
+
+    sharings = ("by-block", "by-block", "auto", "by-source", "by-target")

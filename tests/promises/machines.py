@@ -90,10 +90,11 @@ class Site:
         self.disks: Disks | None = None
         self.launcher: str | None = None
         self.common_options: list[str] = []
+        self.recorder_options: list[str] = []
         self.evicted: list[Machine] = []
         self.held_ports = contextlib.ExitStack()
 
-    def add_all_on_loopback(self, program: Path, privileged: bool) -> None:
+    def add_all_on_loopback(self, program: Path, privileged: bool, disk_mb: int = 128) -> None:
         if privileged:
             self.network, self.disks = Network(), Disks()
         secret = new_secret(self.root / "secret")
@@ -106,7 +107,7 @@ class Site:
             disk = self.root / f"disk{i}"
             disk.mkdir()
             if self.disks:
-                self.disks.add(disk)
+                self.disks.add(disk, disk_mb)
             files = (disk / "run", self.root / f"machine{i}.jsonl")
             self.machines.append(Machine(i, program, *files, joint if self.count > 1 else [], group))
 
@@ -116,7 +117,8 @@ class Site:
 
     def boot(self, machine: Machine, fresh: bool = False) -> None:
         wrapper = ["--wrapper", f"{self.launcher} -n {self.layout.processes}"] if self.launcher else []
-        machine.boot([*wrapper, "--model", str(self.model), *["--fresh"] * fresh], self.options())
+        own = [*wrapper, *self.recorder_options, "--model", str(self.model), *["--fresh"] * fresh]
+        machine.boot(own, self.options())
 
     def boot_all(self, fresh: bool = False) -> None:
         for machine in self.machines:

@@ -90,6 +90,18 @@ def processes_of(folder: Path, program: Path) -> list[int]:
     return found
 
 
+def network_neighbours(keeper: int) -> list[int]:
+    """The other living processes on the private network of `keeper`."""
+    network = os.readlink(f"/proc/{keeper}/ns/net")
+    assert network != os.readlink("/proc/self/ns/net")
+    found = []
+    for entry in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if int(entry.name) != keeper and os.readlink(entry / "ns/net") == network:
+                found.append(int(entry.name))
+    return found
+
+
 def _address(text: str) -> str:
     host, port = text.split(":")
     words = (int(host[i : i + 8], 16).to_bytes(4, sys.byteorder) for i in range(0, len(host), 8))

@@ -19,6 +19,10 @@ def readings(model: Path) -> dict[str | None, list[str]]:
     return {None: ["spikes"], **{name: ["traces", "--recorder", name] for name in names}}
 
 
+def _output(*command: str | Path) -> bytes:
+    return subprocess.run(command, check=True, capture_output=True).stdout
+
+
 @dataclass
 class Reference:
     report: dict[str, Any]
@@ -26,14 +30,15 @@ class Reference:
 
     @classmethod
     def compute(cls, program: Path, model: Path, duration_ms: float) -> "Reference":
-        def output(*arguments: str | Path) -> bytes:
-            return subprocess.run([program, *arguments], check=True, capture_output=True).stdout
-
         with tempfile.TemporaryDirectory() as scratch:
             out = Path(scratch) / "reference"
-            output("reference", model, "--out", out, "--audit", "--duration", f"{duration_ms:.1f}")
-            texts = {name: output(*command, out) for name, command in readings(model).items()}
-            return cls(json.loads((out / "report.json").read_text()), texts)
+            _output(program, "reference", model, "--out", out, "--audit", "--duration", f"{duration_ms:.1f}")
+            return cls.read(program, model, out)
+
+    @classmethod
+    def read(cls, program: Path, model: Path, folder: Path) -> "Reference":
+        texts = {name: _output(program, *command, folder) for name, command in readings(model).items()}
+        return cls(json.loads((folder / "report.json").read_text()), texts)
 
     def prefixes(self, steps: Iterable[int], recorder: str | None = None) -> dict[int, tuple[int, str]]:
         """For each step, the number of lines and the hash of the spikes or a recorder's samples up to it."""

@@ -17,7 +17,7 @@ from pathlib import Path
 import checker
 from faults import Faults
 from inherited import reset_signals
-from layouts import Layout
+from layouts import Blocks, Layout
 from machines import HERE, Site, with_recorders
 from processes import StuckError, wait_until
 
@@ -65,6 +65,15 @@ REPLAYS = ("lost_bases", "damaged_log", "fault_in_a_replay", "empty_disk", "cras
 SLICED = (Layout(5, 2, 2, weights_every="8checkpoints"), Layout(4, 2, weights_every="3checkpoints"))
 BROKEN_LINKS = ("kill", "damaged_slices", "lost_disk_in_a_replay", "old_disk", "crash_and_change")
 LOSSES = ("eviction", "damaged_disk")
+
+
+def blocks(model: str, weights_every: str | None) -> Scenario:
+    first = Blocks(5, 2, 2, sharing="by-block", weights_every=weights_every)
+    last = replace(first, processes=4, threads=3, shares="1,3,0.5,1")
+    long = (*JOINED, *UNSETTLING, *STALLS, *(BROKEN_LINKS if weights_every else ()))
+    return Scenario(4, first, last, (*PENDING, "empty_disk"), long, model, checkpoint_every="6")
+
+
 SCENARIOS = {
     "one_machine": Scenario(1, *plain((4, 3), "auto"), (*PROCESS_FAULTS, "garbage", "second_command"), ALONE),
     "direct": Scenario(
@@ -85,6 +94,9 @@ SCENARIOS = {
         3, *BRIEF, REPLAYS, (*JOINED, *UNSETTLING, *STALLS, *REPLAYS), checkpoint_every="6"
     ),
     "slices": Scenario(4, *SLICED, BROKEN_LINKS, (*JOINED, *UNSETTLING, *BROKEN_LINKS), checkpoint_every="6"),
+    "areas": blocks("areas.toml", "8checkpoints"),
+    "sheet": blocks("sheet.toml", "3checkpoints"),
+    "drawn": blocks("drawn.toml", None),
     "mpi": Scenario(1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="mpirun"),
     "slurm": Scenario(
         1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="srun --mpi=none --kill-on-bad-exit"
@@ -159,6 +171,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--traces", action="store_true", help="add recorders to the model, and read them too")
     parser.add_argument("--no-audit", action="store_true", help="leave out --audit, as most users do")
     parser.add_argument("--routing", help="in place of the scenario's")
+    parser.add_argument("--sharing", help="in place of the scenario's")
     parser.add_argument("--machines", type=int, help="in place of the scenario's")
     parser.add_argument("--launcher", help="in place of the scenario's mpirun or srun, with its options")
     parser.add_argument("--keep", type=Path, help="a new folder for the histories and disks")
@@ -170,7 +183,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def chosen_scenario(settings: argparse.Namespace) -> Scenario:
     scenario = SCENARIOS[settings.scenario]
-    changes = {name: value for name in ("routing", "weights_every") if (value := getattr(settings, name))}
+    names = ("routing", "sharing", "weights_every")
+    changes = {name: value for name in names if (value := getattr(settings, name))}
     first, last = (replace(layout, **changes) for layout in (scenario.first, scenario.last))
     return replace(scenario, first=first, last=last, machines=settings.machines or scenario.machines)
 

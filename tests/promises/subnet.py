@@ -10,7 +10,7 @@ import subprocess
 from pathlib import Path
 
 from client import Client, Command
-from processes import private_network, processes_of, send, wait_until
+from processes import network_neighbours, private_network, send, wait_until
 
 ROUTER = "198.51.100.254"
 
@@ -40,6 +40,7 @@ class Box:
     def _connect(self) -> None:
         keeper = self._client.start("--net sleep infinity", Path("unshare")).process.pid
         wait_until(lambda: not os.path.samefile(f"/proc/{keeper}/ns/net", "/proc/self/ns/net"), "a network")
+        self._keeper = keeper
         self._inside = f"nsenter --target {keeper} --net"
         _execute(
             f"ip link add {self._link} up type veth peer name eth0 netns {keeper}",
@@ -59,6 +60,13 @@ class Box:
         words = f"{line.format(self.folder)} {self._options}"
         self.command = self._client.start(words, wrapper=f"{self._inside} {within}")
 
+    def start_script(self, options: str, script: str) -> None:
+        self.command = self._client.start_script(f"{options} {self._options} {script}", self._inside)
+
+    def take_list(self, boxes: list["Box"]) -> None:
+        hosts = ",".join(_address(box._index) for box in boxes)
+        self._options = f"--hosts {hosts} --host-index {boxes.index(self)} --secret-file secret"
+
     def take_shorter_list(self) -> None:
         """The one that its last command has printed."""
         self._options = "--hosts" + self.command.with_shorter_list().partition("--hosts")[2]
@@ -66,23 +74,31 @@ class Box:
     def cut_off(self) -> None:
         _execute(f"nft add element ip router silent {{ {self._link} }}")
 
+    def cut_link_to(self, other: "Box") -> None:
+        """For good, and only in this direction."""
+        _execute(f"nft add rule ip router through iifname {self._link} oifname {other._link} drop")
+
     def sleep(self, silent: bool = True) -> None:
         """Unless it is silent, its kernel goes on receiving."""
-        send(self._processes(), signal.SIGSTOP)
+        send(self.processes(), signal.SIGSTOP)
         if silent:
             self.cut_off()
 
     def wake(self) -> None:
         _execute(*(f"nft {verb} element ip router silent {{ {self._link} }}" for verb in ("add", "delete")))
-        send(self._processes(), signal.SIGCONT)
+        send(self.processes(), signal.SIGCONT)
+
+    def kill_a_rank(self, folder: str | None = None) -> None:
+        pids = self._client.status(folder or self.folder).get("pids", [])
+        send([pid for pid in pids if pid in self.processes()][-1:], signal.SIGKILL)
 
     def crash(self) -> None:
-        while pids := self._processes():
+        while pids := self.processes():
             send(pids, signal.SIGKILL)
         self.command.finish()
 
-    def _processes(self) -> list[int]:
-        return processes_of(Path(self.folder), self._client.program)
+    def processes(self) -> list[int]:
+        return network_neighbours(self._keeper)
 
 
 class Subnet:

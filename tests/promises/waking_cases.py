@@ -146,9 +146,9 @@ def waking_where_nobody_knows(client: Client) -> Claims:
     other.start(RESUME)
     sleeper.take_address()
     yield from _is_turned_away(sleeper)
-    yield Claim(
-        "it says why", sleeper.command.finish().words, re.compile("cannot tell whether it was replaced")
-    )
+    # The other machine has both an empty disk and a later command, and either may be noticed first.
+    reason = re.compile("(cannot tell whether it was replaced|to a later command).* resume its successor")
+    yield Claim("it says why, and what to do", sleeper.command.finish().words, reason)
     successor.take_address()
     successor.start(RESUME)
     yield from _all_go_on(client, subnet, saved, successor)

@@ -1,0 +1,110 @@
+"""A PyNEST script that changes its network between calls, while its machines fail. Needs root and NumPy."""
+
+import shutil
+import time
+from pathlib import Path
+
+from client import Claim, Claims, Client, statuses
+from machines import HERE
+from processes import wait_until
+from subnet import Box, Subnet
+
+SCRIPT = HERE / "changing_script.py"
+
+
+class Served:
+    """Each public method but `finish` is a fault. The script itself is on the first machine."""
+
+    def __init__(self, client: Client, count: int, options: str) -> None:
+        self._client, self._draws = client, client.draws
+        self._boxes = Subnet(client, count).boxes
+        self._script = f"{SCRIPT} {self._draws.randrange(1, 10_000)}"
+        self._options = f"{options} --processes {count + self._draws.choice([0, 2])} --threads 2 --workers 1"
+        self._options += f" --checkpoint-every {self._draws.choice(['auto', 3, 40])} --out {{}}"
+        for box in self._boxes:
+            self._start(box)
+        self.await_calls()
+
+    def await_calls(self) -> None:
+        command = self._boxes[0].command
+        goal = command.bytes().count(b"\n") + self._draws.randint(2, 6)
+        wait_until(lambda: command.bytes().count(b"\n") >= goal, "the script to go on")
+        time.sleep(self._draws.uniform(0, 0.2))
+
+    def kill_a_rank(self) -> None:
+        box = self._draws.choice(self._boxes)
+        box.kill_a_rank(self._last_run(box))
+
+    def kill_twice(self) -> None:
+        self.kill_a_rank()
+        time.sleep(self._draws.uniform(0, 0.3))
+        self.kill_a_rank()
+
+    def pause_or_cut(self) -> None:
+        box = self._draws.choice(self._boxes)
+        self._draws.choice([box.sleep, box.cut_off])()
+        time.sleep(self._draws.uniform(0.5, 2.5))
+        box.wake()
+
+    def crash(self) -> None:
+        box = self._draws.choice(self._boxes[1:])
+        box.crash()
+        self._start(box)
+
+    def lose_a_disk(self) -> None:
+        box = self._draws.choice(self._boxes[1:])
+        box.crash()
+        shutil.rmtree(box.folder)
+        self._start(box)
+
+    def lose_a_machine(self) -> None:
+        box = self._boxes.pop(self._draws.randrange(1, len(self._boxes)))
+        self._client.callback(box.crash)
+        self._draws.choice([box.crash, box.sleep, box.cut_off])()
+
+    def finish(self) -> Claims:
+        client, enough = self._client, self._client.root / "enough"
+        enough.touch()
+        ends = statuses([box.command.finish() for box in self._boxes])
+        yield Claim("all end with the script", ends, [0] * len(ends))
+        enough.unlink()
+        lines = self._boxes[0].command.output.splitlines()
+        alone = client.start_script(f"--threads 1 {self._script} {len(lines)}").finish()
+        yield Claim("each call reads what it reads on one machine", lines, alone.output.splitlines())
+        kept = self._last_run(self._boxes[0])
+        client.do(f"reference {kept}/model/model.toml --changes {kept}/model/changes.log --out reference")
+        yield Claim("the kept run is the reference's", client.do(f"compare {kept} reference").status, 0)
+        yield from client.has_the_weights_of(kept, "reference")
+
+    def _start(self, box: Box) -> None:
+        box.start_script(self._options.format(box.folder), f"{self._script} 1000000")
+
+    def _last_run(self, box: Box) -> str:
+        return str(max(Path(box.folder).glob("run-*"), key=lambda run: int(run.name.partition("-")[2])))
+
+
+def script_under_faults(client: Client) -> Claims:
+    served = Served(client, client.draws.randint(3, 5), "")
+    faults = 3 * [
+        served.kill_a_rank,
+        served.kill_twice,
+        served.pause_or_cut,
+        served.crash,
+        served.lose_a_disk,
+    ]
+    for fault in client.draws.sample(faults, len(faults)):
+        fault()
+        served.await_calls()
+    yield from served.finish()
+
+
+def script_that_loses_machines(client: Client) -> Claims:
+    served = Served(client, 5, "--evict-after 8")
+    faults = [*2 * [served.lose_a_machine, served.kill_a_rank], served.pause_or_cut, served.lose_a_disk]
+    for fault in client.draws.sample(faults, len(faults)):
+        fault()
+        served.await_calls()
+    yield from served.finish()
+
+
+CASES = (script_under_faults, script_that_loses_machines)
