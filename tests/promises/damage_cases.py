@@ -42,10 +42,14 @@ def _run_with_brief_checkpoints(do: Callable[[str], object], folder: str) -> Non
     do(f"resume {folder} --duration 60 --checkpoint-every 9 --weights-every 30")
 
 
+def _run_with_slices(do: Callable[[str], object], folder: str) -> None:
+    do(f"{RUN.replace('21', '9')} --out {folder} --processes 3 --weights-every 2checkpoints")
+
+
 def _newest_of_each_kind(client: Client, folder: str) -> list[Path]:
-    """Beside bases, the files of each checkpoint and base are a kind of their own."""
+    """Beside bases or slices, the files of each checkpoint, base and link are a kind of their own."""
     files = filter(Path.is_file, client.stored(folder, "*"))
-    is_brief = bool(client.stored(folder, "bases/*"))
+    is_brief = bool(client.stored(folder, "bases/*") or client.stored(folder, "slices/*"))
     return list({(is_brief and path.parent, re.sub(r"\d+", "", path.name)): path for path in files}.values())
 
 
@@ -87,6 +91,13 @@ def each_harm_on_each_disk_with_a_log(client: Client) -> Claims:
     yield from _harm_each_disk(client)
 
 
+def each_harm_on_each_disk_with_slices(client: Client) -> Claims:
+    _prepare(client)
+    _run_with_slices(lambda line: client.do_everywhere(line, 3), "disks/run{}")
+    yield Claim("there is a chain", len(client.stored("disks/run0", "slices/*")), slice(2, 4))
+    yield from _harm_each_disk(client)
+
+
 def _harm_each_disk(client: Client) -> Claims:
     right = [client.do(f"{reader} disks/run0").output for reader in READERS]
     for folder in (f"disks/run{machine}" for machine in range(3)):
@@ -113,8 +124,18 @@ def each_harm_on_the_only_disk_with_a_log(client: Client) -> Claims:
     yield from _harm_the_only_disk(client)
 
 
+def each_harm_on_the_only_disk_with_slices(client: Client) -> Claims:
+    _prepare(client)
+    _run_with_slices(client.do, "disks/run")
+    yield Claim("there is a chain", len(client.stored("disks/run", "slices/*")), slice(2, 4))
+    yield from _harm_the_only_disk(client)
+
+
 def _harm_the_only_disk(client: Client) -> Claims:
     """Only the model's files and run.json cannot be computed again."""
+    older = int(
+        client.stored("disks/run", "checkpoints/step*")[-2].name.removeprefix("step").partition("-")[0]
+    )
     right = [client.do(f"{reader} disks/run").output for reader in READERS]
     for damage in _damaged(client, "disks/run"):
         yield from _readers_are_right_or_fail(client, "disks/run", damage, right)
@@ -125,6 +146,8 @@ def _harm_the_only_disk(client: Client) -> Claims:
             yield Claim(f"{damage}: nothing is removed", client.stored("disks/run"), files)
         else:
             yield Claim(f"{damage}: the run goes on", command.words if command.status else "", "")
+            first_step = client.report("disks/run")["first_step"]
+            yield Claim(f"{damage}: from one of the two kept checkpoints", first_step, slice(older, 600))
             yield from client.is_right("disks/run", 70)
 
 
@@ -172,6 +195,8 @@ CASES = (
     binary_exports_of_damaged_folders,
     each_harm_on_each_disk,
     each_harm_on_each_disk_with_a_log,
+    each_harm_on_each_disk_with_slices,
     each_harm_on_the_only_disk,
     each_harm_on_the_only_disk_with_a_log,
+    each_harm_on_the_only_disk_with_slices,
 )

@@ -13,7 +13,7 @@ SCRIPT = HERE / "changing_script.py"
 
 
 class Served:
-    """Each public method but `finish` is a fault. The script itself is on the first machine."""
+    """The script on the first machine, those that serve it, and their faults."""
 
     def __init__(self, client: Client, count: int, options: str) -> None:
         self._client, self._draws = client, client.draws
@@ -71,8 +71,34 @@ class Served:
         lines = self._boxes[0].command.output.splitlines()
         alone = client.start_script(f"--threads 1 {self._script} {len(lines)}").finish()
         yield Claim("each call reads what it reads on one machine", lines, alone.output.splitlines())
-        kept = self._last_run(self._boxes[0])
-        client.do(f"reference {kept}/model/model.toml --changes {kept}/model/changes.log --out reference")
+        yield from self._kept_run_is_right()
+
+    def finish_without_the_script(self) -> Claims:
+        """Its machine is lost with its disk."""
+        client, first = self._client, self._boxes[0]
+        runs = list(map(self._last_run, self._boxes))
+        client.wait_for_a_save(runs[0], 3000)
+        first.crash()
+        saved = client.saved_step(runs[0])
+        shutil.rmtree(first.folder)
+        ends = statuses([box.command.finish() for box in self._boxes[1:]])
+        yield Claim("the others give up", ends, [3] * len(ends))
+        for box, run in zip(self._boxes, runs, strict=True):
+            box.start(f"resume {run} --processes {len(runs) + 1} --sharing by-block")
+        yield Claim("the kept run goes on", statuses([box.command for box in self._boxes]), [0] * len(runs))
+        yield Claim("no saved step is lost", max(saved - client.report(runs[0])["first_step"], 0), 0)
+        yield from self._kept_run_is_right()
+        calls = first.command.output.count("\n") + 2
+        client.start_script(f"--out alone {self._script} {calls}").finish()
+        end_ms = client.report(runs[0])["last_step"] / 10
+        records = [client.do(f"spikes {run} --to {end_ms}").output for run in (runs[0], "alone/run-1")]
+        yield Claim("it has followed all the script's changes", *map(str.splitlines, records))
+
+    def _kept_run_is_right(self) -> Claims:
+        client, kept = self._client, self._last_run(self._boxes[0])
+        client.compute(
+            f"reference {kept}/model/model.toml --changes {kept}/model/changes.log --out reference"
+        )
         yield Claim("the kept run is the reference's", client.do(f"compare {kept} reference").status, 0)
         yield from client.has_the_weights_of(kept, "reference")
 
@@ -107,4 +133,11 @@ def script_that_loses_machines(client: Client) -> Claims:
     yield from served.finish()
 
 
-CASES = (script_under_faults, script_that_loses_machines)
+def script_that_is_lost(client: Client) -> Claims:
+    served = Served(client, client.draws.randint(3, 5), "--timeout 15")
+    served.lose_a_disk()
+    served.await_calls()
+    yield from served.finish_without_the_script()
+
+
+CASES = (script_under_faults, script_that_loses_machines, script_that_is_lost)
