@@ -11,12 +11,16 @@ from processes import wait_until
 from subnet import Box
 
 
-def _learning(client: Client, count: int, options: str = "--evict-after 4") -> Cluster:
+def _learning(client: Client, count: int, options: str = "--evict-after 4", disks: int = 0) -> Cluster:
     choose = client.draws.choice
     client.use(choose(["areas.toml", "sheet.toml", "bursting.toml"]))
     options += f" --audit --processes {count + choose([0, 2])} --threads 2 --workers 1 --checkpoint-every 6"
     options += f" --sharing {choose(['by-block', 'auto'])} --weights-every {choose([3, 8, 16])}checkpoints"
     cluster = Cluster(client, count)
+    if disks:
+        mixed = client.draws.sample(cluster.members, count)
+        for box in mixed[disks:]:
+            box.folder = choose(mixed[:disks]).folder
     cluster.start(options)
     client.wait_for_a_save(cluster.members[0].folder, client.draws.randrange(2000))
     return cluster
@@ -149,25 +153,50 @@ def restart_in_an_eviction(client: Client) -> Claims:
 
 
 def branch_after_an_eviction(client: Client) -> Claims:
-    """The origin then lacks a further disk, and the unchanged branch loses its origin and a machine."""
+    """The origin then lacks a further disk, and the branch loses its origin and a machine."""
     cluster = _learning(client, client.draws.randint(4, 6))
     yield from cluster.goes_on_without(_destroy_neighbours(client, cluster.members, 1))
     yield from cluster.stop()
     shutil.rmtree(client.draws.choice(cluster.members).folder)
-    cluster.everyone = cluster.members
+    cluster.everyone, origin_ms = cluster.members, cluster.saved() / 10
+    changes = "--set population.E.params.I_e=380 --set projection.0.gain=0.7"
+    changes += " --set synapse_type.learning.params.lambda=0.03"
+
+    def is_undisturbed(client: Client, folder: str, duration_ms: int) -> Claims:
+        client.compute(f"run model.toml --out warm --duration {origin_ms} --threads 1")
+        client.compute(f"branch warm --out calm --duration {duration_ms} {changes}")
+        yield from client.has_the_weights_of(folder, "calm")
+        yield from client.has_the_record_of(folder, "calm")
+
     for box in cluster.members:
         origin, box.folder = box.folder, f"{box.folder}-branch"
         box.take_list(cluster.members)
-        box.start(f"branch {origin} --out {{}} --processes 5 --sharing by-block")
+        box.start(f"branch {origin} --out {{}} {changes} --processes 5 --sharing by-block")
     cluster.save_again()
     for box in cluster.members:
         shutil.rmtree(box.folder.removesuffix("-branch"), ignore_errors=True)
     yield from cluster.goes_on_without(_destroy_neighbours(client, cluster.members, 1))
     yield from cluster.stop()
+    yield from cluster.finish(cluster.members, is_undisturbed)
+
+
+def machines_that_share_disks(client: Client) -> Claims:
+    """Six machines have three disks between them, which are lost one after another."""
+    cluster = _learning(client, 6, "", disks=3)
+    for folder in client.draws.sample(sorted({box.folder for box in cluster.members}), 3):
+        group = [box for box in cluster.members if box.folder == folder]
+        for box in group:
+            box.crash()
+        shutil.rmtree(folder)
+        for box in group:
+            box.start("resume {}")
+        yield from cluster.goes_on_without([])
+    yield from cluster.stop()
     yield from cluster.finish(cluster.members)
 
 
 CASES = (
+    machines_that_share_disks,
     next_disk_after_an_eviction,
     faults_in_an_eviction,
     restart_in_an_eviction,

@@ -23,7 +23,10 @@ class Served:
         self._options += f" --checkpoint-every {self._draws.choice(['auto', 3, 40])} --out {{}}"
         for box in self._boxes:
             self._start(box)
-        self.await_calls()
+
+    def await_the_start(self) -> None:
+        wait_until(lambda: all(any(Path(box.folder).glob("run-*")) for box in self._boxes), "a run", 0.001)
+        time.sleep(self._draws.choice([0, 0.03, 0.1, 0.3]))
 
     def await_calls(self) -> None:
         command = self._boxes[0].command
@@ -62,6 +65,12 @@ class Served:
         self._client.callback(box.crash)
         self._draws.choice([box.crash, box.sleep, box.cut_off])()
 
+    def lose_a_link(self) -> None:
+        stays, goes = sorted(self._draws.sample(self._boxes[1:], 2), key=self._boxes.index)
+        stays.cut_link_to(goes)
+        self._client.callback(goes.crash)
+        self._boxes.remove(goes)
+
     def finish(self) -> Claims:
         client, enough = self._client, self._client.root / "enough"
         enough.touch()
@@ -79,7 +88,7 @@ class Served:
         runs = list(map(self._last_run, self._boxes))
         client.wait_for_a_save(runs[0], 3000)
         first.crash()
-        saved = client.saved_step(runs[0])
+        saved, calls = client.saved_step(runs[0]), first.command.output.count("\n") + 1
         shutil.rmtree(first.folder)
         ends = statuses([box.command.finish() for box in self._boxes[1:]])
         yield Claim("the others give up", ends, [3] * len(ends))
@@ -88,7 +97,6 @@ class Served:
         yield Claim("the kept run goes on", statuses([box.command for box in self._boxes]), [0] * len(runs))
         yield Claim("no saved step is lost", max(saved - client.report(runs[0])["first_step"], 0), 0)
         yield from self._kept_run_is_right()
-        calls = first.command.output.count("\n") + 2
         client.start_script(f"--out alone {self._script} {calls}").finish()
         end_ms = client.report(runs[0])["last_step"] / 10
         records = [client.do(f"spikes {run} --to {end_ms}").output for run in (runs[0], "alone/run-1")]
@@ -111,6 +119,7 @@ class Served:
 
 def script_under_faults(client: Client) -> Claims:
     served = Served(client, client.draws.randint(3, 5), "")
+    served.await_calls()
     faults = 3 * [
         served.kill_a_rank,
         served.kill_twice,
@@ -126,6 +135,7 @@ def script_under_faults(client: Client) -> Claims:
 
 def script_that_loses_machines(client: Client) -> Claims:
     served = Served(client, 5, "--evict-after 8")
+    served.await_calls()
     faults = [*2 * [served.lose_a_machine, served.kill_a_rank], served.pause_or_cut, served.lose_a_disk]
     for fault in client.draws.sample(faults, len(faults)):
         fault()
@@ -133,11 +143,26 @@ def script_that_loses_machines(client: Client) -> Claims:
     yield from served.finish()
 
 
+def script_with_a_loss_at_its_start(client: Client) -> Claims:
+    served = Served(client, client.draws.randint(4, 5), "--evict-after 8 --timeout 20")
+    served.await_the_start()
+    for fault in (client.draws.choice([served.lose_a_link, served.lose_a_machine]), served.lose_a_disk):
+        fault()
+        served.await_calls()
+    yield from served.finish()
+
+
 def script_that_is_lost(client: Client) -> Claims:
     served = Served(client, client.draws.randint(3, 5), "--timeout 15")
+    served.await_calls()
     served.lose_a_disk()
     served.await_calls()
     yield from served.finish_without_the_script()
 
 
-CASES = (script_under_faults, script_that_loses_machines, script_that_is_lost)
+CASES = (
+    script_under_faults,
+    script_that_loses_machines,
+    script_with_a_loss_at_its_start,
+    script_that_is_lost,
+)
