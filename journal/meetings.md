@@ -42,6 +42,35 @@ walk to each train's page.
 Reading beside the update needs three rules. Late deliveries go to later windows than the update takes, so it is done only in an interval that ends a window. Each worker has its
 own present step. And a neuron's spikes enter its history only before the next update, which is early enough because no delay is shorter than an interval.
 
+## What orders the workers
+
+The comment on `Engine::Impl` names the three phases of such an interval: the offers, the update with late rows, and the new spikes. Each shared structure was checked against them.
+
+| Structure | Written by | Read by | Ordered by |
+| --- | --- | --- | --- |
+| Claims of rows and of drawn pieces; late rows that are due | Their owner, in phase 1 | Anyone, in 2 and 3 | `await_offers` |
+| Spike histories | The worker that last updated the neuron, in 1 | Anyone, in 2 and 3 | `await_offers` |
+| Claims of tiles, and their order | Their owner, in 3 | Anyone, in the next 2 | The exchange, and the end of the region |
+| A tile's neurons and stimuli | The worker that claims it, which also draws ahead for it | The same | The end of the region |
+| Queues and blocks of the windows that the update takes | Anyone, in earlier intervals | The worker that claims the tile | The end of the region |
+| Queues and blocks of later windows | Anyone, in 2 and 3, each into a lane of its own | Anyone, but only full chunks | A lane's count of full chunks, and the tile's mutex |
+| A ring | Its own worker; in 3 also one that draws the whole block | Its own worker | `lends_rings`, and the end of the region |
+| Kept rows | Anyone, in 2 and 3 | The worker that claims the tile, and its helpers | The tile's mutex, and `KeptSharing`'s locks |
+| A learning row | The worker that claims its piece. A piece is early or late, never both. | The same | The end of the region |
+| Pulled spikes, and their traces' arrivals | The first who needs them, in 3 | Anyone, until the next 3 ends | Two copies that take turns, and counts of finished jobs |
+| A worker's present step | Itself, in 2 | Itself; in 3 also the drawing | The exchange |
+
+Every wait in the last column pairs a release with an acquire, so it also holds on aarch64. That is by reading; no such processor was at hand. Relaxed operations only deal out claims, give hints, or are read after one of those waits.
+
+Three pairs of accesses were unordered, and are mended:
+
+- **A helper updated a tile while the ring's own worker added late rows to it.** They used different cells, but shared the list of rows whose counts have carried. That changed records.
+- **A worker took a queue's weights for coarse while others appended to it.** This was found by reading.
+- **A load left its worker a list of long queues.** The worker added those up after its next rows, which could be late ones, while another worker took such a queue. This was found by reading too. No run showed it.
+
+The first needs a carry while two workers really overlap, which small tests hardly ever have. So the engine's tests can now hold a worker at any instruction, by a timer's signal. With the first mend undone, its test failed in one run of four,
+and with held workers in all four. Six other rules were then broken on purpose. The tests with held workers caught five in each of three runs, and the early lending of a ring in one.
+
 ## A rank of a large run gains little
 
 There the late rows already filled the wait for the exchange, so reading them earlier only moves the wait: the static rank's workers then idled for 83 µs of 668. The chain that counts is the
