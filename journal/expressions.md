@@ -21,9 +21,14 @@ Times are from a shared Zen 5 under heavy load, so only large differences count.
 An expression is text in Python's syntax with NEST's names. Nested TOML tables would need no parser, but nobody would write them by hand.
 The tree is interpreted for 1,024 connections at a time, so each operation is one vector loop. Compiling at run time was not tried: it would need a compiler on every machine.
 
-Each random term has its own Philox seed, which is mixed from the run's, the term's number and the try of every `redraw` around it. So nested redraws are independent,
-and no value depends on its neighbours in the column. That costs a block for each term, where a distribution shares one with the source. Distributions
+Each random term has its own Philox seed, which is mixed from the run's, the term's number and the try of every `redraw` around it. So
+no value depends on its neighbours in the column. That costs a block for each term, where a distribution shares one with the source. Distributions
 therefore stay, which also keeps every earlier record. A `conditional` evaluates a branch only where it is taken, since a `redraw` in it may be hopeless elsewhere.
+
+A `redraw` around another takes its tries' seeds from another series. In 0.7.0 they shared one, so the outer one's second try began with the inner one's second number. A value that had been refused
+got a second chance beside other numbers: `redraw(2 * redraw(uniform_int(4), max = 1) + uniform_int(2), min = 1)` gave 1 in 35.8% of a million draws, and not in a third. The series is still shared if
+the inner `redraw` is all that is random in the outer one, because that has no bias and keeps its record. The series counts in the digest, so a folder's digest tells whether 0.7.0 began it with biased draws.
+Its texts are then read with `biased_redraw` for the outer call. A key of the model would have had to reach every reader of a value, whereas a name in the text also passes to branches by itself.
 
 What an expression knows of a pair comes as named columns with a range, from the table in `pair_inputs.cpp`. A distance is one more entry.
 A varying `p` skips through the pairs with its upper bound, and then keeps each hit with the rest of its probability.

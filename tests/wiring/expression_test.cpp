@@ -78,6 +78,32 @@ TEST(Expression, DrawsItsDistribution) {
   check("redraw(redraw(uniform(0, 9), max = 1) + uniform(), max = 1)", [](double x) { return x * x; });
 }
 
+TEST(Expression, DrawsEachTryOfNestedRedrawsAfresh) {
+  const std::string coin = "redraw(uniform_int(4), max = 1)";
+  const std::string three = fmt::format("(redraw(2 * {} + uniform_int(2), min = 1) - 1)", coin);
+  const std::pair<std::string, std::size_t> dice[] = {
+      {three, 3},
+      {fmt::format("redraw(2 * {0} + {0}, max = 2)", coin), 3},
+      {fmt::format("redraw({}, max = 1)", three), 2},
+      {fmt::format("redraw(2 * {} + uniform_int(2), max = 2)", three), 3},
+      {fmt::format("redraw(2 * redraw({}, max = 1) + {}, max = 2)", three, coin), 3}};
+  for (const auto& [text, faces] : dice) {
+    SCOPED_TRACE(text);
+    std::vector<double> counts(faces);
+    for (const double value : values_of(text)) ++counts.at(static_cast<std::size_t>(value));
+    expect_even_counts(counts);
+  }
+}
+
+TEST(Expression, KeepsTheReleasedDigestsOfNestedRedrawsThatHadNoBias) {
+  EXPECT_EQ(with_value("weight", "redraw(exp(redraw(normal(), min = 0)), max = 2)").digest,
+            0xd67732b9bdf970eaU);
+  EXPECT_EQ(with_value("weight", "redraw(redraw(normal(), min = 0) + uniform(), min = 0)").digest,
+            0xc42c97af7f557923U);
+  EXPECT_EQ(with_value("weight", "redraw(redraw(uniform(), min = 0) + normal(), min = 0)").digest,
+            0x5311f3ce79f1a1b9U);
+}
+
 std::string random_text(std::mt19937& random, int depth) {
   const std::vector<std::string> leaves = {"0",
                                            "1",

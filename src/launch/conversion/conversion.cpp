@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/conversion/biased_redraws.hpp"
 #include "launch/conversion/earlier_edges.hpp"
 #include "launch/conversion/earlier_origins.hpp"
 #include "launch/conversion/earlier_sums.hpp"
@@ -146,12 +147,19 @@ std::string text_of_earlier(const Manifest& manifest) {
 }
 
 Manifest judged(const Path& folder, Manifest manifest) {
-  if (manifest.is_earlier()) judge(model_folder(folder), manifest);
+  const Path copy = model_folder(folder);
+  if (manifest.is_earlier()) {
+    judge(copy, manifest);
+  } else if (has_biased_redraws(copy, manifest)) {
+    manifest.copy_digest = sim::load_model(copy / launch::model_name).digest;
+  }
   return manifest;
 }
 
 std::string earlier_results(const Path& folder, const Manifest& manifest) {
-  if (!manifest.is_earlier()) return manifest.earlier_results;
+  if (!manifest.is_earlier())
+    return has_biased_redraws(model_folder(folder), manifest) ? doubt_about_redraws
+                                                              : manifest.earlier_results;
   const EarlierManifest earlier(manifest.earlier_text);
   if (earlier.edition == Release::v0_5_1) return {};
   return doubt_about(EarlierModel(model_folder(folder), manifest, earlier.edition), manifest, earlier);

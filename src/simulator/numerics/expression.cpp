@@ -6,6 +6,8 @@
 #include <cmath>
 #include <memory>
 #include <numeric>
+#include <optional>
+#include <utility>
 
 #include "simulator/numerics/distribution.hpp"
 #include "spikemux/errors.hpp"
@@ -20,6 +22,40 @@ using Positions = Column<std::uint16_t>;
 RandomKey derived(RandomKey key, std::uint64_t number) {
   key.seed = mix(mix(key.seed) + number);
   return key;
+}
+
+bool may_try_again(const Expression& expression, const Term& term) {
+  if (term.operation != Operation::redraw) return false;
+  const PossibleValues& possible = expression.term(term.operands[0]).values;
+  return possible.may_be_nan || possible.range().low < expression.term(term.operands[1]).number ||
+         possible.range().high > expression.term(term.operands[2]).number;
+}
+
+/// What a term's operands draw side by side, where a redraw counts as one.
+struct Drawn {
+  std::uint32_t count = 0;
+  std::optional<std::uint32_t> last_series = {};  ///< Of the redraws among them.
+};
+
+void add_drawn(const Expression& expression, const Term& term, Drawn& drawn) {
+  for (const Expression::TermId id : term.operands) {
+    const Term& operand = expression.term(id);
+    if (may_try_again(expression, operand)) {
+      drawn = {drawn.count + 1, std::max(drawn.last_series.value_or(0), operand.series)};
+    } else if (is_random(operand.operation)) {
+      ++drawn.count;
+    } else {
+      add_drawn(expression, operand, drawn);
+    }
+  }
+}
+
+/// A redraw that shares the series of one inside it meets values that it has already refused. Alone, they are
+/// just refused again. Beside other random numbers they would get a second chance, and be too frequent.
+std::uint32_t series_of(const Expression& expression, const Term& redraw) {
+  Drawn drawn;
+  add_drawn(expression, redraw, drawn);
+  return drawn.last_series ? *drawn.last_series + (drawn.count > 1 ? 1 : 0) : 0;
 }
 
 /// The sites at which a term is evaluated: all that were asked for, or some of another such choice.
@@ -94,9 +130,8 @@ class Evaluator {
 
   [[gnu::noinline]] void redraw(const Term& term, const RandomKey& key, const Choice& at,
                                 Column<double>& values) {
+    if (!may_try_again(expression_, term)) return;
     const double min = operand(term, 1).number, max = operand(term, 2).number;
-    const PossibleValues& possible = operand(term, 0).values;
-    if (!possible.may_be_nan && possible.range().low >= min && possible.range().high <= max) return;
     Positions open;
     std::size_t count = at.sites.size;
     std::iota(open.begin(), open.begin() + count, 0);
@@ -114,7 +149,7 @@ class Evaluator {
             fmt::format("redraw must keep at least {} of its draws, but hardly any lies between {} and {}",
                         least_kept_share, min, max));
       }
-      evaluate_some(operand(term, 0), derived(key, attempt << 32), at, open, count, values);
+      evaluate_some(operand(term, 0), derived(key, attempt << 32 | term.series), at, open, count, values);
     }
   }
 
@@ -184,9 +219,14 @@ Expression::TermId Expression::add(Operation operation, std::vector<TermId> oper
     const double value = term.values.range().low + 0.0;  // -0 is a spelling of 0.
     term = {.number = value, .values = possible_values(Operation::number, {}, value)};
   }
+  if (term.operation == Operation::redraw) {
+    const bool is_biased = std::exchange(term.number, 0) != 0;
+    if (!is_biased && may_try_again(*this, term)) term.series = series_of(*this, term);
+  }
   term.digest = mix(mix(static_cast<std::uint64_t>(term.operation) << 32 | term.stream) ^
                     std::bit_cast<std::uint64_t>(term.number));
   for (const TermId id : term.operands) term.digest = mix(mix(term.digest + 1) ^ terms_[id].digest);
+  if (term.series > 0) term.digest = mix(term.digest + term.series);
   terms_.push_back(std::move(term));
   return static_cast<TermId>(terms_.size() - 1);
 }

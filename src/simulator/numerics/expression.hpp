@@ -32,6 +32,7 @@ class Expression {
     std::uint32_t stream = 0;  ///< Counts the random terms, from 1.
     PossibleValues values = {};
     Digest digest = 0;
+    std::uint32_t series = 0;  ///< Of a redraw: which series of keys its further tries take.
   };
 
   /// Of a fixed sample, the same for every seed. It may size things, but nothing may rely on it as a bound.
@@ -47,6 +48,7 @@ class Expression {
   explicit Expression(std::span<const ExpressionInput> inputs = {}) : inputs_(inputs.begin(), inputs.end()) {}
 
   /// The last term is the whole. One that has a single possible value becomes that number.
+  /// A redraw with the `number` 1 takes the first series whatever it holds, as in release 0.7.0.
   TermId add(Operation operation, std::vector<TermId> operands, double number = 0);
   /// After the last add(). Throws InputError if its redraws keep less than `least_kept_share`.
   void finish();

@@ -15,10 +15,14 @@ std::string describe(const Path& folder, const Manifest& manifest) {
                      manifest.earlier_results);
 }
 
+void mention(const Path& folder, const Manifest& manifest) {
+  if (!manifest.earlier_results.empty()) say(describe(folder, manifest));
+}
+
 }  // namespace
 
 void mention_earlier_results(const Path& folder, const Manifest& manifest) {
-  if (!manifest.earlier_results.empty()) say(describe(folder, manifest));
+  mention(folder, {.earlier_results = conversion::earlier_results(folder, manifest)});
 }
 
 std::string mention_earlier_results(const Path& folder) {
@@ -34,7 +38,7 @@ std::string mention_earlier_results(const Path& folder) {
     say(fmt::format("the results in {} may be an earlier release's, and {}", folder.string(), doubt));
     return doubt;
   }
-  mention_earlier_results(folder, manifest);
+  mention(folder, manifest);
   return manifest.earlier_results;
 }
 

@@ -77,6 +77,7 @@ class Parser {
         {"min", {{"x"}, {"value"}}, Operation::min},
         {"max", {{"x"}, {"value"}}, Operation::max},
         {"redraw", {{"x"}, {"min", -infinity}, {"max", infinity}}, Operation::redraw},
+        {"biased_redraw", {{"x"}, {"min", -infinity}, {"max", infinity}}, Operation::redraw},
         {"conditional", {{"condition"}, {"if_true"}, {"if_false"}}, Operation::conditional}};
     return all;
   }
@@ -245,7 +246,7 @@ class Parser {
     if (function.operation == Operation::redraw) bounds(given[1], given[2]);
     std::vector<TermId> operands(given.size());
     std::ranges::transform(given, operands.begin(), &Given::term);
-    return add(place, function.operation, operands);
+    return add(place, function.operation, operands, function.name == "biased_redraw" ? 1 : 0);
   }
 
   TermId random(std::size_t place, Operation operation, const Call& given) {
@@ -279,8 +280,9 @@ class Parser {
     return range;
   }
 
-  TermId add(std::size_t place, Operation operation, const std::vector<TermId>& operands) {
-    const TermId term = expression_.add(operation, operands);
+  TermId add(std::size_t place, Operation operation, const std::vector<TermId>& operands,
+             double own_number = 0) {
+    const TermId term = expression_.add(operation, operands, own_number);
     if (values_of(term).parts.empty()) {
       const ValueRange range = values_of(operands[0]).range();
       refuse(place, fmt::format("min and max keep none of the values, which lie from {:.6g} to {:.6g}",
