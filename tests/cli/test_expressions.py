@@ -104,3 +104,25 @@ def test_plan_and_rehearse_count_the_synapses(lab, model):
     assert json.loads(lab.call("rehearse", model, *layout).stdout)["synapses"] == pytest.approx(
         synapses / 2, rel=0.4
     )
+
+
+@pytest.mark.parametrize(
+    "stream",
+    [
+        100,
+        pytest.param(1, marks=pytest.mark.xfail(reason="a term and a stream derive one seed", strict=True)),
+    ],
+)
+def test_an_expression_and_another_populations_stream_draw_other_numbers(lab, stream):
+    text = "[simulation]\nduration_ms = 1\n"
+    table = "{ distribution = 'normal', mean = -70, std = 1 }"
+    for name, value, own in ("A", "'normal(-70, 1)'", 0), ("new", -70, 2), ("B", table, stream):
+        text += f"[[population]]\nname = '{name}'\nsize = 5\nmodel = 'iaf_psc_exp'\nstream = {own}\n"
+        text += f"params.V_m = {value}\n"
+        text += f"[[recorder]]\nname = '{name}'\nmodel = 'multimeter'\ntarget = '{name}'\n"
+        text += "record_from = ['V_m']\n"
+    (lab.path / "streams.toml").write_text(text)
+    lab.call("run", "streams.toml", "--out", "streams")
+    traces = (lab.call("traces", "streams", "--recorder", name).stdout.splitlines() for name in "AB")
+    first, second = ([float(row["V_m"]) for row in csv.DictReader(lines)] for lines in traces)
+    assert first != pytest.approx(second)
