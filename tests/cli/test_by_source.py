@@ -97,3 +97,10 @@ def test_a_model_that_would_fit_if_it_were_drawn_is_refused_with_that_advice(lab
     ).stderr
     assert "too large" in refusal
     assert ('wiring = "by-source"' in refusal) == advises
+
+
+@pytest.mark.skipif(SANITIZED, reason="needs a mock")
+def test_a_model_that_is_stored_by_default_and_does_not_fit_is_told_how_to_be_drawn(lab):
+    environment = os.environ | {"LD_PRELOAD": str(MOCKS / "libmemory.so"), "MOCK_MEMORY": str(10**9)}
+    words = ("run", ROOT / "models/microcircuit.toml", "--out", "run", "--set", "simulation.wiring=by-source")
+    assert "--sharing by-block" in lab.call(*words, "--threads", 2, expect=2, env=environment).stderr

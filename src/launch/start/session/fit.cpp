@@ -10,6 +10,7 @@
 #include "launch/status/console.hpp"
 #include "launch/system/cores.hpp"
 #include "launch/system/limits.hpp"
+#include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/plan/plan.hpp"
 #include "simulator/model/by_source.hpp"
 #include "simulator/wiring/wiring.hpp"
@@ -76,13 +77,15 @@ std::string advice_to_draw(sim::Model model, Settings settings, const Group& gro
                           settings.engine.compression == Compression::off;
   settings.engine.compression = usual.compression;
   sim::wire_by_source(model);
+  settings.engine.always_blocks |= sim::is_better_stored(model);
   const double needed = largest_plan(model, settings, group).peak_rss * load_here(model, settings, group);
   if (needed > usable || std::ranges::none_of(model.projections, &sim::Projection::by_source)) return {};
   return fmt::format(
       ". It would need {} if its static synapses were drawn at each spike, which gives another network for "
       "the "
-      "same seed: put `wiring = \"by-source\"` under [simulation], or give a script `--wiring by-source`{}",
-      size_text(needed), stores_all ? ", and leave out --sharing and --compression" : "");
+      "same seed: put `wiring = \"by-source\"` under [simulation], or give a script `--wiring by-source`{}{}",
+      size_text(needed), stores_all ? ", and leave out --sharing and --compression" : "",
+      settings.engine.always_blocks ? "; then give `--sharing by-block`" : "");
 }
 
 }  // namespace
