@@ -71,11 +71,13 @@ class Costs {
       synapses += own;
       learning += learns(model_.synapse_types[projection.type]) ? own : 0;
     }
-    const double by_target =
-        of_rows(neurons_ * threads_, synapses) +
-        synapses *
-            (ring_fits(delay_reached(model_, processes_), limits_.ring_bytes) ? ring_cost : queue_cost) +
-        (neurons_ / threads_ > 2 * usual_block ? learning * far_history_cost : 0);
+    const Step delay = delay_reached(model_, processes_);
+    // Beside learning rows and their targets' spikes, a ring leaves the caches a little sooner.
+    const bool has_ring = ring_fits(delay, limits_.ring_bytes / 6 * (learning > synapses / 2 ? 5 : 6));
+    const bool are_histories_near = neurons_ / threads_ <= (has_ring ? 4 : 1) * usual_block;
+    const double by_target = of_rows(neurons_ * threads_, synapses) +
+                             synapses * (has_ring ? ring_cost : queue_cost) +
+                             (are_histories_near ? 0 : learning * far_history_cost);
     const double by_source = of_rows(neurons_ * processes_, synapses) +
                              synapses * (queue_cost + handover_cost) + learning * far_history_cost +
                              threads_ * intervals_ * meeting_cost;
