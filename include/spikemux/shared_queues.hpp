@@ -97,6 +97,7 @@ class QueueChunks {
     std::vector<std::byte*> spare;
     std::size_t used = 0;  // chunks, in this interval and the one before
     std::size_t used_before = 0;
+    bool counts_intervals = false;           // by calls of share_spare_chunks()
     std::vector<std::uint32_t> unpublished;  // a queue for each such chunk
     std::vector<std::uint32_t> long_queues;
     std::vector<Walk> walks;

@@ -7,6 +7,7 @@ namespace {
 
 /// From the pool, whose lock all workers share.
 constexpr std::size_t chunks_at_once = 8;
+constexpr std::size_t chunks_at_once_in_burst = 256;
 constexpr double small_chunk = 1 << 10;
 /// A lane with one item holds a whole chunk. So chunks are smaller still where that would pass this for all
 /// lanes.
@@ -69,7 +70,9 @@ double QueueChunks::predict_lane_bytes(const QueueShape& shape, std::size_t item
 
 std::byte* QueueChunks::extend(Worker worker, std::uint32_t queue) {
   PerWorker& own = workers_[worker];
-  if (own.spare.empty()) pool_.take(chunks_at_once, own.spare);
+  if (own.spare.empty())
+    pool_.take(std::clamp(own.counts_intervals ? own.used / 8 : 0, chunks_at_once, chunks_at_once_in_burst),
+               own.spare);
   ++own.used;
   std::byte* chunk = own.spare.back();
   own.spare.pop_back();
@@ -163,6 +166,7 @@ std::span<const QueueChunks::Items> QueueChunks::collect_full(Worker reader, std
 
 void QueueChunks::share_spare_chunks(Worker worker) {
   PerWorker& own = workers_[worker];
+  own.counts_intervals = true;
   own.used_before = std::exchange(own.used, 0);
   share_surplus(own, own.used_before / 4);
 }
