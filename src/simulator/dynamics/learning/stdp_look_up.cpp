@@ -135,18 +135,33 @@ HWY_NOINLINE void look_at_earlier(StdpWork& work, std::size_t first) {
 }
 
 HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
+  const auto age_of = [&](std::int32_t now, std::uint32_t spike) {
+    return static_cast<std::int32_t>(std::min(now - spike, work.oldest_age()));
+  };
+  // Those that two spikes have overtaken need lines from afar, which are first asked for together.
+  std::size_t twice = 0;
   for (const SynapseKey key : std::span(work.overtaken.data(), work.overtaken_count)) {
     const std::size_t i = synapse_of(key);
     const std::size_t target = target_of(work.entries[i]);
-    const std::int32_t now = work.nows[i];
-    const auto age_of = [&](std::uint32_t spike) {
-      return static_cast<std::int32_t>(std::min(now - spike, work.oldest_age()));
-    };
-    if (const std::int32_t before = work.history.newest[target].step_before; before < now) {
+    if (const std::int32_t before = work.history.newest[target].step_before; before < work.nows[i]) {
       work.traces[i] = work.history.traces_before[target];
-      work.trace_ages[i] = age_of(before);
+      work.trace_ages[i] = age_of(work.nows[i], before);
       continue;
     }
+    prefetch(&work.history.past[target].steps);
+    prefetch(&work.history.past[target].traces);
+    work.overtaken[twice++] = key;
+  }
+  for (const SynapseKey key : std::span(work.overtaken.data(), twice)) {
+    const PastSpikes& past = work.history.past[target_of(work.entries[synapse_of(key)])];
+    const std::size_t back = std::min<std::size_t>(past.traces.size(), 3);
+    prefetch(past.steps.data() + past.steps.size() - back);
+    prefetch(past.traces.data() + past.traces.size() - back);
+  }
+  for (const SynapseKey key : std::span(work.overtaken.data(), twice)) {
+    const std::size_t i = synapse_of(key);
+    const std::size_t target = target_of(work.entries[i]);
+    const std::int32_t now = work.nows[i];
     const PastSpikes& past = work.history.past[target];
     const auto& earlier = work.history.earlier[target].steps;
     const hn::CappedTag<std::int32_t, EarlierSpikes::size> some;
@@ -158,7 +173,7 @@ HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
       too_new = end - first_after(past.steps.data(), end, now - 1);
     if (too_new < past.traces.size()) [[likely]] {
       work.traces[i] = *(past.traces.end() - too_new - 1);
-      work.trace_ages[i] = age_of(*(end - too_new - 1));
+      work.trace_ages[i] = age_of(now, *(end - too_new - 1));
     } else {
       work.traces[i] = 0;
       work.trace_ages[i] = 0;
