@@ -8,6 +8,8 @@ A rehearsal plays one rank, and nodes on one machine share its cores, disk and l
 2. Does the target's size, 80 learning areas on 64 such machines, start, save, recover and pass `verify`, and at what cost for an event? It needs about 1 TB of memory.
 3. How do a start and a recovery grow up to 1,000 launchers? 400 of them overloaded 32 cores. The 512 cores of the second question can hold them.
 4. Does a learning run ride through an hour of faults that include lost power and destroyed disks? One machine cannot drop unsynced writes. Five small machines suffice.
+5. Slices now come as rarely as a recovery of 120 s allows. Does that hour still keep to the 120 s? Five small machines again, since on a shared one the times say nothing.
+6. The first question had single runs. What are the ranges when the finished code takes turns with 0.5.1 on eight machines?
 
 All figures below are single runs on virtual machines. Each new cluster had other neighbours, and the first had other processors, so compare only within a row. Times for an event are in core-ns.
 
