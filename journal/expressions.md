@@ -30,6 +30,9 @@ got a second chance beside other numbers: `redraw(2 * redraw(uniform_int(4), max
 the inner `redraw` is all that is random in the outer one, because that has no bias and keeps its record. The series counts in the digest, so a folder's digest tells whether 0.7.0 began it with biased draws.
 Its texts are then read with `biased_redraw` for the outer call. A key of the model would have had to reach every reader of a value, whereas a name in the text also passes to branches by itself.
 
+A term's number and a population's own `stream` are mixed into the seed in the same way. So a population with `stream = 1` could get the deviates of another one's expression for the same parameter.
+Changing either derivation would change the records of many models that are right. A new run of a model with such a pair is refused instead, and the message names a stream that is free.
+
 What an expression knows of a pair comes as named columns with a range, from the table in `pair_inputs.cpp`. A distance is one more entry.
 A varying `p` skips through the pairs with its upper bound, and then keeps each hit with the rest of its probability.
 

@@ -106,14 +106,7 @@ def test_plan_and_rehearse_count_the_synapses(lab, model):
     )
 
 
-@pytest.mark.parametrize(
-    "stream",
-    [
-        100,
-        pytest.param(1, marks=pytest.mark.xfail(reason="a term and a stream derive one seed", strict=True)),
-    ],
-)
-def test_an_expression_and_another_populations_stream_draw_other_numbers(lab, stream):
+def write_streams(lab, stream):
     text = "[simulation]\nduration_ms = 1\n"
     table = "{ distribution = 'normal', mean = -70, std = 1 }"
     for name, value, own in ("A", "'normal(-70, 1)'", 0), ("new", -70, 2), ("B", table, stream):
@@ -122,6 +115,17 @@ def test_an_expression_and_another_populations_stream_draw_other_numbers(lab, st
         text += f"[[recorder]]\nname = '{name}'\nmodel = 'multimeter'\ntarget = '{name}'\n"
         text += "record_from = ['V_m']\n"
     (lab.path / "streams.toml").write_text(text)
+
+
+def test_a_stream_that_would_repeat_an_expressions_numbers_is_refused(lab):
+    write_streams(lab, 1)
+    refusal = lab.call("run", "streams.toml", "--out", "streams", expect=2).stderr
+    assert "population 'B' would get the same random numbers as an expression of population 'A'" in refusal
+
+
+@pytest.mark.parametrize("stream", [3, 1000])
+def test_an_expression_and_another_populations_stream_draw_other_numbers(lab, stream):
+    write_streams(lab, stream)
     lab.call("run", "streams.toml", "--out", "streams")
     traces = (lab.call("traces", "streams", "--recorder", name).stdout.splitlines() for name in "AB")
     first, second = ([float(row["V_m"]) for row in csv.DictReader(lines)] for lines in traces)

@@ -10,12 +10,17 @@
 #include "simulator/dynamics/fine_thresholds.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/durations.hpp"
+#include "simulator/numerics/expression.hpp"
 
 namespace spikemux::sim {
 namespace {
 
 using Form = NeuronParameter::Form;
 using Common = CommonParameters;
+
+bool has_own_stream(const Model& model, const Population& population) {
+  return population.stream != find_population(model.populations, population.neurons.first);
+}
 
 std::vector<double> values_of(const Model& model, const Population& population,
                               const NeuronParameter& parameter, const NeuronValue& value,
@@ -24,8 +29,7 @@ std::vector<double> values_of(const Model& model, const Population& population,
   if (const auto* list = std::get_if<std::vector<double>>(&value)) {
     for (std::size_t i = 0; i < neurons.size(); ++i)
       values[i] = (*list)[neurons[i] - population.neurons.first];
-  } else if (std::get<Distribution>(value).draws ||
-             population.stream == find_population(model.populations, population.neurons.first)) {
+  } else if (std::get<Distribution>(value).draws || !has_own_stream(model, population)) {
     draw(std::get<Distribution>(value), {model.seed, Purpose::neuron_parameter, parameter.key}, neurons,
          values);
   } else {
@@ -71,6 +75,27 @@ std::vector<Setting> settings_of(const Population& population) {
       settings.push_back({parameter.entry(port), &population.port_parameters.at(parameter.key)[port]});
   }
   return settings;
+}
+
+/// By key, the parameters that the population draws from its stream.
+std::multimap<std::uint32_t, Distribution> drawn_from_stream(const Population& population) {
+  std::vector<Setting> settings = settings_of(population);
+  if (population.tau_minus_at_spikes)
+    settings.push_back({Common::tau_minus, &*population.tau_minus_at_spikes});
+  std::multimap<std::uint32_t, Distribution> drawn;
+  for (const auto& [parameter, value] : settings) {
+    const auto* law = std::get_if<Distribution>(value);
+    if (law != nullptr && law->kind != Distribution::Kind::constant && !law->draws)
+      drawn.emplace(parameter.key, *law);
+  }
+  return drawn;
+}
+
+bool has_random_term(const Expression& expression, const Expression::Term& term, Stream number) {
+  return (number != 0 && term.stream == number) ||
+         std::ranges::any_of(term.operands, [&](Expression::TermId id) {
+           return has_random_term(expression, expression.term(id), number);
+         });
 }
 
 /// As NeuronModel::set_up takes them.
@@ -176,6 +201,28 @@ void check_neurons(const Model& model) {
     });
   }
   check_fine_thresholds(model);
+}
+
+void check_streams(const Model& model) {
+  for (const Population& moved : model.populations) {
+    if (!has_own_stream(model, moved)) continue;
+    const auto drawn = drawn_from_stream(moved);
+    for (const Population& other : model.populations) {
+      if (other.neurons.first >= moved.neurons.size) break;
+      if (has_own_stream(model, other)) continue;
+      for (const auto& [key, law] : drawn_from_stream(other)) {
+        if (!law.expression || !has_random_term(*law.expression, law.expression->whole(), moved.stream))
+          continue;
+        const auto [first, last] = drawn.equal_range(key);
+        if (std::all_of(first, last, [](const auto& own) { return own.second.expression != nullptr; }))
+          continue;
+        throw InputError(fmt::format(
+            "{}: with stream {}, population '{}' would get the same random numbers as an expression of "
+            "population '{}'; give it a stream of 1000 or more",
+            moved.origin, moved.stream, moved.name, other.name));
+      }
+    }
+  }
 }
 
 }  // namespace spikemux::sim

@@ -32,4 +32,8 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
 /// check_fine_thresholds(), which does not bind a stored run.
 void check_neurons(const Model& model);
 
+/// An expression's n-th random term and a population's stream n derive the same seed. Throws InputError if
+/// two neurons would so share a number. A stored run and its branches keep their values, and are not checked.
+void check_streams(const Model& model);
+
 }  // namespace spikemux::sim

@@ -60,6 +60,7 @@ void Session::check_new_run() try {
     throw InputError("a run that a script changes needs a duration above 0, and can have no weight_sampler");
   check_memory(model, *request.model_file, settings_from(wanted.options), group_);
   sim::check_neurons(model);
+  if (!branch_point_ && !holds_a_run()) sim::check_streams(model);
   if (branch_point_) branch_point_->pass_on(wanted, request.accepts_earlier_results);
   if (wanted.origin) {
     // The highest revision wins, and with it the latest step that any machine knows to be saved.
