@@ -6,6 +6,7 @@
 #include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/reference/stimuli.hpp"
 #include "spikemux/large_array.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim::reference {
 
@@ -29,7 +30,7 @@ class PendingInput {
   void add_spike(Step delay, SourceId parrot) { sums_[row(delay, 0) + parrot] += 1; }
 
   void prefetch(Step delay, Port port, SourceId target, float weight) const {
-    __builtin_prefetch(&sums_[row(delay, port) + (weight < 0 ? neurons_ : 0) + target]);
+    spikemux::prefetch(&sums_[row(delay, port) + (weight < 0 ? neurons_ : 0) + target]);
   }
 
   /// Moves on to the next step, from which delays then count. By port, and then by neuron.
