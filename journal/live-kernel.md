@@ -117,3 +117,5 @@ potential was written among the model's initial values, so a later reset of all 
 
 On a quiet Zen 3 of 32 vCPUs, the closed loop of 100,000 neurons took 12.5 ms (11.6–15.9) before the last two changes. In further runs it took 11.9 ms with 32 threads, and 10.3 with 30, which leave
 the script a core. With the spikes' table it took 10.5 ms with the default threads, in one run.
+
+In 0.7.1 it took 5.5 ms (5.5–6.3) there, which is real time. [every-feature.md](every-feature.md#in-071) has the later mends.
