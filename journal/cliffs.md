@@ -76,7 +76,58 @@ In the crowded series, `microcircuit` took 0.47 (0.36–1.90), against 1.34 (0.3
 Seeds 500 to 545 were rehearsed as a rank of 8 × 4 on a Zen 5. Four of the 46 took 2.0 to 2.6 times the cost model in their median interval (509, 519, 525 and 537), and were not looked into. That
 shape has a worker's true load, but not the waiting of 32.
 
+## The gains of 0.7.1
+
+One build could switch each change off, and all variants gave equal records. Each figure is one short run, and equal runs differ by up to a tenth.
+
+| Cliff | Cause and mend | Without → with this change |
+| --- | --- | --- |
+| Sums with one plane, as one process | Workers' blocks of sums lay side by side, and now have a gap of up to 16 rows. Smaller tiles had made the update slower, and 32 processes did not suffer. So the likely cause is the stride prefetcher, which runs past a block's last row into another worker's. | `large_quiet` 2.99 → 2.18, and 2.50 with four rows; `many_areas` 1.03 → 0.82; `areas` 1.12, 1.21 → 1.02; 537: 1.51 → 1.19; `one_weight` 0.70, 0.73 → 0.65, 0.68 |
+| Wide weights in queues | The check beside each addition took as long as the addition. Now the processor's flag tells whether a batch has rounded, and a log of the old sums undoes that rare batch. | A small loop on a Zen 5: 1.64 → 0.84 ns; the update of `learning_areas` 0.80, 0.82 → 0.66, 0.67, which is 5% of the run; that of `wide_static` 0.26, 0.26 → 0.17, 0.21 |
+| Depressing synapses | All lines were asked for in one burst, and the traces of a few rows filled no vector. Mending only the traces gained nothing. | `depressing` 0.88, 0.92 → 0.80, 0.81 |
+| Bursts | Workers queued for the lock of the pool of chunks. They now take more at once the more they have used. | The deliveries of 537: 0.52, 0.55 → 0.28, 0.30; its whole runs 1.26, 1.38 → 1.00, 1.32 |
+| Learning at high rates over long delays | A target that fired twice within a delay cost cache misses one after the other. They are now asked for together. | A quarter of 907 on four busy cores of a Zen 5: 69, 90, 97 → 56, 58, 69 |
+| Blocks beside a small ring | The cost model took histories to be far from 2,048 neurons a thread. Now that is 4,096. | 120,000 learning neurons with one delay: 2.20, 2.20 → 1.83, 1.87 |
+| No blocks beside a ring of 3 MB | A learning model now counts on a ring only up to 2.5 MB. | 60,000 with delays up to 10 ms: 1.94, 2.05, 2.50 → 1.56, 1.71, 1.83; 48,000 with 20 ms, which now get blocks too: 1.43 → 1.45, 1.67 |
+
+Beside 0.4.0, with the new seed 47, in three turns, of which `many_areas` had two. The machine was crowded during the rows with a star, which probably flatters them. The suite's other models
+and 0.5.1 were not timed in this series.
+
+| Model | 0.7.1 | 0.4.0 | Ratio |
+| --- | ---: | ---: | ---: |
+| `narrow_learning` | 1.41 (1.40–1.48) | 1.69 (1.53–1.69) | 0.83 |
+| `wide_learning` | 0.43 (0.43–0.43) | 0.97 (0.93–1.00) | 0.44 |
+| `sparse_learning` | 3.69 (3.67–4.04) | 4.52 (4.34–4.57) | 0.82 |
+| `areas` * | 1.52 (1.38–1.78) | 3.45 (2.97–3.90) | 0.44 |
+| `learning_areas` * | 4.12 (3.74–5.99) | 7.22 (5.33–9.25) | 0.57 |
+| `many_areas` * | 0.84 (0.82–0.87) | 1.66 (1.61–1.71) | 0.51 |
+
+That is 1.7 times as fast in the geometric mean, and 1.6 times by each program's best run.
+
+### Whether the engine picks the faster way
+
+On the new seeds 900 to 915, forcing blocks never gained more than 6%, and lost up to a factor of 2.5. The two that have blocks by default were not tried without. Ranks of 256 × 48 on 24 workers took these core-ns an event:
+
+| Model | By source | By blocks | The default |
+| --- | ---: | ---: | --- |
+| 32 areas | 12.5 | 9.3 | Blocks |
+| 32 areas, learning | 21.7 | 16.0 | Blocks |
+| `hpc_4m` | 22.7 | 21.9 | By source |
+| `cortex_4m` | 10.4 | 14.9 | By source |
+
+No way could be deleted. Without kept rows `areas` took 1.54 in place of 1.19, and without the pool `sparse_learning` in blocks took 3.29 in place of 2.45. Splitting batches by window
+made no difference with AVX2, but was not timed with AVX-512, so it stays.
+
 ## What did not work
+
+| Change | Outcome |
+| --- | --- |
+| The flag for rounding also in a worker's ring | The deliveries of `depressing` took 0.78 in place of 0.73 and 0.74, and the learning models gained nothing. |
+| Unrolling the update's 15 steps, so that no load has a long stride | No gain on six models, once the gaps were there. |
+| Blocks of 512 or 2,048 | 512 lost 10 to 30%. 2,048 gained up to 6% on `learning_areas`, and lost 14% on `many_areas`. |
+| Rings of 4 MB for blocks | `areas` 1.19 → 1.87 |
+| Sharing `sparse_learning` by source, or in blocks | By source 2.90 against 2.80. Blocks won 10 and 16% in two series, and nothing in two others. |
+| Prefetching the cells of kept rows or of small rings; other leads | No gain, or a loss. |
 
 A ring of at most 1 MB in place of 3, for a Zen 3's smaller cache, made 120 a quarter faster, but `one_weight` and `bursting_hubs` 1.5 to 1.9 times as slow. The limit stays.
 
@@ -84,9 +135,11 @@ A ring of at most 1 MB in place of 3, for a Zen 3's smaller cache, made 120 a qu
 
 | Cliff | Seen | Likely cause |
 | --- | --- | --- |
-| The default layout | `many_areas` and `large_quiet` were 36% behind 4 × 8 in the crowded series. | One process waits for every core that is taken away. For `large_quiet`, no quiet comparison was made. |
+| The default layout | `sparse_learning`, `large_quiet`, `many_areas` and 537 take 20 to 40% longer than as 4 × 8, which misses the aim of 15%. `areas` and `learning_areas` are level. | Deliveries cross more caches, and one thread logs and records all spikes. |
+| Intervals of one step | No change was aimed at `conductances`, which was 7% behind 0.4.0. | Its solver is more exact. A quarter of its time is waiting. |
+| Few deliveries for each neuron | 519: 6 times; 525 and 537: 4 to 5; 509: 2.5 | The cost model's step is too cheap for sums in two planes (519), drawn time constants (525), and 12,000 neurons a worker with bursts (537). |
 | Many small areas, and sparse learning | `many_areas` takes 3.6 to 4.5 times the cost model, and `sparse_learning` 5. | Short rows, and a neuron's step of 3 ns. |
 | Over a million neurons with an interval of one step | 124: 20 times | All state goes through memory in each step. |
 | Long delays with few synapses for each source | 103: 8 times | Thousands of short queues. |
-| Learning at high rates over long delays | 138: 8 times | `stdp::search` had a fifth of the profile. [The new kernel](learning-on-blocks.md) has no such search. |
+| Learning with delays of 40 ms | 908: 7 times; 907, before its mend: 10 | Long queues, whose pages a short run must first touch, and deep histories. |
 | Weights that stay doubles, with plasticity | 109: 5 times; 125, with a million neurons and long delays: 20 | Two sums for each delivery, and three parts in a queue. |

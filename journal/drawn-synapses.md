@@ -78,6 +78,22 @@ next ring. None was taken, since they are about as large as the noise, and the f
 A multi-area model with delays from one step brings about seven spikes for each projection and interval, which fill no vector. On four busy cores of the Zen 5, its rank of 256 took 38 to 46 core-ns an
 event, and 22 to 25 stored. At a tenth of the neurons and in-degrees, the whole model took 141 against 12 on one core.
 
+## When the engine stores them after all
+
+Whole runs with `wiring = "by-source"` on 32 cores of a Zen 3, once each. Drawn synapses were built within 0.4 s.
+
+| Model | Deliveries for a projection's tile in an interval, calculated | Factor if drawn | If stored | Its build, s |
+| --- | ---: | ---: | ---: | ---: |
+| 100 small areas with delays from one step | 4 | 4.23 | 1.10 | 8.4 |
+| `microcircuit` | 85 | 1.30 | 0.42 | 3.5 |
+| `conductances` | 150 | 0.96 | 0.56 | 2.1 |
+| `areas` | 900 | 2.08 | 1.56 | 12.7 |
+| `wide_static` | 1,900 | 0.83 | 0.52 | 4.6 |
+| `one_weight` | 5,700 | 1.51 | 0.71 | 4.1 |
+
+So the engine stores them below 128 such deliveries, if there are at most 400 million. The other models would need 5 to 25 s of model time to repay the build, in which each thread draws all synapses
+to find its own. That also rules it out for a rank of a large run. All processes must choose alike, so the limit cannot follow the machine's memory.
+
 ## A bug that the random models found late
 
 `Wiring` listed a given jump onto `iaf_psc_delta` as a float32, while the engine drew it as the double that it must stay. The 64 usual cases missed that, and 250 with other seeds found it. It is mended, with a test of its own.

@@ -18,7 +18,7 @@ for exactly two. Each delivery then went through all planes, and each step added
 | --- | --- |
 | Bring back the path for two planes, and list the cells that need more | Not built for float32 weights. Two cells for each delivery, twice the cache and a pass to add up: 0.4.0's cost at best. It is what given doubles use now. |
 | A finer first plane, with a carry when a sum grows | Not built. It needs a guess at the usual weight, which learning moves. |
-| The processor's sticky flag for inexact results, read after a batch | Not built. It costs nothing for a delivery, but a ring cannot undo a batch, and compilers do not keep the flag. |
+| The processor's sticky flag for inexact results, read after a batch | Not built at first, since a batch could not be undone. [It has since been added](cliffs.md#the-gains-of-071), with a log of the old sums. |
 | **Add the whole weight, and check that this addition was exact** | Built. |
 
 A cell gets 5 to 50 deliveries in a step, not 65,536. A double holds their sum exactly unless it is 2^29 times the smallest of
