@@ -10,7 +10,7 @@ from evidence import Evidence, Violations
 from history import Exit, Lags, Line, Read, Refusal, Sample, Start
 from reference import UNKNOWN
 
-COUNTS = ("record_digest", "delivery_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
+COUNTS = ("record_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
 # A rank publishes its state a moment after it has read it.
 STATUS_DELAY_S = 1.0
 # What the beacons leave of the difference between two machines' clocks.
@@ -39,8 +39,8 @@ def final_report(evidence: Evidence) -> Violations:
     expected = {key: evidence.reference.report[key] for key in COUNTS}
     expected |= {"resend_rounds": 0, "last_saved_step": evidence.last_step}
     expected["weights_digest"] = evidence.reference.report.get("weights_digest")
-    if "--audit" not in evidence.history.command_at(math.inf).arguments:
-        del expected["delivery_digest"]
+    if "--audit" in evidence.history.command_at(math.inf).arguments:
+        expected["delivery_digest"] = evidence.reference.report["delivery_digest"]
     for ending in evidence.history.of(Exit):
         if ending.status == 0:
             for key, value in expected.items():
