@@ -7,7 +7,7 @@ import signal
 import time
 
 from client import FAR_END, Claim, Claims, Client, statuses
-from processes import send
+from processes import send, wait_until
 
 WARM = "run model.toml --audit --duration 104.2 --checkpoint-every 30 --threads 2 --workers 1"
 PULSE = """
@@ -77,7 +77,15 @@ def branch_under_faults(client: Client) -> Claims:
         client.crash(command, f"warm{machine}")
     saved = max(client.saved_step(f"warm{machine}") for machine in range(3))
     _add_pulse(client, saved // 10 + 4)
-    commands = client.start_everywhere(f"branch warm{{0}} --out new{{0}} --model pulse.toml {FAR_END}", 3)
+    branch = f"branch warm{{0}} --out new{{0}} --model pulse.toml {FAR_END}"
+    commands = client.start_everywhere(branch, 3)
+    wait_until(lambda: commands[1].has_ended() or client.status("new1")["state"] == "running", "the branch")
+    if commands[1].has_ended():
+        yield Claim("a crash within a save is refused", statuses(commands), [2, 2, 2])
+        yield Claim(
+            "with the step to give", commands[1].finish().words, re.compile(f"--from-step {saved} or")
+        )
+        commands = client.start_everywhere(f"{branch} --from-step {saved}", 3)
     send(client.wait_for("running", "new1"), signal.SIGKILL)
     client.wait_for_a_save("new0", saved + 100)
     client.crash(commands[0], "new0")
