@@ -54,6 +54,48 @@ each machine's. And in several cuts every machine named every rank: the packet f
 tracking, which can keep an old caller when a port is used again, so one link probably survived. With a filter that notes
 the caller at each SYN, the same program no longer did so in 16 cuts.
 
+## The check of version 0.7.0
+
+All long scenarios and cases ran on release 0.7.0. New ones add blocks, receptor ports, the new neurons and synapses, space, drawn synapses, bad and small disks, lost neighbours,
+and scripts; some of these first ran on later commits. With the repeats, there were 74 histories with 2,012 faults, 155,000 answers of `status` and 36,000 reads, and about 230 runs of cases with 15,000 claims.
+Every record, trace, delivery digest and learned weight that was compared was right, and no saved step was lost.
+
+| Finding | Outcome |
+| --- | --- |
+| If the first machine has cut links to two others, both of those are evicted in its place. Where they hold the same state, the run exits with 3. | Open. A resume without the first machine goes on from the last save. |
+| With the 2.3 times the weights that the manual asked for, a run lacked 1 MB after 6 links. It never stored a slice again, with 197 of 332 MB free, and the lack grew. | A link also holds the neurons' state. The manual now counts that, and the message names more room. With that room the case passes. |
+| Of six machines, one is lost and two are restarted before its eviction. The five then wait until `--timeout`, and gave no reason. | Restarted machines have no vote by design. The log and the manual now say so. |
+| A restarted machine said "building the network" all through its replay. | Reworded |
+
+Three checks were outdated by documented rules. On two machines, one may exit when the other returns with a bad disk; the checker accepts that only with this reason in its last lines.
+A branch from a crash within a save needs `--from-step`. And a replaced machine that wakes may give either of two true reasons, as long as it names its successor.
+The yardsticks of cases no longer have a time limit, since three took over 120 s under load. One scenario never saw a rebalancing with the small `drawn.toml`, and was run with a larger copy.
+
+These held when tried without a lasting test: 19 kills of the library's example under `mpirun`; scripts without `--out`, and with SIGTERM; files that were brought back after a loss;
+a stop with `never`; a run without UDP; `status` during a frozen disk; and restarts with an empty `/dev/shm`.
+
+The last repeat was on commit `2f512cbf`, with 15 histories, 468 faults and about 30 cases. A new seed there found the first row above.
+
+### An hour of faults
+
+Release 0.7.0 ran `steady.toml` for 73 minutes, with default saving and 1.04 GB of learned weights in slices. Four launchers had an ext4 image each, and shared three cores of a Zen 5
+that other work loaded heavily. There were 40 faults, and no command gave up. The record and the weights equal those of a run on one process, which met no fault and was stopped and resumed once.
+
+The faults' cells are the seconds from each fault until the run was where it had been.
+
+| Age in minutes | 0 to 17.5 | to 35 | to 52.5 | to 70 |
+| --- | --- | --- | --- | --- |
+| A rank is killed | 34, 37 | 38, 23 | 52 | 38, 45 |
+| A launcher is killed | 30, 22 | 43 | 30, 40 | 15, 53 |
+| A disk is lost; † with 10 s down | 36, 35† | 38, 39† | 42† | 56† |
+| The power is off for 10 s | 41, 46 | 54, 42 | 53 | 29, 51 |
+| A pause of 10 s | 11, 11 | 11, 11 | 11 | 11, 11 |
+| A cut of 10 s | 11, 11 | 11 | 11, 11, 11 | |
+| The largest machine's memory in MB: median, peak | 585, 636 | 585, 639 | 590, 645 | 588, 637 |
+| The fullest disk in MB: median, peak | 682, 1,014 | 669, 925 | 655, 883 | 664, 863 |
+
+Memory and disk use did not grow with age. Six times the run said that saving took over 3% of the time, and at most 3.5%. Copies crossed the loopback, so this says nothing of a slow network.
+
 ## The check of version 0.4.0
 
 Each run counted as it fell. Every record, trace, delivery digest and learned weight that was compared was the reference's, and no
