@@ -1,5 +1,7 @@
 #include "simulator/wiring/weight_setter.hpp"
 
+#include <algorithm>
+
 namespace spikemux::sim {
 namespace {
 
@@ -13,10 +15,11 @@ bool has(const std::vector<Ids>& all, std::uint32_t id) {
 }  // namespace
 
 ConnectionBatch WeightSetter::apply(ConnectionBatch batch) {
-  weights_.assign(batch.weights.begin(), batch.weights.end());
+  const std::size_t size = batch.weights.size();
+  std::ranges::copy(batch.weights, weights_.begin());
   doubles_.assign(batch.doubles.begin(), batch.doubles.end());
-  if (has_doubles(projection_)) doubles_.resize(weights_.size());
-  for (std::size_t i = 0; i < weights_.size(); ++i) {
+  if (has_doubles(projection_)) doubles_.resize(size);
+  for (std::size_t i = 0; i < size; ++i) {
     const SourceId target = targets_[batch.targets[i]];
     const Population& population = population_of(model_, target);
     const std::uint32_t source_id = id_of(model_, batch.sources[i]);
@@ -29,7 +32,7 @@ ConnectionBatch WeightSetter::apply(ConnectionBatch batch) {
             stays_double(model_, projection_.type, population, *weight) ? listed_double(*weight) : 0;
     }
   }
-  batch.weights = weights_;
+  batch.weights = {weights_.data(), size};
   batch.doubles = doubles_;
   return batch;
 }

@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "simulator/numerics/columns.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -23,7 +24,7 @@ class WeightSetter {
   const Model& model_;
   const Projection& projection_;
   std::span<const SourceId> targets_;
-  std::vector<float> weights_;
+  Column<float> weights_;  // A batch is read in whole vectors.
   std::vector<double> doubles_;
   std::unordered_map<const double*, std::size_t> turns_;  // by a pair's first weight
 };
