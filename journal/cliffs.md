@@ -50,7 +50,7 @@ So it is not shown that no model is slower. `narrow` and `one_weight` are 4 to 6
 
 ## The suite of 0.7.0
 
-The default layout was behind because [its workers waited for each other](meetings.md). After that was mended, [the suite](../docs/performance.md#the-suite) took 0.76 of the faster release's time.
+The default layout was behind because [its workers waited for each other](meetings.md). After that was mended, [the suite](figures-of-0.7.0.md#the-suite) took 0.76 of the faster release's time.
 The six models that have areas or learn were 1.34 times as fast, **which misses the aim of 1.5.** `sparse_learning` only equals 0.4.0, and **`conductances` is 7% behind** its less exact solver.
 
 The machine was crowded during that series. 0.5.1's 1.80 for `conductances` is probably due to that, and the time ran out before `learning_areas` and `many_areas`. So a second series on a quiet machine had

@@ -11,7 +11,7 @@ A rehearsal plays one rank, and nodes on one machine share its cores, disk and l
 5. Slices now come as rarely as a recovery of 120 s allows. Does that hour still keep to the 120 s? Five small machines again, since on a shared one the times say nothing.
 6. The first question had single runs. What are the ranges when the finished code takes turns with 0.5.1 on eight machines?
 
-All figures below are single runs on virtual machines. Each new cluster had other neighbours, and the first had other processors, so compare only within a row. Times for an event are in core-ns.
+All figures below are from virtual machines, and are single runs unless they have a range. Each new cluster had other neighbours, and the first had other processors, so compare only within a row. Times for an event are in core-ns.
 
 ## Eight machines
 
@@ -44,10 +44,10 @@ Some stayed slow and others changed within minutes, so fixed shares gained nothi
 
 ## Faults
 
-The table is in [the manual](../docs/performance.md#time-lost-to-faults). Both releases got each fault at the same moment, on machines of their own. The model had `lambda` 0.0005, so that its rates would stay steady.
+The table is among [the figures of 0.7.0](figures-of-0.7.0.md#time-lost-to-faults). Both releases got each fault at the same moment, on machines of their own. The model had `lambda` 0.0005, so that its rates would stay steady.
 0.5.1's learning run was still replaying when its late pause and cut came, so its 230 s include those.
 
-The new code was `e3c7f191`, which held slices to 4% of the time. Now they come as rarely as a recovery of 120 s allows, so this small model may lose more than the table says. That was not run again.
+The new code was `e3c7f191`, which held slices to 4% of the time. Now they come as rarely as a recovery of 120 s allows, so [the hour was run again](#the-hour-again).
 
 Ten faults were fixed, twelve were drawn at random, and two machines were destroyed at the end. A restart was one `resume`, as a boot script would give it, and no command exited. Kills, power losses and lost disks cost 38 to 82 s,
 with no trend after the first minutes. By a slip in the plan, one machine stayed down while another was destroyed and replaced. The run evicted the first and took the second in, within 187 s.
@@ -60,3 +60,32 @@ The new disk needs about 17 GB, which this network cannot bring in 120 s.
 ## Many launchers
 
 1,024 launchers on the 512 cores began to simulate in 3.8 s. So the starts that never ended on 32 cores had only lacked processor time. Sixteen launchers shared each machine, so this says nothing of a network with 1,000 ends.
+
+## The hour again
+
+`68c3c2f9` ran the small learning model for 70 minutes on five Zen 5 machines of two cores, through 20 faults. Fourteen were fixed, and six were drawn. None hit the first machine, which watched.
+
+| Fault | The run's age in minutes: the seconds lost |
+| --- | --- |
+| A pause or a cut of 10 s | 1: 10; 2: 10; 14: 10; 14: 10 |
+| A rank is killed | 3: 52; 15: 62; 35: 51; 38: 51; 55: 49 |
+| A machine loses power | 5: 58; 18: 55; 25: 64; 53: 65 |
+| It loses its disk too | 8: 70; 21: 63; 29: 72; 32: 66; 40: 71; 58: 65 |
+| It is destroyed, and evicted after 45 s | 62: 140 |
+
+So the rarer slices keep to the 120 s, but for an eviction, whose wait comes on top. Until then, the watched machine's peaks in each five minutes were 1.48 to 1.54 GB of memory, and 1.75 to 2.07 GB of checkpoints.
+The run put its saving at 6.3%, and at 8.2% on four machines. Its saved step never went back. An undisturbed run on one machine covered the first 480 of its 556 s of model time, and had the same 230 million spikes.
+
+## Eight machines in turns
+
+`1be29733` and 0.5.1 each ran ten learning areas for 6 s, with three new seeds, on eight Zen 5 machines. Each pair had the same digests of record and weights.
+
+| | 0.5.1 | `1be29733` |
+| --- | --- | --- |
+| An event | 13.3, 11.8, 15.0 | 10.7, 10.8, 10.6 |
+| Computing on the mean machine | 9.9, 9.6, 10.2 | 8.3, 8.2, 8.1 |
+| Waiting there | 2.5, 1.5, 3.9 | 1.9, 2.1, 2.0 |
+| Stolen time on the first machine, % | 0, 0, 13 | 1, 1, 2 |
+
+Those runs end after 100 s, before many slices are due, so they flatter the new code. A further one ran for 24 s of model time. From its second to its sixth minute it had a factor of about 18, where the short ones had 16.2, and it put its saving at 17%.
+After six minutes, a machine lost its power and its disk. That cost 176 s: 13 until the replay began, 119 for the replay beside the fetching, and 44 for the unsaved steps. `verify` agreed with the record.

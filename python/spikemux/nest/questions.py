@@ -8,7 +8,8 @@ import os
 import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from io import BytesIO, FileIO
+from io import BytesIO
+from tempfile import TemporaryFile
 from typing import IO
 
 from ..errors import InputError, error_for
@@ -21,9 +22,7 @@ class _Program:
 
     def __init__(self) -> None:
         with ExitStack() as stack:
-            self._output, self._messages = (
-                stack.enter_context(FileIO(os.memfd_create(name), "r+")) for name in ("output", "messages")
-            )
+            self._output, self._messages = (stack.enter_context(TemporaryFile(buffering=0)) for _ in range(2))
             number = self._output.fileno()
             self._socket, _ = start_detached(["--questions", number], self._messages, (number,))
             stack.enter_context(self._socket)
@@ -43,9 +42,9 @@ class _Program:
         return output
 
 
-def _emptied(file: FileIO) -> bytes:
+def _emptied(file: IO[bytes]) -> bytes:
     file.seek(0)
-    content = file.readall()
+    content = file.read()
     file.truncate(file.seek(0))
     return content
 
