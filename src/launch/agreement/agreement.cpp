@@ -428,7 +428,7 @@ void Agreement::tell(Machine machine, bool wants_answer) {
   if (is_known) known->second.wants_answer = false;
   own_.wants_answer = wants_answer;
   own_.answer = is_known ? known->second.question : 0;
-  own_.needs_voucher = !own_.is_operators_word() && !vouching_.newcomers().empty();
+  own_.needs_voucher = !own_.is_beyond_doubt() && !vouching_.newcomers().empty();
   own_.shares_disk = is_known && known->second.needs_voucher && callbacks_.shares_disk(machine);
   const Bytes message =
       own_.encode(scheduler_.now(), is_known && !known->second.terms && vouching_.admits(machine),

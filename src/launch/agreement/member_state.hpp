@@ -84,6 +84,7 @@ struct MemberState {
   bool gives_up = false;
 
   // For Vouching.
+  bool serves_script = false;     ///< Equal for all members, and not sent.
   bool has_current_disk = false;  ///< Its machine remembers that the folder is no old one.
   /// Differs between a machine's processes, and rises whenever the member needs fresh answers.
   std::uint64_t question = 0;
@@ -97,6 +98,7 @@ struct MemberState {
   bool has_slept() const { return slept > Duration(); }
   /// Its command has just been given, so the operator does not take it for replaced.
   bool is_operators_word() const { return phase < Phase::running && !has_slept(); }
+  bool is_beyond_doubt() const { return serves_script || is_operators_word(); }
   bool has_command_of(const MemberState& other) const {
     return terms && other.terms && terms->command == other.terms->command;
   }

@@ -47,7 +47,7 @@ MachineSet Vouching::newcomers() const {
 
 // A newcomer on this disk is the operator's word for it. One of another run needs the terms to refuse them.
 bool Vouching::admits(Machine newcomer) const {
-  if (own_.is_operators_word()) return true;
+  if (own_.is_beyond_doubt()) return true;
   if (newcomer == self_) return own_.terms || may_take_terms();
   const MemberState& its_state = states_.at(newcomer);
   if (is_stranger(its_state) || begins_run_with(its_state) || shares_disk_(newcomer)) return true;

@@ -8,6 +8,9 @@
 //
 // A command that has not started its ranks needs no voucher, since it is the operator's word. That ends when
 // it stands still, and it then needs one even to take the terms. A cut ends it after the timeout.
+//
+// Nor does a script's run need one. It ends with its first machine's launcher, so that has been in every
+// epoch, and dismisses a machine that has missed one.
 #pragma once
 
 #include <functional>

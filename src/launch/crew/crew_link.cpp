@@ -54,7 +54,9 @@ CrewLink::CrewLink(const Request& request) : list_(request.host_options.hosts) {
                                    .run = checksum(text_bytes("crew " SPIKEMUX_VERSION)),
                                    .shared_memory = false,
                                    .spin = false,
-                                   .on_refusal = mention});
+                                   .on_refusal = mention,
+                                   .calls_back = TcpOptions::CallsBack::all,
+                                   .on_displaced = [this] { is_displaced_ = true; }});
 }
 
 std::string CrewLink::name(const MachineSet& machines) const {

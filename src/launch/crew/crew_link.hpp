@@ -2,6 +2,8 @@
 // lost. They travel like a run's, signed with its secret.
 #pragma once
 
+#include <utility>
+
 #include "launch/agreement/generation.hpp"
 #include "launch/start/members/machine_list.hpp"
 #include "launch/start/session/request.hpp"
@@ -37,7 +39,8 @@ struct CrewReport {
   static CrewReport from(ByteView message);
 };
 
-/// It listens on the machine's port in --hosts, and the runs on those that follow.
+/// It listens on the machine's port in --hosts, and the runs on those that follow. Like a launcher, it
+/// calls each caller back, so that a place belongs to whoever answers at its address.
 class CrewLink final : private Receiver {
  public:
   struct Message {
@@ -51,6 +54,8 @@ class CrewLink final : private Receiver {
   std::string name(const MachineSet& machines) const;
   /// For how long it has listened. A pause of this process does not count.
   Duration clock() const { return clock_; }
+  /// Whether a peer has answered, since the last call, that another process has this one's place.
+  bool take_displacement() { return std::exchange(is_displaced_, false); }
 
   void send(Machine to, const Bytes& message);
   /// Waits for messages, but not beyond `limit`.
@@ -65,6 +70,7 @@ class CrewLink final : private Receiver {
   std::vector<Message> inbox_;
   TimePoint looked_ = std::chrono::steady_clock::now();
   Duration clock_{};
+  bool is_displaced_ = false;
 };
 
 }  // namespace spikemux::launch

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launch/agreement/member_state.hpp"
+#include "launch/agreement/agreement.hpp"
 #include "launch/crew/crew_link.hpp"
 #include "launch/crew/served_run.hpp"
 #include "launch/status/console.hpp"
@@ -33,6 +33,7 @@ class Member {
       for (const auto& [from, bytes] : link_.receive(run_ && !is_wanted() ? quick_look : tick)) {
         if (from == 0) take(CrewOrder::from(bytes, link_.list().count()));
       }
+      if (link_.take_displacement()) give_way();
       mind_silence();
       if (signals_.wait(0s)) stop();
       tend_run();
@@ -53,6 +54,17 @@ class Member {
     if (run_) run_->stop(stops_);
     leave("stopped on request");
     stops_ = true;
+  }
+
+  /// One that has had no order may be meant for the next script on that machine, and waits for it.
+  void give_way() {
+    if (order_.script == 0) {
+      if (!std::exchange(was_turned_away_, true))
+        mention(fmt::format("the script on {} has another machine in this one's place", link_.name({0})));
+      return;
+    }
+    if (run_) run_->stop(/*at_once=*/true);
+    leave(describe(Dismissal::displaced));
   }
 
   void take(CrewOrder order) {
@@ -120,6 +132,7 @@ class Member {
   std::optional<Outcome> ending_;
   std::string farewell_;
   bool stops_ = false;
+  bool was_turned_away_ = false;
 };
 
 }  // namespace

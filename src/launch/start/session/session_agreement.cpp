@@ -112,6 +112,7 @@ MemberState Session::first_state() const {
       .begins_run = wanted_ && found_no_run_,
       .begun = memory.begun,
       .begun_at = memory.age ? std::optional(std::chrono::steady_clock::now() - *memory.age) : std::nullopt,
+      .serves_script = request_.is_served(),
       .has_current_disk = memory.is_folder_current};
 }
 
