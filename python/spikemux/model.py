@@ -52,7 +52,9 @@ class EdgeArrays:
             out.write("".join(map("%s,%s,%s,%s\n".__mod__, zip(*values, strict=True))).encode())
 
 
-def save_edges(lists: Iterable[EdgeArrays], model_file: Path, number: int) -> tuple[Path, list[Table]]:
+def save_edges(
+    lists: Iterable[EdgeArrays], model_file: Path, number: int, is_durable: bool
+) -> tuple[Path, list[Table]]:
     """Into one file, with each list's `part`. Never over other edges, since any model file may name those."""
     parts = []
 
@@ -65,7 +67,7 @@ def save_edges(lists: Iterable[EdgeArrays], model_file: Path, number: int) -> tu
 
     model_file = Path(os.path.realpath(model_file))
     names = (f"{model_file.stem}_edges_{n}.csv" for n in itertools.count(number))
-    return write_new(model_file.parent, names, write), parts
+    return write_new(model_file.parent, names, write, is_durable), parts
 
 
 def _printable(column: NDArray[Any]) -> list[Any]:
@@ -135,9 +137,11 @@ class Model:
     def save(self, file: PathLike) -> Path:
         """Writes the model file, and beside it an edge file for each call of `add_edges`."""
         path = Path(file)
-        if path.exists():
-            self._refuse_to_replace(path)
+        self._refuse_to_replace(path)
         path.parent.mkdir(parents=True, exist_ok=True)
+        return self._write(path, is_durable=True)
+
+    def _write(self, path: Path, is_durable: bool) -> Path:
         document = dict(self.document)
         if _projections_with_files(document):
             document["projection"] = [dict(projection) for projection in document["projection"]]
@@ -148,7 +152,7 @@ class Model:
         folder = real.parent
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
-                edges = save_edges([edges], path, number)[0]
+                edges = save_edges([edges], path, number, is_durable)[0]
             elif is_linked:
                 _refuse_namesake(edges, folder / relative(edges, path.parent.resolve()))
                 # Other links may have edges of their own under a name that the file already has.
@@ -158,7 +162,7 @@ class Model:
                     projection["file"] = min(kept)
                     continue
             projection["file"] = os.path.abspath(edges) if is_linked else relative(edges, folder)
-        replace_text(path, format_document(document))
+        replace_text(path, format_document(document), is_durable)
         return path
 
     def _refuse_to_replace(self, file: Path) -> None:
@@ -173,6 +177,11 @@ class Model:
         added: Table = own_copy(table)
         self.document.setdefault(section, []).append(added)
         return added
+
+
+def save_temporary(model: Model, folder: Path) -> Path:
+    """In a temporary folder of the caller's own, which needs no check and need not outlast a power loss."""
+    return model._write(folder / "model.toml", is_durable=False)
 
 
 def _find_edges(file: Path, name: str) -> Path:

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from .binary import read_table
 from .errors import InputError, SpikemuxError, error_for
 from .interrupts import temporary_folder
-from .model import Model
+from .model import Model, save_temporary
 from .program import PathLike, as_options, attempt, call, pass_on_notes, stream, supervise
 from .spikes import Spikes, read_spikes
 from .stats_table import read_statistics
@@ -309,7 +309,7 @@ def _model_file(model: Model | PathLike) -> Iterator[Path]:
         yield Path(model).absolute()
         return
     with temporary_folder() as folder:
-        file = model.save(folder / "model.toml")
+        file = save_temporary(model, folder)
         try:
             yield file
         except InputError as error:

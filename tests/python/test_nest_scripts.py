@@ -67,7 +67,7 @@ def test_a_refusal_names_the_feature_and_the_line_of_the_script(tmp_path):
     assert (result.returncode, result.stdout) == (2, "")
     assert result.stderr.splitlines() == [
         "Traceback (most recent call last):",
-        '  File "script.py", line 3, in <module>',
+        f'  File "{tmp_path / "script.py"}", line 3, in <module>',
         "    nest.Create('hh_psc_alpha')",
         "UnsupportedError: spikemux.nest does not support the model hh_psc_alpha",
     ]

@@ -64,26 +64,44 @@ def test_statuses_are_compared_by_their_values():
     assert nodes[0].get() != nodes[0].get() | {"V_m": 0.0}
 
 
+QUESTIONS = [
+    "status.get(key)",
+    "key in status",
+    "key in status.keys()",
+    "status.setdefault(key)",
+    "status.copy().get(key)",
+    "copy.copy(status).get(key)",
+    "copy.deepcopy(status).get(key)",
+    "({} | status | {}).get(key)",
+]
+
+
 @pytest.mark.parametrize(
     "status, key",
     [
+        (lambda: nest.GetStatus(drawn())[1], "t_spike"),
+        (lambda: nest.GetStatus(drawn(1))[0], "t_spike"),
+        (lambda: nest.GetStatus(nest.Connect(drawn(), drawn(), return_synapsecollection=True))[0], "port"),
         (lambda: drawn().get(), "t_spike"),
         (lambda: nest.GetDefaults("static_synapse"), "sizeof"),
         (lambda: nest.Connect(drawn(), drawn(), return_synapsecollection=True).get(), "port"),
         (nest.GetKernelStatus, "time_communicate_prepare"),
     ],
 )
-def test_a_key_that_only_nest_has_is_refused_by_name(status, key):
+@pytest.mark.parametrize("question", QUESTIONS)
+def test_a_key_that_only_nest_has_is_refused_by_name(status, key, question):
     with pytest.raises(spikemux.UnsupportedError, match=key):
-        status().get(key)
+        eval(question, {"status": status(), "key": key, "copy": copy})
+    assert not eval(question, {"status": status(), "key": "no_key", "copy": copy})
     assert status().get("no_key", 3) == 3
     with pytest.raises(KeyError):
         status()["no_key"]
 
 
-def test_an_old_status_does_not_give_a_later_count_of_spikes():
-    drawn()
-    status = nest.GetKernelStatus()
-    nest.Simulate(1)
-    with pytest.raises(spikemux.UnsupportedError, match="earlier time"):
-        status["local_spike_counter"]
+def test_a_status_has_the_count_of_spikes_of_its_time():
+    nest.Create("iaf_psc_exp", params={"I_e": 500.0})
+    statuses = []
+    for duration in (0, 100, 20):
+        nest.Simulate(duration)
+        statuses.append(nest.GetKernelStatus())
+    assert [dict(each)["local_spike_counter"] for each in statuses] == [0, 6, 1]

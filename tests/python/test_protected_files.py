@@ -1,5 +1,7 @@
 """Nothing that the package writes takes the place of a run's own file, an edge file or the script."""
 
+import os
+
 import pytest
 import spikemux
 from test_nest_scripts import run_text
@@ -18,6 +20,51 @@ def test_exports_and_saves_spare_a_run(network, tmp_path):
     result = run_text(SCRIPT, "--write-model", file, folder=tmp_path)
     assert result.returncode == 2 and "a run keeps its own files there" in result.stderr
     assert file.read_bytes() == before
+
+
+def test_a_save_takes_no_name_that_a_run_may_yet_use(network, tmp_path):
+    run = spikemux.run(network, tmp_path / "run", progress=False).folder
+    before = set(run.rglob("*"))
+    for name in ("model/origin.toml", "model/new/a.toml", "checkpoints/a.toml", "record/a", "machine-0.json"):
+        with pytest.raises(spikemux.InputError, match="a run keeps its own files there"):
+            network.save(run / name)
+    assert set(run.rglob("*")) == before
+    network.save(run / "variant.toml")
+
+
+def test_a_save_gives_a_name_only_to_what_is_on_the_disk(network, tmp_path, monkeypatch):
+    calls, fsync, replace = [], os.fsync, os.replace
+
+    def noting_fsync(descriptor):
+        calls.append(("sync", os.fstat(descriptor).st_ino))
+        fsync(descriptor)
+
+    def noting_replace(draft, file):
+        calls.append(("name", os.stat(draft).st_ino))
+        replace(draft, file)
+
+    monkeypatch.setattr(os, "fsync", noting_fsync)
+    monkeypatch.setattr(os, "replace", noting_replace)
+    network.add_edges(1, 2, 3.0, 1.0)
+    network.save(tmp_path / "m.toml")
+    later_calls = iter(calls)
+    for file in (tmp_path / "m_edges_0.csv", tmp_path / "m.toml"):
+        for verb, path in (("sync", file), ("name", file), ("sync", tmp_path)):
+            assert (verb, path.stat().st_ino) in later_calls
+
+
+def test_a_further_model_replaces_only_an_unchanged_one_of_its_kind(tmp_path):
+    def write(current):
+        text = SCRIPT + f"nest.GetNodes().I_e = {current}\nnest.Simulate(1)"
+        return run_text(text, "--write-model", "m.toml", folder=tmp_path)
+
+    further = tmp_path / "m-2.toml"
+    for current in (123.0, 456.0):
+        assert write(current).returncode == 0 and str(current) in further.read_text()
+    for own in (further.read_text().replace("456.0", "457.0"), "# My second model.\n"):
+        further.write_text(own)
+        result = write(789.0)
+        assert (result.returncode, "m-2.toml" in result.stderr, further.read_text()) == (2, True, own)
 
 
 def test_a_save_spares_the_models_edge_file(network, tmp_path):

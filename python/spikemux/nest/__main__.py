@@ -4,7 +4,6 @@ import argparse
 import atexit
 import glob
 import os
-import runpy
 import sys
 import threading
 import traceback
@@ -19,6 +18,7 @@ from .boundary import noting_refusals
 from .crew import Crew, machines_of_tasks, serve_first_machine
 from .errors import PACKAGE, ResultsNeeded, say
 from .kernel import current, start
+from .main_module import run_as_main
 from .options import Options
 from .provision import provide
 
@@ -93,13 +93,13 @@ def parse_arguments() -> tuple[Options, list[str]]:
 def run_script(command: list[str]) -> None:
     provide(current().options, Path(command[0]))
     sys.argv = command
-    runpy.run_path(command[0], run_name="__main__")
+    run_as_main(command[0])
 
 
 def script_frames(error: BaseException) -> list[traceback.FrameSummary]:
     """From the script down to its call into this package."""
     frames = traceback.extract_tb(error.__traceback__)
-    in_script = dropwhile(lambda each: each.filename.startswith((PACKAGE, "<frozen", runpy.__file__)), frames)
+    in_script = dropwhile(lambda each: each.filename.startswith((PACKAGE, "<frozen")), frames)
     return list(takewhile(lambda each: not each.filename.startswith((PACKAGE, "<frozen")), in_script))
 
 
@@ -144,6 +144,10 @@ def simulate(command: list[str]) -> None:
     run_script(command)
 
 
+def status_for(error: SpikemuxError) -> int:
+    return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1
+
+
 def carry_out(options: Options, command: list[str]) -> tuple[int, str]:
     """Returns the exit status, and the message of an error of spikemux's that has ended the script."""
     try:
@@ -157,7 +161,7 @@ def carry_out(options: Options, command: list[str]) -> tuple[int, str]:
             sys.stderr.writelines(["Traceback (most recent call last):\n", *traceback.format_list(frames)])
         kind = "UnsupportedError" if isinstance(error, UnsupportedError) else type(error).__name__
         print(f"{kind}: {error}", file=sys.stderr)
-        return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1, str(error)
+        return status_for(error), str(error)
     except SystemExit as end:
         if end.code is None or isinstance(end.code, int):
             return end.code or 0, ""
@@ -187,7 +191,7 @@ def main() -> int:
 
     process, leave = os.getpid(), os._exit
 
-    failures: list[SpikemuxError] = []
+    failures = [0]  # As exit statuses.
 
     def finish_run() -> None:
         """Only now, since the script's threads and exit handlers may still use it."""
@@ -195,11 +199,11 @@ def main() -> int:
             current().close()
         except SpikemuxError as error:
             say(str(error))
-            failures.append(error)
+            failures.append(status_for(error))
 
     def judge_and_leave(status: int) -> NoReturn:
         finish_run()
-        leave(judge(status or 3 * bool(failures)) if os.getpid() == process else status)
+        leave(judge(status or failures[-1]) if os.getpid() == process else status)
 
     with noting:
         os._exit = judge_and_leave
@@ -211,7 +215,7 @@ def main() -> int:
     os._exit = leave
     if os.getpid() == process:
         options.await_kept_runs()
-    return judge(status or 3 * bool(failures), last_words)
+    return judge(status or failures[-1], last_words)
 
 
 if __name__ == "__main__":

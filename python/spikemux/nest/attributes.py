@@ -2,13 +2,14 @@
 
 import resource
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any, NoReturn
 
 from ..nest_rules.names import KERNEL_ATTRIBUTES
+from .backends import BACKENDS
 from .delays import LONGEST
-from .devices import BACKENDS
-from .errors import Mistake, NESTError, WrongType, missing_name, unsupported
-from .kernel import Kernel, current
+from .errors import Mistake, NESTError, WrongType, missing_name
+from .kernel import Kernel
 from .other_names import is_in_nest
 from .pairs import RULES
 from .settings import MS_PER_TIC, NEST_VERSION, RNG_TYPES
@@ -55,16 +56,16 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
 
 
 def all_attributes(kernel: Kernel) -> Status:
-    """The spikes are counted only if the script asks for them, since that may be refused."""
-    step = kernel.settings.step
+    """If the spikes cannot be counted, that shows only when the script asks for them."""
+    obstacle = kernel.obstacle_to_counting()
+    keys = (kernel.settings.values | _DERIVED).keys() - ({"local_spike_counter"} if obstacle else set())
+    return Status({key: get_attribute(kernel, key) for key in sorted(keys)}, partial(_refuse, obstacle))
 
-    def other(key: str) -> Any:
-        if key == "local_spike_counter" and (kernel is not current() or kernel.settings.step != step):
-            raise unsupported("local_spike_counter from the status of an earlier time")
-        return get_attribute(kernel, key)
 
-    keys = sorted((kernel.settings.values | _DERIVED).keys() - {"local_spike_counter"})
-    return Status({key: get_attribute(kernel, key) for key in keys}, other)
+def _refuse(obstacle_to_counting: BaseException | None, key: str) -> NoReturn:
+    if obstacle_to_counting and key == "local_spike_counter":
+        raise obstacle_to_counting
+    raise missing_name(f"nest.{key}", key in KERNEL_ATTRIBUTES)
 
 
 def _refuse_build_info(key: str) -> NoReturn:

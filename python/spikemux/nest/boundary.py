@@ -86,6 +86,7 @@ def _note(error: SpikemuxError) -> None:
 def noting_refusals() -> Iterator[dict[str, str]]:
     """After the block, the dict has the message of each refusal in it, and the line where it came first."""
     refusals: dict[str, str] = {}
+    _noted.clear()
     with tempfile.TemporaryFile() as file:
         os.environ[VARIABLE] = path = f"/proc/{os.getpid()}/fd/{file.fileno()}"
         try:

@@ -68,6 +68,9 @@ class Catalog:
             name for name, model in self._models.items() if (model.rules.role == "synapse") == of_synapses
         ]
 
+    def family_of(self, model: NestModel) -> list[NestModel]:
+        return [each for each in self._models.values() if each.original == model.original]
+
     def copy(self, existing: str, name: str) -> NestModel:
         """The copy is not listed until it is added, so that one with wrong defaults leaves no trace."""
         model = self[existing]

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .boundary import entries
-from .conversion import key_list, to_json
+from .conversion import key_list, require_plain, to_json
 from .errors import Mistake, NESTError, WrongIndex, WrongType, missing_name, unsupported
 from .kernel import Kernel, current
 from .layers import Layer
@@ -46,6 +46,7 @@ class NodeCollection:
             return self._sliced(key)
         if not isinstance(key, Integral | list | tuple | np.ndarray):
             raise WrongIndex(f"a NodeCollection takes an integer, a slice, a list or an array, not {key!r}")
+        require_plain(key)
         chosen = np.array([int(key)]) if isinstance(key, Integral) else np.asarray(key)
         if chosen.size == 0:
             return NodeCollection()
@@ -201,6 +202,8 @@ def one_of(params: Any, keywords: Mapping[str, Any]) -> Mapping[str, Any] | list
 
 
 def existing_ids(data: Any) -> Ids:
+    if not isinstance(data, NodeCollection):
+        require_plain(data)
     ids = np.asarray(list(data) if isinstance(data, Iterable) and not hasattr(data, "__array__") else data)
     if ids.ndim != 1 or ids.dtype.kind not in "biuf":
         raise WrongType("node ids must be a flat list of integers")

@@ -149,6 +149,8 @@ class Connector:
         values = synapse.defaults | synapse.checked(
             {key: without_labels(each) for key, each in given.items()}
         )
+        for key in given.keys() & {"weight", "delay"}:
+            values[key] = _nan_as(synapse.defaults[key], values[key])
         return synapse, {
             key: values[key] for key in values if key not in synapse.rules.fixed and key not in common
         }
@@ -262,6 +264,13 @@ class Connector:
         for creation, part in self._nodes.group(ids):
             masks[creation.model.rules.role][part] = True
         return masks
+
+
+def _nan_as(default: float, value: Any) -> Any:
+    """To NEST's Connect, a weight or a delay of nan is one that was not given."""
+    if isinstance(value, Parameter) or not np.any(is_open := np.isnan(value)):
+        return value
+    return np.where(is_open, default, value) if np.ndim(value) else default
 
 
 def _arrays(values: Table) -> list[NDArray[Any]]:

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Collection, Iterable, Mapping, Set
+from copy import copy
 from numbers import Integral, Real
 from typing import Any
 
@@ -17,16 +18,19 @@ def is_sequence(value: Any) -> bool:
     return isinstance(value, list | tuple | range) or (isinstance(value, np.ndarray) and value.ndim > 0)
 
 
-def _refuse_any_units(value: Any) -> None:
+def require_plain(value: Any) -> None:
+    """NumPy would drop a unit or a mask without a word."""
     refuse_units(value)
+    if np.ma.isMaskedArray(value) and np.ma.is_masked(value):
+        raise unsupported("an array with masked entries; fill them in, or leave them out")
     if isinstance(value, list | tuple) and not set(map(type, value)) <= {int, float}:
         for each in value:
-            _refuse_any_units(each)
+            require_plain(each)
 
 
 def by_position(value: Any) -> Any:
     """Any other container of values, such as a DataFrame's column, as an array or a list."""
-    _refuse_any_units(value)
+    require_plain(value)
     if is_sequence(value) or isinstance(value, str | np.ndarray) or not isinstance(value, Collection):
         return value
     if isinstance(value, Mapping) and 0 not in value:
@@ -89,6 +93,13 @@ def _numbers(key: str, value: Any, default: Any) -> Any:
     if (numbers.dtype.kind not in codes and numbers.size > 0) or (is_list and numbers.ndim != 1):
         raise NESTError(f"{key} must be {'a list, each ' if is_list else ''}{name}, not {value!r}")
     return numbers.astype(kind) if numbers.ndim > 0 else kind(numbers)
+
+
+def as_reported(key: str, value: Any) -> Any:
+    """A copy for the script. NEST gives a list of numbers as an array."""
+    if is_sequence(value) and not isinstance(value, tuple) and key != "record_from":
+        return np.array(value, int if key == "spike_multiplicities" else float)
+    return copy(value)
 
 
 def key_list(keys: Any) -> list[str]:

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
@@ -20,6 +21,7 @@ from .memo import Memo
 from .meters import LiveMeters, Meters, Probe
 from .neurons import Neurons
 from .nodes import Ids, Nodes
+from .pending import on_failure
 from .settings import Settings
 from .stimuli import Stimuli
 from .wiring import Wiring
@@ -39,7 +41,7 @@ class Description:
         self._connector = connector
         self._settings = settings
 
-    def document_for(self, first_step: int, last_step: int, passed_step: int) -> Table:
+    def document_for(self, first_step: int, last_step: int, passed_step: int, pending: ExitStack) -> Table:
         """For the steps after `first_step`, which is now or earlier. The first Simulate fixes the wiring.
 
         A section that has not changed is the very object of last time. See also `with_stimulus_tables`.
@@ -50,7 +52,6 @@ class Description:
             self.wiring = Wiring(inner, self._nodes, settings, may_bundle=self._is_live)
         if settings.step == 0:  # An earlier Simulate may have failed.
             self._stimuli, self.meters, self._memo = Stimuli(settings), type(self.meters)(settings), Memo()
-            settings.seeding.give_back("noise")
         memo = self._memo
         feeds = [feed for link in self._links("generator", "neuron") for feed in self._feeds(link)]
         meters = [
@@ -58,10 +59,13 @@ class Description:
         ]
         probes = memo.get("probes", meters, lambda: dict(self._probes()))
         with uninterrupted():
-            memo.get("stimuli", [settings.seeding, *feeds], partial(self._stimuli.update, feeds, first_step))
+            memo.get(
+                "stimuli",
+                [settings.seeding, *feeds],
+                partial(self._update_stimuli, feeds, first_step, pending),
+            )
             memo.get("meters", [probes], partial(self.meters.update, probes, passed_step))
-        types = self.wiring.synapse_types()
-        self._note_tau_plus(types)
+        types = self._synapse_types()
         scalings = [
             each
             for link in self._links("neuron", "neuron")
@@ -82,15 +86,36 @@ class Description:
             "recorder": self.meters.tables(),
         }
 
+    def with_synapse_types(self, document: Table) -> Table:
+        """An earlier model with the present ones."""
+        types = self._synapse_types()
+        simulation = document["simulation"] | {"longest_tau_plus": self._longest_tau_plus}
+        return document | {"simulation": simulation, "synapse_type": types}
+
+    def _update_stimuli(self, feeds: list[Feed], first_step: int, pending: ExitStack) -> None:
+        before = self._stimuli
+
+        def go_back() -> None:
+            self._stimuli = before
+            before.reopen()
+            self._memo.forget("stimuli")
+
+        on_failure(pending, go_back)
+        self._stimuli = before.successor()
+        self._stimuli.update(feeds, first_step)
+
     def note_change(self, population: Neurons) -> None:
         self._memo.forget(population)
 
-    def _note_tau_plus(self, types: list[Table]) -> None:
-        """A longer one costs a repetition of all so far. So from the first on, any is provided for."""
+    def _synapse_types(self) -> list[Table]:
+        """A longer tau_plus costs a repetition of all so far. So from the first on, any is provided for."""
+        assert self.wiring is not None
+        types = self.wiring.synapse_types()
         now = {each["name"]: (each["params"] or {}).get("tau_plus", 0) for each in types}
         if self._settings.step > 0 and any(now[name] > tau for name, tau in self._tau_plus.items()):
             self._longest_tau_plus = math.inf
         self._tau_plus = now
+        return types
 
     def _links(self, *roles: str) -> list[Link]:
         """With such a source and target. Links are only ever added."""

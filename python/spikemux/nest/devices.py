@@ -13,15 +13,15 @@ from ..model import Table
 from ..nest_rules.names import RECORDING_BACKENDS
 from ..nest_rules.nodes import UNLIMITED, neuron_recordables
 from ..nest_rules.sections import stimulus_keys
+from .backends import BACKENDS, with_side_effects
 from .catalog import NestModel
-from .conversion import is_sequence
+from .conversion import as_reported, is_sequence
 from .errors import NESTError, script_line, unsupported
 from .layers import Layer
 from .ou_clock import OU_NOISE, next_draw
 from .parameters import Parameter
 from .settings import Settings, in_tics
 
-BACKENDS = ("memory", "ascii", "screen")
 LAST_TIME_MS = 2**60 / 1000  # NEST takes any later one for infinite.
 LEVELS = {"rate", "amplitude", "offset", "frequency", "phase", "mean", "std"}
 MOST_UNUSED_TABLES = 100
@@ -77,7 +77,12 @@ class Devices:
             return
         before = {table: self.tables[table] for table in sorted(set(tables.tolist()))}
         for table, old in before.items():
-            self._give(offsets[tables == table], [changed(self.model, old, values, settings) | line])
+            self._give(offsets[tables == table], [self._changed(old, values, settings) | line])
+
+    def _changed(self, old: Table, changes: Table, settings: Settings) -> Table:
+        if "record_to" in old:
+            changes = with_side_effects(changes, old, self.model.rules.harmless, settings.step > 0)
+        return changed(self.model, old, changes, settings)
 
     def set_spike_times(self, offsets: NDArray[Any], trains: Sequence[Any], settings: Settings) -> bool:
         """Gives each its own list of numbers, or none. False if they would not all read them alike."""
@@ -114,7 +119,7 @@ class Devices:
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
         tables = (self.tables[table] for table in self.table_of[offsets])
         values = (precise_times(each) if key == "spike_times" else each[key] for each in tables)
-        return [value.copy() if is_sequence(value) else value for value in values]
+        return [as_reported(key, value) for value in values]
 
 
 def precise_times(values: Table) -> Any:

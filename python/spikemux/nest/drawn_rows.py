@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from ..binary import read_table
 from ..interrupts import temporary_folder
-from ..model import Model
+from ..model import Model, save_temporary
 from ..program import stream
 
 
@@ -26,5 +26,5 @@ def drawn_rows(
     choice[targets - 1] |= 2
     with temporary_folder() as folder:
         choice.tofile(folder / "choice")
-        with ask("connections", model.save(folder / "model.toml"), "--among", folder / "choice") as output:
+        with ask("connections", save_temporary(model, folder), "--among", folder / "choice") as output:
             return read_table(output)

@@ -1,12 +1,11 @@
 """PyNEST's functions. NEST's manual describes them; docs/pynest.md says where they differ here."""
 
-import copy
 import os
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from inspect import signature
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
 
@@ -15,10 +14,11 @@ from ..model import Table
 from ..nest_rules.nodes import PORT_LIST
 from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
+from .backends import default_options, foreign_keys
 from .catalog import NestModel
 from .collection import NodeCollection, collection_of, existing_ids, ids_of, layer_of
 from .conn_spec import read_rule, uses_positions
-from .conversion import is_sequence, key_list, single, to_json
+from .conversion import as_reported, is_sequence, key_list, single, to_json
 from .devices import Devices, changed
 from .errors import (
     DynamicModuleManagementError,
@@ -38,7 +38,7 @@ from .parameters import Parameter, as_parameter
 from .ports import checked_lists
 from .receptors import whole_as_integers
 from .settings import VerbosityLevel
-from .status import Status
+from .status import Status, refusal
 from .synapse_collection import SynapseCollection, find_connections
 
 
@@ -54,7 +54,7 @@ def ResetKernel() -> None:
     old = current()
     if old.writer is not None and old.settings.step > 0:
         raise ResultsNeeded
-    start(old.options).settings.values["verbosity"] = old.settings.values["verbosity"]
+    start(old.options, old.settings.values)
 
 
 def SetKernelStatus(params: Mapping[str, Any]) -> None:
@@ -117,13 +117,20 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
     model.defaults = (
         changed(model, model.defaults, values, kernel.settings) if is_device else model.defaults | values
     )
+    if "record_to" in model.defaults:
+        options = default_options(values, model.defaults, model.rules.harmless)
+        for each in (model, *kernel.catalog.family_of(model)):
+            each.defaults = each.defaults | options
     kernel.catalog.is_changed = True
 
 
 def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     kernel = current()
     found = kernel.catalog[model]
-    values = {key: copy.copy(found.defaults[key]) for key in found.rules.defaults()}
+    foreign = foreign_keys(found.defaults)
+    values = {
+        key: as_reported(key, found.defaults[key]) for key in found.rules.defaults() if key not in foreign
+    }
     names = None if keys is None else key_list(keys)
     if found.rules.role != "synapse":
         values |= facts_of(found) | {"type_id": found.original}
@@ -132,11 +139,7 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
         if names is None or "num_connections" in names:
             links = [link for link in kernel.connector.links if link.synapse is found]
             values["num_connections"] = kernel.listing.total(links)
-
-    def refuse(key: str) -> NoReturn:
-        raise missing_name(f"reading the default {key} of {model}", found.rules.knows(key))
-
-    status = Status(values, refuse)
+    status = Status(values, refusal(f"the defaults of {model}", found.rules.keys_in_nest - foreign))
     result = (
         status if names is None else status[keys] if isinstance(keys, str) else [status[key] for key in names]
     )
@@ -234,12 +237,12 @@ def PrintNodes() -> None:
 def GetStatus(nodes_or_conns: Any, keys: Any = None, output: str = "") -> Any:
     size = len(nodes_or_conns)
     names = [] if keys is None else key_list(keys)
-    columns = {} if size == 0 else nodes_or_conns.get(names) if names else nodes_or_conns.get()
+    columns: Any = {} if size == 0 else nodes_or_conns.get(names) if names else nodes_or_conns.get()
     rows: list[Any] = [tuple(columns.values())] if size == 1 else list(zip(*columns.values(), strict=True))
     if isinstance(keys, str):
         rows = [row[0] for row in rows]
     elif not names:
-        rows = [dict(zip(columns, row, strict=True)) for row in rows]
+        rows = [columns.with_values(dict(zip(columns, row, strict=True))) for row in rows]
     return to_json(rows) if output == "json" else tuple(rows)
 
 
@@ -322,8 +325,7 @@ def RunManager() -> Iterator[None]:
 
 @handlers_put_off()
 def Simulate(t: float) -> None:
-    with RunManager():
-        Run(t)
+    current().simulate(single("the time to simulate", t, 0.0))
 
 
 def Rank() -> int:

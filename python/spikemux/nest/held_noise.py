@@ -1,6 +1,7 @@
 """A noise_generator holds its currents until its next draw, whatever a script changes meanwhile."""
 
 from collections.abc import Iterator
+from copy import copy
 from dataclasses import dataclass
 from typing import Any
 
@@ -26,6 +27,11 @@ class HeldNoise:
         self._settings = settings
         self._draws: list[NoiseDraw | None] = [None]
         self._of_rows: dict[Link, NDArray[Any]] = {}  # For each connection, its last draw's position.
+
+    def copy(self) -> "HeldNoise":
+        other = copy(self)  # The draws are only ever added to.
+        other._of_rows = {link: positions.copy() for link, positions in self._of_rows.items()}
+        return other
 
     def hold(self, link: Link, rows: NDArray[Any], draw: NoiseDraw | None) -> None:
         self._of_rows[link][rows] = len(self._draws)

@@ -2,12 +2,14 @@
 
 import os
 import time
+from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
+from ..model import Table
 from . import questions
 from .arrivals import Arrivals
 from .catalog import Catalog
@@ -33,9 +35,9 @@ from .windows import Window
 
 
 class Kernel:
-    def __init__(self, options: Options) -> None:
+    def __init__(self, options: Options, before_reset: Table | None) -> None:
         self.options = options
-        self.settings = Settings(options.wiring)
+        self.settings = Settings(options.wiring, before_reset)
         self.catalog = Catalog()
         self.nodes = Nodes()
         self.connector = Connector(self.catalog, self.nodes, self.settings)
@@ -50,7 +52,7 @@ class Kernel:
         self.simulate_s = 0.0
         is_live = self.writer is None
         self._description = Description(self.nodes, self.connector, self.settings, is_live)
-        self._live = LiveRun(options, self.settings) if is_live else None
+        self._live = LiveRun(options, self.settings, self) if is_live else None
         self.learned = (
             LearnedWeights(self._live, self._description, self.listing, self.nodes, self.settings)
             if self._live
@@ -59,35 +61,52 @@ class Kernel:
         self._simulating_process: int | None = None
         self._slice_steps = 1
 
-    def prepare(self) -> None:
-        if self.preparation:
-            raise NESTError("Prepare was called twice without Cleanup")
-        self.recorders.prepare(writes_files=self.writer is None)
-        self.preparation = Preparation(self.settings)
-
     def note_addition(self, call: str) -> None:
         if self.preparation:
             self.preparation.note_addition(call)
 
+    def prepare(self) -> None:
+        with ExitStack() as pending:
+            preparation = self._prepare(pending)
+            self.recorders.write({}, pending)
+            with uninterrupted():
+                pending.close()
+                self.preparation = preparation
+
     def run(self, duration_ms: float) -> None:
         if not self.preparation:
             raise NESTError("Run needs a Prepare before it")
+        with ExitStack() as pending:
+            self._run(duration_ms, self.preparation, pending)
+
+    def simulate(self, duration_ms: float) -> None:
+        with ExitStack() as pending:
+            self._run(duration_ms, self._prepare(pending), pending)
+
+    def _prepare(self, pending: ExitStack) -> Preparation:
+        if self.preparation:
+            raise NESTError("Prepare was called twice without Cleanup")
+        self.recorders.prepare(self.writer is None, pending)
+        return Preparation(self.settings)
+
+    def _run(self, duration_ms: float, preparation: Preparation, pending: ExitStack) -> None:
         if not 0 <= duration_ms < np.inf:
             raise NESTError(f"the time to simulate must be finite and at least 0, not {duration_ms}")
         settings, began = self.settings, time.monotonic()
         steps = Window(settings.step, settings.step + settings.steps_in(duration_ms, "the time to simulate"))
         if steps:
-            self.preparation.check(steps)
+            preparation.check(steps)
+        settings.seeding.lend(pending)
         self._slice_steps = self.slice_steps
         harvest = self.recorders.harvest(
             steps, Window(self.passed_step, self._passed_at(steps.stop)), self._slice_steps
         )
-        arrivals = self._advance(steps.stop) if steps and self.nodes.populations else None
+        arrivals = self._advance(steps.stop, pending) if steps and self.nodes.populations else None
         sections = self._description.meters.sections
         events = self.recorders.fetch(harvest, arrivals, sections) if steps and self._live else {}
-        with uninterrupted():  # Up to here, a Ctrl-C leaves the script as it was before the call.
-            if self._live and arrivals:
-                self._live.note_run()
+        self.recorders.write(events, pending)
+        with uninterrupted():  # Up to here, a Ctrl-C or an error leaves the script as it was before the call.
+            pending.close()
             if steps:
                 settings.step = steps.stop
                 self.new_state = NewState()
@@ -99,6 +118,12 @@ class Kernel:
             self._live and self._simulating_process == os.getpid()
         ):  # A forked child leaves its parent's alone.
             self._live.close()
+
+    def release(self) -> None:
+        """Drops its files, events and models. A script may keep collections, which need only the rest."""
+        kept = ("options", "settings", "nodes", "listing")
+        self.__dict__ = {name: value if name in kept else None for name, value in vars(self).items()}
+        self.listing = Listing(self.nodes, self.settings)
 
     @property
     def slice_steps(self) -> int:
@@ -124,34 +149,46 @@ class Kernel:
             self._live.state(offsets + population.first_id, key), population, key, offsets
         )
 
-    def spikes_of_last_run(self) -> int:
-        """Of all neurons, also the unrecorded ones."""
+    def obstacle_to_counting(self) -> BaseException | None:
+        """What `spikes_of_last_run` raises."""
         if self.nodes.have_shared_trains():
-            raise unsupported(
+            return unsupported(
                 "local_spike_counter beside a generator without individual_spike_trains, which NEST counts"
             )
-        self.require_results()
+        return ResultsNeeded() if self.writer is not None and self.settings.step > 0 else None
+
+    def spikes_of_last_run(self) -> int:
+        """Of all neurons, also the unrecorded ones."""
+        if obstacle := self.obstacle_to_counting():
+            raise obstacle
         return (
             self._live.spike_count()
             if self._live and self.settings.step > 0 and self.nodes.populations
             else 0
         )
 
+    def present_model(self, pending: ExitStack) -> tuple[Table, Table]:
+        now = self.settings.step
+        return self._description.document_for(now, now, self.passed_step, pending), self.new_state.edit()
+
+    def with_present_synapse_types(self, document: Table) -> Table:
+        return self._description.with_synapse_types(document)
+
     def _passed_at(self, step: int) -> int:
         """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""
         return max(step - 1, 0) // self._slice_steps * self._slice_steps
 
-    def _advance(self, last_step: int) -> Arrivals | None:
+    def _advance(self, last_step: int, pending: ExitStack) -> Arrivals | None:
         if self._simulating_process not in (None, os.getpid()):
             raise unsupported("going on with a simulation in a forked process")
         if not self.options.may_simulate:
             raise unsupported("simulating in a spawned worker, on several machines or with --write-model")
         self._simulating_process = os.getpid()
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
-        document = self._description.document_for(first_step, last_step, self.passed_step)
+        document = self._description.document_for(first_step, last_step, self.passed_step, pending)
         state = self.new_state.edit()
         if self._live:
-            return self._live.advance(document, state, last_step, self._slice_steps)
+            return self._live.advance(document, state, last_step, self._slice_steps, pending)
         assert self.writer is not None
         restarts = sorted(
             "population.{population}.params.{name}".format_map(each) for each in state["restart"]
@@ -168,12 +205,15 @@ def current() -> Kernel:
     return _current or start(Options())
 
 
-def start(options: Options) -> Kernel:
+def start(options: Options, before_reset: Table | None = None) -> Kernel:
+    """A ResetKernel gives the attributes of the kernel that it ends."""
     global _current
     if _current is not None:
         _current.close()
     questions.dismiss()
-    _current = Kernel(options)
+    old, _current = _current, Kernel(options, before_reset)
+    if old is not None:
+        old.release()
     return _current
 
 

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..interrupts import temporary_folder
-from ..model import Model, Table
+from ..model import Model, Table, save_temporary
 from .errors import NESTError, as_mistakes
 from .places import AXES, Places
 from .questions import answer_to
@@ -43,7 +43,7 @@ class Layer:
         model = Model(0, seed=self._seed)
         model.add_population("layer", self.size, "parrot_neuron", positions=self.keys)
         with as_mistakes(), temporary_folder() as folder:
-            file = model.save(folder / "model.toml")
+            file = save_temporary(model, folder)
             with answer_to("positions", file, "--population", "layer", "--binary") as output:
                 header, points = output.readline(), output.read()
         return json.loads(header), points

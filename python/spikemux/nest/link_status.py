@@ -136,7 +136,8 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
         changed = replace(link, values=link.values | {key: value})
     else:
         listed = kernel.listing.listed(link)
-        column = np.array(get_values(kernel, link, np.arange(len(listed.sources)), key), float)
+        kind = type(link.synapse.defaults[key])
+        column = np.array(get_values(kernel, link, np.arange(len(listed.sources)), key), kind)
         chosen = np.arange(len(column)) if rows is None else rows
         column[chosen] = (
             value.draw(kernel.settings.rng, len(chosen)) if isinstance(value, Parameter) else value

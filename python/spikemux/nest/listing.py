@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from ..interrupts import temporary_folder
-from ..model import Model, Table
+from ..model import Model, Table, save_temporary
 from ..program import call
 from .connect import MOST_LISTED
 from .drawn_rows import drawn_rows
@@ -92,7 +92,7 @@ class Listing:
 
     def _census_of(self, links: list[Link]) -> Census:
         with temporary_folder() as folder:
-            return Census(**json.loads(call("census", self._model_of(links).save(folder / "model.toml"))))
+            return Census(**json.loads(call("census", save_temporary(self._model_of(links), folder))))
 
     def count(self, link: Link) -> int:
         link = self._drawn.get(link, link)

@@ -7,16 +7,16 @@ started and taken there.
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from multiprocessing.util import Finalize
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ..errors import InputError, RunStopped, SpikemuxError
+from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from ..interrupts import handlers_put_off, uninterrupted
 from ..model import Model, Table
 from ..program import as_options
@@ -42,8 +42,18 @@ EDIT_NAME = "the change"  # In the program's messages.
 Result = TypeVar("Result")
 
 
+class Script(Protocol):
+    """What it has set so far, also since its last Simulate."""
+
+    def present_model(self, pending: ExitStack) -> tuple[Table, Table]:
+        """With the new state of its neurons."""
+
+    def with_present_synapse_types(self, document: Table) -> Table: ...
+
+
 class LiveRun:
-    def __init__(self, options: Options, settings: Settings) -> None:
+    def __init__(self, options: Options, settings: Settings, script: Script) -> None:
+        self._script = script
         self._options = options
         self._settings = settings
         self._first: Table = {}  # The model of the first Simulate ...
@@ -51,43 +61,56 @@ class LiveRun:
         self._slice_steps = 1
         self._transcript: Transcript | None = None
         self._arrivals: Arrivals | None = None
-        # What the server has done beyond the script's clock, until `note_run`.
-        self._ahead: tuple[Table, list[Request], Arrivals] | None = None
         self._server: Server | None = None
         self._is_in_step = False
         self._is_kept = False  # Its folder.
         self._scratch: Scratch | None = None
         self._at_exit: Finalize | None = None
 
-    def advance(self, document: Table, state: Table, last_step: int, slice_steps: int) -> Arrivals:
+    def advance(
+        self, document: Table, state: Table, last_step: int, slice_steps: int, pending: ExitStack
+    ) -> Arrivals:
         if last_step >= MOST_STEPS:
             raise unsupported(f"simulating {MOST_STEPS:,} steps or more")
         now = self._settings.step
         if now == 0:  # An earlier Simulate may have failed.
             self._is_in_step, self._transcript = False, Transcript()
             self._first, self._latest, self._slice_steps = document, document, slice_steps
+        requests, replies = self._send_after_edit(document, state, [advance(last_step)])
+        earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
+        arrivals = Arrivals(replies, document["recorder"], earlier)
+        pending.enter_context(self._noting(requests, document, arrivals))
+        return arrivals
+
+    def _send_after_edit(
+        self, document: Table, state: Table, then: list[Request]
+    ) -> tuple[list[Request], list[bytearray]]:
+        """Whatever changes the run comes here, so that it meets the script's present model.
+
+        Returns all requests that it has sent, and the replies to the last.
+        """
         self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
 
-        def requests_with(text: str) -> list[Request]:
-            return [Request(EDIT, text.encode()), advance(last_step)] if text else [advance(last_step)]
+        def send(text: str) -> tuple[list[Request], list[bytearray]]:
+            requests = [Request(EDIT, text.encode()), *then] if text else then
+            return requests, self._send(requests) if requests else []
 
         edit = partial(edit_between, self._latest, document, state, self._settings)
         try:
-            replies = self._send(requests := requests_with(edit(is_brief=True)))
+            return send(edit(is_brief=True))
         except InputError:
             if not self._is_in_step:
                 raise
             with refusals_at_script_lines(EDIT_NAME, text := edit(is_brief=False)):
-                replies = self._send(requests := requests_with(text))
-        earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
-        self._ahead = document, requests, Arrivals(replies, document["recorder"], earlier)
-        return self._ahead[2]
+                return send(text)
 
-    def note_run(self) -> None:
-        """The script's clock follows the last advance."""
-        assert self._ahead is not None
-        self._note(self._ahead[1])
-        (self._latest, _, self._arrivals), self._ahead = self._ahead, None
+    @contextmanager
+    def _noting(self, requests: list[Request], document: Table, arrivals: Arrivals | None) -> Iterator[None]:
+        """Unless the block ends well, the server is ahead of the script, and will be replaced."""
+        assert self._transcript is not None
+        with self._transcript.adding(requests):
+            yield
+        self._latest, self._arrivals, self._is_in_step = document, arrivals, True
 
     def spike_count(self) -> int:
         assert self._arrivals is not None
@@ -104,22 +127,37 @@ class LiveRun:
 
     @handlers_put_off()
     def change(self, requests: list[Request]) -> None:
-        self._send(requests)
-        with uninterrupted():
-            self._note(requests)
+        """Of learned weights, which the program checks against their synapse type and nothing else."""
+        self._edit(self._script.with_present_synapse_types(self._latest), {}, requests)
+
+    def _edit(self, document: Table, state: Table, then: list[Request]) -> None:
+        requests, _ = self._send_after_edit(document, state, then)
+        with uninterrupted(), self._noting(requests, document, self._arrivals):
+            pass
 
     def close(self) -> None:
-        """A kept run ends at the script's clock."""
+        """A kept run ends at the script's clock, with all that the script has changed."""
         if not turn().acquire(blocking=False):  # The script has ended while a daemon thread is in a call.
             if server := self._server:
                 server.terminate()
             return
         try:
             if self._is_kept and self._is_in_step and self._server and self._server.is_open:
-                self._retrying(self._finish)
+                self._end_kept_run()
         finally:
             turn().release()
             self._dismiss()
+
+    def _end_kept_run(self) -> None:
+        try:
+            with ExitStack() as pending:
+                self._edit(*self._script.present_model(pending), [])
+        except InputError as refusal:
+            self._retrying(self._finish)
+            raise UnsupportedError(
+                f"{self._folder} lacks changes that the script made after its last Simulate: {refusal}"
+            ) from None
+        self._retrying(self._finish)
 
     def _finish(self) -> None:
         with self._caught_up() as server:
@@ -128,11 +166,6 @@ class LiveRun:
             except RunStopped:  # It may have been killed with only its exit left to do.
                 if Run(self._folder).status().state != "finished":
                     raise
-
-    def _note(self, requests: list[Request]) -> None:
-        assert self._transcript is not None
-        self._transcript.add(requests)
-        self._is_in_step = True
 
     def _keep_spikes_for(self, tau_plus: float | None) -> None:
         """A longer one needs spikes that the server has forgotten."""
@@ -192,7 +225,7 @@ class LiveRun:
         scratch = self._scratch = Scratch()
         model = Model()
         model.document = with_stimulus_tables(self._first, self._settings)
-        self._model_file: Path = ModelFiles().save(model, scratch.path / "model.toml")
+        self._model_file: Path = ModelFiles().save_temporary(model, scratch.path)
         number, kept = (1, None) if is_child else (self._options.next_run_number(), self._options.out)
         self._folder: Path = (kept or scratch.path) / f"run-{number}"
         options = self._options.run_options | {"slice": self._slice_steps, "out": self._folder}

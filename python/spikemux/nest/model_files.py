@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ..errors import InputError, UnsupportedError
-from ..model import EdgeArrays, Model, Table, save_edges
+from ..model import EdgeArrays, Model, Table, save_edges, save_temporary
 from ..toml_text import COMMENT
 
 SYNAPSES = ("synapse_type", "projection")
@@ -27,17 +27,23 @@ class ModelFiles:
 
     def save(self, model: Model, file: Path) -> Path:
         file.parent.mkdir(parents=True, exist_ok=True)
+        return self._with_edge_files(model, file, is_durable=True).save(file)
+
+    def save_temporary(self, model: Model, folder: Path) -> Path:
+        return save_temporary(self._with_edge_files(model, folder / "model.toml", is_durable=False), folder)
+
+    def _with_edge_files(self, model: Model, beside: Path, is_durable: bool) -> Model:
         projections = model.document["projection"]
         lists = (each.get("file") for each in projections)
         new = [edges for edges in lists if edges is not None and id(edges) not in self._saved]
         for together in [new] if len(new) > MOST_EDGE_FILES else [[edges] for edges in new]:
-            self._save_edges(together, file)
+            self._save_edges(together, beside, is_durable)
         saved = Model()
         saved.document = model.document | {"projection": list(map(self._with_edge_file, projections))}
-        return saved.save(file)
+        return saved
 
-    def _save_edges(self, lists: list[EdgeArrays], beside: Path) -> None:
-        file, parts = save_edges(map(self._as_saved, lists), beside, self._files)
+    def _save_edges(self, lists: list[EdgeArrays], beside: Path, is_durable: bool) -> None:
+        file, parts = save_edges(map(self._as_saved, lists), beside, self._files, is_durable)
         self._files += 1
         file = file.resolve()
         for edges, part in zip(lists, parts, strict=True):

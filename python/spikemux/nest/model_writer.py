@@ -6,6 +6,7 @@ from pathlib import Path
 
 from ..model import Model
 from ..runs import plan
+from .further_models import mark_as_written, refuse_users_file
 from .model_files import NETWORK, ModelFiles, refusals_at_script_lines
 from .nodes import Nodes
 from .settings import Settings
@@ -40,22 +41,26 @@ class ModelWriter:
         _extend(stages, stage, len(stages) - 1)
         if keeps_other_spikes(stage.document, stages[0].document):
             stages, settled = [keeping_spikes_like(stage.document, each) for each in stages], 0
+        for number in range(max(settled, 1), len(stages)):
+            refuse_users_file(self._file(number))
         for number in range(settled, len(stages)):
-            self._write(stages[number], self._file(number).absolute())
+            self._write(stages[number], number)
         self._stages = stages
 
     def _file(self, number: int) -> Path:
         first = self._first_file
         return first.with_stem(f"{first.stem}-{number + 1}") if number > 0 else first
 
-    def _write(self, stage: Stage, file: Path) -> None:
+    def _write(self, stage: Stage, number: int) -> None:
         model = Model()
         duration = {"duration_ms": self._settings.file_ms(stage.last_step)}
         document = with_nest_ids(stage.document, self._nodes)
         for keys, population in zip(document["population"], self._nodes.populations, strict=False):
             keys["positions"] = population.layer and population.layer.written_keys()
         model.document = document | {"simulation": stage.document["simulation"] | duration}
-        file = self._files.save(model, file)
+        file = self._files.save(model, self._file(number).absolute())
+        if number > 0:
+            mark_as_written(file)
         neurons = sum(population["size"] for population in model.document["population"])
         with refusals_at_script_lines(file):
             plan(file, processes=min(1 + neurons // NEURONS_PER_PROCESS, 1024))

@@ -13,19 +13,18 @@ from ..interrupts import uninterrupted
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST, UNSEEN_STATE, shares_train
 from . import ports
+from .backends import ALL_KEYS, foreign_keys
 from .catalog import NestModel
 from .conversion import by_position, is_sequence
 from .devices import Devices, recordables
-from .errors import NESTError, missing_name, script_line, unaccessed, unsupported
+from .errors import NESTError, script_line, unaccessed, unsupported
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
 from .parameters import Parameter
-from .status import Later, Status
+from .status import Later, Status, refusal
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
-FILE_KEYS = ("file_extension", "precision", "filenames")
-UNKNOWN_TO_BACKEND = {"memory": ("file_extension", "precision"), "screen": ("file_extension",)}
 
 
 def facts_of(model: NestModel) -> Table:
@@ -45,28 +44,28 @@ def keys_of(kernel: Kernel, node: int) -> list[str]:
     keys = {*creation.model.defaults, *facts_of(creation.model), "global_id", "thread", "vp"}
     keys -= {key for key in keys if _is_lost(kernel, key)}
     if recording := kernel.recorders.of_node.get(node):
-        keys |= {"n_events", *FILE_KEYS}
-        if recording.values["record_to"] != "ascii":
-            keys = keys - set(FILE_KEYS) | {"events"}
+        keys = (keys | {"n_events", *ALL_KEYS}) - foreign_keys(recording.values)
     return sorted(keys)
 
 
 def get_values(kernel: Kernel, ids: Ids, key: str) -> list[Any]:
     """None for the nodes that lack the key, unless all do."""
     values: list[Any] = []
-    is_known = False
     for creation, part in kernel.nodes.split(ids):
-        own = _get(kernel, creation, ids[part], key)
-        is_known = is_known or own is not None
-        values += [None] * len(ids[part]) if own is None else own
-    if not is_known:
-        refuse_key(kernel, ids, key)
+        own = _get(kernel, creation, ids[part], key) or [None] * len(ids[part])
+        if key in ALL_KEYS and isinstance(creation, Devices):
+            lacking = (key in foreign_keys(creation.values_of(node)) for node in ids[part].tolist())
+            own = [None if lacks else value for value, lacks in zip(own, lacking, strict=True)]
+        values += own
+    if values and all(each is None for each in values):
+        _refusal(kernel, ids)(key)
     return values
 
 
-def refuse_key(kernel: Kernel, ids: Ids, key: str) -> NoReturn:
+def _refusal(kernel: Kernel, ids: Ids) -> Callable[[str], NoReturn]:
     models = [creation.model for creation, _ in kernel.nodes.split(ids)]
-    raise missing_name(f"reading {key} of {models[0].name}", any(each.rules.knows(key) for each in models))
+    in_nest = {key for each in set(models) for key in each.rules.keys_in_nest}
+    return refusal(models[0].name, in_nest - ALL_KEYS)  # Those follow the backend, as here.
 
 
 def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
@@ -84,7 +83,7 @@ def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
                 return Later(partial(fetch, draws, ids - own.first_node))
         return bare(get_values(kernel, ids, key))
 
-    return Status({key: value(key) for key in keys}, partial(refuse_key, kernel, ids))
+    return Status({key: value(key) for key in keys}, _refusal(kernel, ids))
 
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:
@@ -109,8 +108,6 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
     if key in ("events", "n_events", "filenames"):
         kernel.require_results()
     if key == "events":
-        if any(each.values["record_to"] != "memory" for each in recordings):
-            raise NESTError("only a recorder whose record_to is 'memory' has events")
         return [each.events() for each in recordings]
     if key == "filenames":
         return [each.filenames() for each in recordings]
@@ -134,17 +131,9 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
         if isinstance(value, Parameter) and value.is_spatial():
             values[key] = kernel.nodes.draw(value, ids, kernel.settings.rng)
     for creation, part in kernel.nodes.split(ids):
-        own, lists = {}, {}
-        for key, value in values.items():
-            takes_list = is_sequence(creation.model.defaults.get(key))
-            if not is_sequence(value) or (
-                takes_list and not any(is_sequence(by_position(each)) for each in value[:1])
-            ):
-                own[key] = value
-            elif len(value) < len(ids):
-                raise NESTError(f"{key} has {len(value)} values for {len(ids)} nodes")
-            else:
-                lists[key] = value[part]
+        keys = _keys_by_node(creation.model, values, len(ids))
+        own = {key: value for key, value in values.items() if key not in keys}
+        lists = {key: values[key][part] for key in keys}
         if isinstance(creation, Neurons):
             _set_neurons(kernel, creation, ids[part], own | lists)
         elif not lists:
@@ -154,6 +143,23 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
                 _set_devices(
                     kernel, creation, np.array([node]), own | {key: each[i] for key, each in lists.items()}
                 )
+
+
+def _keys_by_node(model: NestModel, values: Table, nodes: int) -> list[str]:
+    """Those with an entry for each node. NEST leaves further entries unused only beside a list of numbers."""
+    lists = {key: value for key, value in values.items() if is_sequence(value)}
+    numbers = [key for key in lists if not is_sequence(model.defaults.get(key))]
+    nested = [key for key in lists if any(is_sequence(by_position(each)) for each in lists[key][:1])]
+    keys = [key for key in lists if key in numbers or key in nested]
+    for key in keys:
+        size = len(value := lists[key])
+        if not numbers and size > 1 and isinstance(value, np.ndarray) and value.shape[1:] == (1,):
+            raise unsupported(  # NEST gives each node all of it, or raises, as the version of NumPy has it.
+                f"a column of the shape {value.shape} as {key}; give a flat list, or a dict for each node"
+            )
+        if size < nodes or (size > nodes and not numbers):
+            raise NESTError(f"{key} has {size} {'values' if key in numbers else 'lists'} for {nodes} nodes")
+    return keys
 
 
 def set_each(kernel: Kernel, ids: Ids, tables: list[Any]) -> None:
@@ -225,15 +231,6 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
         kernel.note_set(population)
 
 
-def _check_backend(kernel: Kernel, before: Table, values: Table) -> None:
-    backend = values.get("record_to", before["record_to"])
-    for key in values.keys() & UNKNOWN_TO_BACKEND.get(backend, ()):
-        raise unaccessed(f"{key} for a recorder whose record_to is {backend!r}")
-    is_switched = values.get("time_in_steps", before["time_in_steps"]) != before["time_in_steps"]
-    if is_switched and kernel.settings.step > 0:
-        raise NESTError("time_in_steps cannot change after Simulate")
-
-
 def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> None:
     is_recorder = devices.first_node in kernel.recorders.of_node
     clears = is_recorder and "n_events" in values
@@ -250,7 +247,8 @@ def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> N
     if values.keys() & {"interval", "record_from"} and any(np.isin(ids, each).any() for each in meters):
         raise NESTError("a multimeter's interval and record_from cannot change once it is connected")
     for node in ids.tolist() if is_recorder else ():
-        _check_backend(kernel, devices.values_of(node), values)
+        for key in values.keys() & foreign_keys(after := devices.values_of(node) | values):
+            raise unaccessed(f"{key} for a recorder whose record_to is {after['record_to']!r}")
     if values:
         devices.set(ids - devices.first_node, values, kernel.settings)
     for node in ids.tolist() if is_recorder else ():

@@ -4,7 +4,7 @@ The program keeps no state of a stimulus, so each section lists the `earlier` no
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from copy import copy
 from typing import Any
 
 import numpy as np
@@ -22,25 +22,24 @@ HOLDING = {"mean": 0.0, "std": 0.0, "tau": 1e100}  # A section with these sends 
 FORGOTTEN = 17
 
 
-@dataclass
-class Past:
-    """What some connections' currents go on from."""
-
-    earlier: list[Table]
-    is_unsent: bool  # Whether that is only the first draw, of which nothing has reached a target.
-
-
 class OuNoise:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
-        self._pasts: dict[int, Past] = {}
+        self._pasts: dict[int, list[Table]] = {}  # What some connections' currents go on from.
+        self._unsent: set[int] = set()  # Those that are only a first draw, which has reached no target.
         self._of_rows: dict[Link, NDArray[Any]] = {}  # For each connection, its past's number, or 0.
+
+    def copy(self) -> "OuNoise":
+        other = copy(self)  # The pasts are only ever added to.
+        other._unsent = set(self._unsent)
+        other._of_rows = {link: numbers.copy() for link, numbers in self._of_rows.items()}
+        return other
 
     def note_sent(self, link: Link, rows: NDArray[Any], table: Table, sent: Window, draws: Draws) -> None:
         """A section has ended after it drew in these steps."""
         earlier = [*(table.get("earlier") or []), self._entry(table, sent, draws)]
         passed = np.cumsum([each["duration"] / each["tau"] for each in earlier[::-1]])
-        self._note(link, rows, Past(earlier[-1 - int(passed.searchsorted(FORGOTTEN)) :], False))
+        self._note(link, rows, earlier[-1 - int(passed.searchsorted(FORGOTTEN)) :])
 
     def sections(
         self, link: Link, rows: NDArray[Any], values: Table, wanted: Window, first_id: int
@@ -50,14 +49,16 @@ class OuNoise:
         numbers = self._of_rows.setdefault(link, np.zeros(len(link.sources), np.int32))
         if len(new := rows[numbers[rows] == 0]) > 0:  # NEST draws their currents when it first simulates.
             first = self._entry(values, Window(0, 1), settings.draws("noise", first_id))
-            self._note(link, new, Past([first], True))
+            self._unsent.add(self._note(link, new, [first]))
         for number in np.unique(numbers[rows]).tolist():
             own, past = rows[numbers[rows] == number], self._pasts[number]
             if held := wanted.before(due):
-                past.is_unsent = False
-                yield own, HOLDING | {"earlier": past.earlier}, held, True
-            *older, last = past.earlier
-            is_stationary = past.is_unsent and all(last[key] == values[key] for key in ("mean", "std"))
+                self._unsent.discard(number)
+                yield own, HOLDING | {"earlier": past}, held, True
+            *older, last = past
+            is_stationary = number in self._unsent and all(
+                last[key] == values[key] for key in ("mean", "std")
+            )
             pause = settings.file_ms(due and max(wanted.start - due, 0))
             keys = {} if is_stationary else {"earlier": [*older, last | {"pause": pause or None}]}
             yield own, keys, wanted.after(due), False
@@ -67,7 +68,8 @@ class OuNoise:
         keys = {key: values[key] for key in ("mean", "std", "tau", "dt")}
         return keys | {"duration": duration, "draws": draws.table()}
 
-    def _note(self, link: Link, rows: NDArray[Any], past: Past) -> None:
+    def _note(self, link: Link, rows: NDArray[Any], past: list[Table]) -> int:
         number = len(self._pasts) + 1
         self._pasts[number] = past
         self._of_rows[link][rows] = number
+        return number

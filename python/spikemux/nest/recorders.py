@@ -7,6 +7,7 @@ in the order of their connection.
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import cached_property, partial
 from itertools import chain
@@ -118,11 +119,13 @@ class Recorders:
         ]
         return Harvest(spikes, samples, slice_steps, windows, spike_taps)
 
-    def prepare(self, writes_files: bool) -> None:
-        """If any file exists that must not be replaced, none is begun."""
-        files = [each.new_files() if writes_files else None for each in self.of_node.values()]
-        for recording, own in zip(self.of_node.values(), files, strict=True):
-            recording.prepare(own)
+    def prepare(self, writes_files: bool, pending: ExitStack) -> None:
+        for recording in self.of_node.values():
+            recording.prepare(writes_files, pending)
+
+    def write(self, events: dict[int, Events], pending: ExitStack) -> None:
+        for node, recording in self.of_node.items():
+            recording.write(events.get(node), pending)
 
     def fetch(
         self, harvest: Harvest, record: Arrivals | None, sections: list[MeterSection]

@@ -1,6 +1,9 @@
 """One recorder's events, in memory, in files or on the screen, in NEST's forms."""
 
 from collections.abc import Iterator
+from contextlib import ExitStack
+from functools import partial
+from itertools import repeat
 from pathlib import Path
 from typing import Any
 
@@ -8,9 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from .backends import FILE_LABEL
 from .devices import Devices
 from .event_files import EventFiles
 from .nodes import Nodes
+from .pending import on_failure
 from .settings import NEST_VERSION, Settings
 
 Events = dict[str, NDArray[Any]]  # senders, steps, and a multimeter's names.
@@ -69,21 +74,19 @@ class Recording:
         settings, values = self._settings.values, self.values
         threads = settings["local_num_threads"]
         folder = settings["data_path"] and settings["data_path"].removesuffix("/") + "/"
-        stem = f"{folder}{settings['data_prefix']}{values['label'] or self._devices.model.name}"
+        stem = f"{folder}{settings['data_prefix']}{values.get(FILE_LABEL) or self._devices.model.name}"
         stem += f"-{self._node:0{self._id_digits or len(str(self._nodes.size))}}"
         return [
             f"{stem}-{thread:0{len(str(threads))}}.{values['file_extension']}" for thread in range(threads)
         ]
 
-    def new_files(self) -> EventFiles | None:
-        if self.values["record_to"] != "ascii":
-            return None
-        return EventFiles(self.filenames(), self._head(), self._settings.values["overwrite_files"])
-
-    def prepare(self, files: EventFiles | None) -> None:
-        self._has_names, self._files = self.values["record_to"] == "memory", files
-        if files:
-            files.begin()
+    def prepare(self, writes_files: bool, pending: ExitStack) -> None:
+        if not self._has_names:
+            on_failure(pending, partial(setattr, self, "_has_names", False))
+        self._has_names, self._files = self.values["record_to"] == "memory", None
+        if writes_files and self.values["record_to"] == "ascii":
+            may_overwrite = self._settings.values["overwrite_files"]
+            self._files = EventFiles(self.filenames(), self._head(), may_overwrite, pending)
 
     def _head(self) -> str:
         times = ["time_step", "time_offset"] if self.values["time_in_steps"] else ["time_ms"]
@@ -97,12 +100,15 @@ class Recording:
             self._unordered.append((events, slice_steps))
         elif self.values["record_to"] == "memory":
             self._kept.append(events)
+
+    def write(self, events: Events | None, pending: ExitStack) -> None:
         if self._files:
-            threads = self._thread_of(events["senders"])
-            self._files.append(
-                self.lines({key: values[threads == thread] for key, values in events.items()})
-                for thread in range(self._settings.values["local_num_threads"])
-            )
+            self._files.write(self._lines_by_thread(events) if events else repeat(iter(())), pending)
+
+    def _lines_by_thread(self, events: Events) -> Iterator[Iterator[str]]:
+        threads = self._thread_of(events["senders"])
+        for thread in range(self._settings.values["local_num_threads"]):
+            yield self.lines({key: values[threads == thread] for key, values in events.items()})
 
     def _thread_of(self, senders: NDArray[Any]) -> NDArray[Any]:
         """A generator has a copy on each thread too, and the one on a spike_recorder's own sends to that."""

@@ -2,11 +2,13 @@
 
 from collections import Counter
 from collections.abc import Hashable
+from contextlib import ExitStack
 from dataclasses import dataclass
 
 import numpy as np
 
 from ..model import Table
+from .pending import on_failure
 
 SALT = 0x6E657374  # A script may well give NumPy the same seed, and must get other numbers from it.
 
@@ -38,8 +40,14 @@ class Seeding:
         self._taken[kind] += count
         return self._taken[kind] - count
 
-    def give_back(self, kind: str) -> None:
-        del self._taken[kind]
+    def lend(self, pending: ExitStack) -> None:
+        """The streams that the call takes from here on are free again if it fails."""
+        taken, trains = self._taken.copy(), self._trains.copy()
+
+        def take_back() -> None:
+            self._taken, self._trains = taken, trains
+
+        on_failure(pending, take_back)
 
 
 @dataclass(unsafe_hash=True, slots=True)  # A frozen one takes three times as long to make.

@@ -13,7 +13,7 @@ from .conversion import single
 from .errors import NESTError, say, unsupported
 from .seeding import Draws, Seeding, Train
 
-NEST_VERSION = "3.10.0"  # Of the NEST whose interface this is.
+NEST_VERSION = "3.11.0"  # Of the NEST whose interface and defaults these are.
 MS_PER_TIC = 0.001
 
 
@@ -73,15 +73,26 @@ _HARMLESS = {
 _FIXED = {"tics_per_ms": 1000.0, "dict_miss_is_error": True, "update_time_limit": float("inf")}
 RNG_TYPES = ("Philox_32", "Philox_64", "Threefry_32", "Threefry_64", "mt19937", "mt19937_64")
 _ALL = _USED | _HARMLESS | _FIXED
+# NEST's ResetKernel leaves these as they are ...
+_LASTING = (
+    *("data_path", "data_prefix", "verbosity"),
+    *("adaptive_target_buffers", "buffer_size_spike_data", "buffer_size_target_data"),
+    *("growth_factor_buffer_target_data", "max_buffer_size_target_data"),
+    *("eprop_learning_window", "eprop_reset_neurons_on_update", "eprop_update_interval"),
+)
+# ... and then takes these from the environment, as its start does.
+_VARIABLES = {"data_path": "NEST_DATA_PATH", "data_prefix": "NEST_DATA_PREFIX"}
 
 
 class Settings:
-    def __init__(self, wiring: str | None) -> None:
+    def __init__(self, wiring: str | None, before_reset: Mapping[str, Any] | None = None) -> None:
         self.wiring = wiring  # As in a model file.
-        self.values: Table = dict(_ALL)
+        self.values: Table = _ALL | {key: (before_reset or _ALL)[key] for key in _LASTING}
         self.step = 0  # The last one that was simulated.
         self.seeding = Seeding(_USED["rng_seed"])
         self._model_seed: int | None = None
+        given = {key: os.environ[name] for key, name in _VARIABLES.items() if name in os.environ}
+        self.set(given, is_begun=False)
 
     def set(self, values: Mapping[str, Any], is_begun: bool) -> None:
         """All of them, or none. Nodes and changed models begin a network."""
@@ -128,7 +139,7 @@ class Settings:
             raise NESTError(f"{key} must be a whole number from 1 to 2^32 - 1, not {value}")
         elif key == "rng_type" and value not in RNG_TYPES:
             raise NESTError(f"rng_type must be one of {', '.join(RNG_TYPES)}, not {value!r}")
-        elif (key == "data_path" and value and not os.path.isdir(value)) or (
+        elif (key == "data_path" and value != self.values[key] and not os.path.isdir(value)) or (
             key == "data_prefix" and "/" in value
         ):
             say(f"{key} stays {self.values[key]!r}, as in NEST, since files cannot be written with {value!r}")

@@ -9,7 +9,7 @@ import numpy as np
 
 from ..errors import InputError
 from ..interrupts import temporary_folder
-from ..model import Model, Table
+from ..model import Model, Table, save_temporary
 from ..program import stream
 from .drawn_rows import drawn_rows
 from .errors import as_mistakes, unsupported, without_place
@@ -128,7 +128,7 @@ class Sketch:
 
     def _census(self, keys: Table, *options: str) -> Table:
         with temporary_folder() as folder:
-            file = self._model(keys).save(folder / "model.toml")
+            file = save_temporary(self._model(keys), folder)
             with answer_to("census", file, *options) as output:
                 return dict(json.load(output))
 

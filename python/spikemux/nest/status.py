@@ -1,11 +1,13 @@
 """The dict of all values that a `get` without keys returns."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, KeysView, Mapping
+from contextlib import suppress
+from copy import deepcopy
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NoReturn
 
 from .boundary import entries
-from .errors import UnknownName
+from .errors import UnknownName, missing_name
 
 
 @dataclass(frozen=True)
@@ -15,26 +17,70 @@ class Later:
     fetch: Callable[[], Any]
 
 
+def refusal(what: str, in_nest: Container[str]) -> Callable[[str], NoReturn]:
+    """For the keys that a Status lacks. It holds no kernel, since a sweep may keep one of each trial."""
+
+    def refuse(key: str) -> NoReturn:
+        raise missing_name(f"reading {key} of {what}", key in in_nest)
+
+    return refuse
+
+
 @entries
 class Status(dict[str, Any]):
-    """It asks `other` for a key that it lacks, so that one of NEST's is refused by name."""
+    """Any question for a key that only NEST has is refused by name, also whether it is there."""
 
-    def __init__(self, values: Mapping[str, Any], other: Callable[[str], Any]) -> None:
+    def __init__(self, values: Mapping[str, Any], refuse: Callable[[str], NoReturn]) -> None:
+        """`refuse` raises UnknownName for a key that NEST lacks too."""
         super().__init__(values)
-        self._other = other
+        self._refuse = refuse
+
+    def with_values(self, values: Mapping[str, Any]) -> "Status":
+        return Status(values, self._refuse)
+
+    def __contains__(self, key: Any) -> bool:
+        if super().__contains__(key):
+            return True
+        with suppress(UnknownName):
+            self._refuse(key)
+        return False
 
     def __getitem__(self, key: str) -> Any:
-        if key not in self:
-            return self._other(key)
+        if not super().__contains__(key):
+            self._refuse(key)
         if isinstance(value := super().__getitem__(key), Later):
             value = self[key] = value.fetch()
         return value
 
     def get(self, key: str, default: Any = None) -> Any:
-        try:
-            return self[key]
-        except UnknownName:
-            return default
+        return self[key] if key in self else default  # noqa: SIM401
+
+    def pop(self, key: str, *default: Any) -> Any:
+        """With a default, scripts only strip the keys that cannot be set, so that is no question."""
+        if super().__contains__(key) or not default:
+            self[key]
+        return super().pop(key, *default)
+
+    def setdefault(self, key: str, default: Any = None) -> Any:
+        self.get(key)
+        return super().setdefault(key, default)
+
+    def keys(self) -> Any:
+        return _Keys(self)
+
+    def copy(self) -> "Status":
+        return self.with_values(self)
+
+    __copy__ = copy
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "Status":
+        return self.with_values(deepcopy(dict(self), memo))
+
+    def __or__(self, other: Any) -> Any:
+        return self.with_values(dict(self) | other)
+
+    def __ror__(self, other: Any) -> Any:
+        return self.with_values(other | dict(self))
 
     def __iter__(self) -> Iterator[str]:
         """Without a method of its own here, `dict(status)` and `**status` would pass by `__getitem__`."""
@@ -42,6 +88,22 @@ class Status(dict[str, Any]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return dict, (dict(self),)
+
+
+@entries
+class _Keys(KeysView[str]):
+    def __init__(self, status: Status) -> None:
+        super().__init__(status)
+        self._status = status
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._status
+
+    def __reversed__(self) -> Iterator[str]:
+        return reversed(self._status)
+
+    def __repr__(self) -> str:
+        return repr(dict.keys(self._status))
 
 
 def _after_fetching(name: str) -> Callable[..., Any]:
@@ -54,5 +116,5 @@ def _after_fetching(name: str) -> Callable[..., Any]:
     return method
 
 
-for _name in ("items", "values", "pop", "popitem", "setdefault", "__eq__", "__ne__", "__repr__"):
+for _name in ("items", "values", "popitem", "__eq__", "__ne__", "__repr__"):
     setattr(Status, _name, _after_fetching(_name))

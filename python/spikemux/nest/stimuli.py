@@ -6,6 +6,7 @@ So a changed generator's old section stops at the change, and a new one starts t
 
 from collections import defaultdict
 from collections.abc import Iterator
+from copy import copy
 from dataclasses import dataclass
 from functools import cache
 from operator import attrgetter
@@ -89,6 +90,17 @@ class Stimuli:
         self._names_given = 0
         # Taking a name again spares a branch the search for the most similar stimulus.
         self._free_names: dict[str, list[str]] = defaultdict(list)
+
+    def successor(self) -> "Stimuli":
+        """A copy that can be updated. It shares only the sections, whose windows `reopen` puts back."""
+        other = copy(self)
+        other._open, other._held, other._ou_noise = dict(self._open), self._held.copy(), self._ou_noise.copy()
+        other._free_names = defaultdict(list, {stem: list(names) for stem, names in self._free_names.items()})
+        return other
+
+    def reopen(self) -> None:
+        for section, window in self.sections.items():
+            section.window = window
 
     def update(self, feeds: list[Feed], first_step: int) -> None:
         """Makes these the feeds from the next step on. The model is to serve the steps after `first_step`."""

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import cached_property
 from typing import Any, NoReturn
 
@@ -21,23 +21,23 @@ from .link_status import Rows
 from .links import Link
 from .listing import Snapshot
 from .nodes import Ids
-from .status import Status
+from .status import Status, refusal
 
 MOST_PRINTED = 34
 
 
 class Asked:
-    """A link's connections between some of its sources and targets, or without `ends` all of them."""
+    """A link's connections between some of its sources and targets, or without `ends` these `rows`."""
 
-    def __init__(self, kernel: Kernel, link: Link, ends: tuple[Ids, Ids] | None) -> None:
-        self._kernel, self.link, self.ends = kernel, link, ends
+    def __init__(self, kernel: Kernel, link: Link, ends: tuple[Ids, Ids] | None, rows: Rows = None) -> None:
+        self._kernel, self.link, self.ends, self._rows = kernel, link, ends, rows
 
     @cached_property
     def parts(self) -> list[tuple[Link, Rows]]:
         """One, unless there is no such connection."""
         kernel, link = self._kernel, self.link
         if self.ends is None:
-            return [(link, None)]
+            return [(link, self._rows)]
         if some := link_status.excerpt(kernel, link, *self.ends) or kernel.listing.snapshot(link, *self.ends):
             return [(some, None)] if len(some.sources) > 0 else []
         is_source, is_target = np.zeros((2, kernel.nodes.size + 1), bool)
@@ -56,6 +56,12 @@ class Found:
         self.asked = [each for each in asked if not each.link.learns or each.parts]
         self._query = query
 
+    @property
+    def living_kernel(self) -> Kernel:
+        if self.kernel is not current():
+            raise NESTError("this SynapseCollection is from before ResetKernel")
+        return self.kernel
+
     @cached_property
     def parts(self) -> list[tuple[Link, Rows]]:
         return [part for each in self.asked for part in each.parts]
@@ -64,7 +70,7 @@ class Found:
     def order(self) -> Order:
         listed = [(self.kernel.listing.listed(link), rows) for link, rows in self.parts]
         parts = [(link, np.arange(len(link.sources)) if rows is None else rows) for link, rows in listed]
-        return Order(self.kernel, parts, self._query)
+        return Order(self.living_kernel, parts, self._query)
 
     @cached_property
     def is_read(self) -> NDArray[np.bool_]:
@@ -102,9 +108,7 @@ class SynapseCollection:
 
     @property
     def _kernel(self) -> Kernel:
-        if self._found.kernel is not current():
-            raise NESTError("this SynapseCollection is from before ResetKernel")
-        return self._found.kernel
+        return self._found.living_kernel
 
     @property
     def _positions(self) -> NDArray[Any]:
@@ -140,7 +144,7 @@ class SynapseCollection:
         found: dict[int, object] = {}
         for link, positions, rows in self._by_part():
             found.update(
-                zip(positions.tolist(), link_status.identities(self._found.kernel, link, rows), strict=True)
+                zip(positions.tolist(), link_status.identities(self._kernel, link, rows), strict=True)
             )
         return found
 
@@ -199,15 +203,15 @@ class SynapseCollection:
             return as_output({}, False, output, list, list) if keys is None or output in OUTPUTS else ()
         columns = self._read(sorted(self._keys()) if keys is None else key_list(keys))
         result = as_output(columns, isinstance(keys, str), output, lambda: self._column("source"), list)
-        return Status(result, self._refuse_key) if keys is None and output not in OUTPUTS else result
+        return Status(result, self._refusal()) if keys is None and output not in OUTPUTS else result
 
-    def _refuse_key(self, key: str) -> NoReturn:
-        is_in_nest = any(link.synapse.rules.knows(key) for link, _ in self._parts)
-        raise missing_name(f"reading {key} of these connections", is_in_nest)
+    def _refusal(self) -> Callable[[str], NoReturn]:
+        models = {link.synapse for link, _ in self._parts}
+        return refusal("these connections", {key for each in models for key in each.rules.keys_in_nest})
 
     def _read(self, keys: list[str]) -> dict[str, list[Any]]:
         for key in set(keys) - self._keys() if self._parts else ():
-            self._refuse_key(key)
+            self._refusal()(key)
         columns = {key: self._column(key) for key in keys}
         self._found.is_read[self._positions] = True
         return columns
@@ -300,17 +304,17 @@ def find_connections(
     is_source, is_target = is_wanted = np.zeros((2, kernel.nodes.size + 1), bool)
     for mask, ids in zip(is_wanted, (sources, targets), strict=True):
         mask[slice(None) if ids is None else ids] = True
-
-    def inside(link: Link) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        has_label = label is None or link.values.get("synapse_label", -1) == label
-        return is_source[link.sources] & has_label, is_target[link.targets]
-
     synapse = None if model is None else kernel.catalog.synapse(model)
     asked = []
     for link in kernel.connector.links:
-        if synapse not in (None, link.synapse):
+        has_label = label is None or link.values.get("synapse_label", -1) == label
+        if synapse not in (None, link.synapse) or not np.any(has_label):
             continue
-        masks = inside(link)
+        masks = is_source[link.sources], is_target[link.targets]
+        if not np.all(has_label):  # Then it is a list, in which no choice of nodes picks the right ones.
+            if len(rows := np.flatnonzero(masks[0] & masks[1] & has_label)) > 0:
+                asked.append(Asked(kernel, link, None, rows))
+            continue
         ends = link.sources[masks[0]], link.targets[masks[1]]
         if (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets)):
             asked.append(Asked(kernel, link, None))

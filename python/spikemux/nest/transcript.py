@@ -4,6 +4,7 @@ import os
 import struct
 import tempfile
 from collections.abc import Iterator
+from contextlib import contextmanager
 from weakref import finalize
 
 from .messages import Request
@@ -30,8 +31,9 @@ class Transcript:
         self._file, self._owner = nameless_file(), os.getpid()
         finalize(self, os.close, self._file).atexit = False
 
-    def add(self, requests: list[Request]) -> None:
-        """All of them, or none."""
+    @contextmanager
+    def adding(self, requests: list[Request]) -> Iterator[None]:
+        """They are written at once, but count only if the block ends well."""
         if self._owner != os.getpid():
             requests, self._size = [*self, *requests], 0
             self._take_file()
@@ -39,6 +41,7 @@ class Transcript:
         written = 0
         while written < len(text):
             written += os.pwrite(self._file, text[written:], self._size + written)
+        yield
         self._size += written
 
     def __iter__(self) -> Iterator[Request]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from numbers import Real
 from typing import Any
 
@@ -48,9 +49,12 @@ class ValueRules:
     def defaults(self) -> Table:
         return self.carried | self.harmless | self.fixed
 
+    @cached_property
+    def keys_in_nest(self) -> frozenset[str]:
+        return self.reported.union(self.defaults())
+
     def knows(self, key: str) -> bool:
-        """Whether NEST has the key for this model."""
-        return key in self.defaults() or key in self.reported
+        return key in self.keys_in_nest
 
     def obstacles(self, values: Mapping[str, Any]) -> Iterator[str]:
         """The keys whose values a model cannot express."""

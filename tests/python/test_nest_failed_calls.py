@@ -1,0 +1,130 @@
+"""A call that fails or is interrupted leaves the script's files, events and noise as they were."""
+
+import contextlib
+import os
+import random
+import signal
+
+import numpy as np
+import pytest
+import spikemux.nest as nest
+from spikemux.nest import live
+from spikemux.nest.recording import Recording
+from test_nest_detours import CHANGES, network
+from test_nest_interrupts import ctrl_c_raises  # noqa: F401
+from test_nest_live import SEEDS, no_program_is_left, start  # noqa: F401
+
+
+@contextlib.contextmanager
+def interrupted():
+    """By a Ctrl-C, once the program has done all steps."""
+    advance = live.LiveRun.advance
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(
+            live.LiveRun, "advance", lambda *given: (advance(*given), signal.raise_signal(signal.SIGINT))
+        )
+        yield
+
+
+@contextlib.contextmanager
+def disk_fills():
+    """In the middle of the second file."""
+    lines, files = Recording.lines, []
+
+    def failing(*given):
+        files.append(None)
+        for line in lines(*given):
+            yield line
+            if len(files) == 2:
+                raise OSError("no space")
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(OSError, match="no space"):
+        patch.setattr(Recording, "lines", failing)
+        yield
+
+
+def recorded(folder, may_overwrite):
+    """Gives what shows all results."""
+    start()
+    folder.mkdir()
+    nest.set(data_path=str(folder), overwrite_files=may_overwrite)
+    neuron = nest.Create("iaf_psc_exp", params={"I_e": 600.0})
+    to_files, meter = nest.Create("spike_recorder", 2, {"record_to": "ascii"}), nest.Create("voltmeter")
+    nest.Connect(neuron, to_files)
+    nest.Connect(meter, neuron)
+    return lambda: (
+        nest.biological_time,
+        to_files.n_events,
+        {key: each.tolist() for key, each in meter.events.items()},
+        {file.name: file.read_text() for file in folder.iterdir()},
+    )
+
+
+@pytest.mark.parametrize("fault", [interrupted, disk_fills])
+@pytest.mark.parametrize("calls", [["Simulate"], ["Simulate"] * 2, ["Run"] * 2], ids=str)
+def test_a_failed_call_changes_no_file_and_loses_no_event(calls, fault, tmp_path):
+    def play(folder, fails):
+        results = recorded(folder, may_overwrite=calls == ["Simulate"] * 2)
+        with nest.RunManager() if "Run" in calls else contextlib.nullcontext():
+            for call in (getattr(nest, name) for name in calls[:-1]):
+                call(50)
+            before, call = results(), getattr(nest, calls[-1])
+            if fails:
+                with fault():
+                    call(50)
+                assert results() == before
+            call(50)
+        return results()
+
+    assert play(tmp_path / "failing", True) == play(tmp_path / "plain", False)
+
+
+def test_a_file_that_cannot_be_begun_leaves_the_others_alone(tmp_path):
+    results = recorded(tmp_path / "data", may_overwrite=True)
+    nest.Simulate(50)
+    before = results()
+    nest.Create("spike_recorder", params={"record_to": "ascii", "label": "missing/spikes"})
+    for call in (nest.Prepare, lambda: nest.Simulate(50)):
+        with pytest.raises(nest.NESTError, match="missing/spikes"):
+            call()
+        assert results() == before
+
+
+def test_a_replaced_file_keeps_its_mode_and_its_link(tmp_path):
+    results = recorded(tmp_path / "data", may_overwrite=True)
+    (target := tmp_path / "elsewhere").touch(0o600)
+    (link := tmp_path / "data/spike_recorder-2-0.dat").symlink_to(target)
+    nest.Simulate(50)
+    assert link.is_symlink() and os.stat(target).st_mode & 0o777 == 0o600
+    assert target.read_text() == results()[-1]["spike_recorder-3-0.dat"]
+
+
+# Each is mended after the call that it was wrong for.
+SLIPS = [("spikes", "rate"), ("noise", "std"), ("drift", "std"), ("shared", "rate")]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_an_interrupted_call_with_a_wrong_value_changes_no_later_noise(seed):
+    def play(slips):
+        start()
+        script, detours = random.Random(seed), random.Random(-seed)
+        names = network() | {"nest": nest, "np": np, "pick": lambda *values: script.choice(values)}
+        nest.CopyModel("sinusoidal_poisson_generator", "shared", {"individual_spike_trains": False})
+        names["drift"] = nest.Create("ou_noise_generator", params={"std": 100.0, "tau": 5.0})
+        names["shared"] = nest.Create("shared", params={"rate": 500.0})
+        nest.Connect(names["drift"] + names["shared"], names["neurons"])
+        for _ in range(4):
+            name, key = detours.choice(SLIPS)
+            right = names[name][0].get(key)
+            if slips:
+                names[name][0].set({key: 777.0})
+                with interrupted():
+                    nest.Simulate(10)
+            names[name][0].set({key: right})
+            nest.Simulate(script.choice([0.3, 4.7, 20.0]))
+            for change in script.sample(CHANGES, 2):
+                exec(change, names)
+        nest.Simulate(20)
+        return eval("recorder.events, meter.events, neurons.V_m", names)
+
+    np.testing.assert_equal(play(slips=True), play(slips=False))

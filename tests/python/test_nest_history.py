@@ -1,0 +1,76 @@
+"""All of a script's changes reach its run, in their order, wherever the script ends."""
+
+import contextlib
+import itertools
+import random
+
+import pytest
+import spikemux
+import spikemux.nest as nest
+from random_scripts import Script
+from test_nest_live import (  # noqa: F401
+    SEEDS,
+    assert_equals_reference,
+    driven_neuron,
+    no_program_is_left,
+    start,
+)
+
+
+class End(Exception):
+    pass
+
+
+def kept_run(out, seed, actions, further_ms):
+    """Of a random script that is cut off after so many actions. Also gives the time of that."""
+    passed = itertools.count()
+
+    def may_end():
+        if next(passed) == actions:
+            raise End
+
+    start(out)
+    with contextlib.suppress(End):
+        script = Script(nest, seed, noisy=True)
+        nest.Connect(script.neurons, script.recorder, syn_spec=script.slow)
+        script.play(between=may_end)
+    time_ms = nest.biological_time
+    nest.Simulate(further_ms)
+    nest.ResetKernel()
+    return max(out.glob("run-*")), time_ms
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_kept_run_goes_on_as_its_script_would_have(seed, tmp_path):
+    for actions in random.Random(seed).sample(range(1, 16, 2), 3):
+        own = tmp_path / str(actions)
+        (run, time_ms), (longer, _) = (kept_run(own / str(ms), seed, actions, ms) for ms in (0, 40))
+        options = {"duration": round(time_ms + 40, 1), "threads": 1, "progress": False}
+        spikes = [
+            each.spikes(from_ms=round(time_ms + 0.1, 1))
+            for each in (spikemux.branch(run, own / "branch", **options), spikemux.Run(longer))
+        ]
+        assert spikes[0].steps.tolist() == spikes[1].steps.tolist() != []
+        assert spikemux.compare(spikemux.resume(run, **options), longer)
+        assert_equals_reference(run, "--duration", str(options["duration"]))
+
+
+def test_a_last_change_that_the_run_cannot_take_is_refused(tmp_path):
+    neuron, _ = driven_neuron(tmp_path)
+    nest.Connect(neuron, neuron, syn_spec="stdp_pl_synapse_hom")
+    nest.Simulate(20)
+    nest.SetDefaults("stdp_pl_synapse_hom", {"lambda": float("inf")})
+    with pytest.raises(spikemux.UnsupportedError, match="run-1 lacks changes.*lambda"):
+        nest.ResetKernel()
+    assert spikemux.Run(tmp_path / "run-1").status().state == "finished"
+
+
+def test_a_new_weight_is_checked_against_the_present_wmax(tmp_path):
+    start(tmp_path)
+    sources, target = nest.Create("iaf_psc_exp", 3, {"I_e": 500.0}), nest.Create("iaf_psc_exp")
+    nest.Connect(sources, target, syn_spec={"synapse_model": "stdp_synapse_hom", "weight": 5.0})
+    nest.Simulate(50)
+    nest.SetDefaults("stdp_synapse_hom", {"Wmax": -200.0})
+    nest.GetConnections(sources).weight = -15.0
+    nest.Simulate(50)
+    assert target.V_m == pytest.approx(-70.2925, abs=0.002)  # NEST's
