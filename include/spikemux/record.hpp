@@ -15,8 +15,8 @@ namespace spikemux {
 
 /// Streams the saved steps that this folder holds in full, from step 1 and without a gap. It may be used
 /// while the run goes on, and never disturbs it. Memory does not grow with the record's length.
-/// It throws FormatError if a file is damaged, or if steps that the folder once held are missing, and
-/// InputError if the folder mixes the records of several models.
+/// It throws FormatError if a file is damaged, or if steps that the folder once held are missing, DiskError
+/// if a file cannot be read, and InputError if the folder mixes the records of several models.
 class RecordReader {
  public:
   RecordReader(Disk& disk, const Path& folder);

@@ -174,8 +174,8 @@ struct RunOptions {
   bool may_recompute = true;
   /// Stored as StoredSteps::label, for a reader that cannot compute the digest from connect(). 0 for none.
   Digest label = 0;
-  /// If it is lost because machines have left the list. Unless some process accepts that, it is an
-  /// InputError.
+  /// If it is lost because machines have left the list, or because a file cannot be read at the start. Unless
+  /// some process accepts that, the first is an InputError, and the second a Fault.
   bool accepts_lost_steps = false;
   /// A run that has finished at `last_step` without a checkpoint is simulated again, for the application's
   /// state. If this is false, such a call only completes the record and gives the result, and leaves that

@@ -22,7 +22,7 @@ struct TakenIn {
 /// Links or copies the intact files of `other` that `folder` lacks or holds damaged, and leaves `other` as it
 /// is. It never takes the steps of `folder` back. No run may be at work in `folder`. After a crash, call it
 /// again. Throws InputError, and changes nothing, if `other` is said to be of the same run but was saved for
-/// another model.
+/// another model. If a file of `other` cannot be read, it takes the rest and then throws DiskError.
 TakenIn take_in(Disk& disk, const Path& folder, const Path& other, Kinship kinship = Kinship::same_run);
 
 }  // namespace spikemux

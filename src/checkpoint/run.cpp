@@ -40,7 +40,8 @@ class Runner {
         options_(options),
         observer_(observer),
         called_(communicator.scheduler().now()),
-        call_(communicator, disk, options) {
+        call_(communicator, disk, options),
+        recovery_{disk_} {
     recovery_.last_step = options.last_step;
     recovery_.may_recompute = options.may_recompute;
     recovery_.accepts_lost_steps = options.accepts_lost_steps;
@@ -77,7 +78,7 @@ class Runner {
   static constexpr int max_damages_without_progress = 8;
 
   /// An application calls run() again if the epoch ends while it leaves.
-  Mark mark_of_earlier_call() const {
+  Mark mark_of_earlier_call() {
     const Epoch joined = communicator_.liveness().epoch;
     if (joined == 0 || !is_first_on_machine(communicator_)) return {};
     const Mark mark = newest_mark(disk_, options_.folder).value_or(Mark());
@@ -113,6 +114,8 @@ class Runner {
 
   Context join() {
     const Epoch epoch = call_.join();
+    // All other files are read anew.
+    disk_.forget_all_but([&](const Path& file) { return recovery_.distrusted.contains(file); });
     const TimePoint joined = communicator_.scheduler().now();
     model_ = simulation_.connect();
     if (so_far_.build == Duration()) so_far_.build = communicator_.scheduler().now() - joined;
@@ -171,7 +174,7 @@ class Runner {
 
   Simulation& simulation_;
   Communicator& communicator_;
-  Disk& disk_;
+  NotingDisk disk_;
   const RunOptions& options_;
 
   RunObserver& observer_;

@@ -155,7 +155,7 @@ class CommandLine {
       each->add_flag(launch::accept_earlier_flag, request_.accepts_earlier_results,
                      "Build on an earlier release's results although they may be wrong");
       each->add_flag("--accept-lost-steps", request_.accepts_lost_steps,
-                     "Recompute saved steps that only machines which have left can supply");
+                     "Recompute saved steps whose files cannot be read, or are on machines that have left");
     }
 
     CLI::App& reference =

@@ -19,6 +19,7 @@ struct ToyModel {
   Step kicked_from = max_step;     ///< From this step on it behaves otherwise. It changes the digest.
   bool replays = false;            ///< It lets checkpoints be brief, though they leave nothing out.
   Step disturbed_from = max_step;  ///< Like a kick, but from outside the model, so the digest stays.
+  bool has_slices = false;         ///< Each link then has all state.
 };
 
 class Toy final : public PortionedSimulation, Replayer {
@@ -97,6 +98,8 @@ class Toy final : public PortionedSimulation, Replayer {
   std::uint64_t replayable_bytes() const override { return 0; }
   std::span<const Spike> fired() const override { return fired_; }
   void save_brief(ItemWriter& items) override { save(items); }
+  bool has_slices() const override { return model_.has_slices; }
+  void save_slices(Slices /*slices*/, ItemWriter& items) override { save(items); }
   void load_brief(Step step, ItemReader& items) override { load(step, items); }
 
   void replay(const Past& past) override {

@@ -20,6 +20,9 @@ class WatchedDisk final : public Disk {
 
   bool can_link = true;
 
+  /// Before each opening and listing, and with `counts_reads` before each read.
+  std::function<void(const Path&)> before_read = [](const Path&) {};
+
   bool counts_reads = false;
   std::atomic<int> reads = 0;
 
@@ -30,7 +33,7 @@ class WatchedDisk final : public Disk {
 
   std::unique_ptr<File> create(const Path& file) override {
     hook_("create", file);
-    return std::make_unique<WatchedFile>(disk_->create(file), file, hook_, reads);
+    return std::make_unique<WatchedFile>(disk_->create(file), file, *this);
   }
   void rename(const Path& from, const Path& to) override {
     hook_("rename", from);
@@ -39,13 +42,15 @@ class WatchedDisk final : public Disk {
   void sync_folder(const Path& folder) override { hook_("sync_folder", folder); }
 
   std::unique_ptr<File> open(const Path& file) override {
+    before_read(file);
     std::unique_ptr<File> opened = disk_->open(reach(file));
-    if (opened && counts_reads) return std::make_unique<WatchedFile>(std::move(opened), file, hook_, reads);
+    if (opened && counts_reads) return std::make_unique<WatchedFile>(std::move(opened), file, *this);
     return opened;
   }
   void make_folder(const Path& folder) override { disk_->make_folder(folder); }
   std::vector<std::string> list(const Path& folder) override {
     before_list();
+    before_read(folder);
     std::vector<std::string> names = disk_->list(reach(folder));
     after_list(names);
     return names;
@@ -67,25 +72,25 @@ class WatchedDisk final : public Disk {
   /// Syncs are left out: these tests cut no power, and should not depend on the speed of the disk.
   class WatchedFile final : public File {
    public:
-    WatchedFile(std::unique_ptr<File> file, Path path, const Hook& hook, std::atomic<int>& reads)
-        : file_(std::move(file)), path_(std::move(path)), hook_(hook), reads_(reads) {}
+    WatchedFile(std::unique_ptr<File> file, Path path, WatchedDisk& disk)
+        : file_(std::move(file)), path_(std::move(path)), disk_(disk) {}
 
     std::uint64_t size() override { return file_->size(); }
     std::size_t read(std::uint64_t offset, std::span<std::byte> into) override {
-      ++reads_;
+      ++disk_.reads;
+      disk_.before_read(path_);
       return file_->read(offset, into);
     }
     void write(std::uint64_t offset, ByteView bytes) override {
-      hook_("write", path_);
+      disk_.hook_("write", path_);
       file_->write(offset, bytes);
     }
-    void sync() override { hook_("sync", path_); }
+    void sync() override { disk_.hook_("sync", path_); }
 
    private:
     std::unique_ptr<File> file_;
     Path path_;
-    const Hook& hook_;
-    std::atomic<int>& reads_;
+    WatchedDisk& disk_;
   };
 
   const Path& reach(const Path& path) const {

@@ -7,7 +7,7 @@ import time
 import pytest
 from cluster import Cluster
 from gates import Gates
-from lab import MOCKS, until
+from lab import MOCKS, MODEL, until
 from seeds import seeds
 from test_identity import ends
 
@@ -27,7 +27,7 @@ def disk(lab, monkeypatch, gates):
 
 
 @seeds(10)
-def test_files_that_cannot_be_read_count_as_damaged(lab, disk, draw):
+def test_files_that_cannot_be_read_cost_no_saved_step_unasked(lab, disk, draw):
     cluster = Cluster(lab, draw.choice([1, 2, 2, 3]))
     options = ("--processes", 3, "--threads", 1, "--checkpoint-every", 20, "--duration", 90)
     options += ("--weights-every", draw.choice(["checkpoint", 40]))
@@ -49,12 +49,27 @@ def test_files_that_cannot_be_read_count_as_damaged(lab, disk, draw):
 
     for words, answer in zip(readers, answers, strict=True):
         done = lab.call(*words, expect=None)
-        assert done.returncode in (1, 2) or (done.returncode, done.stdout) == (0, answer.stdout)
+        assert done.returncode == 3 or (done.returncode, done.stdout) == (answer.returncode, answer.stdout)
     commands = [cluster.resume(machine, "--duration", 150) for machine in cluster.all]
     until(lambda: any(command.process.poll() is not None for command in commands), "an end")
-    assert not any(command.process.poll() for command in commands) and not any(ends(commands))
-    assert len(cluster.all) == 1 or lab.report()["first_step"] == 900
+    if len(cluster.all) == 1 and ends(commands) == [3]:
+        assert "cannot " in commands[0].log and "--accept-lost-steps" in commands[0].log
+        lab.call("resume", "run", "--duration", 150, "--accept-lost-steps")
+    else:
+        assert not any(command.process.poll() for command in commands) and not any(ends(commands))
+        assert lab.report()["first_step"] == 900
     lab.check()
+
+
+def test_a_stale_file_handle_is_no_lost_file(lab, disk):
+    lab.call("run", MODEL, "--out", "run", "--duration", 30)
+    (part,) = lab.path.glob("run/checkpoints/*/part0.state")
+    fault = disk / f"open-{part.stat().st_ino}"
+    fault.symlink_to(str(errno.ESTALE))
+    assert "Stale file handle" in lab.call("resume", "run", "--duration", 60, expect=3).stderr
+    fault.unlink()
+    lab.call("resume", "run", "--duration", 60)
+    assert lab.report()["first_step"] == 300
 
 
 def draw_cluster(lab, draw):

@@ -97,7 +97,10 @@ void Cluster::move_to(Machine machines) {
     const Path copy = Path(run_folder) / fmt::format("from-{}", places_.back().computer);
     const std::shared_ptr<Volume> volume = places_[chance_.below(machines)].volume;
     volume->import(*places_.back().volume, run_folder, copy);
-    take_in(*make_disk(volume, 0, nullptr), run_folder, copy);
+    try {
+      take_in(*make_disk(volume, 0, nullptr), run_folder, copy);
+    } catch (const BrokenFile&) {  // All that can be read has been taken, and the user goes on with that.
+    }
   }
   while (places_.size() < machines) places_.push_back(new_place());
   note_change_of_disks();

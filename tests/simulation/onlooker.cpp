@@ -97,6 +97,8 @@ void Onlooker::read_record() {
     const Step saved = last_saved_step(*disk, run_folder);
     if (checker_.trusts_marks()) checker_.note_saved(saved);
     checker_.check_record(*disk);
+  } catch (const BrokenFile& error) {
+    if (!was_spoilt && !place.volume->is_spoilt) timeline_.fail(error.what());
   } catch (const FormatError& error) {
     if (was_spoilt || place.volume->is_spoilt) return;
     if (place.volume->power_losses != power_losses) return;  // which a real reader does not outlive

@@ -29,6 +29,12 @@ inline Bytes any_of_all(Communicator& communicator, Bytes own) {
   });
 }
 
+inline std::string any_text_of_all(Communicator& communicator, std::string_view own) {
+  const ByteView bytes = text_bytes(own);
+  const Bytes any = any_of_all(communicator, Bytes(bytes.begin(), bytes.end()));
+  return {reinterpret_cast<const char*>(any.data()), any.size()};
+}
+
 /// `merge(total, part)` combines two lists, and must be associative and commutative.
 template <Plain T, class Merge>
 std::vector<T> reduce_lists(Communicator& communicator, Channel channel, const std::vector<T>& values,

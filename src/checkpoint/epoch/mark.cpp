@@ -44,6 +44,7 @@ MarkContent read_content(ByteReader& input, const Mark& mark, const Description&
 MarkFile read_mark(Disk& disk, const Path& run_folder, const Mark& named,
                    const std::vector<std::string>& names) {
   const Path path = record_in(run_folder) / named.name();
+  std::string failure;
   try {
     const SealedFile file(disk, path, FileKind::mark);
     const Description description = file.read_description();
@@ -53,10 +54,13 @@ MarkFile read_mark(Disk& disk, const Path& run_folder, const Mark& named,
               description.run.is_named ? read_content(input, *mark, description)
                                        : earlier::read_mark(file, input, *mark, parse_all<SegmentId>(names))};
     }
+  } catch (const Damage& damage) {
+    if (damage.is_unread) failure = damage.what();
   } catch (const FormatError&) {
-  } catch (const DiskError&) {
+  } catch (const DiskError& error) {
+    failure = error.what();
   }
-  return {path, named, 0, earlier::content_of_bare_mark(named, parse_all<SegmentId>(names))};
+  return {path, named, 0, earlier::content_of_bare_mark(named, parse_all<SegmentId>(names)), failure};
 }
 
 std::vector<MarkFile> read_marks(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {

@@ -25,6 +25,7 @@ struct MarkFile {
   Mark mark;
   std::uint32_t format = 0;  ///< 0 unless it is intact.
   MarkContent content = {};
+  std::string failure = {};  ///< Why it could not be read.
 };
 
 /// The names in the record's folder. A long listing can miss a mark that is replaced meanwhile; this does

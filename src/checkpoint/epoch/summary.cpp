@@ -13,11 +13,12 @@ Bytes read_summary(const Context& context, const Path& folder, Step step) {
   for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {
     if (id.step != step) continue;
     try {
-      Description description =
-          SealedFile(context.disk, folder / id.name(), FileKind::summary).read_description();
+      const SealedFile file(context.disk, folder / id.name(), FileKind::summary);
+      Description description = file.read_description();
       ByteReader input(description.fixed);
       description.run.digest = input.get<Digest>();
       if (!is_same_run(description.run, context.run()) || input.get<Step>() != step) continue;
+      file.sync();
       return {input.rest().begin(), input.rest().end()};
     } catch (const FormatError&) {  // the run can compute it again
     }

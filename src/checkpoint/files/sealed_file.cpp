@@ -32,10 +32,22 @@ std::span<std::byte> writable_bytes_of(T& value) {
   return std::as_writable_bytes(std::span(&value, 1));
 }
 
+bool leads_elsewhere_below(Disk& disk, const Path& parent, Path path) {
+  while (path != parent && !disk.leads_elsewhere(path)) path = path.parent_path();
+  return path != parent;
+}
+
 }  // namespace
 
 Damage::Damage(const Path& path, std::string_view reason)
     : FormatError(fmt::format("{} is damaged: {}", path.string(), reason)), file(path) {}
+
+Damage::Damage(Path path, const BrokenFile& error)
+    : FormatError(error.what()), file(std::move(path)), is_unread(true) {}
+
+void Damage::throw_if_unread() const {
+  if (is_unread) throw BrokenFile(what());
+}
 
 bool has_vanished(Disk& disk, const Path& file) try { return !disk.open(file); } catch (const BrokenFile&) {
   return false;
@@ -64,7 +76,12 @@ void make_durable_folder(Disk& disk, const Path& folder) {
   // Parents that were there are synced too: a process that died may have made them and never synced them.
   for (Path path = folder; path.has_relative_path();) {
     path = path.parent_path();
-    disk.sync_folder(path.empty() ? "." : path);
+    try {
+      disk.sync_folder(path.empty() ? "." : path);
+    } catch (const DiskError&) {
+      // No run has made a mount or a link, and the file system above one may be read-only.
+      if (!leads_elsewhere_below(disk, path, folder)) throw;
+    }
   }
 }
 
@@ -105,7 +122,10 @@ void NewFile::publish() {
 }
 
 void NewFile::replace() {
-  if (disk_.is_folder(path_)) discard(disk_, path_);
+  try {
+    if (disk_.is_folder(path_)) disk_.remove(path_);
+  } catch (const BrokenFile&) {  // The rename may work all the same.
+  }
   publish();
 }
 

@@ -19,7 +19,13 @@ enum class FileKind : std::uint32_t { part = 1, segment = 2, summary = 3, mark =
 /// A stored file is missing, unreadable or not what was written.
 struct Damage : FormatError {
   Damage(const Path& path, std::string_view reason);
+  Damage(Path path, const BrokenFile& error);
+
+  /// For a reader that has no copy left to turn to.
+  void throw_if_unread() const;
+
   Path file;
+  bool is_unread = false;  ///< The disk has failed, so the file may be intact.
 };
 
 /// Whether Damage came only from a file that was removed after it was listed.
@@ -27,7 +33,7 @@ bool has_vanished(Disk& disk, const Path& file);
 
 /// For what is no longer needed. A broken one may stay, since no run could go on otherwise.
 void discard(Disk& disk, const Path& path);
-/// A broken folder holds nothing.
+/// Nothing for a folder that cannot be listed; see noting_disk.hpp.
 std::vector<std::string> list_unless_broken(Disk& disk, const Path& folder);
 
 /// For a file that was written under another digest from Simulation::connect.
@@ -107,12 +113,12 @@ class SealedFile {
   Digest description_checksum_ = 0;
 };
 
-/// A file that is too broken to be read counts as damaged.
+/// A file that cannot be read is passed over like a damaged one; see noting_disk.hpp.
 template <class Access>
 auto damage_if_broken(const Path& file, const Access& access) try {
   return access();
 } catch (const BrokenFile& error) {
-  throw Damage(file, error.what());
+  throw Damage(file, error);
 }
 
 }  // namespace spikemux::checkpoint

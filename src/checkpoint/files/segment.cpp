@@ -38,9 +38,10 @@ void SegmentWriter::finish() {
 }
 
 SegmentReader::SegmentReader(Disk& disk, const Path& folder, SegmentId id, Series series)
-    : file_(disk, folder / id.name(series), FileKind::segment),
-      last_step_(id.range.last),
-      passed_{id.range.after, id.range.after} {
+    : SegmentReader(SealedFile(disk, folder / id.name(series), FileKind::segment), id) {}
+
+SegmentReader::SegmentReader(SealedFile file, SegmentId id)
+    : file_(std::move(file)), last_step_(id.range.last), passed_{id.range.after, id.range.after} {
   const Description description = file_.read_description();
   const auto fixed =
       naming_damage(file_.path(), [&] { return ByteReader(description.fixed).get<SegmentDescription>(); });
@@ -94,6 +95,13 @@ ByteView SegmentReader::payload_of(const RecordBlockHeader& header) {
   file_.read(offset_ - header.payload_bytes, header.payload_bytes, buffer_);
   return buffer_;
 }
+
+std::optional<SegmentId> segment_named(const Path& name) {
+  const std::optional<SegmentId> id = SegmentId::parse(name.native());
+  return id ? id : SegmentId::parse(name.native(), Series::copy);
+}
+
+Path former_name(const Path& name) { return name.extension() == damaged_suffix ? name.stem() : name; }
 
 std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range) {
   std::vector<std::size_t> by_start(segments.size());

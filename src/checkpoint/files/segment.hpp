@@ -12,6 +12,9 @@
 
 namespace spikemux::checkpoint {
 
+/// Follows the name of a segment that a recovery has set aside.
+inline constexpr std::string_view damaged_suffix = ".damaged";
+
 class SegmentWriter {
  public:
   /// `folder` is a record's. It writes one file for each series.
@@ -35,6 +38,8 @@ class SegmentWriter {
 class SegmentReader {
  public:
   SegmentReader(Disk& disk, const Path& folder, SegmentId id, Series series = Series::original);
+  /// For a file of any name.
+  SegmentReader(SealedFile file, SegmentId id);
 
   const StoredRun& run() const { return run_; }
   const SealedFile& file() const { return file_; }
@@ -57,6 +62,11 @@ class SegmentReader {
   Bytes buffer_;
   std::tuple<std::vector<Spike>, std::vector<Sample>> entries_;
 };
+
+/// Of a file in either series.
+std::optional<SegmentId> segment_named(const Path& name);
+/// The name that a file had before it was set aside, if it was.
+Path former_name(const Path& name);
 
 /// Some steps of one segment.
 struct SegmentPiece {

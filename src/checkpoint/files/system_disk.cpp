@@ -38,7 +38,13 @@ int open_path(const Path& path, int flags) {
   return despite_signals([&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0666); });
 }
 
-bool is_absent(int error) { return error == ENOENT || error == ENOTDIR || error == ESTALE; }
+bool is_absent(int error) { return error == ENOENT || error == ENOTDIR; }
+
+/// A name that this user cannot follow is no folder. Any other error says nothing about the name.
+void require_answer(const Path& path, int error) {
+  constexpr std::array answers{0, ENOENT, ENOTDIR, ELOOP, EACCES, ENAMETOOLONG};
+  if (std::ranges::count(answers, error) == 0) fail_on_stored("examine", path, error);
+}
 
 using Entry = std::filesystem::directory_entry;
 
@@ -136,19 +142,26 @@ class SystemDisk final : public Disk {
   // The listing tells the kind, which spares a network file system one request for each name.
   std::vector<std::string> list_folders(const Path& folder) override {
     return names_in(folder, [](const Entry& entry) {
-      std::error_code ignored;
-      return entry.is_directory(ignored);
+      std::error_code error;
+      const bool is_folder = entry.is_directory(error);
+      require_answer(entry.path(), error.value());
+      return is_folder;
     });
   }
 
   bool is_folder(const Path& path) override {
-    std::error_code ignored;
-    return std::filesystem::is_directory(path, ignored);
+    std::error_code error;
+    const bool is_folder = std::filesystem::is_directory(path, error);
+    require_answer(path, error.value());
+    return is_folder;
   }
 
   bool leads_elsewhere(const Path& path) override {
     struct statx status {};
-    if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) != 0) return false;
+    if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) != 0) {
+      if (errno != EPERM) require_answer(path, errno);  // An old container forbids the call.
+      return false;
+    }
     if (!S_ISDIR(status.stx_mode)) return S_ISLNK(status.stx_mode);
     // Linux names mounts only since 5.8. Before that, those of another device still show.
     constexpr std::uint64_t mount_root = 0x2000;
@@ -190,7 +203,8 @@ class SystemDisk final : public Disk {
     if (descriptor < 0) fail_on_stored("open", folder);
     const SystemFile handle(descriptor, folder);
     // Some network file systems change folders synchronously, and refuse the call.
-    if (handle.flush() != 0 && errno != EINVAL && errno != EROFS && errno != ENOTSUP) fail("sync", folder);
+    // EROFS is no such refusal: it comes from a file system that has given up, with the changes unwritten.
+    if (handle.flush() != 0 && errno != EINVAL && errno != ENOTSUP) fail("sync", folder);
   }
 };
 

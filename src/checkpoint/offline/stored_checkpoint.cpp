@@ -10,6 +10,7 @@
 #include "checkpoint/epoch/mark.hpp"
 
 #include "checkpoint/epoch/spike_log.hpp"
+#include "checkpoint/files/noting_disk.hpp"
 #include "checkpoint/files/part.hpp"
 
 #include "spikemux/record.hpp"
@@ -22,8 +23,14 @@ namespace {
 
 /// Where the files of one run lie.
 struct RunFiles {
+  RunFiles(Disk& on, Path path)
+      : disk(std::make_shared<NotingDisk>(on)),
+        folder(std::move(path)),
+        model(model_of_files(*disk, folder).value_or(0)) {}
+
+  std::shared_ptr<NotingDisk> disk;
   Path folder;
-  Digest model = 0;
+  Digest model;
 };
 
 /// A run that goes on removes the checkpoint, so only open parts stay readable. Those of a brief one and of
@@ -39,9 +46,9 @@ std::uint64_t most_open_parts(const Chain& chain) {
 /// The items of all parts of one checkpoint.
 class AllItems final : public ItemReader {
  public:
-  AllItems(Disk& disk, const RunFiles& run, const CheckpointId& id, StateKind kind,
+  AllItems(const RunFiles& run, const CheckpointId& id, StateKind kind,
            std::optional<std::uint64_t> most_open = {})
-      : disk_(disk), model_(run.model), most_open_(most_open), parts_(id.parts) {
+      : disk_(run.disk), model_(run.model), most_open_(most_open), parts_(id.parts) {
     const Path folder = states_in(run.folder, kind) / id.name();
     // By number, up to the first that is missing. A run that goes on may remove them while they are listed.
     for (Rank number = 0; number < id.parts; ++number) {
@@ -66,6 +73,8 @@ class AllItems final : public ItemReader {
     return true;
   } catch (const Damage&) {
     return false;
+  } catch (const BrokenFile&) {
+    return false;
   }
 
   void read(SourceId id, Bytes& item) override {
@@ -76,10 +85,13 @@ class AllItems final : public ItemReader {
     for (std::size_t i = 0;; ++i) {
       try {
         if (i == 0 && part.open) return read_item(*part.open, items_[id].entry, item);
-        return read_item(SealedFile(disk_, part.files[i], FileKind::part), items_[id].entry, item);
-      } catch (const Damage&) {
+        return read_item(SealedFile(*disk_, part.files[i], FileKind::part), items_[id].entry, item);
+      } catch (const Damage& damage) {
         if (i + 1 < part.files.size()) continue;
-        if (part.open || !has_vanished(disk_, part.files[0])) throw;
+        if (part.open || !has_vanished(*disk_, part.files[0])) {
+          damage.throw_if_unread();
+          throw;
+        }
         throw Fault(
             fmt::format("the run has removed {} meanwhile; stop it, or allow more open files (ulimit -n)",
                         part.files[0].string()));
@@ -101,13 +113,13 @@ class AllItems final : public ItemReader {
   void add_file(const CheckpointId& id, Rank number, const Path& path) {
     PartFiles& part = parts_[number];
     try {
-      const PartReader reader(disk_, path);
+      const PartReader reader(*disk_, path);
       const PartHeader& header = reader.header();
       if (header.checkpoint != id || header.part != number || header.model != model_) return;
       if (part.files.empty()) {
         chain_ = reader.chain();
         if (!most_open_) most_open_ = most_open_parts(chain_);
-        if (number < most_open_) part.open.emplace(disk_, path, FileKind::part);
+        if (number < most_open_) part.open.emplace(*disk_, path, FileKind::part);
         for (const ItemEntry& entry : reader.index()) items_.push_back({entry, number});
         anchor_ = reader.anchor();
       }
@@ -116,7 +128,7 @@ class AllItems final : public ItemReader {
     }
   }
 
-  Disk& disk_;
+  std::shared_ptr<NotingDisk> disk_;
   Digest model_;
   std::optional<std::uint64_t> most_open_;
   Chain chain_;
@@ -141,13 +153,13 @@ struct BriefCheckpoint {
   };
 
   /// The newest base, or else the anchor. False if neither has all its parts.
-  bool find_base(Disk& disk, const RunFiles& run) {
+  bool find_base(const RunFiles& run) {
     const Step anchor = stored->anchor().value();
     for (const auto& [kind, last] :
          {std::pair(StateKind::base, step), std::pair(StateKind::checkpoint, anchor)}) {
-      for (const CheckpointId& id : candidates(disk, run.folder, {anchor, last}, kind)) {
+      for (const CheckpointId& id : candidates(*run.disk, run.folder, {anchor, last}, kind)) {
         earlier.clear();
-        AllItems& items = earlier.emplace_back(disk, run, id, kind);
+        AllItems& items = earlier.emplace_back(run, id, kind);
         if (!items.has_all_parts() || items.anchor()) continue;
         // A base has no second copy to turn to, so damage must show before it is relied on.
         if (kind == StateKind::base && !items.is_intact()) continue;
@@ -160,12 +172,12 @@ struct BriefCheckpoint {
   }
 
   /// False if a link lacks a part.
-  bool find_links(Disk& disk, const RunFiles& run) {
+  bool find_links(const RunFiles& run) {
     const Chain& chain = stored->chain();
     // The oldest first, since a run that goes on removes that first.
     for (const Link& link : chain.links) {
       if (link.id.step > 0 &&
-          !earlier.emplace_front(disk, run, link.id, link.kind(), most_open_parts(chain)).has_all_parts())
+          !earlier.emplace_front(run, link.id, link.kind(), most_open_parts(chain)).has_all_parts())
         return false;
     }
     for (std::size_t age = 0; age < chain.links.size(); ++age) {
@@ -215,15 +227,14 @@ class BriefItems final : public ItemReader {
   std::shared_ptr<BriefCheckpoint> brief_;
 };
 
-std::optional<StoredCheckpoint> try_to_open(Disk& disk, const RunFiles& run, const CheckpointId& id) {
-  auto items = std::make_unique<AllItems>(disk, run, id, StateKind::checkpoint);
+std::optional<StoredCheckpoint> try_to_open(const RunFiles& run, const CheckpointId& id) {
+  auto items = std::make_unique<AllItems>(run, id, StateKind::checkpoint);
   if (!items->has_all_parts()) return std::nullopt;
   if (!items->anchor()) return StoredCheckpoint{id.step, run.model, std::move(items)};
   const auto brief = std::make_shared<BriefCheckpoint>();
   brief->stored = std::move(items);
   brief->step = id.step;
-  if (!(brief->stored->chain().empty() ? brief->find_base(disk, run) : brief->find_links(disk, run)))
-    return std::nullopt;
+  if (!(brief->stored->chain().empty() ? brief->find_base(run) : brief->find_links(run))) return std::nullopt;
   return StoredCheckpoint{
       id.step, run.model, std::make_unique<BriefItems>(brief), {brief, &brief->stages.front().past}};
 }
@@ -243,15 +254,16 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
   // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
   for (Step saved = last_saved_step(disk, folder);;) {
     if (saved == 0) refuse_as_unsaved(disk, folder);
-    const RunFiles run{folder, model_of_files(disk, folder).value_or(0)};
+    const RunFiles run(disk, folder);
     // It may outrun every look at the mark. So a later checkpoint is opened first, and then found saved.
-    std::vector<CheckpointId> ids = candidates(disk, folder, {saved, max_step});
+    std::vector<CheckpointId> ids = candidates(*run.disk, folder, {saved, max_step});
     std::ranges::stable_sort(ids, {}, &CheckpointId::step);
     for (const CheckpointId& id : ids) {
-      std::optional<StoredCheckpoint> stored = try_to_open(disk, run, id);
+      std::optional<StoredCheckpoint> stored = try_to_open(run, id);
       if (stored && (id.step == saved || id.step <= last_saved_step(disk, folder))) return std::move(*stored);
     }
     if (const Step now = last_saved_step(disk, folder); std::exchange(saved, now) != now) continue;
+    run.disk->require_no_failure();
     throw InputError(
         fmt::format("parts of the checkpoint of step {} are missing or damaged in {}; if the run used "
                     "several machines, copy their folders into this one",
@@ -260,10 +272,11 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
 }
 
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, Step step) {
-  const RunFiles run{folder, model_of_files(disk, folder).value_or(0)};
-  for (const CheckpointId& id : candidates(disk, folder, {step, step})) {
-    if (std::optional<StoredCheckpoint> stored = try_to_open(disk, run, id)) return std::move(*stored);
+  const RunFiles run(disk, folder);
+  for (const CheckpointId& id : candidates(*run.disk, folder, {step, step})) {
+    if (std::optional<StoredCheckpoint> stored = try_to_open(run, id)) return std::move(*stored);
   }
+  run.disk->require_no_failure();
   throw InputError(fmt::format("{} holds no complete checkpoint of step {}", folder.string(), step));
 }
 

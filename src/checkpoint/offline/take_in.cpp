@@ -5,6 +5,7 @@
 
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/files/noting_disk.hpp"
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/files/segment.hpp"
 #include "spikemux/record.hpp"
@@ -25,15 +26,14 @@ class Intake {
       : disk_(disk), folder_(std::move(folder)), other_(std::move(other)), run_(std::move(run)) {}
 
   void take_segments() {
-    const std::vector<std::string> names = disk_.list(record_in(other_));
-    for (const Series series : both_series) {
-      for (const SegmentId& id : parse_all<SegmentId>(names, series)) {
-        take(record_in({}) / id.name(series), [&](const Path& file) {
-          SegmentReader segment(disk_, file.parent_path(), id, series);
-          segment.verify();
-          return is_ours(segment.run());
-        });
-      }
+    for (const Path name : disk_.list(record_in(other_))) {
+      const std::optional<SegmentId> id = segment_named(former_name(name));
+      if (!id) continue;
+      take(record_in({}) / name, [&](const Path& file) {
+        SegmentReader segment(SealedFile(disk_, file, FileKind::segment), *id);
+        segment.verify();
+        return is_ours(segment.run());
+      });
     }
   }
 
@@ -77,7 +77,7 @@ class Intake {
 
   /// `name` is relative to both folders.
   void take(const Path& name, const Check& check) try {
-    const Path own = folder_ / name;
+    const Path own = folder_ / name.parent_path() / former_name(name.filename());
     if (is_intact(own, check) || !check(other_ / name)) return;
     make_durable_folder(disk_, own.parent_path());
     put(other_ / name, own);
@@ -85,8 +85,6 @@ class Intake {
     ++result_.files;
   } catch (const Damage& damage) {
     result_.damage.emplace_back(damage.what());
-  } catch (const BrokenFile& error) {
-    result_.damage.emplace_back(error.what());
   }
 
   static bool is_intact(const Path& file, const Check& check) try {
@@ -128,15 +126,24 @@ class Intake {
 
 spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& other, Kinship kinship) {
   using namespace checkpoint;
-  const std::optional<StoredRun> own = stored_run(disk, folder);
-  const std::optional<StoredRun> theirs = stored_run(disk, other);
+  NotingDisk noting(disk);
+  const std::optional<StoredRun> own = stored_run(noting, folder);
+  if (!own && kinship == Kinship::unknown) noting.require_no_failure();
+  // Those of `folder` are replaced if they cannot be read.
+  const auto is_of_other = [&](const Path& path) {
+    return path.native().starts_with(record_in(other).native()) ||
+           path.native().starts_with(checkpoints_in(other).native());
+  };
+  const std::optional<StoredRun> theirs = stored_run(noting, other);
+  if (!theirs) noting.require_no_failure(is_of_other);
   if (kinship == Kinship::unknown &&
       !(own && theirs && own->digest == theirs->digest && own->id == theirs->id))
     return {};
   if (own && theirs) require_own_run(*own, *theirs, other);
-  Intake intake(disk, folder, other, own ? own : theirs);
+  Intake intake(noting, folder, other, own ? own : theirs);
   intake.take_segments();
   for (const StateKind kind : all_state_kinds) intake.take_states(kind);
   if (kinship == Kinship::same_run) intake.take_progress();
+  noting.require_no_failure(is_of_other);
   return std::move(intake).result();
 }

@@ -8,8 +8,6 @@
 
 namespace spikemux::checkpoint {
 
-inline constexpr std::string_view damaged_suffix = ".damaged";
-
 /// One series of it.
 class SeriesArchive {
  public:

@@ -84,6 +84,7 @@ class RecordReader::Impl {
     const std::optional<MarkFile> file = newest_mark_file(disk_, folder_.parent_path(), names_);
     if (!file) return std::nullopt;
     if (file->format == 0 && has_vanished(disk_, file->path)) throw Damage(file->path, "it is missing");
+    if (!file->failure.empty()) throw Damage(file->path, BrokenFile(file->failure));
     list_ = file->content.lists.front();
     return file->mark;
   }
@@ -96,10 +97,13 @@ class RecordReader::Impl {
       try {
         if (attempt > 1) read_list();
         return read();
-      } catch (const Damage&) {
+      } catch (const Damage& damage) {
         std::vector<std::string> names = list_record(disk_, folder_.parent_path());
         if (last_step_ > 0) drop_other_written_record(names);
-        if (names == names_ || attempt == max_attempts) throw;
+        if (names == names_ || attempt == max_attempts) {
+          damage.throw_if_unread();
+          throw;
+        }
         names_ = std::move(names);
       }
     }

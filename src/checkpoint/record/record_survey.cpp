@@ -33,6 +33,21 @@ SegmentLists stored_lists(const Context& context, Epoch epoch) {
 
 }  // namespace
 
+void reinstate_intact_segments(const Context& context) {
+  const Path folder = record_in(context.folder);
+  for (const Path name : context.disk.list(folder)) {
+    const Path former = former_name(name);
+    const std::optional<SegmentId> id = segment_named(former);
+    if (former == name || !id) continue;
+    try {
+      SegmentReader segment(SealedFile(context.disk, folder / name, FileKind::segment), *id);
+      segment.verify();
+      if (is_same_run(context.run(), segment.run())) context.disk.rename(folder / name, folder / former);
+    } catch (const Damage&) {  // as its name says
+    }
+  }
+}
+
 RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, Epoch marked, RunObserver& observer)
     : context_(context),
       folders_(std::move(folders)),
@@ -75,7 +90,9 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, Series series, RunOb
           continue;
         }
         observer.on_notice(damage.what());
-        if (!of_origin) damaged_.push_back({.id = id, .lister = context_.rank(), .series = series});
+        if (of_origin) continue;
+        damaged_.push_back({.id = id, .lister = context_.rank(), .series = series});
+        if (!damage.is_unread) spoilt_.push_back(damage.file);
       }
     }
   }
@@ -129,9 +146,7 @@ Counts RecordSurvey::count_here(Step through) const {
 }
 
 SegmentLists RecordSurvey::restore(Step through, Step proven) const {
-  for (const Found& damaged : damaged_) {
-    if (damaged.lister != context_.rank()) continue;
-    const Path file = record_folder(0) / damaged.id.name(damaged.series);
+  for (const Path& file : spoilt_) {
     try {
       context_.disk.rename(file, Path(file) += damaged_suffix);
     } catch (const BrokenFile&) {  // this epoch's segments will outrank it

@@ -11,6 +11,10 @@
 
 namespace spikemux::checkpoint {
 
+/// For a site's leader. Gives intact segments their names back: releases up to 0.7.1 set them aside after a
+/// failed read.
+void reinstate_intact_segments(const Context& context);
+
 class RecordSurvey {
  public:
   /// Collective. Reads every segment, and changes nothing. `marked` is the epoch of the newest mark on any
@@ -66,7 +70,8 @@ class RecordSurvey {
   SearchPath folders_;
   Epoch marked_;
   SegmentLists lists_;          // of this site, if its mark is of that epoch
-  std::vector<Found> damaged_;  // in the sites' own folders
+  std::vector<Found> damaged_;  // in the sites' own folders, with those that could not be read
+  std::vector<Path> spoilt_;    // this process's of them whose bytes it has seen to be wrong
   std::vector<Found> found_;
   std::vector<SegmentId> ids_;  // of found_: its steps, and in place of the epoch its precedence
 };

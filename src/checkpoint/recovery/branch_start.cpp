@@ -7,6 +7,7 @@
 #include "checkpoint/earlier_formats.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/origin.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "spikemux/record.hpp"
@@ -59,7 +60,7 @@ std::optional<Origin> begun_origin(Disk& disk, const RunOptions& options, const 
 
 }  // namespace
 
-Origin origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options, Origin found,
+Origin origin_as_begun(Communicator& communicator, NotingDisk& disk, const RunOptions& options, Origin found,
                        Digest model) {
   const bool lists = is_first_on_machine(communicator);
   const Origin own = lists ? begun_origin(disk, options, found, model).value_or(Origin()) : Origin();
@@ -69,6 +70,11 @@ Origin origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions&
   if (highest[0] > 0) return {found.folder, static_cast<Step>(highest[0]), highest[1], found.changes};
 
   const std::uint64_t saved = highest[2];
+  // The files that would tell the first step may only have failed to be read.
+  if (found.step == 0 || (saved > 0 && saved < found.step)) {
+    if (const std::string failures = failures_anywhere(communicator, disk); !failures.empty())
+      throw Fault(failures);
+  }
   if (saved == 0 || found.step == 0) require_sure_step(found);
   // The recovery looks at no checkpoint before a branch's first step, and would remove these.
   if (saved > 0 && saved < found.step) {

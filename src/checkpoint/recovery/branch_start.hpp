@@ -2,13 +2,14 @@
 #pragma once
 
 #include "checkpoint/epoch/context.hpp"
+#include "checkpoint/files/noting_disk.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::checkpoint {
 
 /// Collective. The origin that was `found` for the options' one, as the folders name it if they hold a branch
 /// of `model` from that. Throws InputError if they hold none, and none can begin.
-Origin origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options, Origin found,
+Origin origin_as_begun(Communicator& communicator, NotingDisk& disk, const RunOptions& options, Origin found,
                        Digest model);
 
 /// For the files that a recovery would not look at, and then remove: a mark, and checkpoints before a

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "checkpoint/epoch/summary.hpp"
+#include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 
 namespace spikemux::checkpoint {
@@ -82,12 +83,16 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
 
 }  // namespace
 
-Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark,
+Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark, Step held,
                         RunObserver& observer) {
   const Step saved = mark.saved;
   Findings own = search(context, false, options, mark, observer);
-  if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) return own;
+  if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) {
+    refuse_loss_by_failed_reads(context, own, mark, held, options);
+    return own;
+  }
   Findings all = search(context, true, options, mark, observer);
+  refuse_loss_by_failed_reads(context, all, mark, held, options);
   if ((all.summary && !options.needs_final_state) || all.choice.step() >= context.origin->step) return all;
   throw InputError(
       fmt::format("the checkpoint of step {} cannot be loaded: {}; {} the steps up to {} without {}",

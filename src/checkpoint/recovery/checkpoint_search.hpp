@@ -30,9 +30,10 @@ struct Findings {
   CheckpointChoice choice;
 };
 
-/// Collective. `mark` is the newest that is known to have been reported. A branch turns to its origin only
-/// for what its own folders lack.
-Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark,
+/// Collective. `mark` is the newest that is known to have been reported. `held` is the most that any mark
+/// says is stored of the record. A branch turns to its origin only for what its own folders lack. Throws
+/// Fault if a read has failed, and saved steps seem lost.
+Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark, Step held,
                         RunObserver& observer);
 
 }  // namespace spikemux::checkpoint

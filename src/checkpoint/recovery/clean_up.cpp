@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/saving/commit.hpp"
 
 namespace spikemux::checkpoint {
@@ -25,7 +26,8 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
   if (mark.saved > 0 && choice.step() > mark.saved && choice.parts.anchor >= mark.saved) return;
   const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,
                         later_than(choice.step())};
-  const std::optional<SavedCheckpoint> older = best_before(choice.step());
+  const auto [older, is_in_doubt] = best_before(choice.step());
+  if (is_in_doubt) return;
   if (context_.leads()) throw_if_overtaken(context_);
   SavedCheckpoint chosen{.id = *choice.id, .anchor = choice.replay.anchor, .chain = choice.parts.chain};
   if (choice.replay.kind == StateKind::base) chosen.base = choice.replay.id;
@@ -46,8 +48,9 @@ void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const 
 
 void CleanUp::remove_outdated(StartingPoint& start) const {
   start.reserve.later = later_than(start.saved);
-  remove_leftovers(context_, start.checkpoint.value_or(SavedCheckpoint()), best_before(start.saved),
-                   start.reserve);
+  const auto [older, is_in_doubt] = best_before(start.saved);
+  if (!is_in_doubt)
+    remove_leftovers(context_, start.checkpoint.value_or(SavedCheckpoint()), older, start.reserve);
   if (context_.leads() && context_.sites.count() > 1)
     SeriesArchive(context_, Series::copy).give_up(start.held);
 }
@@ -93,20 +96,24 @@ std::vector<OtherCheckpoint> CleanUp::later_than(Step step) const {
 }
 
 /// The newest that is whole, or else the newest, whose files the user may yet bring back.
-std::optional<SavedCheckpoint> CleanUp::best_before(Step step) const {
+CleanUp::Fallback CleanUp::best_before(Step step) const {
   std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
   std::erase_if(all,
                 [&](const CheckpointId& id) { return id.step >= step || id.step <= context_.origin_step(); });
-  if (all.empty()) return std::nullopt;
+  if (all.empty()) return {};
   const auto whole = std::ranges::find_if(all, [&](const CheckpointId& id) {
     return all.size() == 1 ||
            survey_parts(context_, folders_, id, options_.distrusted, observer_).missing.empty();
   });
-  const CheckpointId best = whole == all.end() ? all.front() : *whole;
-  if (!may_be_brief_) return SavedCheckpoint{best};
-  const auto [steps, chain] = ancestry_of(context_, folders_, best);
-  return SavedCheckpoint{
-      .id = best, .anchor = chain.empty() ? anchor_among(all, steps) : std::nullopt, .chain = chain};
+  SavedCheckpoint best{whole == all.end() ? all.front() : *whole};
+  bool is_sure = whole != all.end() && best.id.step == all.front().step;
+  if (may_be_brief_) {
+    const auto [steps, chain] = ancestry_of(context_, folders_, best.id);
+    best.anchor = chain.empty() ? anchor_among(all, steps) : std::nullopt;
+    best.chain = chain;
+    is_sure = is_sure && (!chain.empty() || steps.first >= steps.last);
+  }
+  return {std::move(best), !is_sure && !failures_anywhere(context_.communicator, options_.disk).empty()};
 }
 
 /// An old disk can bring back another epoch's checkpoint of the anchor's step.

@@ -22,9 +22,16 @@ class CleanUp {
   void remove_outdated(StartingPoint& start) const;
 
  private:
+  struct Fallback {
+    std::optional<SavedCheckpoint> checkpoint;
+    /// A file that could not be read may have changed the choice, or what it builds on. Then nothing is
+    /// removed before the next save.
+    bool is_in_doubt = false;
+  };
+
   void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
   std::vector<OtherCheckpoint> later_than(Step step) const;
-  std::optional<SavedCheckpoint> best_before(Step step) const;
+  Fallback best_before(Step step) const;
   std::optional<CheckpointId> anchor_among(std::vector<CheckpointId> all, Interval steps) const;
 
   const Context& context_;

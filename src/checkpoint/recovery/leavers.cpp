@@ -84,14 +84,12 @@ void refuse_loss_by_leavers(const Context& context, const CheckpointChoice& choi
         "--accept-lost-steps to recompute from step {}",
         saved, record_in(context.folder).string(), choice.step()));
   }
-  const std::string own = file ? describe_need(context, choice, *file) : std::string();
-  const ByteView text = text_bytes(own);
-  const Bytes need = any_of_all(context.communicator, Bytes(text.begin(), text.end()));
+  const std::string need = any_text_of_all(communicator, file ? describe_need(context, choice, *file) : "");
   if (need.empty()) return;
   throw InputError(fmt::format(
       "the checkpoint of step {} needs machines that have left: {}; keep them in the list, or copy their "
       "folders into one that stays; if they are lost, add --accept-lost-steps to recompute from step {}",
-      mark.saved, std::string_view(reinterpret_cast<const char*>(need.data()), need.size()), choice.step()));
+      mark.saved, need, choice.step()));
 }
 
 }  // namespace spikemux::checkpoint

@@ -8,20 +8,26 @@
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
 #include "checkpoint/epoch/summary.hpp"
+#include "checkpoint/files/noting_disk.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
+
+bool may_have_parts(Disk& disk, const Path& folder) try {
+  return !parse_all<PartName>(disk.list(folder)).empty();
+} catch (const BrokenFile&) {
+  return true;
+}
 
 /// Each disk writes its mark without hearing from another, but only once all disks have their parts. So
 /// another may have reported a later step than this one's mark, if and only if this one has parts of it.
 Step doubtful_step_in(Disk& disk, const Path& folder, const std::optional<MarkFile>& mark) {
   if (mark && (mark->mark.ended || mark->content.disks == 1)) return 0;
   Step step = 0;
-  for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, checkpoints_in(folder)))) {
+  for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(folder)))) {
     if (mark && id.step <= mark->mark.saved) continue;
-    if (!parse_all<PartName>(list_unless_broken(disk, checkpoints_in(folder) / id.name())).empty())
-      step = std::max(step, id.step);
+    if (may_have_parts(disk, checkpoints_in(folder) / id.name())) step = std::max(step, id.step);
   }
   return step;
 }
@@ -31,7 +37,7 @@ Origin view_of(Disk& disk, const Path& folder) {
   Origin origin{.folder = folder, .model = model_of_files(disk, folder).value_or(0)};
   const std::optional<MarkFile> mark = newest_mark_file(disk, folder, list_record(disk, folder));
   const Step saved = last_saved_step(disk, folder);
-  for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, checkpoints_in(folder)))) {
+  for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(folder)))) {
     if (id.step == saved && run_of_checkpoint(disk, checkpoints_in(folder) / id.name())) origin.step = saved;
   }
   origin.unsaved_end = unsaved_end_in(disk, origin);
@@ -82,7 +88,10 @@ void require_sure_step(const Origin& origin) {
 }  // namespace spikemux::checkpoint
 
 spikemux::Origin spikemux::origin_in(Disk& disk, const Path& folder) {
-  Origin origin = checkpoint::view_of(disk, folder);
+  checkpoint::NotingDisk noting(disk);
+  Origin origin = checkpoint::view_of(noting, folder);
+  if (origin.step > 0 && origin.model != 0) return origin;
+  noting.require_no_failure();
   if (origin.step == 0) checkpoint::refuse_as_unsaved(folder);
   return origin;
 }

@@ -158,8 +158,11 @@ std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchP
                                            StateKind kind) {
   std::vector<CheckpointId> ids;
   for (const SearchedFolder& folder : folders) {
+    // What is not among the checkpoints gets removed, while a base that is missed only costs time.
+    const Path states = states_in(folder.path(context), kind);
     for (const auto& id :
-         parse_all<CheckpointId>(list_unless_broken(context.disk, states_in(folder.path(context), kind)))) {
+         parse_all<CheckpointId>(kind == StateKind::checkpoint ? context.disk.list(states)
+                                                               : list_unless_broken(context.disk, states))) {
       if (folder.of_origin ? id.step <= context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
     }
   }

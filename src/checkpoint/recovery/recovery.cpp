@@ -187,7 +187,7 @@ struct FoundStart {
 FoundStart find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                       const Mark& mark, Step held, RunObserver& observer) {
   const Step saved = mark.saved;
-  const auto [record, summary, choice] = search_folders(context, options, mark, observer);
+  const auto [record, summary, choice] = search_folders(context, options, mark, held, observer);
   if (choice.step() < saved && !summary && !options.may_recompute) {
     throw Fault(
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
@@ -260,6 +260,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
   const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});
+  if (context.leads()) reinstate_intact_segments(context);
   auto [start, first] = find_start(context, simulation, options, newest, mark.held, observer);
   // A link's file is mended under its old name.
   for (const Link& link : start.checkpoint ? start.checkpoint->chain.links : std::vector<Link>()) {

@@ -3,19 +3,21 @@
 
 #include <set>
 
+#include "checkpoint/files/noting_disk.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
 namespace spikemux::checkpoint {
 
 struct RecoveryOptions {
+  const NotingDisk& disk;  ///< The context's.
   Step last_step = 0;
-  CheckpointPolicy checkpoints;
+  CheckpointPolicy checkpoints = {};
   bool may_recompute = true;
   bool accepts_lost_steps = false;
   bool needs_final_state = true;
-  std::uint64_t recoveries = 0;  ///< As far as this process knows.
-  Mark reported;                 ///< The epoch and step that it last knew to be saved, if any.
-  std::set<Path> distrusted;     ///< Files that failed when they were last read, and are not yet mended.
+  std::uint64_t recoveries = 0;    ///< As far as this process knows.
+  Mark reported = {};              ///< The epoch and step that it last knew to be saved, if any.
+  std::set<Path> distrusted = {};  ///< Files that failed when they were last read, and are not yet mended.
 };
 
 /// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:

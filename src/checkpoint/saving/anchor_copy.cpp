@@ -23,6 +23,7 @@ void copy_file(const Context& context, const Path& from, const Path& to) {
     source.read_exactly(offset, chunk);
     write_and_sync_early(copy.file(), offset, chunk);
   }
+  PartReader(context.disk, copy.unfinished_path()).verify();
   copy.replace();
   context.disk.sync_folder(to.parent_path());
 }

@@ -3,6 +3,7 @@
 
 #include "launch/folder/checks/finish.hpp"
 #include "launch/folder/checks/identity.hpp"
+#include "launch/folder/files/syncing.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/learning_report.hpp"
@@ -58,6 +59,8 @@ class RankRun {
  private:
   Outcome build_and_simulate() {
     try {
+      if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+        sync_terms(*disk_, job_.folder, job_.manifest);
       workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
       engine_ = job_.manifest.has_changes()
                     ? &steered_.emplace(job_, communicator_, *workers_, monitor_).balanced()

@@ -1,8 +1,9 @@
 // Appends each change of a file or name, and each sync, to $MOCK_DISK_LOG as a line of fields between tabs.
 //
 // A change is noted before it is made, and a sync after it, so a sync that follows a change also does so
-// here.
+// here. $MOCK_FAILED_SYNC may hold an errno, a space, and a pattern of the paths whose sync fails with it.
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -41,6 +42,13 @@ extern "C" int rename(const char* from, const char* to) noexcept {
 }
 
 extern "C" int fsync(int fd) {
+  if (char* failure = std::getenv("MOCK_FAILED_SYNC")) {
+    const int error = static_cast<int>(std::strtol(failure, &failure, 10));
+    if (fnmatch(failure + 1, path_of(fd).c_str(), 0) == 0) {
+      errno = error;
+      return -1;
+    }
+  }
   const int result = systems<int(int)>("fsync")(fd);
   if (result == 0) note("sync\t" + path_of(fd) + "\n");
   return result;
