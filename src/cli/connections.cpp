@@ -1,9 +1,9 @@
 // Lists some of a model's connections as a run would draw them, and keeps no others.
 #include <algorithm>
 #include <atomic>
-#include <fstream>
 #include <tuple>
 
+#include "base/reading.hpp"
 #include "cli/commands.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/output/binary_table.hpp"
@@ -30,11 +30,11 @@ struct Row {
 };
 
 std::string read_choice(const Path& file, std::size_t neurons) {
-  std::string choice(neurons, as_source | as_target);
-  if (!file.empty() &&
-      !std::ifstream(file, std::ios::binary).read(choice.data(), static_cast<std::streamsize>(neurons))) {
-    throw InputError(file.string() + " must have a byte for each neuron");
-  }
+  if (file.empty()) return std::string(neurons, as_source | as_target);
+  std::string choice =
+      FileReader::open_given(file, "cannot read " + file.string(), FileReader::Kinds::streams_too)
+          .text(neurons);
+  if (choice.size() < neurons) throw InputError(file.string() + " must have a byte for each neuron");
   return choice;
 }
 

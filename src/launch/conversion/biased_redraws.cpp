@@ -1,13 +1,13 @@
 #include "launch/conversion/biased_redraws.hpp"
 
-#include "launch/system/files.hpp"
+#include "base/reading.hpp"
 #include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::conversion {
 
 bool has_biased_redraws(const Path& copy, const launch::Manifest& manifest) {
   const Path file = copy / launch::model_name;
-  const std::string text = launch::read_file(file).value_or(""), biased = with_biased_redraws(text);
+  const std::string text = read_file(file).value_or(""), biased = with_biased_redraws(text);
   return biased != text && sim::parse_model(text, file).digest != manifest.model &&
          sim::parse_model(biased, file).digest == manifest.model;
 }

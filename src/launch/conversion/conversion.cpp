@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/reading.hpp"
 #include "launch/conversion/biased_redraws.hpp"
 #include "launch/conversion/earlier_edges.hpp"
 #include "launch/conversion/earlier_origins.hpp"
@@ -97,7 +98,7 @@ std::vector<std::string> write_files(const Path& copy, Meaning meaning, const Pa
 
 /// Empty unless it was made from this very run.json, and its files are intact.
 std::optional<Manifest> staged_manifest(const Path& folder, const Manifest& earlier) try {
-  Manifest staged = launch::manifest_from(launch::read_file(staged_file(folder)).value_or(""));
+  Manifest staged = launch::manifest_from(read_file(staged_file(folder)).value_or(""));
   const auto is_listed = [&](const StoredFile& file) {
     return is_edge_file(file) || std::ranges::count(staged.files, file) > 0;
   };
@@ -222,15 +223,14 @@ void keep_earlier_manifest(const Path& folder, launch::EarlierFiles& changed) {
   if (!held || !held->is_earlier()) return;
   const Path kept = launch::manifest_file(folder) +=
       fmt::format(".format{}", EarlierManifest(held->earlier_text).format);
-  std::error_code ignored;
-  if (exists(symlink_status(kept, ignored))) return;
+  if (is_name_taken(kept)) return;
   changed.keep(kept);
   launch::replace_file(kept, held->earlier_text);
 }
 
 void take_back(const Path& folder) {
   const std::optional<Manifest> held = launch::readable_manifest(folder);
-  const std::optional<std::string> staged = launch::read_file(staged_file(folder));
+  const std::optional<std::string> staged = read_file(staged_file(folder));
   if (!held || !held->is_earlier() || !staged) return;
   const auto disk = make_system_disk();
   for (const StoredFile& file : launch::manifest_from(*staged).files) {

@@ -1,5 +1,6 @@
 #include "launch/conversion/earlier_origins.hpp"
 
+#include "base/reading.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/recordings.hpp"
@@ -30,7 +31,7 @@ bool may_have_branched_up_to_0_4(const launch::Manifest& branch, const EarlierMa
 }
 
 Digest digest_of_origins_gains(const Path& copy) {
-  if (!exists(copy / sim::saved_with_name)) return 0;
+  if (!is_there(copy / sim::saved_with_name)) return 0;
   const toml::table document = sim::load_document(copy / sim::saved_with_name, {});
   std::vector<double> gains;
   for (const sim::Field& field : sim::Table(document, "the model").get("gains").elements())

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/reading.hpp"
 #include "launch/start/members/machine_list.hpp"
 #include "launch/start/members/muster.hpp"
 #include "launch/start/members/rendezvous.hpp"
@@ -221,11 +222,13 @@ class StartedRank {
   }
 
   /// With no launcher to ask, only the ranks of its own machine can tell.
-  bool is_starved(Rank rank) const {
+  bool is_starved(Rank rank) const try {
     if (transport_->machines().of(rank) != transport_->machines().of(task_.rank)) return false;
     const std::optional<ProcessStatus> status = read_rank_status(request_.folder, rank);
     return status && status->alive && status->pid_namespace == this_pid_namespace() &&
            launch::is_starved(status->pid, calendar_time() - status->written);
+  } catch (const ReadFailure&) {
+    return false;
   }
 
   Monitor::EndNow end_now() {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/reading.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/manifest.hpp"
 #include "launch/folder/files/own_names.hpp"
@@ -87,8 +88,10 @@ void remove_drafts_of_report(const Path& folder) {
 }
 
 void remove_report(const Path& folder) {
-  std::error_code ignored;
-  if (std::filesystem::remove(report_file(folder), ignored)) make_system_disk()->sync_folder(folder);
+  if (!is_name_taken(report_file(folder))) return;
+  const auto disk = make_system_disk();
+  disk->remove(report_file(folder));
+  disk->sync_folder(folder);
 }
 
 Ending ending_of(const Report& report) {
@@ -113,7 +116,9 @@ std::optional<Ending> read_ending(const Path& folder) try {
   const auto disk = make_system_disk();
   if (format_of_mark(*disk, folder) != 0 && !fits_mark(ending, stored_steps(*disk, folder))) return {};
   return ending;
-} catch (const std::exception&) {
+} catch (const DiskError&) {
+  throw;
+} catch (const std::exception&) {  // A damaged report is none.
   return {};
 }
 

@@ -8,7 +8,7 @@
 #include <array>
 #include <thread>
 
-#include "launch/folder/files/inode.hpp"
+#include "base/reading.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/guards/links.hpp"
 #include "launch/system/file_locks.hpp"
@@ -38,10 +38,11 @@ std::vector<Path> status_files(const Path& folder) {
   return files;
 }
 
-/// It is written in place, so it must have no other name.
+/// It is written in place, so it must have no other name, and no bad sector.
 Descriptor open_own_file(const Path& path) {
   Descriptor file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
-  if (Inode(file).names == 1) return file;
+  std::byte first{};
+  if (pread(file.get(), &first, 1, 0) >= 0 && Inode(file, path).names == 1) return file;
   make_system_disk()->remove(path);
   return open_or_create(path);
 }
@@ -95,16 +96,17 @@ std::optional<ProcessStatus> decode(ByteView bytes) try {
 }
 
 std::optional<ProcessStatus> read_status_file(const Path& folder, const Path& path) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return {};
+  std::optional<FileReader> reader = FileReader::open(path);
+  if (!reader || !reader->descriptor()) return {};
+  const Descriptor& file = reader->descriptor();
   // The lock first: what a process wrote before it ended is then sure to be read.
   const bool alive = locked_by_another(file, sign_of_life);
   for (int attempt = 0; attempt < (alive ? 20 : 3); ++attempt) {  // a read can meet a write halfway
-    Bytes bytes(std::clamp<off_t>(lseek(file.get(), 0, SEEK_END), 0, 1 << 20));
-    bytes.resize(std::max<ssize_t>(pread(file.get(), bytes.data(), bytes.size(), 0), 0));
-    if (auto status = decode(bytes)) {
+    reader->seek(0);
+    if (auto status = decode(text_bytes(reader->text(1 << 20)))) {
       // A copy by hard links shares the file with the folder that its process works in.
-      if (status->folder != 0 && Inode(file).names > 1 && status->folder != Inode(folder).number) return {};
+      if (status->folder != 0 && Inode(file, path).names > 1 && status->folder != Inode(folder).number)
+        return {};
       status->alive = alive;
       return status;
     }
@@ -189,7 +191,7 @@ std::optional<ProcessStatus> read_rank_status(const Path& folder, Rank rank) {
   return read_status_file(folder, path_of(folder, Role::rank, rank));
 }
 
-Digest this_boot() { return checksum(text_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""))); }
+Digest this_boot() { return checksum(text_bytes(kernel_text("/proc/sys/kernel/random/boot_id"))); }
 
 std::uint64_t this_pid_namespace() {
   struct stat status {};

@@ -5,20 +5,24 @@
 
 #include <algorithm>
 #include <cctype>
-#include <fstream>
-#include <sstream>
 
 #include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
 
-std::optional<std::string> read_file(const Path& file) {
-  const std::ifstream stream(file, std::ios::binary);
-  if (!stream) return {};
-  std::ostringstream text;
-  text << stream.rdbuf();
-  return std::move(text).str();
+std::string kernel_text(const Path& file) try {
+  return read_file(file).value_or("");
+} catch (const ReadFailure&) {
+  return {};
 }
+
+bool is_known_to_hold(const Path& file, std::string_view text) try {
+  return read_file(file, text.size() + 1) == text;
+} catch (const ReadFailure&) {
+  return false;
+}
+
+Path draft_name(const Path& file) { return fmt::format("{}.{:x}.tmp", file.string(), random_id()); }
 
 void replace_file(const Path& file, std::string_view text) {
   replace_file(file, [text](const Path&) { return std::string(text); });
@@ -26,7 +30,7 @@ void replace_file(const Path& file, std::string_view text) {
 
 void replace_file(const Path& file, const std::function<std::string(const Path&)>& text_for) {
   const auto disk = make_system_disk();
-  const Path draft = fmt::format("{}.{:x}.tmp", file.string(), random_id());
+  const Path draft = draft_name(file);
   try {
     const auto opened = disk->create(draft);
     opened->write(0, text_bytes(text_for(draft)));
@@ -39,14 +43,14 @@ void replace_file(const Path& file, const std::function<std::string(const Path&)
   disk->sync_folder(file.parent_path());
 }
 
-// NFS asks the server whenever a folder is opened, and drops the names that it knows if the folder has
-// changed.
 void sync_file(const Path& file) {
   const auto opened = make_system_disk()->open(file);
   if (!opened) throw DiskError("cannot sync " + file.string() + ": it has been removed");
   opened->sync();
 }
 
+// NFS asks the server whenever a folder is opened, and drops the names that it knows if the folder has
+// changed.
 void forget_missing_names(const Path& folder) {
   if (DIR* opened = opendir(folder.empty() ? "." : folder.c_str())) closedir(opened);
 }

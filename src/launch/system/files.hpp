@@ -6,12 +6,18 @@
 #include <string>
 #include <string_view>
 
-#include "spikemux/disk.hpp"
+#include "base/reading.hpp"
 
 namespace spikemux::launch {
 
-/// Empty if the file cannot be opened.
-std::optional<std::string> read_file(const Path& file);
+/// Of /proc or /sys. Empty if it cannot be read, as when its process has just ended.
+std::string kernel_text(const Path& file);
+
+/// False also if the file cannot be read, so that the caller, who has the text, writes it anew.
+bool is_known_to_hold(const Path& file, std::string_view text);
+
+/// A new name beside `file`, which counts as a leftover of it.
+Path draft_name(const Path& file);
 
 /// Readers, and a machine that loses power, see the old text or the new. Several processes may do it at once.
 void replace_file(const Path& file, std::string_view text);

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "launch/system/files.hpp"
 #include "launch/system/open_files.hpp"
 
@@ -21,15 +19,10 @@ Bytes random_secret() {
 Bytes read_secret(const Path& file) {
   constexpr std::size_t fewest_bytes = 16;
   constexpr std::size_t most_bytes = 1 << 16;  // it may be a device without an end
-  std::ifstream stream(file, std::ios::binary);
-  std::string text(most_bytes + 1, '\0');
-  stream.read(text.data(), std::ssize(text));
-  if (stream.fail() && !stream.eof()) {
-    throw InputError(fmt::format("cannot read the secret file {}: {}", file.string(),
-                                 std::generic_category().message(errno)));
-  }
-  const bool is_whole = stream.eof();
-  text.resize(stream.gcount());
+  std::string text = FileReader::open_given(file, "cannot read the secret file " + file.string(),
+                                            FileReader::Kinds::streams_too)
+                         .text(most_bytes + 1);
+  const bool is_whole = text.size() <= most_bytes;
   text.erase(text.find_last_not_of(" \t\r\n") + 1);
   const auto refuse = [&](std::string_view flaw) {
     throw InputError(fmt::format(
@@ -50,10 +43,9 @@ Bytes read_secret(const Path& file) {
 
 bool is_readable_by_all(const Path& file) {
   using std::filesystem::perms;
-  std::error_code error;
-  Path path = canonical(file, error);
-  const auto allows = [&](perms right) { return (status(path, error).permissions() & right) != perms::none; };
-  if (error || !allows(perms::others_read)) return false;
+  Path path = resolved(file);
+  const auto allows = [&](perms right) { return (status_of(path).permissions() & right) != perms::none; };
+  if (!is_there(path) || !allows(perms::others_read)) return false;
   while (path.has_relative_path()) {
     path = path.parent_path();
     if (!allows(perms::others_exec)) return false;

@@ -26,7 +26,7 @@ sigset_t stop_signals() {
 
 /// The letter that `ps` shows for a process or thread, or 0 if it is gone.
 char state_of(const Path& entry) {
-  const std::string stat = read_file(entry / "stat").value_or("");
+  const std::string stat = kernel_text(entry / "stat");
   const std::size_t name_end = stat.rfind(") ");
   return name_end == std::string::npos ? '\0' : stat[name_end + 2];
 }

@@ -32,12 +32,11 @@ Bytes LogPlace::add(const LogEntry& entry) {
   return stored;
 }
 
-LogReader::LogReader(const std::filesystem::path& file) : stream_(file, std::ios::binary) {
-  std::error_code error;
-  left_ = file_size(file, error);
+LogReader::LogReader(const std::filesystem::path& file)
+    : file_(FileReader::open(file)), left_(file_ ? file_->size() : 0) {
   Bytes head;
   LogPlace first;
-  const bool has_head = !error && read(magic.size() + sizeof(Digest), head) &&
+  const bool has_head = read(magic.size() + sizeof(Digest), head) &&
                         first.begin(ByteReader(ByteView(head).last(sizeof(Digest))).get<Digest>()) == head;
   if (has_head) {
     place_ = first;
@@ -50,7 +49,7 @@ bool LogReader::read(std::uint64_t size, Bytes& into) {
   if (size > left_) return false;
   left_ -= size;
   into.resize(size);
-  return !stream_.read(reinterpret_cast<char*>(into.data()), static_cast<std::streamsize>(size)).fail();
+  return file_ && file_->read(into) == size;
 }
 
 std::optional<LogEntry> LogReader::next() {

@@ -6,9 +6,9 @@
 #pragma once
 
 #include <filesystem>
-#include <fstream>
 #include <optional>
 
+#include "base/reading.hpp"
 #include "spikemux/bytes.hpp"
 #include "spikemux/digest.hpp"
 
@@ -50,7 +50,8 @@ struct LogPlace {
   Step last_step = 0;  ///< Of the latest advance but for a release.
 };
 
-/// It stops where the file is cut off or damaged. A missing file is an empty log.
+/// It stops where the file is cut off or damaged. A missing file is an empty log. It throws ReadFailure,
+/// so an error never passes for the end.
 class LogReader {
  public:
   explicit LogReader(const std::filesystem::path& file);
@@ -61,7 +62,7 @@ class LogReader {
  private:
   bool read(std::uint64_t size, Bytes& into);
 
-  std::ifstream stream_;
+  std::optional<FileReader> file_;
   std::uint64_t left_ = 0;
   LogPlace place_;
 };

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/reading.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {
@@ -25,13 +26,15 @@ struct TableHead {
 
 static_assert(sizeof(TableHead) == 16 && sizeof(EdgeRow) == 24);
 
+FileReader open_rows(const Path& file) {
+  return FileReader::open_given(file, file.string() + ": cannot be read");
+}
+
 class TableReader {
  public:
   TableReader(const Path& file, std::optional<ByteRange> part)
-      : file_(file), stream_(file, std::ios::binary) {
-    if (!stream_.seekg(0, std::ios::end)) refuse_unreadable();
-    rest_ = part.value_or(ByteRange{0, static_cast<std::uint64_t>(stream_.tellg())});
-    stream_.seekg(static_cast<std::streamoff>(rest_.first));
+      : file_(file), reader_(open_rows(file)), rest_(part.value_or(ByteRange{0, reader_.size()})) {
+    reader_.seek(rest_.first);
   }
 
   bool has_more() const { return rest_.size > 0; }
@@ -61,21 +64,16 @@ class TableReader {
   }
 
   void read(std::span<std::byte> into) {
-    stream_.read(reinterpret_cast<char*>(into.data()), static_cast<std::streamsize>(into.size()));
-    if (stream_.bad()) refuse_unreadable();
-    if (!stream_ || into.size() > rest_.size) refuse("the rows end too early");
+    if (into.size() > rest_.size || reader_.read(into) < into.size()) refuse("the rows end too early");
     rest_ = {rest_.first + into.size(), rest_.size - into.size()};
   }
 
   [[noreturn]] void refuse(std::string_view cause) const {
     throw InputError(fmt::format("{}, before byte {}: {}", file_.string(), rest_.first, cause));
   }
-  [[noreturn]] void refuse_unreadable() const {
-    throw InputError(fmt::format("{}: cannot be read: {}", file_.string(), std::strerror(errno)));
-  }
 
   Path file_;
-  std::ifstream stream_;
+  FileReader reader_;
   ByteRange rest_;
   std::vector<EdgeRow> block_;
 };
@@ -84,7 +82,7 @@ class TableReader {
 
 bool has_binary_rows(const Path& file) {
   Magic first = {};
-  return std::ifstream(file, std::ios::binary).read(first.data(), first.size()) && first == magic;
+  return open_rows(file).read(std::as_writable_bytes(std::span(first))) == first.size() && first == magic;
 }
 
 void read_binary_rows(const Path& file, std::optional<ByteRange> part, const TakeRow& take) {

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/reading.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {
@@ -18,33 +19,34 @@ namespace {
 /// as /dev/stdout leads to: a new file under that one's name would not be what the caller has open.
 Path target_of(Path file) {
   constexpr int most_links = 40;
-  std::error_code ignored;
-  for (int links = 0; links < most_links && is_symlink(file, ignored); ++links) {
+  for (int links = 0; links < most_links && is_a_link(file); ++links) {
     struct statfs system = {};
     if (statfs((file.parent_path() / ".").c_str(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC) break;
-    file = file.parent_path() / read_symlink(file, ignored);
+    file = file.parent_path() / link_target(file).value_or(file.filename());
   }
   return file;
 }
 
 }  // namespace
 
-Destination::Destination(const std::filesystem::path& file) : file_(target_of(file)), draft_(file_) {
-  std::error_code ignored;
-  if (is_directory(file, ignored))
-    throw InputError(fmt::format("cannot write {}: it is a folder", file.string()));
-  const auto status = symlink_status(file_, ignored);
+Destination::Destination(const std::filesystem::path& file) try : file_(target_of(file)), draft_(file_) {
+  if (is_a_folder(file)) throw InputError(fmt::format("cannot write {}: it is a folder", file.string()));
+  const auto status = link_status_of(file_);
   if (exists(status) && !is_regular_file(status)) return;
   draft_ += fmt::format(".{}.part", getpid());
   if (!std::ofstream(draft_)) {
     throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
   }
   if (exists(status)) {  // a private file stays so
+    std::error_code unsupported;
     permissions(
         draft_,
         status.permissions() | std::filesystem::perms::owner_read | std::filesystem::perms::owner_write,
-        ignored);
+        unsupported);
   }
+} catch (const ReadFailure& failure) {
+  if (failure.is_denied())
+    throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(failure.error)));
 }
 
 Destination::~Destination() {

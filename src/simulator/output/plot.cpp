@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/reading.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/figure.hpp"
 
@@ -27,10 +27,10 @@ Renderer renderer_for(const Path& output) {
 
 WallTime read_wall_time(const Path& file) {
   WallTime time;
-  std::ifstream stream(file);
-  if (!stream) return time;
+  const std::optional<std::string> text = read_file(file);
+  if (!text) return time;
   try {
-    const auto report = nlohmann::ordered_json::parse(stream);
+    const auto report = nlohmann::ordered_json::parse(*text);
     const auto seconds = [](const nlohmann::ordered_json& object, const std::string& key) {
       return object.contains(key) && object[key].is_number() ? object[key].get<double>() : 0.0;
     };

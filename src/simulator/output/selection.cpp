@@ -1,11 +1,10 @@
 #include "simulator/output/selection.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
+#include "base/reading.hpp"
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/changed_model.hpp"
 #include "simulator/model/document/model_file.hpp"
@@ -18,9 +17,8 @@ namespace {
 
 Model model_of_run(const Path& run) {
   const Path copy = run / "model", file = copy / "model.toml";
-  std::error_code ignored;
-  if (!exists(file, ignored)) throw InputError(fmt::format("{} holds no run", run.string()));
-  const bool has_changes = exists(copy / change_log_name, ignored) || exists(spare_log_in(copy), ignored);
+  if (!is_there(file)) throw InputError(fmt::format("{} holds no run", run.string()));
+  const bool has_changes = is_there(copy / change_log_name) || is_there(spare_log_in(copy));
   return has_changes ? parse_populations(changed_model(copy).text, file) : load_populations(file);
 }
 
@@ -58,7 +56,7 @@ TimeScale::TimeScale(double step_ms) : step_us_(static_cast<std::uint64_t>(in_mi
 
 Selection::Selection(const RunFolder& run, const SpikeFilter& filter)
     : run_(run),
-      opened_folder_(::open(run.path.c_str(), O_PATH | O_CLOEXEC)),
+      opened_folder_(hold_open(run.path)),
       model_(model_of_run(run.path)),
       populations_(choose(model_, filter.population)),
       listed_(filter.neurons ? listed_neurons(model_, populations_, *filter.neurons) : std::vector<bool>()),
@@ -114,10 +112,7 @@ void Selection::require_known_recordings(std::string_view what) const {
 
 std::unique_ptr<RecordReader> Selection::new_reader() const {
   auto reader = std::make_unique<RecordReader>(*disk_, folder());
-  struct stat first {};
-  struct stat now {};
-  if (fstat(opened_folder_.get(), &first) != 0 || stat(folder().c_str(), &now) != 0 ||
-      first.st_ino != now.st_ino || first.st_dev != now.st_dev)
+  if (!Inode(opened_folder_, folder()).is(Inode(folder())))
     throw Error(folder().string() + " was moved or replaced while it was read");
   return reader;
 }

@@ -19,8 +19,8 @@ std::string find_damage_in_record(const Path& folder, Step last_step) try {
 }
 
 void check_beside_record(const Path& folder, const Manifest& manifest) {
-  if (!readable_manifest(folder)) write_manifest(folder, manifest);
-  const std::string damage = find_damage(model_folder(folder), manifest.files);
+  write_manifest(folder, readable_manifest(folder).value_or(manifest));
+  const std::string damage = find_unusable(model_folder(folder), manifest.files);
   if (!damage.empty())
     throw Fault(damage + "; all is saved, but cannot be read without that file" + how_to_mend(folder));
 }

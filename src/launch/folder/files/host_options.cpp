@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/reading.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/system/files.hpp"
@@ -21,6 +22,8 @@ std::optional<HostOptions> read_host_options(const Path& file) try {
   const Json json = parse_checked(read_file(file).value_or(""), format_version);
   return HostOptions{json.at("hosts"), json.at("host_index").get<Machine>(),
                      path_from(json.at("secret_file"))};
+} catch (const DiskError&) {
+  throw;
 } catch (const std::exception&) {
   return {};
 }
@@ -41,7 +44,7 @@ bool is_shared(const Path& folder, const HostOptions& own) {
 }
 
 /// All machine files in a folder are of one list, so any speaks for the others.
-bool has_another_list(const Path& folder, const HostOptions& own) {
+bool has_another_list(const Path& folder, const HostOptions& own) try {
   for (const Machine likely : {own.index.value_or(0), Machine{0}}) {
     if (const auto stored = read_host_options(machine_file(folder, likely)))
       return stored->hosts != own.hosts;
@@ -49,6 +52,8 @@ bool has_another_list(const Path& folder, const HostOptions& own) {
   const std::vector<Path> files = machine_files(folder);
   return !files.empty() &&
          read_host_options(files.front()).value_or(HostOptions{"?", {}, {}}).hosts != own.hosts;
+} catch (const ReadFailure&) {  // which is no reason to remove any
+  return false;
 }
 
 }  // namespace
@@ -97,6 +102,9 @@ Options recall_own_options(const Path& folder, const HostOptions& host_options) 
   return json.at("hosts") == host_options.hosts ? json.value("options", Options()) : Options();
 } catch (const FormatError&) {
   return {};
+} catch (const ReadFailure&) {
+  if (machine_files(folder).size() > 1) throw;
+  return {};  // The folder is this machine's alone, so run.json has the same.
 }
 
 void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier) {
@@ -118,7 +126,7 @@ void remember_host_options(const Path& folder, const HostOptions& host_options, 
                      {"options", own_part(options)}};
   const std::string text = checked_text(json);
   const Path file = machine_file(folder, *host_options.index);
-  if (read_file(file) == text) return;
+  if (is_known_to_hold(file, text)) return;
   earlier.keep(file);
   replace_file(file, text);
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/system/files.hpp"
@@ -117,13 +118,25 @@ Manifest manifest_from(std::string_view text) try {
 
 Path manifest_file(const Path& folder) { return folder / "run.json"; }
 
-bool has_manifest(const Path& folder) {
-  std::error_code ignored;
-  return std::filesystem::exists(manifest_file(folder), ignored);
+Path spare_manifest_file(const Path& folder) { return manifest_file(folder) += spare_suffix; }
+
+bool has_manifest(const Path& folder) { return is_there(manifest_file(folder)); }
+
+std::optional<std::string> manifest_text(const Path& folder) try {
+  return read_file(manifest_file(folder));
+} catch (const ReadFailure& failure) {
+  if (failure.is_denied()) throw;
+  try {
+    std::optional<std::string> spare = read_file(spare_manifest_file(folder));
+    manifest_from(spare.value_or(""));
+    return spare;
+  } catch (const Error&) {  // The first failure is the one to tell.
+  }
+  throw;
 }
 
 std::optional<Manifest> read_manifest(const Path& folder) try {
-  const auto text = read_file(manifest_file(folder));
+  const auto text = manifest_text(folder);
   if (!text) return {};
   return manifest_from(*text);
 } catch (const LaterFormat& error) {
@@ -140,7 +153,7 @@ std::optional<Manifest> readable_manifest(const Path& folder) try {
 
 void write_manifest(const Path& folder, const Manifest& manifest) {
   const std::string text = to_text(manifest);
-  if (read_file(manifest_file(folder)) != text) replace_file(manifest_file(folder), text);
+  if (!is_known_to_hold(manifest_file(folder), text)) replace_file(manifest_file(folder), text);
 }
 
 void remove_manifest(const Path& folder) { make_system_disk()->remove(manifest_file(folder)); }

@@ -72,7 +72,12 @@ std::string to_text(const Manifest& manifest);
 /// Throws FormatError or LaterFormat.
 Manifest manifest_from(std::string_view text);
 
+inline constexpr std::string_view spare_suffix = ".spare";
+
 Path manifest_file(const Path& folder);
+Path spare_manifest_file(const Path& folder);
+/// Empty if there is no run.json. If it cannot be read, an intact spare stands in.
+std::optional<std::string> manifest_text(const Path& folder);
 bool has_manifest(const Path& folder);
 /// Empty if there is none. Throws FormatError if it is damaged, and InputError for a later format.
 std::optional<Manifest> read_manifest(const Path& folder);

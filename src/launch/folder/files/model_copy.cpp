@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/reading.hpp"
 #include "launch/conversion/biased_redraws.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/files/change_file.hpp"
@@ -96,8 +97,7 @@ bool can_add_to_model_folder(const Path& folder) {
 void remove_model_copy(const Path& folder) {
   const auto disk = make_system_disk();
   const Path copy = model_folder(folder);
-  std::error_code ignored;
-  std::vector<std::string> names = is_symlink(copy, ignored) ? std::vector<std::string>() : disk->list(copy);
+  std::vector<std::string> names = is_a_link(copy) ? std::vector<std::string>() : disk->list(copy);
   // To the last, these files show whose the folder is.
   std::partition(names.begin(), names.end(),
                  [](const std::string& name) { return name != sim::given_name && name != spare_model_name; });
@@ -108,18 +108,18 @@ void remove_model_copy(const Path& folder) {
 }
 
 std::optional<StoredFile> describe_file(const Path& copy, const std::string& name) {
-  const auto file = make_system_disk()->open(copy / name);
+  auto file = FileReader::open(copy / name);
   if (!file) return {};
   StoredFile stored{name};
   Bytes buffer(1 << 16);
-  while (const std::size_t size = file->read(stored.size, buffer)) {
+  while (const std::size_t size = file->read_at(stored.size, buffer)) {
     stored.checksum = checksum(std::span(buffer).first(size), stored.checksum);
     stored.size += size;
   }
   return stored;
 }
 
-std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) try {
+std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) {
   for (const StoredFile& file : files) {
     const auto found = describe_file(copy, file.name);
     if (found == file) continue;
@@ -127,7 +127,11 @@ std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) 
                        found ? "was changed after the run started" : "is missing");
   }
   return {};
-} catch (const BrokenFile& error) {
+}
+
+std::string find_unusable(const Path& copy, const std::vector<StoredFile>& files) try {
+  return find_damage(copy, files);
+} catch (const ReadFailure& error) {
   return error.what();
 }
 
@@ -135,7 +139,8 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed) {
   sim::Model model = load_from(model_folder(folder), manifest, surveyed);
   model.on_unreadable_edges = [copy = model_folder(folder), files = manifest.files] {
-    if (const std::string damage = find_damage(copy, files); !damage.empty()) throw DamagedModelCopy(damage);
+    if (const std::string damage = find_unusable(copy, files); !damage.empty())
+      throw DamagedModelCopy(damage);
   };
   return model;
 }

@@ -17,6 +17,8 @@ void remove_model_copy(const Path& folder);
 std::optional<StoredFile> describe_file(const Path& copy, const std::string& name);
 /// Says which of `files` is missing or changed in `copy`. Empty if none is.
 std::string find_damage(const Path& copy, const std::vector<StoredFile>& files);
+/// The same, or which one cannot be read just now. It is for a caller that has a checked copy to put there.
+std::string find_unusable(const Path& copy, const std::vector<StoredFile>& files);
 
 /// An edge file was damaged while the run went on. The next start gets it from another machine.
 struct DamagedModelCopy : Fault {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/reading.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/manifest.hpp"
 #include "launch/folder/files/spares.hpp"
@@ -18,14 +19,10 @@ namespace {
 using std::filesystem::file_type;
 
 /// Of a link itself, and not of its target.
-file_type type_of(const Path& path) {
-  std::error_code ignored;
-  return symlink_status(path, ignored).type();
-}
+file_type type_of(const Path& path) { return link_status_of(path).type(); }
 
 bool is_file_of_at_most(const Path& path, std::uintmax_t bytes) {
-  std::error_code gone;
-  return file_size(path, gone) <= bytes || gone;
+  return size_of_file(path).value_or(0) <= bytes;
 }
 
 bool is_checked_json(const Path& file) try {
@@ -44,7 +41,7 @@ bool tells_of_a_step(std::string_view name) {
 }
 
 bool has_machine_file(const Path& folder) {
-  return std::ranges::any_of(make_system_disk()->list(folder), [&](const std::string& name) {
+  return std::ranges::any_of(names_in(folder), [&](const std::string& name) {
     return is_machine_file(name) && is_checked_json(folder / name);
   });
 }
@@ -68,9 +65,7 @@ bool is_foreign(const Path& folder, const std::string& name) {
   const Path path = folder / name;
   if (name == "run.json" || name == "trace.json") return true;
   if (path == spare_manifest_file(folder)) return !has_spare_manifest(folder);
-  std::error_code ignored;
-  if (name == "model")
-    return !is_locked_folder(folder) || !is_directory(path, ignored) || !is_empty(path, ignored);
+  if (name == "model") return !is_locked_folder(folder) || !is_a_folder(path) || !entries_of(path).empty();
   if (name == "lock") return !is_file_of_at_most(path, 0);
   if (name == "lock-probe") return !is_locked_folder(folder) || !is_file_of_at_most(path, 8);
   if (name == "status" || name == "rendezvous" || is_numbered(name, "model.", ".tmp"))
@@ -134,15 +129,14 @@ bool is_probe(std::string_view name) { return name.starts_with("machine") && nam
 bool is_locked_folder(const Path& folder) { return type_of(folder / "lock") == file_type::regular; }
 
 bool has_stored_files(const Path& folder) {
-  const auto disk = make_system_disk();
-  return std::ranges::any_of(disk->list(folder / "record"), tells_of_a_step) ||
-         std::ranges::any_of(disk->list(folder / "checkpoints"), tells_of_a_step);
+  return std::ranges::any_of(names_in(folder / "record"), tells_of_a_step) ||
+         std::ranges::any_of(names_in(folder / "checkpoints"), tells_of_a_step);
 }
 
 void refuse_foreign_names(const Path& folder) try {
   if (readable_manifest(folder)) return;
   // The names first: another member may be filling the folder, and then its signs are there by now.
-  const std::vector<std::string> names = make_system_disk()->list(folder);
+  const std::vector<std::string> names = names_in(folder);
   if (has_held_a_run(folder)) return;
   const auto foreign = std::ranges::find_if(names, std::bind_front(is_foreign, folder));
   if (foreign == names.end()) return;
@@ -150,7 +144,8 @@ void refuse_foreign_names(const Path& folder) try {
       fmt::format("{} is in the way: {} holds no run, and a run needs that name; move it, or "
                   "choose another folder",
                   (folder / *foreign).string(), folder.string()));
-} catch (const DiskError& error) {
+} catch (const ReadFailure& error) {
+  if (!error.is_denied()) throw;
   throw InputError(error.what());
 }
 

@@ -2,11 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 
-#include "launch/folder/files/inode.hpp"
+#include "base/reading.hpp"
 
 namespace spikemux::launch {
 namespace {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "base/reading.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/room.hpp"
@@ -16,20 +17,18 @@ StoredFile spare_of(StoredFile file) {
   return file;
 }
 
-bool is_intact(const Path& copy, const StoredFile& file) { return find_damage(copy, {file}).empty(); }
+bool is_intact(const Path& copy, const StoredFile& file) { return find_unusable(copy, {file}).empty(); }
 
 /// A spare of any weight must leave as much room as it takes, and as much again as the run has saved: the
 /// next checkpoint and the record's copy come first.
 bool has_room_for_spare(const Path& folder, const Path& file) {
-  std::error_code error;
-  const std::uintmax_t bytes = file_size(file, error), room = free_bytes(file);
-  return !error && (bytes <= room / 100 ||
-                    2 * bytes + bytes_in(folder / "checkpoints") + bytes_in(folder / "record") <= room);
+  const std::uintmax_t bytes = size_of_file(file).value_or(0), room = free_bytes(file);
+  return bytes <= room / 100 ||
+         2 * bytes + bytes_in(folder / "checkpoints") + bytes_in(folder / "record") <= room;
 }
 
 void refuse_unless_empty(const Path& file) {
-  std::error_code ignored;
-  if (!exists(symlink_status(file, ignored)) || is_empty(file, ignored)) return;
+  if (!is_name_taken(file) || size_of_file(file) == 0U) return;
   throw InputError(
       fmt::format("{} is in the way: the run now needs that name for a spare; move it", file.string()));
 }
@@ -40,10 +39,10 @@ std::string command_to_copy(const Path& from, const Path& to) {
 
 }  // namespace
 
-Path spare_manifest_file(const Path& folder) { return manifest_file(folder) += spare_suffix; }
-
 std::optional<Manifest> spare_manifest(const Path& folder) try {
   return manifest_from(read_file(spare_manifest_file(folder)).value_or(""));
+} catch (const DiskError&) {
+  throw;
 } catch (const Error&) {
   return {};
 }
@@ -53,7 +52,7 @@ bool has_spare_manifest(const Path& folder) { return spare_manifest(folder).has_
 void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
   const Path spare = spare_manifest_file(folder);
   const std::string text = to_text(manifest);
-  if (read_file(spare) != text) replace_file(spare, text);
+  if (!is_known_to_hold(spare, text)) replace_file(spare, text);
 } catch (const BrokenFile&) {  // No run could go on otherwise.
 }
 
@@ -119,10 +118,21 @@ std::string how_to_mend(const Path& folder) try {
   return {};
 }
 
+void give_up_reading(const Path& folder, const std::string& failure) {
+  const std::string mend = how_to_mend(folder);
+  throw DiskError(failure + (mend.empty() ? "" : "; if that lasts," + mend.substr(1)));
+}
+
+std::string damage_of_model(const Path& folder, const std::vector<StoredFile>& files) try {
+  return find_damage(model_folder(folder), files);
+} catch (const ReadFailure& failure) {
+  give_up_reading(folder, failure.what());
+}
+
 void require_intact(const Path& folder, std::vector<StoredFile> files,
                     std::initializer_list<std::string_view> names) {
   std::erase_if(files, [&](const StoredFile& file) { return std::ranges::count(names, file.name) == 0; });
-  const std::string damage = find_damage(model_folder(folder), files);
+  const std::string damage = damage_of_model(folder, files);
   if (!damage.empty()) throw InputError(damage + how_to_mend(folder));
 }
 

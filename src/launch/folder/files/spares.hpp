@@ -7,13 +7,11 @@
 
 namespace spikemux::launch {
 
-inline constexpr std::string_view spare_suffix = ".spare";
 /// Even an empty one shows that a run has made the copy of the model.
 inline constexpr const char* spare_model_name = "model.toml.spare";
 
 /// Whenever the run's options are settled.
 void write_spare_manifest(const Path& folder, const Manifest& manifest);
-Path spare_manifest_file(const Path& folder);
 /// Empty unless that file is an intact run.json.
 std::optional<Manifest> spare_manifest(const Path& folder);
 bool has_spare_manifest(const Path& folder);
@@ -27,6 +25,11 @@ void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& fil
 
 /// For the end of a message: the command that puts back what is damaged. Empty if there is none.
 std::string how_to_mend(const Path& folder);
+
+/// Throws a DiskError of `failure`, with that command in case it lasts.
+[[noreturn]] void give_up_reading(const Path& folder, const std::string& failure);
+/// find_damage() in the run's copy of its model. It gives up like that on a file that it cannot read.
+std::string damage_of_model(const Path& folder, const std::vector<StoredFile>& files);
 
 /// Throws InputError, with that command, if one of the model's `files` that has such a name is damaged.
 void require_intact(const Path& folder, std::vector<StoredFile> files,

@@ -1,5 +1,6 @@
 #include "launch/folder/files/take_back.hpp"
 
+#include "base/reading.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
@@ -7,16 +8,32 @@
 
 namespace spikemux::launch {
 
-void EarlierFiles::keep(const Path& file) { texts_.emplace_back(file, read_file(file)); }
+void EarlierFiles::keep(const Path& file) try {
+  kept_.push_back({file, read_file(file), {}});
+} catch (const ReadFailure&) {
+  Path second_name = draft_name(file);
+  if (!make_system_disk()->link(file, second_name)) throw;
+  kept_.push_back({file, {}, std::move(second_name)});
+}
 
 void EarlierFiles::put_back() {
-  for (; !texts_.empty(); texts_.pop_back()) {
-    const auto& [file, text] = texts_.back();
-    if (!text) {
-      make_system_disk()->remove(file);
-    } else if (read_file(file) != text) {
+  const auto disk = make_system_disk();
+  for (; !kept_.empty(); kept_.pop_back()) {
+    const auto& [file, text, second_name] = kept_.back();
+    if (!second_name.empty()) {
+      disk->rename(second_name, file);
+      disk->remove(second_name);  // which stays if the file was not replaced
+    } else if (!text) {
+      disk->remove(file);
+    } else if (!is_known_to_hold(file, *text)) {
       replace_file(file, *text);
     }
+  }
+}
+
+EarlierFiles::~EarlierFiles() {
+  for (const Kept& each : kept_) {
+    if (!each.second_name.empty()) unlink(each.second_name.c_str());
   }
 }
 
@@ -51,7 +68,7 @@ void remove_unbegun_run(const Path& folder) {
       disk->remove(path);
     if (name == "status" || name == "checkpoints" || name == "record") disk->remove(path);  // if it is empty
   }
-  for (const char* name : {"status", "rendezvous", "lock-probe"}) is_clear &= !exists(folder / name);
+  for (const char* name : {"status", "rendezvous", "lock-probe"}) is_clear &= !is_there(folder / name);
   if (is_clear) disk->remove(folder / "lock");  // which shows whose those are
   disk->sync_folder(folder);
 }

@@ -13,13 +13,23 @@ namespace spikemux::launch {
 /// The small files that a command changes before its ranks can judge the folder, as they were.
 class EarlierFiles {
  public:
+  EarlierFiles() = default;
+  EarlierFiles(const EarlierFiles&) = delete;
+  EarlierFiles& operator=(const EarlierFiles&) = delete;
+  ~EarlierFiles();
+
   /// Call it before the file is changed.
   void keep(const Path& file);
   /// In the opposite order, which shows no state that the changes did not.
   void put_back();
 
  private:
-  std::vector<std::pair<Path, std::optional<std::string>>> texts_;
+  struct Kept {
+    Path file;
+    std::optional<std::string> text;
+    Path second_name;  ///< In place of the text, for a file that cannot be read.
+  };
+  std::vector<Kept> kept_;
 };
 
 /// A rank that is slow to end after a refusal is killed, and leaves its machine's probes.

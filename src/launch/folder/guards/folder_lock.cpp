@@ -9,7 +9,7 @@
 
 #include <thread>
 
-#include "launch/folder/files/inode.hpp"
+#include "base/reading.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/guards/links.hpp"
 #include "launch/status/limited_wait.hpp"
@@ -139,7 +139,7 @@ void FolderLock::open_and_lock(const std::function<void()>& change) {
   bool is_current = false;
   for (int attempt = 0; attempt < 3 && !is_current; ++attempt) {  // the file may be replaced meanwhile
     file_ = open_lock_file(folder_);
-    opened_folder_ = Descriptor(open(folder_.c_str(), O_PATH | O_CLOEXEC));
+    opened_folder_ = hold_open(folder_);
     with_change_lock([&] {
       is_current = holds_folder() && !leave_to_other_folder();
       if (is_current) change();
@@ -190,7 +190,12 @@ void FolderLock::leave() { unlock(file_, {first_member, 0}); }
 
 // Both are kept open, so that no new file or folder can get their numbers.
 bool FolderLock::holds_folder() const {
-  return Inode(lock_file(folder_)).is(Inode(file_)) && Inode(folder_).is(Inode(opened_folder_));
+  return Inode(lock_file(folder_)).is(Inode(file_, lock_file(folder_))) &&
+         Inode(folder_).is(Inode(opened_folder_, folder_));
+}
+
+bool FolderLock::has_lost_folder() const try { return !holds_folder(); } catch (const ReadFailure&) {
+  return false;
 }
 
 void FolderLock::check_folder() const {
@@ -203,9 +208,10 @@ void FolderLock::check_folder() const {
 /// Takes the name away from a file that is also another folder's lock, unless a command holds it for this
 /// folder. Those of earlier releases do not say for which.
 bool FolderLock::leave_to_other_folder() {
-  if (Inode(file_).names < 2) return false;
+  if (Inode(file_, lock_file(folder_)).names < 2) return false;
   const bool names_a_folder = locked_by_another(file_, {first_folder, 0});
-  if (names_a_folder ? locked_by_another(file_, folder_lock(Inode(opened_folder_))) : !alone()) return false;
+  if (names_a_folder ? locked_by_another(file_, folder_lock(Inode(opened_folder_, folder_))) : !alone())
+    return false;
   return unlink(lock_file(folder_).c_str()) == 0;
 }
 
@@ -215,7 +221,7 @@ bool FolderLock::try_enter(Digest command, Rank member) {
                                locked_by_another(file_, {ours + 1, first_folder - ours - 1});
   return !another_command && try_lock(file_, {first_member + member, 1}, LockMode::exclusive) &&
          try_lock(file_, {ours, 1}, LockMode::shared) &&
-         try_lock(file_, folder_lock(Inode(opened_folder_)), LockMode::shared);
+         try_lock(file_, folder_lock(Inode(opened_folder_, folder_)), LockMode::shared);
 }
 
 std::function<bool(Rank member)> members_in(const Path& folder) {

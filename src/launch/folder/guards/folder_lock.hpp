@@ -44,6 +44,8 @@ class FolderLock {
 
   /// Whether the folder's name still leads to the folder that was locked.
   bool holds_folder() const;
+  /// False also if the disk does not tell.
+  bool has_lost_folder() const;
   /// Throws DiskError if it does not. Call it before any change outside exclusively().
   void check_folder() const;
 

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "base/reading.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
@@ -89,6 +90,7 @@ void take_options(const Path& folder, const Manifest& theirs) {
   own.revision = theirs.revision;
   own.options = changed(own.options, common_part(theirs.options));
   write_manifest(folder, own);
+  if (has_spare_manifest(folder)) write_spare_manifest(folder, own);
 }
 
 void take_in_one(const Path& folder, const Subfolder& subfolder) try {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/reading.hpp"
 #include "launch/folder/files/own_names.hpp"
 
 namespace spikemux::launch {
@@ -26,10 +27,7 @@ bool is_stored_file(const Path& file) {
 
 /// Also one that has lost or damaged some of its files.
 bool holds_run(const Path& folder) {
-  const auto has = [&](const char* name) {
-    std::error_code ignored;
-    return exists(folder / name, ignored);
-  };
+  const auto has = [&](const char* name) { return unless_denied([&] { return is_there(folder / name); }); };
   return has("run.json.spare") ||
          ((has("run.json") || has("lock")) && (has("model/model.toml") || has("record")));
 }
@@ -45,27 +43,28 @@ bool lies_in_own_name(Path file) {
 std::vector<Path> names_of(Path file) {
   constexpr std::size_t most_links = 40;
   std::vector<Path> names;
-  for (std::error_code error; !error && names.size() < most_links;
-       file = file.parent_path() / read_symlink(file, error)) {
-    names.push_back(absolute(file, error).lexically_normal());
-    names.push_back(weakly_canonical(absolute(file, error).parent_path(), error) / file.filename());
+  while (names.size() < most_links) {
+    names.push_back(absolute(file).lexically_normal());
+    names.push_back(unless_denied([&] { return resolved(absolute(file).parent_path()); }) / file.filename());
+    const std::optional<Path> target = unless_denied([&] { return link_target(file); });
+    if (!target) break;
+    file = file.parent_path() / *target;
   }
   return names;
 }
 
 /// A folder of an earlier release may keep its files elsewhere, behind links.
 bool is_linked_into(const Path& folder, const Path& file) {
-  std::error_code error;
-  const Path target = canonical(file, error);
-  const auto leads_there = [&](const Path& own) {
-    return !target.empty() && canonical(own, error) == target;
+  if (!unless_denied([&] { return is_there(file); })) return false;
+  const Path target = resolved(file);
+  const auto leads_there = [&](const FolderEntry& own) {
+    return unless_denied([&] { return resolved(own.path) == target; });
   };
-  for (const Path& own : std::filesystem::directory_iterator(folder, error)) {
-    if (!is_own_name(own.filename())) continue;
-    if (leads_there(own) || std::ranges::any_of(std::filesystem::directory_iterator(own, error), leads_there))
-      return true;
-  }
-  return false;
+  const auto entries = [](const Path& each) { return unless_denied([&] { return entries_of(each); }); };
+  return std::ranges::any_of(entries(folder), [&](const FolderEntry& own) {
+    return is_own_name(own.path.filename()) &&
+           (leads_there(own) || std::ranges::any_of(entries(own.path), leads_there));
+  });
 }
 
 }  // namespace

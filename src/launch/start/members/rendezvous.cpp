@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/reading.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/limited_wait.hpp"
@@ -64,7 +65,7 @@ std::vector<Rank> ranks_without_note(const Path& folder, Rank ranks) {
 std::vector<Rank> missing_ranks(const Path& folder, const TaskEnvironment& task) {
   forget_missing_names(note_of(folder, 0).parent_path());
   if (task.rank == 0) return ranks_without_note(folder, task.size);
-  return access(note_of(folder, 0).c_str(), F_OK) == 0 ? std::vector<Rank>() : std::vector<Rank>{0};
+  return is_there(note_of(folder, 0)) ? std::vector<Rank>() : std::vector<Rank>{0};
 }
 
 void write_table(const Path& folder, Rank ranks) {
@@ -161,7 +162,7 @@ std::string StopWord::heading(Duration now) const {
 }
 
 bool StopWord::is_meant() const {
-  const std::string word = read_file(file_).value_or("");
+  const std::string word = unless_denied([&] { return read_file(file_); }).value_or("");
   const std::string own = heading(began_);
   if (word.size() != own.size() + ranks_ || word[own.size() + rank_] != '-') return false;
   return job_.empty() ? word.starts_with("at ") && word > own : word.starts_with(own);

@@ -1,4 +1,5 @@
 #include "launch/start/session/branch.hpp"
+#include "base/reading.hpp"
 #include "launch/folder/checks/label.hpp"
 
 #include <fmt/format.h>
@@ -30,6 +31,7 @@ auto unless_left_to_others(Rank members, const Read& read, std::string* why = nu
     -> std::optional<decltype(read())> try {
   return read();
 } catch (const Error& error) {
+  if (members == 1 && dynamic_cast<const DiskError*>(&error) != nullptr) throw;
   if (members == 1) throw InputError(error.what());
   say(fmt::format("{}; relying on the other machines", error.what()));
   if (why != nullptr) *why = error.what();
@@ -49,7 +51,7 @@ Manifest intact_manifest(const Path& folder) {
   std::string damage;
   try {
     Manifest manifest = read_manifest(folder).value();
-    damage = find_damage(model_folder(folder), manifest.files);
+    damage = damage_of_model(folder, manifest.files);
     if (damage.empty()) return manifest;
   } catch (const FormatError& error) {
     damage = error.what();
@@ -81,10 +83,8 @@ std::set<sim::Restart> restarts_among(const std::vector<sim::Change>& changes) {
 
 /// A machine that knows only another's path takes any where no other run is.
 bool is_origins_place(const Path& folder, const Manifest& branch) {
-  std::error_code ignored;
-  if (weakly_canonical(absolute(folder) / "x", ignored) ==
-      weakly_canonical(branch.origin.value().folder / "x", ignored))
-    return true;
+  const auto is_same = [&] { return resolved(folder / "x") == resolved(branch.origin.value().folder / "x"); };
+  if (unless_denied(is_same)) return true;
   if (branch.knows_origins_path) return false;
   const std::optional<Manifest> there = readable_manifest(folder);
   return !there || there->run == branch.origins_run;

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/files/change_file.hpp"
@@ -19,18 +20,8 @@
 namespace spikemux::launch {
 namespace {
 
-bool is_there(const Path& path) {
-  std::error_code ignored;
-  return std::filesystem::exists(path, ignored);
-}
-
 /// An empty folder is no sign of a run.
-bool is_used(const Path& path) try {
-  const auto disk = make_system_disk();
-  return is_there(path) && !(disk->is_folder(path) && disk->list(path).empty());
-} catch (const DiskError&) {
-  return true;
-}
+bool is_used(const Path& path) { return is_a_folder(path) ? !entries_of(path).empty() : is_there(path); }
 
 /// A lost node keeps its locks until the file server gives up on it, which may be after Slurm has.
 bool is_requeued_job() {
@@ -83,7 +74,11 @@ FolderLock::Patience Session::patience() const {
 void Session::appoint_deputy() {
   const auto end_now = [this](const Outcome& outcome) {
     say(outcome.message);
-    if (!reference_ && has_manifest(job_.folder)) say("to go on: " + group_.resume_command);
+    try {
+      if (!reference_ && has_manifest(job_.folder)) say("to go on: " + group_.resume_command);
+    } catch (const ReadFailure& failure) {
+      say(failure.what());
+    }
     group_.exit_now(outcome);
   };
   deputy_.emplace(
@@ -151,11 +146,15 @@ void Session::inspect_folder() {
   const Path& folder = job_.folder;
   found_steps_ = stored_steps(*make_system_disk(), folder);
   try {
-    found_manifest_ = read_file(manifest_file(folder));
+    found_manifest_ = manifest_text(folder);
     stored_ = read_manifest(folder);
     damage_ = stored_ ? find_damage(model_folder(folder), stored_->files) : folder.string() + " holds no run";
   } catch (const FormatError& error) {
     damage_ = error.what();
+  } catch (const ReadFailure& failure) {
+    if (group_.members == 1 || !stored_ || failure.is_denied()) give_up_reading(folder, failure.what());
+    damage_ = failure.what();  // Other machines have checked copies of the model.
+    is_unreadable_ = true;
   }
   if (stored_)
     stored_->options = changed(stored_->options, recall_own_options(folder, request_.host_options));
@@ -237,7 +236,7 @@ std::string Session::describe_saved() const try {
 void Session::tell(const Outcome& outcome, const std::string& further_advice) const {
   say(outcome.message);
   if (outcome.exit_status == exit_finished || outcome.exit_status == exit_bad_input || reference_) return;
-  if (!lock_->holds_folder() || (request_.is_served() && group_.member != 0)) return;
+  if (lock_->has_lost_folder() || (request_.is_served() && group_.member != 0)) return;
   say(describe_saved());
   if (!further_advice.empty()) say(further_advice);
   say("to go on: " + group_.resume_command);

@@ -87,6 +87,7 @@ class Session {
   bool is_converted_ = false;         ///< Whether the folder was an earlier release's when this command came.
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
+  bool is_unreadable_ = false;        ///< That damage may be a passing error.
   Step saved_here_ = 0;               ///< Likewise.
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 

@@ -1,6 +1,7 @@
 // Session::agree(): settles the run's manifest with the other members, and makes the job from it.
 #include <fmt/format.h>
 
+#include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/checks/finish.hpp"
@@ -52,7 +53,7 @@ void Session::convert_folder() {
 
 /// The run's ending, if this launcher's folder holds all that the command asks for. Without --duration it
 /// cannot know that: the disk may be an old one, and the others may have extended the run.
-std::optional<Ending> Session::own_finish() const {
+std::optional<Ending> Session::own_finish() const try {
   if (group_.role != Role::launcher || !damage_.empty()) return {};
   if (!disagreement(request_.options, stored_->options).empty()) return {};
   std::optional<Ending> ending = read_ending(job_.folder);
@@ -66,6 +67,9 @@ std::optional<Ending> Session::own_finish() const {
   }
   if (doubt.empty()) return ending;
   say(doubt);
+  return {};
+} catch (const ReadFailure& failure) {
+  say(failure.what());
   return {};
 }
 
@@ -151,6 +155,7 @@ void Session::take_terms(Startup& startup) {
   const RunTerms terms = RunTerms::of(startup.state().terms.value());
   if (!terms.manifest) {
     startup.leave();
+    if (is_unreadable_ && terms.refusal.empty()) give_up_reading(job_.folder, damage_);
     throw InputError(!terms.refusal.empty()
                          ? terms.refusal
                          : damage_ + ", and no other machine has an intact copy of the model" +
@@ -221,7 +226,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
     if (shared && !shared->is_earlier() && shared->salt == agreed.salt &&
         other_identity(agreed, *shared).empty() &&
-        find_damage(model_folder(job_.folder), shared->files).empty()) {
+        find_unusable(model_folder(job_.folder), shared->files).empty()) {
       manifest.files = shared->files;
       return;
     }
@@ -258,9 +263,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   }
   // A machine without the origin need not have the file that --model names either.
   const auto lacks_file = [](const Request& request) {
-    std::error_code ignored;
-    return request.model_file && std::filesystem::status(*request.model_file, ignored).type() ==
-                                     std::filesystem::file_type::not_found;
+    return request.model_file && !is_there(*request.model_file);
   };
   if (unchecked_ && !wanted_ && !lacks_file(*unchecked_)) check_request(agreed);
   job_.settings = settings_from(agreed.options);
@@ -286,8 +289,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
     if (has_gone_on(agreed)) return;
     conversion::keep_earlier_manifest(job_.folder, earlier_);
     // Of the members that share a folder, only the first sees it as it was.
-    if (read_file(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
-    if (read_file(manifest_file(job_.folder)) == found_manifest_) {
+    if (is_there(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
+    if (manifest_text(job_.folder) == found_manifest_) {
       earlier_.keep(manifest_file(job_.folder));
       earlier_.keep(spare_manifest_file(job_.folder));
     }

@@ -90,7 +90,12 @@ void Session::check_resumption() {
   if (!unchecked_) return;
   const bool has_begun = manifest && (manifest->run != 0 || group_.members == 1);
   std::optional<std::string> duration;
-  if (has_begun && find_damage(model_folder(job_.folder), manifest->files).empty()) {
+  const auto is_usable = [&] {
+    // Only a `run` learns its duration without the folder's copy.
+    if (group_.members == 1 || request_.origin) return damage_of_model(job_.folder, manifest->files).empty();
+    return find_unusable(model_folder(job_.folder), manifest->files).empty();
+  };
+  if (has_begun && is_usable()) {
     duration = check_request(*manifest);
   } else if (!request_.origin) {  // The check waits for the other machines' copy of the model.
     Request request = request_;

@@ -1,5 +1,6 @@
 #include "simulator/model/branches/lineage.hpp"
 
+#include "base/reading.hpp"
 #include "simulator/model/branches/recordings.hpp"
 #include "simulator/model/branches/restarts.hpp"
 #include "simulator/model/document/document.hpp"
@@ -12,10 +13,7 @@
 namespace spikemux::sim {
 namespace {
 
-std::optional<Path> if_there(const Path& file) {
-  std::error_code ignored;
-  return exists(file, ignored) ? std::optional(file) : std::nullopt;
-}
+std::optional<Path> if_there(const Path& file) { return is_there(file) ? std::optional(file) : std::nullopt; }
 
 /// An origin that is a branch itself, and has made no step yet, still has the checkpoint of its own origin.
 /// So the values of that one go along as `earlier`: only all machines together know the origin's last step.

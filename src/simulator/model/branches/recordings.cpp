@@ -1,5 +1,6 @@
 #include "simulator/model/branches/recordings.hpp"
 
+#include "base/reading.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/values/fields.hpp"
@@ -73,10 +74,7 @@ Recording recording_of(const Model& model, Step until) {
 }
 
 std::vector<Recording> load_past_recordings(const Path& copy, Step first_step, Step unknown_until) {
-  const auto has = [&](const char* name) {
-    std::error_code ignored;
-    return exists(copy / name, ignored);
-  };
+  const auto has = [&](const char* name) { return is_there(copy / name); };
   std::vector<Recording> past;
   if (has(recorded_before_name)) past = read_recordings(copy / recorded_before_name);
   if (first_step == 0) return past;

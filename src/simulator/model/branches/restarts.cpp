@@ -1,5 +1,6 @@
 #include "simulator/model/branches/restarts.hpp"
 
+#include "base/reading.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/values/fields.hpp"
@@ -33,7 +34,7 @@ Digest Restarts::digest() const {
 }
 
 Restarts restarts_in(const std::filesystem::path& copy) {
-  if (!exists(copy / saved_with_name)) return {};
+  if (!is_there(copy / saved_with_name)) return {};
   const toml::table document = load_document(copy / saved_with_name, {});
   const Table values(document, "the model");
   const auto earlier = values.find("earlier");

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/reading.hpp"
 #include "simulator/model/branches/inheritance.hpp"
 #include "simulator/model/document/overrides.hpp"
 #include "spikemux/disk.hpp"
@@ -12,11 +13,21 @@
 namespace spikemux::sim {
 namespace {
 
-template <class Input>
-toml::table parse(Input&& input, const Path& file, const ModelOverrides& overrides) {
+FileReader open_model(const Path& file) try {
+  return FileReader::open_given(file, file.string() + ": cannot read the model file");
+} catch (const InputError&) {
+  const Path copy = file / "model/model.toml";
+  if (unless_denied([&] { return is_a_file(copy); }))
+    throw InputError(fmt::format("{} is a run's folder; its model file is {}", file.string(), copy.string()));
+  throw;
+}
+
+}  // namespace
+
+toml::table parse_document(std::string_view text, const Path& file, const ModelOverrides& overrides) {
   toml::table document;
   try {
-    document = toml::parse(std::forward<Input>(input), file.string());
+    document = toml::parse(text, file.string());
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{}: not valid TOML in UTF-8, at column {}: {}", origin_of(error.source()),
                                  error.source().begin.column, error.description()));
@@ -28,25 +39,8 @@ toml::table parse(Input&& input, const Path& file, const ModelOverrides& overrid
   return document;
 }
 
-}  // namespace
-
 toml::table load_document(const Path& file, const ModelOverrides& overrides) {
-  std::error_code error;
-  if (const Path copy = file / "model/model.toml"; is_regular_file(copy, error))
-    throw InputError(fmt::format("{} is a run's folder; its model file is {}", file.string(), copy.string()));
-  if (!is_regular_file(file, error)) {
-    throw InputError(fmt::format("{}: cannot read the model file: {}", file.string(),
-                                 error ? error.message() : "it is not a regular file"));
-  }
-  std::ifstream stream(file, std::ios::binary);
-  if (!stream) {
-    throw InputError(fmt::format("{}: cannot read the model file: {}", file.string(), std::strerror(errno)));
-  }
-  return parse(stream, file, overrides);
-}
-
-toml::table parse_document(std::string_view text, const Path& file, const ModelOverrides& overrides) {
-  return parse(text, file, overrides);
+  return parse_document(open_model(file).text(), file, overrides);
 }
 
 void write_document(const toml::table& document, const Path& file) {

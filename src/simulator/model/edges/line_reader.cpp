@@ -11,18 +11,19 @@ namespace spikemux::sim {
 
 LineReader::LineReader(const std::filesystem::path& file, std::optional<ByteRange> part)
     : name_(file.string()),
-      stream_(file, std::ios::binary),
+      file_(FileReader::open_given(file, name_ + ": cannot be read")),
       unread_(part ? part->size : UINT64_MAX),
       buffer_(std::min<std::uint64_t>(unread_, longest_line) + 1) {
-  if (!stream_) throw InputError(fmt::format("{}: cannot be read: {}", name_, std::strerror(errno)));
   if (!part) return;
   name_ += fmt::format(", from byte {}", part->first);
   const auto begins_a_line = [&](std::uint64_t offset) {
-    return offset == 0 || stream_.seekg(static_cast<std::streamoff>(offset - 1)).get() == '\n';
+    if (offset == 0 || offset > file_.size()) return offset == 0;
+    file_.seek(offset - 1);
+    return file_.text(1) == "\n";
   };
   if (!begins_a_line(part->first + part->size) || !begins_a_line(part->first))
     throw InputError(fmt::format("{}: these {} bytes are no whole lines of the file", name_, part->size));
-  stream_.seekg(static_cast<std::streamoff>(part->first));
+  file_.seek(part->first);
 }
 
 void LineReader::refuse_at(std::uint64_t line, std::string_view cause) const {
@@ -32,13 +33,12 @@ void LineReader::refuse_at(std::uint64_t line, std::string_view cause) const {
 bool LineReader::refill() {
   char* const start = buffer_.data();
   if (!rest_.empty()) std::memmove(start, rest_.data(), rest_.size());
-  stream_.read(start + rest_.size(),
-               static_cast<std::streamsize>(std::min<std::uint64_t>(longest_line - rest_.size(), unread_)));
-  unread_ -= stream_.gcount();
-  if (stream_.bad()) refuse_at(line_number_ + 1, fmt::format("cannot be read: {}", std::strerror(errno)));
-  std::size_t size = rest_.size() + stream_.gcount();
+  const std::size_t wanted = std::min<std::uint64_t>(longest_line - rest_.size(), unread_);
+  const std::size_t got = file_.read(std::as_writable_bytes(std::span(start + rest_.size(), wanted)));
+  unread_ -= got;
+  std::size_t size = rest_.size() + got;
   if (size == 0) return false;
-  if (stream_.eof() && start[size - 1] != '\n') start[size++] = '\n';
+  if (got < wanted && start[size - 1] != '\n') start[size++] = '\n';
   rest_ = {start, size};
 
   // A CR that is the last byte is judged by the next refill, which sees what follows it.

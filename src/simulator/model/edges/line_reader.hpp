@@ -2,11 +2,11 @@
 #pragma once
 
 #include <filesystem>
-#include <fstream>
 #include <optional>
 #include <string_view>
 #include <vector>
 
+#include "base/reading.hpp"
 #include "simulator/model/byte_range.hpp"
 
 namespace spikemux::sim {
@@ -43,7 +43,7 @@ class LineReader {
   bool refill();
 
   std::string name_;
-  std::ifstream stream_;
+  FileReader file_;
   std::uint64_t unread_;  // at most
   std::vector<char> buffer_;
   std::string_view rest_;

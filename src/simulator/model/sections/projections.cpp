@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/reading.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
@@ -185,10 +186,10 @@ void read_drawn(const Table& table, const ModelDraft& draft, SharedPools& pools,
 
 std::filesystem::path find_edge_file(const Field& file, const std::filesystem::path& folder) {
   std::filesystem::path path = folder / file.text();
-  std::error_code error;
-  if (!is_regular_file(path, error)) {
-    file.refuse(fmt::format("cannot read the edge file {}: {}", path.string(),
-                            error ? error.message() : "it is not a regular file"));
+  try {
+    FileReader::open_given(path, "cannot read the edge file " + path.string());
+  } catch (const InputError& error) {
+    file.refuse(error.what());
   }
   return path;
 }
