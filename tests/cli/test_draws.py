@@ -124,3 +124,42 @@ def test_noise_from_time_0_is_repeated_too(lab):
     first, second = ([row[2] for row in rows(lab, "traces", "run", "--recorder", name)] for name in "AB")
     assert first == second
     assert len(set(first)) == 37
+
+
+POISSON_SIGNALS = {
+    "constant": '"poisson_generator"\nrate = 900',
+    "stepped": '"inhomogeneous_poisson_generator"\nrate_times = [0.1, 9.3]\nrate_values = [500, 1500]',
+    "sinusoidal": '"sinusoidal_poisson_generator"\nrate = 900\namplitude = 500\nfrequency = 70',
+}
+RISING = list(range(1, 38))
+
+
+@pytest.mark.parametrize("delays", [(10, 33), (31, 1), (10, RISING), (RISING, RISING[::-1])], ids=range(4))
+@pytest.mark.parametrize("signal", POISSON_SIGNALS)
+def test_a_poisson_twin_arrives_after_its_own_delay(lab, signal, delays):
+    text, delay_of = "", {}
+    for name, first_id, steps in zip("AB", (1, 38), delays, strict=True):
+        is_list = isinstance(steps, list)
+        delay_of |= dict(enumerate(steps if is_list else [steps] * 37, first_id))
+        text += f'[[stimulus]]\nmodel = {POISSON_SIGNALS[signal]}\ntarget = "{name}"\nstop = 30\n'
+        text += f"delay = {[each / 10 for each in steps] if is_list else steps / 10}\n"
+        text += f"draws = {{ stream = 1000, first_id = {first_id}, start = 0.5 }}\n"
+    model = write(lab, text, "parrot_neuron")
+    lab.call("run", model, "--out", "run", "--processes", 2, "--threads", 2)
+    lab.call("reference", model, "--out", "reference")
+    lab.call("compare", "run", "reference")
+    sent = [[], []]
+    for neuron, ms in rows(lab, "spikes", "run", "--format", "gdf"):
+        sent[neuron > 37].append(((neuron - 1) % 37, round(ms * 10) - delay_of[neuron]))
+    assert sorted(sent[0]) == sorted(sent[1])
+    assert len(sent[0]) > 700
+
+
+def test_frozen_noise_copies_no_stimulus_that_has_not_asked_for_it(lab):
+    stimulus = '[[stimulus]]\nmodel = "poisson_generator"\nrate = 100\ntarget = "A"\n'
+    text = stimulus + "draws = { stream = 1 }\n" + stimulus
+    for command in ["plan"], ["run", "--out", "run"]:
+        refusal = lab.call(*command, write(lab, text), expect=2).stderr
+        assert "model.toml:13: these draws have stream 1" in refusal
+        assert "stimulus at model.toml:18" in refusal
+    lab.call("plan", write(lab, text + "stream = 1\n"))

@@ -202,12 +202,12 @@ TEST_F(EdgeGrammar, ShiftsNoColumnBesideRowNames) {
        {"# source target weight delay path length\n1 3 4 5 2 7", "1: 'path' may be a column"},
        {"source target synaptic weight delay\n2 3 4 5 2", "1: 'synaptic' may be a column"},
        {"\"source\" \"target\" \"note\" \"weight\" \"delay\"\n\"1\" 3 4  5 2", "1: 'note' may be a column"}});
-  const std::string titles = "source target weight delay a b\n";
+  const std::string titles = "source target weight delay f g\n";
   EXPECT_EQ(read(titles + "1 3 4 5 2 7\n" + titles + "2 4 4.5 5 2 7"), "1>3 4 50;2>4 4.5 50;");
   for (const std::string& settled :
        {titles + "1 3 4 5 text 7", std::string("source,target,weight,delay,note\n1,3,4,5,text,"),
-        std::string("# source target weight delay a\n1 3 4 5 2"),
-        std::string("source target weight delay \"a\" \"b\"\n1 3 4 5 2 7")})
+        std::string("# source target weight delay f\n1 3 4 5 2"),
+        std::string("source target weight delay \"f\" \"g\"\n1 3 4 5 2 7")})
     EXPECT_EQ(read(settled), "1>3 4 50;") << settled;
 }
 
@@ -239,6 +239,17 @@ TEST_F(EdgeGrammar, RefusesCommasThatMayGroupThousands) {
   EXPECT_EQ(read(semicolons + "1;2;1,250;1\n1;2;1;0,5"), "1>2 1.25 10;1>2 1 5;");
 }
 
+TEST_F(EdgeGrammar, RefusesPointsThatMayGroupThousands) {
+  expect_refused({{semicolons + "1;2;800;1\n1;2;-1.234;1", "3: '-1.234' is ambiguous"},
+                  {semicolons + "1;2.000;5;1", "2: '2.000' is ambiguous"},
+                  {tabs + "\n1\t2\t1.234\t1", "2: '1.234' is ambiguous"},
+                  {header + "1,2,1.500,1\n1,2,800,1", "2: '1.500' is ambiguous"}});
+  for (const std::string& clear :
+       {semicolons + "1;2;1.5000;1", semicolons + "1;2;1.500;1.000", header + "1,2,1.500,1"})
+    EXPECT_EQ(read(clear), "1>2 1.5 10;") << clear;
+  EXPECT_EQ(read(header + "1,2,1.125,1\n1,2,800,1"), "1>2 1.125 10;1>2 800 10;");
+}
+
 std::string with_column(std::string_view title, std::string_view cell) {
   return fmt::format("source,target,weight,delay,{}\n1,2,1,1,{}", title, cell);
 }
@@ -257,12 +268,20 @@ TEST_F(EdgeGrammar, IgnoresNoParameterOfAnySynapseModel) {
   }
 }
 
+TEST_F(EdgeGrammar, FindsAParameterAmongTheWordsOfATitle) {
+  for (const char* title : {"params.U", "synapse.U", "U_x", "U.x", "U...5", "syn_U", "synU", "U_pre",
+                            "params.tau_rec.y", "syn.receptor_type", "synapse_model_x", "n", "a", "P",
+                            "params.tau_m_readout", "drift_factor", "a_causal", "lookuptable_1"})
+    expect_refused({{with_column(title, "7"), "2: the column"}});
+}
+
 TEST_F(EdgeGrammar, TakesAParameterThatAgreesHoweverItsTitleIsSpelt) {
   for (const char* title : {"tau_rec (ms)", "tau_rec_ms", "TAU_REC", "Tau rec [ms]", "tauRec"}) {
     expect_refused({{with_column(title, "800\n1,2,1,1,100"), "3: the column"}});
     EXPECT_EQ(read(with_column(title, "800")), "1>2 1 10;");
   }
   for (const auto& [title, cell] : Cases{{"tau_rec (s)", "800"},
+                                         {"params.tau_rec (s)", "800"},
                                          {"tau_rec", "inf"},
                                          {"tau_fac", "1e300"},
                                          {"X", "0.5"},
@@ -276,7 +295,11 @@ TEST_F(EdgeGrammar, TakesAParameterThatAgreesHoweverItsTitleIsSpelt) {
                                          {"tau_fac", "inf"},
                                          {"x (mm)", "3"},
                                          {"\u0394x", "3"},
-                                         {"tau_recorded", "3"},
+                                         {"taurine", "3"},
+                                         {"source_x", "3"},
+                                         {"posY", "3"},
+                                         {"params.U", "0.25"},
+                                         {"params.tau_rec (ms)", "800"},
                                          {"TAU_REC", "\u2014"}})
     EXPECT_EQ(read(with_column(title, cell)), "1>2 1 10;") << title;
 }

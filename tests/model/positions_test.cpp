@@ -53,6 +53,17 @@ TEST(Positions, GiveParametersTheirValues) {
             with_layer(positions, "params.I_e = [10.5, 20.5, 30.5, 40.5, 50.5, 60.5]").digest);
 }
 
+TEST(Positions, GiveEachPortRandomNumbersOfItsOwn) {
+  const Model model = model_with(
+      "[[population]]\nname = 'M'\nmodel = 'iaf_psc_exp_multisynapse'\nsize = 100\npositions.shape = [10, "
+      "10]\n"
+      "params.tau_syn = ['uniform(1, 3) + x', 'uniform(1, 3) + x', 'uniform(1, 3) + x']");
+  std::set<double> values;
+  for (const NeuronValue& port : model.populations.back().port_parameters.begin()->second)
+    std::ranges::copy(std::get<std::vector<double>>(port), std::inserter(values, values.end()));
+  EXPECT_EQ(values.size(), 300U);
+}
+
 TEST(Positions, AnAngleHasTheCorrectlyRoundedSine) {
   EXPECT_EQ(Angle::of_degrees(30).sin, 0.49999999999999994);
   EXPECT_EQ(Angle::of_degrees(-60).cos, 0.5000000000000001);

@@ -178,6 +178,26 @@ TEST(BySource, SpikesOfSourcesThatLieFarApartKeepTheirSourcesAndAges) {
   EXPECT_TRUE(found == expected);
 }
 
+TEST(BySource, ALognormalKeepsItsValuesWhateverItsMeanAndScale) {
+  for (const auto& [mean, scale] : {std::pair(-100.0, 1e45), std::pair(100.0, 1e-42)}) {
+    Projection projection = projection_of(Rule::fixed_indegree, {0, 100}, {0, 100}, 40);
+    projection.weight = projection.weight_before_gain = {
+        .kind = Distribution::Kind::lognormal, .mean = mean, .std = 1, .scale = scale};
+    Model model = model_of(100, {projection});
+    wire_by_source(model);
+    double sum = 0, squares = 0;
+    for (const auto& incoming : draw_all(model)) {
+      for (const Drawn& each : incoming) {
+        const double deviate = std::log(each.weight / scale) - mean;
+        sum += deviate;
+        squares += deviate * deviate;
+      }
+    }
+    EXPECT_NEAR(sum / 4000, 0, 0.1);
+    EXPECT_NEAR(squares / 4000, 1, 0.1);
+  }
+}
+
 TEST(BySource, SomeProjectionsStayAsTheyAre) {
   const auto is_drawn = [](const std::function<void(Projection&)>& change) {
     Model model = model_of(1000, {projection_of(Rule::fixed_indegree, {0, 32}, {0, 1000}, 16)});

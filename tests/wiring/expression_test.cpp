@@ -56,6 +56,18 @@ TEST(Expression, ComputesAsPythonDoes) {
   for (const auto& [text, value] : cases) EXPECT_EQ(values_of(text, 1)[0], value) << text;
 }
 
+TEST(Expression, WholePowersOfANumberAreExact) {
+  const std::vector<double> exponents = values_of("uniform_int(40) - 20", 500);
+  for (const double base : {2.0, 10.0, 3.0, 0.5}) {
+    const std::vector<double> powers = values_of(fmt::format("{} ** (uniform_int(40) - 20)", base), 500);
+    for (std::size_t i = 0; i < powers.size(); ++i)
+      ASSERT_EQ(powers[i], std::pow(base, exponents[i])) << base << " ** " << exponents[i];
+  }
+  EXPECT_EQ(std::ranges::max(values_of("10 ** min(uniform(0, 3), 2)", 100)), 100);
+  EXPECT_EQ(count_of(draw_all(onto_e("rule = 'pairwise_bernoulli'\np = 'target_index == 2**source_index'"))),
+            4U);
+}
+
 TEST(Expression, DrawsItsDistribution) {
   const auto check = [](const char* text, const std::function<double(double)>& cdf) {
     SCOPED_TRACE(text);

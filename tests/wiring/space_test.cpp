@@ -48,7 +48,8 @@ TEST(Space, MakesTheConnectionsOfNest) {
   std::string populations, projection;
   for (std::int64_t count = 0, checksum = 0; cases >> count >> checksum >> std::ws; ++number) {
     std::getline(std::getline(cases, populations), projection);
-    const std::string text = fmt::format("simulation.duration_ms = 1\n{}\n{}", populations, projection);
+    const std::string text = fmt::format("simulation = {{ duration_ms = 1, from_script = true }}\n{}\n{}",
+                                         populations, projection);
     if (count < 0) {
       EXPECT_THAT(refusal_of([&] { parse_model(text, "m.toml", delay); }), HasSubstr("mask")) << text;
       continue;
@@ -63,6 +64,73 @@ TEST(Space, MakesTheConnectionsOfNest) {
     EXPECT_EQ(sum, checksum) << text;
   }
   EXPECT_EQ(number, 200);
+}
+
+/// With p = 1, the sources of each target, ascending.
+std::vector<std::vector<SourceId>> sources_within(const Model& model) {
+  std::vector<std::vector<SourceId>> all;
+  for (const auto& incoming : draw_all(model)) std::ranges::sort(all.emplace_back(sources_of(incoming)));
+  return all;
+}
+
+TEST(Space, AnOversizedMaskMissesNoNeuron) {
+  using Holds = bool (*)(double x, double y);
+  const std::pair<const char*, Holds> masks[] = {
+      {"circular.radius = 0.62", [](double x, double y) { return std::hypot(x, y) <= 0.62; }},
+      {"circular.radius = 10", [](double, double) { return true; }},
+      {"circular.radius = 0.62, anchor = [1.3, 0.2]",
+       [](double x, double y) { return std::hypot(x - 1.3, y - 0.2) <= 0.62; }},
+      {"doughnut = { inner_radius = 2.1, outer_radius = 2.15 }",
+       [](double x, double y) { return std::hypot(x, y) > 2.1 && std::hypot(x, y) <= 2.15; }},
+      {"elliptical = { major_axis = 5, minor_axis = 0.5 }",
+       [](double x, double y) { return std::hypot(x / 2.5, y / 0.25) <= 1; }},
+      {"rectangular = { lower_left = [-2, -0.05], upper_right = [2, 0.05], azimuth_angle = 30 }",
+       [](double x, double y) {
+         const double cos = std::sqrt(0.75);
+         return std::abs(x * cos + y / 2) <= 2 && std::abs(y * cos - x / 2) <= 0.05;
+       }}};
+  for (const auto& [mask, holds] : masks) {
+    const Model model =
+        sheet(120, "x = 'uniform(-0.5, 0.5)', y = 'uniform(-0.5, 0.5)', extent = [1, 1], edge_wrap = true",
+              fmt::format("rule = 'pairwise_bernoulli'\nallow_oversized_mask = true\nallow_multapses = "
+                          "false\nmask = {{ {} }}",
+                          mask));
+    const auto found = sources_within(model);
+    for (SourceId target = 0; target < found.size(); ++target) {
+      std::vector<SourceId> wanted;
+      for (SourceId source = 0; source < found.size(); ++source) {
+        const Point d = offset_of(model, source, target);
+        bool is_held = false;
+        for (int x = -3; x <= 3; ++x) {
+          for (int y = -3; y <= 3; ++y) is_held = is_held || holds(d[0] + x, d[1] + y);
+        }
+        if (is_held) wanted.push_back(source);
+      }
+      ASSERT_EQ(found[target], wanted) << mask;
+    }
+  }
+}
+
+TEST(Space, AMaskReachesAsFarOnANarrowRing) {
+  const Model model =
+      sheet(100, "shape = [100, 1], extent = [100, 1], edge_wrap = true",
+            "rule = 'pairwise_bernoulli'\nallow_oversized_mask = true\nmask.circular.radius = 10.5");
+  for (const auto& sources : sources_within(model))
+    ASSERT_EQ(std::set(sources.begin(), sources.end()).size(), 21U);
+}
+
+TEST(Space, AMaskAsWideAsTheExtentMakesNoForbiddenMultapses) {
+  for (const char* rule : {"'fixed_indegree'\nindegree = 30", "'fixed_outdegree'\noutdegree = 30",
+                           "'pairwise_bernoulli'\np = 0.5"}) {
+    for (const char* mask :
+         {"circular.radius = 0.5", "rectangular = { lower_left = [-0.5, -0.5], upper_right = [0.5, 0.5] }"}) {
+      const Model model = sheet(64, "shape = [8, 8], edge_wrap = true",
+                                fmt::format("rule = {}\nallow_multapses = false\nmask.{}", rule, mask));
+      EXPECT_GT(count_of(draw_all(model)), 1300U);
+      for (const auto& sources : sources_within(model))
+        ASSERT_EQ(std::ranges::adjacent_find(sources), sources.end()) << rule << mask;
+    }
+  }
 }
 
 struct Profile {

@@ -78,6 +78,7 @@ class Description:
                 "duration_ms": settings.file_ms(last_step),
                 "longest_tau_plus": self._longest_tau_plus,
                 "wiring": settings.wiring,
+                "from_script": True,
             },
             "synapse_type": types,
             "population": self._populations(),

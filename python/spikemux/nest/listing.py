@@ -120,6 +120,7 @@ class Listing:
     def _model_of(self, links: list[Link]) -> Model:
         """All of them are static, or none. Each piece names its draws, so it needs no other link."""
         model = Model(0, step_ms=self._settings.file_ms(1), seed=self._settings.model_seed())
+        model.document["simulation"]["from_script"] = True
         if _is_static(links[0]):  # Others stand as static ones here, and go by target.
             model.document["simulation"]["wiring"] = self._settings.wiring
         ends = (ids for link in links if link.sketch for ids in (link.sources, link.targets))

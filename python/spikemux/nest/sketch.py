@@ -138,6 +138,7 @@ class Sketch:
 
     def _model(self, keys: Table) -> Model:
         model = Model(0, **self._simulation)
+        model.document["simulation"]["from_script"] = True
         for name, layer in zip(("sources", "targets"), dict.fromkeys(self._layers), strict=False):
             model.add_population(name, layer.size, "parrot_neuron", positions=layer.keys)
         draws = replace(self.draws, first_id=int(self._ends[1][0]))

@@ -1,5 +1,8 @@
 #include "simulator/model/by_source.hpp"
 
+#include <cfloat>
+#include <utility>
+
 #include "simulator/model/projection_space.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/numerics/distribution.hpp"
@@ -36,6 +39,15 @@ bool has_safe_delays(const Model& model, const Projection& projection) {
          delay_in_steps(delays_ms.high, model.step_ms) <= max_delay_steps;
 }
 
+/// A drawn lognormal is a power of 2 times its scale, and each of the two is a float32.
+bool fits_float32(Distribution distribution) {
+  if (distribution.kind != Distribution::Kind::lognormal) return true;
+  const double scale = std::abs(std::exchange(distribution.scale, 1));
+  const ValueRange powers = range_of(distribution);
+  return scale == 0 || (scale >= FLT_MIN && scale <= FLT_MAX && powers.high <= 0x1p127 &&
+                        (powers.low >= 0x1p-125 || scale <= 1));
+}
+
 bool can_be_drawn(const Model& model, const Projection& projection) {
   if (projection.sources.size < fewest_sources || projection.gaps || is_uneven(projection) ||
       has_trace(model.synapse_types[projection.type]))
@@ -48,9 +60,10 @@ bool can_be_drawn(const Model& model, const Projection& projection) {
 
 }  // namespace
 
-void wire_by_source(Model& model) {
+void wire_by_source(Model& model, Quirks quirks) {
   for (Projection& projection : model.projections) {
-    projection.by_source = can_be_drawn(model, projection);
+    const bool fits = fits_float32(projection.weight_before_gain) && fits_float32(projection.delay_ms);
+    projection.by_source = can_be_drawn(model, projection) && (fits || quirks.has(Quirk::clamped_lognormals));
     if (projection.by_source) note_set_weights(model, projection);  // which refuses any
   }
 }

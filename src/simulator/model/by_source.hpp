@@ -2,11 +2,12 @@
 #pragma once
 
 #include "simulator/model/model.hpp"
+#include "simulator/model/values/quirks.hpp"
 
 namespace spikemux::sim {
 
 /// Sets Projection::by_source where that is possible. It goes by nothing that a branch may change.
-void wire_by_source(Model& model);
+void wire_by_source(Model& model, Quirks quirks = {});
 
 /// Whether one pair may have several of the projection's synapses.
 inline bool may_repeat_pairs(const Projection& projection) {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "simulator/numerics/distribution.hpp"
+#include "simulator/numerics/math.hpp"
 #include "spikemux/errors.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -47,6 +48,20 @@ HWY_INLINE V power(V base, double exponent) {
   return product;
 }
 
+/// A whole exponent gives what power() does, as far as that is the more precise way.
+HWY_INLINE V power_of_number(V exponent, double base, double logarithm) {
+  constexpr int whole_bits = 11;
+  V product = hn::Set(d, 1), rest = hn::Abs(exponent);
+  const auto is_whole = hn::And(hn::Eq(rest, hn::Floor(rest)), hn::Lt(rest, hn::Set(d, 1 << whole_bits)));
+  for (int bit = 0; bit < whole_bits; ++bit, base *= base) {
+    const V half = hn::Floor(hn::Mul(rest, hn::Set(d, 0.5)));
+    product = hn::IfThenElse(hn::Eq(hn::Add(half, half), rest), product, hn::Mul(product, hn::Set(d, base)));
+    rest = half;
+  }
+  product = hn::IfThenElse(hn::Lt(exponent, hn::Zero(d)), hn::Div(hn::Set(d, 1), product), product);
+  return hn::IfThenElse(is_whole, product, exp(d, hn::Mul(exponent, hn::Set(d, logarithm))));
+}
+
 HWY_INLINE V sine(V angle, double further_turns) {
   const V turns = hn::Add(hn::Mul(angle, hn::Set(d, std::numbers::inv_pi / 2)), hn::Set(d, further_turns));
   return math_detail::clamp(d, sin_turns(d, math_detail::clamp(d, turns, -0x1p50, 0x1p50)), -1, 1);
@@ -79,6 +94,9 @@ void apply_to_all(Operation operation, std::size_t size, double* values, const d
       return each([](V x, V y) HWY_ATTR { return hn::Div(x, y); });
     case Operation::power:
       return each([exponent = *second](V x, V) HWY_ATTR { return power(x, exponent); });
+    case Operation::power_of_number:
+      return each([base = *second, logarithm = math::log(*second)](V x, V)
+                      HWY_ATTR { return power_of_number(x, base, logarithm); });
     case Operation::min:
       return each([](V x, V y) HWY_ATTR { return hn::IfThenElse(hn::Lt(y, x), y, x); });
     case Operation::max:

@@ -35,7 +35,13 @@ enum class Operation {
   // Of three, which are evaluated only where they are needed.
   conditional,
   redraw,  ///< Its bounds are numbers.
+  // Of two: the exponent, and a base that is one number above 0.
+  power_of_number,
 };
+
+inline bool is_comparison(Operation operation) {
+  return operation >= Operation::less && operation <= Operation::unequal;
+}
 
 inline bool is_random(Operation operation) {
   return operation >= Operation::uniform && operation <= Operation::exponential;

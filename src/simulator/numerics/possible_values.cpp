@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "simulator/numerics/distribution.hpp"
+#include "simulator/numerics/math.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -75,6 +76,10 @@ std::optional<Part> image(Operation operation, Part x, Part y) {
       return ends;
     case Operation::exp:
       return widened(ends);
+    case Operation::power_of_number: {  // As if no end were whole, since a bound of p keys a rule's draws.
+      const auto exponents = image(Operation::multiply, x, point(math::log(y.low)));
+      return exponents ? image(Operation::exp, *exponents, point(0)) : std::nullopt;
+    }
     case Operation::abs:
     case Operation::power:
       if (has_zero(x)) ends.low = std::min(ends.low, operate(operation, 0, y.low));
@@ -95,7 +100,7 @@ std::optional<Part> image(Operation operation, Part x, Part y) {
 }
 
 PossibleValues of_function(Operation operation, const Parts& firsts, const Parts& seconds) {
-  const bool compares = operation >= Operation::less;
+  const bool compares = is_comparison(operation);
   Parts parts;
   for (const Part x : firsts) {
     for (const Part y : seconds) {

@@ -50,15 +50,17 @@ void Stimuli::add(Generator& generator, const PoissonSpikes& spikes, Step step) 
     const Stretch* rate = stretch_at(spikes.rate_hz, std::int64_t{step} - generator.synapses.delays[nth]);
     if (rate == nullptr) continue;
     Drawn& drawn = generator.drawn[nth];
-    if (drawn.rate != rate || step % block_steps == 0) {
+    const auto counted =
+        static_cast<Step>(counted_step(step, generator.synapses.delays[nth], generator.stimulus.twins_delay));
+    if (drawn.rate != rate || counted % block_steps == 0) {
       auto table = generator.tables.find(rate->value);
       if (table == generator.tables.end())
         table =
             generator.tables.emplace(rate->value, stimulus_counts(model_, generator.stimulus, rate->value))
                 .first;
-      drawn = {rate, table->second.draw(generator.targets[nth], step / block_steps)};
+      drawn = {rate, table->second.draw(generator.targets[nth], counted / block_steps)};
     }
-    add_spikes(generator, nth, drawn.counts[step % block_steps]);
+    add_spikes(generator, nth, drawn.counts[counted % block_steps]);
   }
 }
 

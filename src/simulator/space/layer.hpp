@@ -28,6 +28,7 @@ class Points {
   Points(std::size_t axes, std::span<const double> coordinates);
 
   std::size_t axes() const { return axes_; }
+  std::size_t size() const { return axes_ == 0 ? 0 : coordinates_.size() / axes_; }
   std::span<const double> coordinates() const { return {coordinates_.data(), coordinates_.size()}; }
   double at(std::size_t place, std::size_t axis) const { return coordinates_[place * axes_ + axis]; }
   Point operator[](std::size_t place) const;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "simulator/numerics/math.hpp"
+#include "simulator/space/wrapped_mask.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -177,24 +178,6 @@ void PartnerFinder::queue_all(std::span<const Stretch> stretches, const WhenFull
   }
 }
 
-void PartnerFinder::test_queue(const Mask& mask, std::size_t size, Offsets& offsets) const {
-  const Located& pool = search_.pool();
-  for (std::size_t axis = 0; axis < mask.axes; ++axis) {
-    for (std::size_t i = 0; i < size; ++i)
-      offsets[axis][i] = pool.at(partners_[i], axis) - surroundings_.image(queue_[i].image)[axis];
-    std::fill_n(&offsets[axis][size], max_lanes, 0);
-  }
-  test_mask(mask, size, offsets);
-  // NEST takes a quadrant if a turned box holds only two of its corners, which is more than rounding.
-  const std::optional<Quadrants>& quadrants = search_.index().quadrants;
-  if (!quadrants || (mask.shape == Mask::Shape::box && mask.is_turned())) return;
-  for (std::size_t i = 0; i < size; ++i) {
-    if (!quadrants->is_on_an_edge(queue_[i].slot)) continue;
-    const Point& seeker = surroundings_.image(queue_[i].image);
-    offsets[0][i] = quadrants->verdict(mask, seeker, partners_[i], offsets[0][i] > 0) ? 1 : 0;
-  }
-}
-
 void PartnerFinder::evaluate_queue() {
   const std::size_t size = std::exchange(queued_, 0);
   const SourceId* neurons = search_.index().neurons.data();
@@ -203,11 +186,11 @@ void PartnerFinder::evaluate_queue() {
     partners_[i] = neurons[queue_[i].slot];
     __builtin_prefetch(pool.points->coordinates().data() + (partners_[i] - pool.first) * pool.points->axes());
   }
-  Offsets offsets;
+  Column<double> held;
   if (search_.mask) {
-    test_queue(*search_.mask, size, offsets);
+    test_candidates(search_, surroundings_, {queue_.data(), size}, partners_.data(), held);
   } else {
-    std::fill_n(offsets[0].begin(), size, 1);
+    std::fill_n(held.begin(), size, 1);
   }
   const SourceId banned = search_.allow_autapses ? std::numeric_limits<SourceId>::max() : seeker_;
   const std::uint32_t pool_size = search_.pool_size;
@@ -219,7 +202,7 @@ void PartnerFinder::evaluate_queue() {
     partners_[kept] = partner;
     bounds_[kept] = candidate.bound->value;
     sites_.counters[kept] = candidate.image * pool_size + candidate.slot;
-    kept += offsets[0][i] > 0 ? 1 : 0;
+    kept += held[i] > 0 ? 1 : 0;
   }
   sites_.size = kept;
   std::fill_n(sites_.neurons.begin(), kept, seeker_);

@@ -4,7 +4,6 @@
 
 #include "simulator/numerics/operations.hpp"
 #include "simulator/numerics/rank_set.hpp"
-#include "simulator/space/offsets.hpp"
 #include "simulator/space/surroundings.hpp"
 
 namespace spikemux::sim {
@@ -46,8 +45,6 @@ class PartnerFinder {
   /// Calls `when_full()`, which must empty the queue.
   template <class WhenFull>
   void queue_all(std::span<const Surroundings::Stretch> stretches, const WhenFull& when_full);
-  /// As test_mask(), for the queue and its partners.
-  void test_queue(const Mask& mask, std::size_t size, Offsets& offsets) const;
   /// Empties the queue. Those that the seeker may choose go to the sites and the columns beside them.
   void evaluate_queue();
   /// The same, and adds those that pass their trials to the partners.

@@ -28,6 +28,9 @@ struct SearchTask {
   std::uint32_t degree = 0;  ///< With relative chances: the partners of each seeker.
   bool allow_autapses = true;
   bool allow_multapses = true;
+  // Where the mask is to do better than NEST's: see wrapped_mask.hpp.
+  bool holds_once = false;
+  bool tries_further_images = false;
 };
 
 class Search : public SearchTask {

@@ -26,9 +26,9 @@ void Surroundings::look_around(const Search& search, SourceId seeker) {
   Box mask;
   mask.fill({-infinity, infinity});
   if (search.mask) mask = search.mask->box();
-  const std::size_t images = place_images(mask);
+  image_count_ = place_images(mask);
   const double slack = search.geometry.slack;
-  for (std::size_t nth = 0; nth < images; ++nth) {
+  for (std::size_t nth = 0; nth < image_count_; ++nth) {
     const auto image = static_cast<std::uint16_t>(nth);
     for (std::size_t axis = 0; axis < most_axes; ++axis) {
       const double own = images_[image][axis];

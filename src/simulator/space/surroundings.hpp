@@ -29,6 +29,7 @@ class Surroundings {
 
   /// On a torus, a mask that crosses an edge is laid around a second image of the seeker.
   const Point& image(std::size_t nth) const { return images_[nth]; }
+  std::size_t images() const { return image_count_; }
   bool is_far(SourceId neuron) const;
 
   /// Those with an infinite rate, which are not on the line ...
@@ -62,6 +63,7 @@ class Surroundings {
   const Search* search_ = nullptr;
   Point position_ = {};
   std::array<Point, 1 << most_axes> images_ = {};
+  std::size_t image_count_ = 0;
   std::array<std::vector<NearColumn>, most_axes> columns_;
   std::vector<Stretch> certain_;
   std::vector<Stretch> stretches_;

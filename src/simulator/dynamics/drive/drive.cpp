@@ -122,6 +122,7 @@ void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t in
                    [&](const PoissonSpikes& spikes) {
                      if (spikes.rate_hz.empty()) return;
                      feed.poisson = &tables.try_emplace(index, model, stimulus).first->second;
+                     feed.has_twins_delay = stimulus.twins_delay.has_value();
                      add_spikes(std::move(feed), std::move(synapses));
                    },
                    [&](const ModulatedSpikes& spikes) {
@@ -274,11 +275,37 @@ void Drive::count_poisson(const Feed& feed, std::uint32_t block, Count* counts, 
         feed.delays.empty() ? std::span(&feed.min_delay, 1) : std::span(feed.delays);
     return feed.modulated->draw({&neurons_[feed.first], feed.size}, delays, block, counts, stride);
   }
+  if (feed.has_twins_delay) return count_twin(feed, block, counts, stride);
   const std::int64_t first_step = std::int64_t{block} * block_steps;
   const Stretch* rate = stretch_at(feed.poisson->rates(), first_step - feed.max_delay);
   if (rate == nullptr || rate->last < first_step + block_steps - 1 - feed.min_delay)
     return count_changing(feed, block, counts, stride);
   feed.poisson->counts_at(rate->value).draw({&neurons_[feed.first], feed.size}, block, counts, stride);
+}
+
+/// Its steps lie across the train's blocks, and with delays of their own each neuron's lie elsewhere.
+template <class Count>
+[[gnu::noinline]] void Drive::count_twin(const Feed& feed, std::uint32_t block, Count* counts,
+                                         std::size_t stride) const {
+  const std::size_t together = feed.delays.empty() ? feed.size : 1;
+  for (Step row = 0; row < block_steps; ++row) std::fill_n(counts + row * stride, padded(feed.size), 0);
+  Counts drawn;
+  for (std::size_t first = 0; first < feed.size; first += together) {
+    const Step delay = feed.delays.empty() ? feed.min_delay : feed.delays[first];
+    const Stretch* drawn_rate = nullptr;
+    for (Step row = 0; row < block_steps; ++row) {
+      const std::int64_t step = std::int64_t{block} * block_steps + row;
+      const Stretch* rate = stretch_at(feed.poisson->rates(), step - delay);
+      if (rate == nullptr) continue;
+      const auto counted = static_cast<Step>(counted_step(step, delay, feed.poisson->twins_delay()));
+      if (std::exchange(drawn_rate, rate) != rate || counted % block_steps == 0) {
+        feed.poisson->counts_at(rate->value)
+            .draw({&neurons_[feed.first + first], together}, counted / block_steps, drawn.cells.data(),
+                  Counts::stride);
+      }
+      std::copy_n(&drawn.at(counted % block_steps, 0), together, counts + row * stride + first);
+    }
+  }
 }
 
 /// For a block whose spikes were not all sent at one rate. It is drawn for each of them.

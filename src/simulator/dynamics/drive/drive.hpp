@@ -74,6 +74,7 @@ class Drive {
     std::uint32_t size = 0;
     /// Then its targets alone are listed in neurons_ from `first` on, and it has no `weights` of its own.
     bool is_scattered = false;
+    bool has_twins_delay = false;
     PoissonTrain* poisson = nullptr;
     std::unique_ptr<ModulatedCounts> modulated = {};
     std::span<const Step> spikes = {};  ///< Unless they are drawn.
@@ -109,6 +110,8 @@ class Drive {
   void count_poisson(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const;
   template <class Count>
   void count_changing(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const;
+  template <class Count>
+  void count_twin(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const;
   static void count_listed(const Feed& feed, std::int64_t first_step, Counts& counts);
   static std::int64_t next_arrival(const Feed& feed, std::int64_t step);
 

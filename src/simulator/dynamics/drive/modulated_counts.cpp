@@ -108,6 +108,7 @@ ModulatedCounts::ModulatedCounts(const Model& model, const Stimulus& stimulus)
     : spikes_(&std::get<ModulatedSpikes>(stimulus.signal)),
       key_(stimulus_key(model, stimulus, Purpose::stimulus_spikes)),
       zero_step_(stimulus.draws.value_or(Draws()).first_step),
+      twins_delay_(stimulus.twins_delay),
       mean_per_hz_(model.step_ms / 1000) {
   for (const Stretch& rate : rates()) {
     const double highest = (rate.value + std::abs(spikes_->wave.amplitude)) * mean_per_hz_;
@@ -121,13 +122,14 @@ double ModulatedCounts::mean_at(std::int64_t sent, double sine) const {
   return rate == nullptr ? 0 : std::max(rate->value + spikes_->wave.amplitude * sine, 0.0) * mean_per_hz_;
 }
 
-// A train of a target's own goes by the step of arrival, with four steps to a random block. A shared one goes
+// A train of a target's own goes by counted_step(), with four steps to a random block. A shared one goes
 // by the step of sending, so that a delay shifts it, and takes each block's first word.
 
 std::uint32_t ModulatedCounts::draw(SourceId neuron, std::int64_t step, Step delay) const {
   const std::int64_t sent = step - delay;
   const double mean = mean_at(sent, math::sin_turns(spikes_->wave.turns_at(sent)));
-  const auto own_step = static_cast<std::uint32_t>((spikes_->is_shared ? sent : step) - zero_step_);
+  const auto own_step = static_cast<std::uint32_t>(
+      (spikes_->is_shared ? sent : counted_step(step, delay, twins_delay_)) - zero_step_);
   std::uint32_t count = 0;
   for (std::uint32_t part = 0; part < parts_ && mean > 0; ++part) {
     const RandomKey key = key_.with_attempt(part);
@@ -147,6 +149,15 @@ void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<co
   if (is_shared && delays.size() == 1) {
     for (Step row = 0; row < block_steps; ++row)
       std::fill_n(counts + row * stride, padded(neurons.size()), draw(0, first_step + row, delays[0]));
+    return;
+  }
+
+  if (twins_delay_ && delays.size() > 1) {  // No two neurons need be at the same place in their trains.
+    for (Step row = 0; row < block_steps; ++row) {
+      std::fill_n(counts + row * stride, padded(neurons.size()), 0);
+      for (std::size_t i = 0; i < neurons.size(); ++i)
+        counts[row * stride + i] = draw(neurons[i], first_step + row, delays[i]);
+    }
     return;
   }
 
@@ -177,7 +188,8 @@ void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<co
   std::array<Column<std::uint32_t>, block_steps> words;
   Column<std::uint32_t> sums;
   for (Step row = 0; row < block_steps; ++row) {
-    const auto own_step = static_cast<std::uint32_t>(first_step + row - zero_step_);
+    const auto own_step =
+        static_cast<std::uint32_t>(counted_step(first_step + row, delays[0], twins_delay_) - zero_step_);
     const bool has_words = !is_shared && parts_ == 1 && row > 0 && own_step % block_steps > 0;
     if (!has_words) std::fill_n(sites.counters.begin(), sites.size, own_step / block_steps);
     for (std::size_t i = 0; is_shared && i < sites.size; ++i) sites.counters[i] = own_step - delays[i];

@@ -37,6 +37,7 @@ class ModulatedCounts {
   const ModulatedSpikes* spikes_;
   RandomKey key_;
   Step zero_step_;  ///< The stimulus's steps count from it.
+  std::optional<Step> twins_delay_;
   std::uint32_t parts_ = 1;
   double mean_per_hz_;
 };

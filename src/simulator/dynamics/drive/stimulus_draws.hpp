@@ -23,7 +23,13 @@ struct StimulusSynapses {
   Step max_delay = 0;
 };
 
-/// The counts at one rate. They go by the step of arrival, so a delay only shifts their window.
+/// The step whose Poisson count arrives in `step`. It is the same unless there is a Stimulus::twins_delay, so
+/// that targets with different delays can be drawn together.
+inline std::int64_t counted_step(std::int64_t step, Step delay, std::optional<Step> twins_delay) {
+  return step - delay + twins_delay.value_or(delay);
+}
+
+/// The counts at one rate, by counted_step().
 PoissonCounts stimulus_counts(const Model& model, const Stimulus& stimulus, double rate_hz);
 
 /// What a current sends from one step on.

@@ -6,6 +6,7 @@
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/edge_store.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/sections/twins.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/model/values/values.hpp"
 #include "spikemux/disk.hpp"
@@ -23,10 +24,23 @@ double read_step(const Field& field) {
   return step_ms;
 }
 
+Quirks read_quirks(const toml::table& root) {
+  const auto simulation = Table(root, "the model").find("simulation");
+  if (!simulation) return {};
+  const auto from_script = simulation->table().find("from_script");
+  Quirks quirks = from_script && from_script->flag() ? script_quirks : Quirks();
+  std::vector<Named<Quirk>> known;
+  for (const QuirkText& each : quirk_texts) known.emplace_back(each.name, each.quirk);
+  if (const auto names = simulation->table().find("quirks")) {
+    for (const Field& name : names->elements()) quirks.add(name.choice("quirk", known));
+  }
+  return quirks;
+}
+
 void read_simulation(const Table& document, Model& model) {
   if (!document.find("simulation")) document.refuse("a model needs [simulation], with its duration_ms");
   const Table table = document.get("simulation").table();
-  table.allow_only({"seed", "step_ms", "duration_ms", "longest_tau_plus", "wiring"});
+  table.allow_only({"seed", "step_ms", "duration_ms", "longest_tau_plus", "wiring", "from_script", "quirks"});
   if (const auto seed = table.find("seed")) model.seed = seed->whole_number(0, INT64_MAX);
   if (const auto step = table.find("step_ms")) model.step_ms = read_step(*step);
   model.last_step = read_time(table.get("duration_ms"), model.step_ms);
@@ -46,7 +60,7 @@ bool asks_for_wiring_by_source(const Table& document) {
 
 Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
                  std::span<const Projection> surveyed = {}) {
-  const Table document(root, "the model");
+  const Table document(root, "the model", read_quirks(root));
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder"});
   ModelDraft draft;
   draft.folder = file.parent_path();
@@ -58,14 +72,15 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   read_recorders(document, draft);
   read_stimuli(document, draft);
   read_projections(document, surveyed, draft);
-  if (by_source) wire_by_source(draft.model);
+  match_twins(document, draft.model);
+  if (by_source) wire_by_source(draft.model, document.quirks());
   draft.model.file = file;
   draft.model.digest = model_digest(draft.model);
   return std::move(draft.model);
 }
 
 Model read_outline(const toml::table& root) {
-  const Table document(root, "the model");
+  const Table document(root, "the model", read_quirks(root));
   ModelDraft draft;
   read_simulation(document, draft.model);
   if (document.find("recorder")) read_synapse_types(document, draft);

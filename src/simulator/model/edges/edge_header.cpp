@@ -4,99 +4,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <map>
 
 #include "simulator/model/values/names.hpp"
-#include "simulator/synapses/list.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-/// Of NEST's synapse models that do not exist here. Their single letters are left out, since each of those
-/// models has a longer name too.
-constexpr std::string_view foreign_parameters[] = {"Wmax",
-                                                   "Wmin",
-                                                   "tau_psc",
-                                                   "mu_plus",
-                                                   "mu_minus",
-                                                   "A_plus",
-                                                   "A_minus",
-                                                   "Aplus_triplet",
-                                                   "Aminus_triplet",
-                                                   "Kplus_triplet",
-                                                   "tau_c",
-                                                   "tau_n",
-                                                   "tau_x",
-                                                   "x_bar",
-                                                   "tau_P",
-                                                   "delta_P",
-                                                   "tau_Delta",
-                                                   "tau",
-                                                   "tau_minus_stdp",
-                                                   "p_transmit",
-                                                   "tau_plus_triplet",
-                                                   "eta",
-                                                   "beta",
-                                                   "axonal_delay",
-                                                   "dendritic_delay"};
-constexpr std::string_view units[] = {"ms",    "msec", "s",  "sec", "us", "\u00b5s", "\u03bcs",
-                                      "steps", "pa",   "na", "ua",  "mv", "uv",      "ns"};
 constexpr std::string_view weight_units[] = {"", "pa", "mv", "ns"};
-constexpr std::string_view lengths[] = {"m", "cm", "mm", "um", "\u00b5m", "\u03bcm"};
-
-bool is_one_of(std::string_view text, std::span<const std::string_view> list) {
-  return std::ranges::find(list, text) != list.end();
-}
-
-/// By their plain_name(). U and u share one, so the very spelling is a key too.
-const std::map<std::string, std::string_view>& known_names() {
-  static const auto known = [] {
-    std::map<std::string, std::string_view> names = {{"synapsemodel", "synapse_model"},
-                                                     {"synapsetype", "synapse_model"},
-                                                     {"receptor", "receptor_type"},
-                                                     {"receptortype", "receptor_type"},
-                                                     {"rport", "receptor_type"}};
-    const auto add = [&](std::string_view name, auto... /*its value*/) {
-      names.emplace(plain_name(name), name);
-      names[std::string(name)] = name;
-    };
-    std::ranges::for_each(edge_columns, add);
-    std::ranges::for_each(foreign_parameters, add);
-    for (const SynapseModel& model : synapse_models) for_each_parameter(model, add);
-    return names;
-  }();
-  return known;
-}
-
-std::string_view known_name(std::string_view text) {
-  for (const std::string& key : {std::string(without_blanks(text)), plain_name(text)}) {
-    if (const auto found = known_names().find(key); found != known_names().end()) return found->second;
-  }
-  return {};
-}
-
-/// A unit stands in brackets or after a slash, or else it is a known one at the end.
-EdgeTitle title_from(const std::string& text) {
-  if (const std::string_view name = known_name(text); !name.empty()) return {text, name};
-  // pandas and R number a repeated title, as in U.1.
-  if (const std::size_t dot = text.find_last_not_of("0123456789");
-      dot != std::string::npos && dot + 1 < text.size() && text[dot] == '.') {
-    const std::string_view name = known_name(text.substr(0, dot));
-    if (!name.empty() && !is_one_of(name, edge_columns)) return {text, name};
-  }
-  if (const std::size_t opening = text.find_first_of("([/"); opening != std::string::npos) {
-    const std::string unit = plain_name(text.substr(opening));
-    return is_one_of(unit, lengths) ? EdgeTitle{text}
-                                    : EdgeTitle{text, known_name(text.substr(0, opening)), unit};
-  }
-  const std::string plain = plain_name(text);
-  for (const std::string_view unit : units) {
-    if (!plain.ends_with(unit) || plain.size() < unit.size() + 2) continue;
-    if (const auto name = known_name(plain.substr(0, plain.size() - unit.size())); !name.empty())
-      return {text, name, std::string(unit)};
-  }
-  return {text};
-}
 
 /// Between blanks: whether the word belongs to the title before it, as a unit does.
 bool continues_title(const std::string& title, const Cell& word) {
@@ -104,13 +18,12 @@ bool continues_title(const std::string& title, const Cell& word) {
     return std::ranges::count(title, opening) > std::ranges::count(title, closing);
   };
   const std::string plain = plain_name(word.text);
-  return !word.is_quoted &&
-         (is_open('(', ')') || is_open('[', ']') || word.text.find_first_of("([/") == 0 ||
-          is_one_of(plain, units) || (!plain.empty() && !known_name(title + plain).empty()));
+  return !word.is_quoted && (is_open('(', ')') || is_open('[', ']') || word.text.find_first_of("([/") == 0 ||
+                             is_unit(word.text) || (!plain.empty() && !known_name(title + plain).empty()));
 }
 
 bool has_its_unit(const EdgeTitle& title) {
-  return title.name == "weight" ? is_one_of(title.unit, weight_units)
+  return title.name == "weight" ? std::ranges::count(weight_units, title.unit) > 0
                                 : title.unit.empty() || (title.name == "delay" && title.unit == "ms");
 }
 
@@ -161,8 +74,6 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
 }
 
 }  // namespace
-
-bool EdgeTitle::is_further() const { return !is_one_of(name, edge_columns); }
 
 bool EdgeHeader::has_width(std::span<const Cell> cells) const {
   for (std::size_t at = titles.size(); at < cells.size(); ++at) {
@@ -215,7 +126,7 @@ std::optional<ColumnOrder> listed_columns(std::string_view text) {
     const std::size_t end = std::min(text.find_first_of(between), text.size());
     const std::string word(text.substr(0, end));
     text.remove_prefix(std::min(end + 1, text.size()));
-    if (word.empty() || is_one_of(plain_name(word), units)) continue;
+    if (word.empty() || is_unit(word)) continue;
     std::shift_left(last.begin(), last.end(), 1);
     last.back() = title_from(word).name;
     if (std::ranges::is_permutation(last, edge_columns)) return last;

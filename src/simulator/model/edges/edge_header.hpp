@@ -7,22 +7,12 @@
 #include <span>
 
 #include "simulator/model/edges/cells.hpp"
+#include "simulator/model/edges/edge_title.hpp"
 
 namespace spikemux::sim {
 
-/// The columns that every edge file has, in the order of EdgeRow.
-inline constexpr std::array<std::string_view, 4> edge_columns = {"source", "target", "weight", "delay"};
 enum EdgeColumn : std::uint8_t { source_column, target_column, weight_column, delay_column };
 using ColumnOrder = std::array<std::string_view, 4>;  ///< The edge_columns from left to right.
-
-struct EdgeTitle {
-  std::string text;
-  /// One of edge_columns, synapse_model, receptor_type or a synapse's parameter. Empty for any other title.
-  std::string_view name = {};
-  std::string unit = {};  ///< As a plain_name().
-
-  bool is_further() const;  ///< Than the edge_columns.
-};
 
 struct EdgeHeader {
   std::uint64_t line = 0;

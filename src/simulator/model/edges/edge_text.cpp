@@ -25,14 +25,6 @@ bool is_empty_row(std::string_view line) {
 
 bool is_number(const Cell& cell) { return number_in_cell(cell.text).has_value(); }
 
-/// Whether the comma could just as well group thousands, as in 1,234.
-bool may_group_thousands(std::string_view number) {
-  number.remove_prefix(number.find_first_of("0123456789,"));
-  const std::size_t comma = number.find(',');
-  return comma >= 1 && comma <= 3 && number.size() == comma + 4 && number.front() != '0' &&
-         number.find_first_not_of("0123456789,") == none;
-}
-
 /// Such as #N/A or #REF!, whose other cells may all be empty.
 bool is_like_an_error(std::string_view cell) {
   return cell.size() > 2 && cell.front() == '#' &&
@@ -235,25 +227,18 @@ void EdgeText::refuse_id(std::size_t column) const {
 void EdgeText::take_numbers(EdgeRow& row) {
 #pragma GCC unroll 4
   for (std::size_t column = 0; column < numbers_.size(); ++column) {
-    const auto& [value, mark] = numbers_[column];
-    has_point_ |= mark == '.';
-    if (mark == ',' && !has_decimal_comma_) note_comma(cells_[header_.positions[column]].text);
+    const double value = numbers_[column].value;
+    marks_.note(column, numbers_[column], cells_[header_.positions[column]].text, header_.separator,
+                lines_.line_number());
     if (column < weight_column &&
         !(value >= 1 && value <= UINT32_MAX && value == static_cast<std::uint32_t>(value))) {
       refuse_id(column);
     }
   }
-  if (has_point_ && first_comma_line_ != 0) finish();
+  if (marks_.has_both()) finish();
   row = {static_cast<std::uint32_t>(numbers_[source_column].value),
          static_cast<std::uint32_t>(numbers_[target_column].value), numbers_[weight_column].value,
          numbers_[delay_column].value};
-}
-
-void EdgeText::note_comma(std::string_view number) {
-  has_decimal_comma_ = !may_group_thousands(number);
-  if (first_comma_line_ != 0) return;
-  first_comma_line_ = lines_.line_number();
-  first_comma_number_ = number;
 }
 
 /// Refuses what the lines so far cannot be the whole of.
@@ -262,12 +247,12 @@ void EdgeText::finish() {
     lines_.refuse_at(nearest_.line,
                      nearest_.fault + "; an edge file needs source,target,weight,delay above its rows");
   if (!has_header()) choose_header({});
-  if (first_comma_line_ == 0 || (has_decimal_comma_ && !has_point_)) return;
-  lines_.refuse_at(first_comma_line_,
-                   fmt::format("{} is ambiguous: {}; write numbers with a decimal point and without grouping",
-                               in_quotes(first_comma_number_),
-                               has_point_ ? "other numbers in the file have a point"
-                                          : "its comma may mark decimals or thousands"));
+  if (const auto doubt = marks_.doubt()) {
+    lines_.refuse_at(
+        doubt->line,
+        fmt::format("{} is ambiguous: {}; write numbers with a decimal point and without grouping",
+                    in_quotes(doubt->number), doubt->reason));
+  }
 }
 
 }  // namespace spikemux::sim

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "simulator/model/edge_rows.hpp"
+#include "simulator/model/edges/decimal_marks.hpp"
 #include "simulator/model/edges/edge_header.hpp"
 #include "simulator/model/edges/line_reader.hpp"
 
@@ -32,7 +33,6 @@ class EdgeText {
   [[noreturn]] void refuse_row(std::string_view line);
   [[noreturn]] void refuse_id(std::size_t column) const;
   void take_numbers(EdgeRow& row);
-  void note_comma(std::string_view number);
   void finish();
 
   std::filesystem::path file_;
@@ -47,12 +47,7 @@ class EdgeText {
   bool has_rows_ = false;
   std::vector<Cell> cells_;
   std::array<Number, 4> numbers_;
-
-  // 1,234 and 1.234 mean different numbers in different countries, so a file must show which it means.
-  bool has_point_ = false;
-  bool has_decimal_comma_ = false;
-  std::uint64_t first_comma_line_ = 0;
-  std::string first_comma_number_;
+  DecimalMarks marks_;
 };
 
 }  // namespace spikemux::sim

@@ -68,6 +68,13 @@ void check_condition(const Table& params, const Population& population, const Be
   }
 }
 
+bool draws_by_position(const Field& field, const Population& population) {
+  if (!field.node().is_table() && !field.node().is_string()) return false;
+  const Distribution value = read_distribution(field, position_inputs(population));
+  return value.expression && !value.draws && value.expression->has_inputs() &&
+         value.expression->has_random_terms();
+}
+
 /// The first list gives the number of ports. One that is left out has its default for each.
 void read_port_parameters(const std::optional<Table>& params, Population& population, const Model& model) {
   for (const NeuronParameter& parameter : population.model->each_port.parameters) {
@@ -86,7 +93,12 @@ void read_port_parameters(const std::optional<Table>& params, Population& popula
           "{} has {} entries, but must have one for each of {} ports", parameter.name, entries.size(),
           is_first ? fmt::format("1 to {}", most_ports) : fmt::to_string(population.ports)));
     }
-    for (const Field& entry : entries) values.push_back(read_value(entry, parameter, population, model));
+    bool is_key_taken = false;  // The first to be drawn here has the list's own key.
+    for (const Field& entry : entries) {
+      const NeuronParameter own = is_key_taken ? parameter.entry(values.size()) : parameter;
+      values.push_back(read_value(entry, own, population, model));
+      is_key_taken |= draws_by_position(entry, population) && !entry.quirks().has(Quirk::shared_port_draws);
+    }
   }
 }
 

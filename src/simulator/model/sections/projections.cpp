@@ -200,6 +200,16 @@ ByteRange read_part(const Table& table) {
   return {table.get("offset").whole_number(0, most_bytes), table.get("bytes").whole_number(1, most_bytes)};
 }
 
+void check_signs(const Table& table, const SynapseTypeSpec& type, ValueRange weights) {
+  check_sign(type, table.origin(), weights.low / 2 + weights.high / 2);
+  const std::optional<double> bound = bound_of(type);
+  if (!bound || weights.low >= 0 || weights.high <= 0 || table.quirks().has(Quirk::weights_of_either_sign))
+    return;
+  table.get("weight").refuse(fmt::format(
+      "this weight may be {}, but the Wmax of its synapse type is {}; bound it at 0 with min, max or redraw",
+      *bound < 0 ? "positive" : "negative", *bound));
+}
+
 Projection read_projection(const Table& table, const ModelDraft& draft, SharedPools& pools) {
   Projection projection;
   projection.origin = table.origin();
@@ -219,9 +229,7 @@ Projection read_projection(const Table& table, const ModelDraft& draft, SharedPo
     if (const auto part = table.find("part")) projection.file.part = read_part(part->table());
   } else {
     read_drawn(table, draft, pools, projection);
-    const ValueRange weights = range_of(projection.weight);
-    check_sign(draft.model.synapse_types[projection.type], projection.origin,
-               weights.low / 2 + weights.high / 2);
+    check_signs(table, draft.model.synapse_types[projection.type], range_of(projection.weight));
   }
   return projection;
 }

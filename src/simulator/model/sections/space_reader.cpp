@@ -5,11 +5,14 @@
 #include "simulator/model/members.hpp"
 #include "simulator/model/pair_inputs.hpp"
 #include "simulator/model/sections/masks.hpp"
+#include "simulator/space/wrapped_mask.hpp"
 
 namespace spikemux::sim {
 namespace {
 
 using Kernel = SearchTask::Kernel;
+
+constexpr double most_images = 10000;
 
 /// Null unless one with positions has them all.
 const Population* population_with_positions(const Model& model, NeuronRange neurons) {
@@ -86,6 +89,16 @@ SpaceReader::SpaceReader(const Table& table, const Model& model, const Projectio
   for (Geometry* geometry : {&space_.geometry, &task_.geometry}) geometry->keep_within(mask, ground.period());
   mask.is_mirrored = !on_sources && !task_.sources_seek;  // ... and so from the seeker.
   task_.mask = mask;
+  if (table.quirks().has(Quirk::nest_masks)) return;
+
+  task_.holds_once = !projection.allow_multapses && may_hold_twice(task_);
+  task_.tries_further_images = needs_further_images(task_);
+  if (task_.holds_once || task_.tries_further_images) space_.digest = mix(space_.digest);
+  if (task_.tries_further_images && further_images(task_) > most_images) {
+    table.get("mask").refuse(fmt::format(
+        "a doughnut or a turned mask may span {} copies of the extent around which it wraps; make it smaller",
+        most_images));
+  }
 }
 
 std::vector<ExpressionInput> SpaceReader::kernel_inputs(const Projection& projection) const {

@@ -24,8 +24,8 @@ constexpr double most_whole_numbers = 0x1p32;
 
 class Parser {
  public:
-  Parser(std::string_view text, std::span<const ExpressionInput> inputs)
-      : text_(text), inputs_(inputs), expression_(inputs) {}
+  Parser(std::string_view text, std::span<const ExpressionInput> inputs, Quirks quirks)
+      : text_(text), inputs_(inputs), quirks_(quirks), expression_(inputs) {}
 
   Expression parse() && {
     if (text_.size() > most_characters)
@@ -162,6 +162,8 @@ class Parser {
     }
     const double value = number_of(base).value_or(0);
     if (value <= 0) refuse(place, "a power needs a number as its exponent, or one above 0 as its base");
+    if (value != 1 && !is_continuous(exponent) && !quirks_.has(Quirk::inexact_powers))
+      return add(place, Operation::power_of_number, {exponent, base});
     return add(place, Operation::exp,
                {add(place, Operation::multiply, {exponent, number(math::log(value))})});
   }
@@ -246,7 +248,9 @@ class Parser {
     if (function.operation == Operation::redraw) bounds(given[1], given[2]);
     std::vector<TermId> operands(given.size());
     std::ranges::transform(given, operands.begin(), &Given::term);
-    return add(place, function.operation, operands, function.name == "biased_redraw" ? 1 : 0);
+    const bool is_biased =
+        function.name == "biased_redraw" || (function.name == "redraw" && quirks_.has(Quirk::biased_redraws));
+    return add(place, function.operation, operands, is_biased ? 1 : 0);
   }
 
   TermId random(std::size_t place, Operation operation, const Call& given) {
@@ -293,6 +297,35 @@ class Parser {
     return term;
   }
 
+  /// True only if it takes no single value with a chance above 0, and so is never whole.
+  bool is_continuous(TermId id) const {
+    const Expression::Term& term = expression_.term(id);
+    const auto is_so = [&](std::size_t nth) { return is_continuous(term.operands[nth]); };
+    const auto is_never_zero = [&](std::size_t nth) {
+      const ValueRange range = values_of(term.operands[nth]).range();
+      return range.low > 0 || range.high < 0;
+    };
+    switch (term.operation) {
+      case Operation::uniform:
+      case Operation::normal:
+      case Operation::exponential:
+        return true;
+      case Operation::add:
+      case Operation::subtract:
+        return is_so(0) || is_so(1);
+      case Operation::multiply:
+      case Operation::divide:
+        return is_so(0) ? is_never_zero(1) || is_so(1) : is_never_zero(0) && is_so(1);
+      case Operation::min:
+      case Operation::max:
+        return is_so(0) && is_so(1);
+      case Operation::conditional:
+        return is_so(1) && is_so(2);
+      default:
+        return !term.operands.empty() && !is_comparison(term.operation) && is_so(0);
+    }
+  }
+
   TermId number(double value) { return expression_.add(Operation::number, {}, value); }
   const PossibleValues& values_of(TermId id) const { return expression_.term(id).values; }
   std::optional<double> number_of(TermId id) const {
@@ -302,6 +335,7 @@ class Parser {
 
   std::string_view text_;
   std::span<const ExpressionInput> inputs_;
+  Quirks quirks_;
   Expression expression_;
   std::size_t position_ = 0;
   std::size_t nan_place_ = 0;  ///< Of the last operation that may make a NaN of numbers.
@@ -311,8 +345,8 @@ class Parser {
 }  // namespace
 
 std::shared_ptr<const Expression> parse_expression(std::string_view text,
-                                                   std::span<const ExpressionInput> inputs) {
-  return std::make_shared<const Expression>(Parser(text, inputs).parse());
+                                                   std::span<const ExpressionInput> inputs, Quirks quirks) {
+  return std::make_shared<const Expression>(Parser(text, inputs, quirks).parse());
 }
 
 }  // namespace spikemux::sim

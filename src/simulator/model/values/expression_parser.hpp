@@ -3,12 +3,14 @@
 
 #include <memory>
 
+#include "simulator/model/values/quirks.hpp"
 #include "simulator/numerics/expression.hpp"
 
 namespace spikemux::sim {
 
 /// Its values are all finite. Throws InputError with the place in the text.
 std::shared_ptr<const Expression> parse_expression(std::string_view text,
-                                                   std::span<const ExpressionInput> inputs = {});
+                                                   std::span<const ExpressionInput> inputs = {},
+                                                   Quirks quirks = {});
 
 }  // namespace spikemux::sim

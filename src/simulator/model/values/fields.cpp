@@ -68,13 +68,13 @@ const std::string& Field::text() const {
 std::vector<Field> Field::elements() const {
   if (!node_->is_array()) must_be("an array");
   std::vector<Field> fields;
-  for (const toml::node& element : *node_->as_array()) fields.emplace_back(element, key_);
+  for (const toml::node& element : *node_->as_array()) fields.emplace_back(element, key_, quirks_);
   return fields;
 }
 
 Table Field::table() const {
   if (!node_->is_table()) must_be("a table");
-  return {*node_->as_table(), key_};
+  return {*node_->as_table(), key_, quirks_};
 }
 
 void Table::allow_only(const Names& keys, std::string_view kind) const {
@@ -87,7 +87,7 @@ void Table::allow_only(const Names& keys, std::string_view kind) const {
 std::optional<Field> Table::find(std::string_view key) const {
   const auto entry = table_->find(key);
   if (entry == table_->end()) return std::nullopt;
-  return Field(entry->second, entry->first.str());
+  return Field(entry->second, entry->first.str(), quirks());
 }
 
 Field Table::get(std::string_view key) const {

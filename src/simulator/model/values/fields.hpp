@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "simulator/model/values/names.hpp"
+#include "simulator/model/values/quirks.hpp"
 
 namespace spikemux::sim {
 
@@ -15,13 +16,15 @@ class Table;
 /// FILE:LINE, or the option that gave the value.
 std::string origin_of(const toml::source_region& source);
 
-/// A value, and the key that messages call it by.
+/// A value, the key that messages call it by, and its document's quirks.
 class Field {
  public:
-  Field(const toml::node& node, std::string_view key) : node_(&node), key_(key) {}
+  Field(const toml::node& node, std::string_view key, Quirks quirks = {})
+      : node_(&node), key_(key), quirks_(quirks) {}
 
   const toml::node& node() const { return *node_; }
   std::string_view key() const { return key_; }
+  Quirks quirks() const { return quirks_; }
   std::string origin() const { return origin_of(node_->source()); }
 
   [[noreturn]] void refuse(std::string_view cause) const;
@@ -53,6 +56,7 @@ class Field {
  private:
   const toml::node* node_;
   std::string_view key_;
+  Quirks quirks_;
 };
 
 template <class T>
@@ -60,7 +64,8 @@ using Named = std::pair<std::string_view, T>;
 
 class Table : public Field {
  public:
-  Table(const toml::table& table, std::string_view key) : Field(table, key), table_(&table) {}
+  Table(const toml::table& table, std::string_view key, Quirks quirks = {})
+      : Field(table, key, quirks), table_(&table) {}
 
   /// Call it before reading, so that a mistyped key is reported as such and not as a missing one.
   void allow_only(const Names& keys, std::string_view kind = "key") const;

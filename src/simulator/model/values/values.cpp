@@ -65,8 +65,8 @@ Distribution read_distribution_table(const Table& table) {
 Distribution read_formula(const Field& field, Inputs inputs) {
   const bool is_table = field.node().is_table();
   if (is_table) field.table().allow_only({"expression", "draws"}, "key of an expression");
-  const auto expression =
-      read_expression(is_table ? Field(field.table().get("expression").node(), field.key()) : field, inputs);
+  const auto expression = read_expression(
+      is_table ? Field(field.table().get("expression").node(), field.key(), field.quirks()) : field, inputs);
   const std::optional<Draws> draws = is_table ? read_draws(field.table()) : std::nullopt;
   const ValueRange range = expression->whole().values.range();
   if (range.low == range.high) return Distribution::constant(range.low);
@@ -127,7 +127,7 @@ Gain read_ratio(const Table& table) {
 std::shared_ptr<const Expression> read_expression(const Field& field, Inputs inputs) {
   const std::string& text = field.text();
   try {
-    return parse_expression(text, inputs);
+    return parse_expression(text, inputs, field.quirks());
   } catch (const InputError& error) {
     field.refuse(fmt::format("in the expression of {}, {}", field.key(), error.what()));
   }

@@ -1,0 +1,154 @@
+#include "simulator/model/sections/twins.hpp"
+
+#include <fmt/format.h>
+
+#include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/values.hpp"
+#include "simulator/numerics/random.hpp"
+#include "simulator/space/layer.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// Which random numbers a section takes from its stream or its `draws`.
+struct StreamUse {
+  std::pair<std::uint64_t, Stream> stream;  ///< With its seed.
+  std::int64_t first = 0;                   ///< The neurons, as the stream counts them.
+  std::int64_t end = 0;
+  unsigned purposes = 0;
+  std::size_t position = 0;  ///< Of the section.
+  bool has_draws = false;
+};
+
+unsigned bit_if(bool is_drawn, Purpose purpose) {
+  return is_drawn ? 1U << static_cast<unsigned>(purpose) : 0;
+}
+
+bool is_constant(const Distribution& value) { return value.kind == Distribution::Kind::constant; }
+bool takes_sections_stream(const Distribution& value) { return !is_constant(value) && !value.draws; }
+
+StreamUse use_of(const Model& model, std::size_t position, Stream own, const std::optional<Draws>& given,
+                 NeuronRange neurons, unsigned purposes) {
+  const Draws draws = given.value_or(Draws{.stream = own});
+  const std::int64_t first = std::int64_t{neurons.first} - draws.first_neuron;
+  return {{draws.seed.value_or(model.seed), draws.stream},
+          first,
+          first + neurons.size,
+          purposes,
+          position,
+          given.has_value()};
+}
+
+std::vector<StreamUse> uses_of_stimuli(const Model& model) {
+  std::vector<StreamUse> uses;
+  for (const Stimulus& each : model.stimuli) {
+    const auto* current = std::get_if<Current>(&each.signal);
+    const unsigned purposes =
+        bit_if(current == nullptr && !std::holds_alternative<ListedSpikes>(each.signal),
+               Purpose::stimulus_spikes) |
+        bit_if(current != nullptr && current->has_noise(), Purpose::stimulus_noise) |
+        bit_if(each.listed_weights.empty() && takes_sections_stream(each.weight), Purpose::stimulus_weight) |
+        bit_if(each.listed_delays_ms.empty() && takes_sections_stream(each.delay_ms),
+               Purpose::stimulus_delay);
+    uses.push_back(use_of(model, uses.size(), each.stream, each.draws, each.targets.range, purposes));
+  }
+  return uses;
+}
+
+std::vector<StreamUse> uses_of_projections(const Model& model) {
+  std::vector<StreamUse> uses;
+  for (const Projection& each : model.projections) {
+    const bool is_fixed =
+        each.rule == Rule::all_to_all || each.rule == Rule::one_to_one || each.rule == Rule::from_file;
+    const unsigned purposes = bit_if(!is_fixed, Purpose::connection) |
+                              bit_if(takes_sections_stream(each.weight), Purpose::connection_weight) |
+                              bit_if(takes_sections_stream(each.delay_ms), Purpose::connection_delay);
+    uses.push_back(use_of(model, uses.size(), each.stream, each.draws, each.targets, purposes));
+  }
+  return uses;
+}
+
+std::vector<StreamUse> uses_of_positions(const Model& model, std::span<const Table> tables) {
+  std::vector<StreamUse> uses;
+  for (const Population& each : model.populations) {
+    const bool is_drawn = each.layer && each.layer->is_drawn;
+    const auto draws = is_drawn ? read_draws(tables[uses.size()].get("positions").table()) : std::nullopt;
+    uses.push_back(use_of(model, uses.size(), each.stream, draws, {0, each.neurons.size},
+                          bit_if(is_drawn, Purpose::position)));
+  }
+  return uses;
+}
+
+void refuse_unasked_twins(std::span<const StreamUse> uses, std::span<const Table> tables) {
+  for (const StreamUse& asking : uses) {
+    const Stream stream = asking.stream.second;
+    if (!asking.has_draws || stream >= uses.size()) continue;
+    const StreamUse& other = uses[stream];
+    if (other.has_draws || tables[stream].find("stream") || other.stream != asking.stream ||
+        (other.purposes & asking.purposes) == 0 || other.first >= asking.end || asking.first >= other.end)
+      continue;
+    tables[asking.position].refuse(fmt::format(
+        "these draws have stream {0}, which is the position of the {1} at {2}, so both would get the same "
+        "random numbers; give the draws a stream of {3} or more, or give that {1} stream = {0} if you want "
+        "twins",
+        stream, tables[stream].key(), tables[stream].origin(), std::max<std::size_t>(uses.size(), 1000)));
+  }
+}
+
+/// Whether targets that get the same train have the same delay.
+bool have_equal_delays(const Model& model, const Stimulus& one, const Stimulus& other) {
+  const auto delays_of = [&](const Stimulus& stimulus) {
+    const SourceId first = stimulus.draws.value_or(Draws()).first_neuron;
+    Distribution delay = stimulus.delay_ms;
+    if (is_constant(delay) || delay.min == delay.max)
+      return value_digest(Distribution::constant(shortest_delay(delay, model.step_ms)));
+    if (delay.draws) delay.draws->first_neuron -= first;
+    std::vector<double> listed = stimulus.listed_delays_ms;
+    for (std::size_t nth = 0; nth < stimulus.listed_delays_ms.size(); ++nth)
+      listed.push_back(stimulus.targets[nth] - first);
+    return listed.empty() ? value_digest(delay) : value_digest(listed);
+  };
+  return delays_of(one) == delays_of(other);
+}
+
+/// The first of the twins keeps its spikes if it has one delay, so that adding a twin does not change it.
+void delay_twins(std::span<const StreamUse> twins, Model& model) {
+  const Stimulus& first = model.stimuli[std::ranges::min(twins, {}, &StreamUse::position).position];
+  const auto is_like_first = [&](const StreamUse& twin) {
+    return have_equal_delays(model, first, model.stimuli[twin.position]);
+  };
+  if (twins.size() == 1 || std::ranges::all_of(twins, is_like_first)) return;
+  for (const StreamUse& twin : twins) {
+    if (!is_constant(first.delay_ms) || !is_like_first(twin))
+      model.stimuli[twin.position].twins_delay = shortest_delay(first.delay_ms, model.step_ms);
+  }
+}
+
+void delay_all_twins(std::vector<StreamUse> uses, Model& model) {
+  std::erase_if(uses, [&](const StreamUse& use) {
+    const StimulusSignal& signal = model.stimuli[use.position].signal;
+    const auto* modulated = std::get_if<ModulatedSpikes>(&signal);  // A shared train goes by its sending.
+    return modulated != nullptr ? modulated->is_shared : !std::holds_alternative<PoissonSpikes>(signal);
+  });
+  std::ranges::sort(uses, {}, [](const StreamUse& use) { return std::pair(use.stream, use.first); });
+  for (auto first = uses.begin(), next = first; first != uses.end(); first = next) {
+    std::int64_t end = first->end;
+    while (++next != uses.end() && next->stream == first->stream && next->first < end)
+      end = std::max(end, next->end);
+    delay_twins({first, next}, model);
+  }
+}
+
+}  // namespace
+
+void match_twins(const Table& document, Model& model) {
+  if (!document.quirks().has(Quirk::shared_streams)) {
+    const std::vector<Table> populations = document.tables("population");
+    refuse_unasked_twins(uses_of_positions(model, populations), populations);
+    refuse_unasked_twins(uses_of_projections(model), document.tables("projection"));
+    refuse_unasked_twins(uses_of_stimuli(model), document.tables("stimulus"));
+  }
+  if (!document.quirks().has(Quirk::undelayed_twins)) delay_all_twins(uses_of_stimuli(model), model);
+}
+
+}  // namespace spikemux::sim

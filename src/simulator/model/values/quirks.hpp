@@ -1,0 +1,65 @@
+// Departures from the manual that a model can ask for: NEST's, for a script, and those of earlier releases,
+// so that their runs open as they were stored. See journal/quirks.md.
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <string_view>
+
+namespace spikemux::sim {
+
+/// Wherever one changes a result, the model without it is refused or has another digest.
+enum class Quirk : std::uint8_t {
+  biased_redraws,
+  inexact_powers,
+  shared_port_draws,
+  clamped_lognormals,
+  nest_masks,
+  undelayed_twins,
+  shared_streams,
+  weights_of_either_sign,
+};
+
+struct QuirkText {
+  Quirk quirk;
+  std::string_view name;
+  std::string_view effect;  ///< On a run that it matters to.
+};
+
+inline constexpr QuirkText quirk_texts[] = {
+    {Quirk::biased_redraws, "biased_redraws", "a redraw that holds another gave biased values"},
+    {Quirk::inexact_powers, "inexact_powers", "a power such as 2**x was not exact for a whole x"},
+    {Quirk::shared_port_draws, "shared_port_draws",
+     "expressions with a position drew the same random numbers for all ports"},
+    {Quirk::clamped_lognormals, "clamped_lognormals",
+     "a lognormal with an extreme mean or scale was cut off when it was drawn by source"},
+    {Quirk::nest_masks, "nest_masks",
+     "a mask that wraps around may have missed neurons, or have made multapses that were not allowed"},
+    {Quirk::undelayed_twins, "undelayed_twins",
+     "Poisson stimuli with equal draws arrived together although their delays differ"},
+    {Quirk::shared_streams, "shared_streams", "a section got the random numbers of another one's draws"},
+    {Quirk::weights_of_either_sign, "weights_of_either_sign",
+     "weights that learn may have begun with the other sign than their Wmax"},
+};
+
+class Quirks {
+ public:
+  constexpr Quirks() = default;
+  constexpr Quirks(std::initializer_list<Quirk> quirks) {
+    for (const Quirk quirk : quirks) add(quirk);
+  }
+
+  constexpr void add(Quirk quirk) { bits_ |= bit_of(quirk); }
+  constexpr bool has(Quirk quirk) const { return (bits_ & bit_of(quirk)) != 0; }
+
+ private:
+  static constexpr std::uint32_t bit_of(Quirk quirk) { return 1U << static_cast<unsigned>(quirk); }
+
+  std::uint32_t bits_ = 0;
+};
+
+/// A script gets NEST's connections, and numbers its streams and their steps itself.
+inline constexpr Quirks script_quirks = {Quirk::nest_masks, Quirk::undelayed_twins, Quirk::shared_streams,
+                                         Quirk::weights_of_either_sign};
+
+}  // namespace spikemux::sim
