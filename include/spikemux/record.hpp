@@ -65,6 +65,7 @@ struct StoredSteps {
   Digest label = 0;         ///< From RunOptions, or 0 if it is not known.
   std::uint64_t id = 0;     ///< Likewise.
   std::uint64_t epoch = 0;  ///< The newest in which the folder shows that all processes have worked.
+  std::uint32_t disks = 0;  ///< How many the run had in that epoch, or 0 if that is not known.
 };
 
 StoredSteps stored_steps(Disk& disk, const Path& folder);

@@ -35,6 +35,12 @@ def with_shorter_list(run, *options):
     return run.lab.start(*words, *options, folder=run.folder)
 
 
+def as_printed(run):
+    """The words of the command that `run` has printed for going on."""
+    assert run.end() == 3
+    return shlex.split(run.log.partition("to go on: ")[2], comments=True)[1:]
+
+
 def is_listening(port):
     with socket.socket() as probe:
         return probe.connect_ex(("127.0.0.1", port)) == 0

@@ -22,7 +22,7 @@ using testing::IsEmpty;
 TEST(FolderLock, LetsInEachMemberOfOneCommandOnce) {
   const TestFolder folder;
   std::vector<bool> were_alone;
-  const auto note = [&](bool alone) { were_alone.push_back(alone); };
+  const auto note = [&](FolderLock& lock) { were_alone.push_back(lock.alone()); };
   {
     const FolderLock first(folder.path(), mix(1), 0, note, {});
     const FolderLock second(folder.path(), mix(1), 1, note, {});

@@ -1,24 +1,14 @@
 """A script's machines link again, however often their connections end."""
 
 import contextlib
-import ctypes
 import os
 import socket
 import time
 from pathlib import Path
 
 import pytest
+from descriptors import copy_descriptor
 from script_machines import NETWORK, SERVED, Machines, alone, wait_until
-
-PIDFD_GETFD = 438  # The number of that system call, on all processors.
-
-
-def copy_descriptor(pid, descriptor):
-    with open(os.pidfd_open(pid), "rb") as process:
-        copy = ctypes.CDLL(None, use_errno=True).syscall(PIDFD_GETFD, process.fileno(), descriptor, 0)
-    if copy < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return copy
 
 
 def end_connections(pid):

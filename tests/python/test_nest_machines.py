@@ -77,7 +77,7 @@ def test_a_log_that_the_run_has_gone_on_without_is_refused(tmp_path):
         assert [each.returncode for each in resume(machines, [1, 2], 150)] == [0] * 2
         refusals = resume(machines, [0, 1, 2], 200)
         assert [each.returncode for each in refusals] == [2] * 3
-        assert any("differs between the machines" in each.stderr for each in refusals)
+        assert all(f"{machines.hosts[0]} rests on the difference" in each.stderr for each in refusals)
         for log in runs[0].folder.glob("model/changes.log*"):
             log.unlink()
         assert [each.returncode for each in resume(machines, [0, 1, 2], 200)] == [0] * 3

@@ -171,8 +171,13 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
     if (parse_all<Mark>(names).size() > 1) disk.sync_folder(record_in(folder));
   } catch (const DiskError&) {  // for the run to report
   }
-  return {file.mark.saved,    file.mark.held,      file.mark.ended,
-          file.content.label, file.content.run.id, file.mark.epoch};
+  return {file.mark.saved,
+          file.mark.held,
+          file.mark.ended,
+          file.content.label,
+          file.content.run.id,
+          file.mark.epoch,
+          file.format != 0 ? file.content.disks : 0};
 }
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }

@@ -27,8 +27,12 @@ struct Job {
   std::function<void()> check_folder = [] {};
   /// See MachineNote::write. One rank of the machine calls it before it simulates in an epoch.
   std::function<void(Epoch begun, Epoch in_folder)> note_epochs = [](Epoch, Epoch) {};
+  /// That rank calls it before it joins the others.
+  std::function<void(Disk&)> before_joining = [](Disk&) {};
   /// That rank calls it when it has first joined all others.
   std::function<void()> on_first_join = [] {};
+  /// All ranks call it in every epoch, before the recovery.
+  std::function<void(Communicator&)> on_join = [](Communicator&) {};
   std::shared_ptr<SaveWitness> witness = {};
   /// Whether others that share the folder have begun a later epoch there, as when this machine has slept.
   std::function<bool(Epoch)> has_gone_on_since = [](Epoch) { return false; };

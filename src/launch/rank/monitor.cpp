@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/guards/guarded_disk.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -63,6 +64,7 @@ void Monitor::on_join() {
   const bool is_first = notes_.joined.exchange(communicator_.liveness().epoch) == 0;
   if (is_first && speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
     job_.on_first_join();
+  job_.on_join(communicator_);
 }
 
 void Monitor::on_start(Step step) {
@@ -74,7 +76,7 @@ void Monitor::on_start(Step step) {
   // since.
   if (!started_ && speaks && saved_step_in(job_.folder) <= step && !job_.has_gone_on_since(epoch)) {
     if (!job_.witness || speaks_for_folder()) remove_drafts_of_report(job_.folder);
-    if (!notes_.has_reported) remove_report(job_.folder);
+    if (!notes_.has_reported) remove_report(job_.folder, *make_guarded_disk(job_.folder, job_.check_folder));
   }
   on_saved(step);
   simulates_in_ = epoch;

@@ -59,8 +59,10 @@ class RankRun {
  private:
   Outcome build_and_simulate() {
     try {
-      if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+      if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {})) {
         sync_terms(*disk_, job_.folder, job_.manifest);
+        job_.before_joining(*disk_);
+      }
       workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
       engine_ = job_.manifest.has_changes()
                     ? &steered_.emplace(job_, communicator_, *workers_, monitor_).balanced()
@@ -109,8 +111,10 @@ class RankRun {
     job_.check_folder();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       monitor_.disk_watch().during("write", report_file(job_.folder), [&] {
-        write_report(job_.folder, report,
-                     std::bind_front(job_.has_gone_on_since, communicator_.liveness().epoch));
+        write_report(job_.folder, report, [&] {
+          job_.check_folder();
+          return job_.has_gone_on_since(communicator_.liveness().epoch);
+        });
       });
     context_.notes.has_reported = true;
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere

@@ -61,7 +61,7 @@ class StartedRank {
     }
     const Outcome outcome = simulate();
     if (!outcome.in_order) return fail(outcome);
-    if (task_.rank == 0) session_->tell(outcome);
+    if (task_.rank == 0) tell(outcome);
     if (mpi_) leave_mpi();
     return outcome.exit_status;
   }
@@ -214,8 +214,7 @@ class StartedRank {
     const Job& job = session_->job();
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
-    RankNotes notes;
-    return run_rank(job, {*transport_, session_->status(), notes, cores, 0, task_.rank == 0, end_now(),
+    return run_rank(job, {*transport_, session_->status(), notes_, cores, 0, task_.rank == 0, end_now(),
                           std::bind_front(&StartedRank::is_starved, this)});
   } catch (const std::exception& error) {
     return outcome_of(error);
@@ -235,13 +234,18 @@ class StartedRank {
     return [this](const Outcome& outcome) { _exit(fail(outcome)); };
   }
 
+  void tell(const Outcome& outcome) {
+    if (notes_.started != 0) session_->note_recovery();
+    session_->tell(outcome);
+  }
+
   int fail(const Outcome& outcome) {
     if (session_) publish(outcome, session_->status());
     if (session_) session_->take_back_if_refused(outcome);
     if (!outcome.first_hand) {
       let_others_speak();
     } else if (session_) {
-      session_->tell(outcome);
+      tell(outcome);
     } else {
       say(outcome.message);
     }
@@ -256,6 +260,7 @@ class StartedRank {
     return outcome.exit_status;
   }
 
+  RankNotes notes_;
   Request request_;
   TaskEnvironment task_;
   std::vector<Digest> bindings_;  ///< By rank.

@@ -87,11 +87,10 @@ void remove_drafts_of_report(const Path& folder) {
   }
 }
 
-void remove_report(const Path& folder) {
+void remove_report(const Path& folder, Disk& disk) {
   if (!is_name_taken(report_file(folder))) return;
-  const auto disk = make_system_disk();
-  disk->remove(report_file(folder));
-  disk->sync_folder(folder);
+  disk.remove(report_file(folder));
+  disk.sync_folder(folder);
 }
 
 Ending ending_of(const Report& report) {

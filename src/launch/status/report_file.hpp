@@ -22,7 +22,7 @@ Path report_file(const Path& folder);
 /// Throws DiskError if the folder has saved later steps, or `has_gone_on` otherwise, as when this machine has
 /// slept and was evicted.
 void write_report(const Path& folder, const Report& report, const std::function<bool()>& has_gone_on = {});
-void remove_report(const Path& folder);
+void remove_report(const Path& folder, Disk& disk);
 /// So that a sleeper that has begun one cannot finish it. Call it before saving.
 void remove_drafts_of_report(const Path& folder);
 

@@ -24,23 +24,23 @@ bool is_known_to_hold(const Path& file, std::string_view text) try {
 
 Path draft_name(const Path& file) { return fmt::format("{}.{:x}.tmp", file.string(), random_id()); }
 
-void replace_file(const Path& file, std::string_view text) {
-  replace_file(file, [text](const Path&) { return std::string(text); });
+void replace_file(const Path& file, std::string_view text, Disk& disk) {
+  replace_file(
+      file, [text](const Path&) { return std::string(text); }, disk);
 }
 
-void replace_file(const Path& file, const std::function<std::string(const Path&)>& text_for) {
-  const auto disk = make_system_disk();
+void replace_file(const Path& file, const std::function<std::string(const Path&)>& text_for, Disk& disk) {
   const Path draft = draft_name(file);
   try {
-    const auto opened = disk->create(draft);
+    const auto opened = disk.create(draft);
     opened->write(0, text_bytes(text_for(draft)));
     opened->sync();
-    disk->rename(draft, file);
+    disk.rename(draft, file);
   } catch (const DiskError&) {
-    disk->remove(draft);
+    disk.remove(draft);
     throw;
   }
-  disk->sync_folder(file.parent_path());
+  disk.sync_folder(file.parent_path());
 }
 
 void sync_file(const Path& file) {
@@ -56,7 +56,8 @@ void forget_missing_names(const Path& folder) {
 }
 
 std::string shell_word(const Path& path) {
-  const std::string& text = path.native();
+  // A program would take the name for an option.
+  const std::string text = path.native().starts_with('-') ? "./" + path.native() : path.native();
   const auto is_plain = [](unsigned char letter) {
     return std::isalnum(letter) != 0 || std::string_view("/._-+=:,@").find(letter) != std::string_view::npos;
   };

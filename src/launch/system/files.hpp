@@ -20,9 +20,10 @@ bool is_known_to_hold(const Path& file, std::string_view text);
 Path draft_name(const Path& file);
 
 /// Readers, and a machine that loses power, see the old text or the new. Several processes may do it at once.
-void replace_file(const Path& file, std::string_view text);
+void replace_file(const Path& file, std::string_view text, Disk& disk = *make_system_disk());
 /// For a text that depends on the file that it is written into, which has another name until then.
-void replace_file(const Path& file, const std::function<std::string(const Path& draft)>& text_for);
+void replace_file(const Path& file, const std::function<std::string(const Path& draft)>& text_for,
+                  Disk& disk = *make_system_disk());
 
 /// Throws DiskError, also if the file is gone.
 void sync_file(const Path& file);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/reading.hpp"
 #include "launch/folder/files/checked_json.hpp"
@@ -56,6 +57,28 @@ bool has_another_list(const Path& folder, const HostOptions& own) try {
   return false;
 }
 
+std::string text_for(const HostOptions& host_options, const Options& options, const MachineSet& evicted) {
+  Json json = {{"format", format_version},
+               {"hosts", host_options.hosts},
+               {"host_index", host_options.index.value()},
+               {"secret_file", json_of_path(absolute(host_options.secret_file))},
+               {"options", own_part(options)}};
+  if (!evicted.empty()) json["evicted"] = evicted;
+  return checked_text(json);
+}
+
+/// Empty if the file is damaged.
+Standing standing_in(const Path& file) try {
+  const Json json = parse_checked(read_file(file).value_or(""), format_version);
+  const std::string hosts = json.at("hosts");
+  const auto listed = static_cast<Machine>(std::ranges::count(hosts, ',') + (hosts.ends_with(',') ? 0 : 1));
+  return {listed, {json.at("host_index").get<Machine>()}, json.value("evicted", MachineSet())};
+} catch (const FormatError&) {
+  return {};
+} catch (const Json::exception&) {
+  return {};
+}
+
 }  // namespace
 
 void require_whole(const HostOptions& host_options, Machine count) {
@@ -95,6 +118,11 @@ HostOptions recall_host_options(const Path& folder, HostOptions given) {
   return given;
 }
 
+std::string recall_hosts(const Path& folder) {
+  const std::vector<Path> files = machine_files(folder);
+  return files.empty() ? "" : read_host_options(files.front()).value_or(HostOptions()).hosts;
+}
+
 Options recall_own_options(const Path& folder, const HostOptions& host_options) try {
   if (host_options.hosts.empty()) return {};
   const Json json =
@@ -107,28 +135,45 @@ Options recall_own_options(const Path& folder, const HostOptions& host_options) 
   return {};  // The folder is this machine's alone, so run.json has the same.
 }
 
-void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier) {
+void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier,
+                           Disk& disk) {
   for (const Path& file : machine_files(folder)) {
     if (host_options.index && file == machine_file(folder, *host_options.index)) continue;
     earlier.keep(file);
-    make_system_disk()->remove(file);
+    disk.remove(file);
   }
 }
 
 void remember_host_options(const Path& folder, const HostOptions& host_options, const Options& options,
-                           EarlierFiles& earlier) {
-  if (has_another_list(folder, host_options)) forget_other_machines(folder, host_options, earlier);
+                           EarlierFiles& earlier, Disk& disk) {
+  if (has_another_list(folder, host_options)) forget_other_machines(folder, host_options, earlier, disk);
   if (host_options.hosts.empty()) return;
-  const Json json = {{"format", format_version},
-                     {"hosts", host_options.hosts},
-                     {"host_index", host_options.index.value()},
-                     {"secret_file", json_of_path(absolute(host_options.secret_file))},
-                     {"options", own_part(options)}};
-  const std::string text = checked_text(json);
+  const std::string text = text_for(host_options, options, {});
   const Path file = machine_file(folder, *host_options.index);
   if (is_known_to_hold(file, text)) return;
   earlier.keep(file);
-  replace_file(file, text);
+  replace_file(file, text, disk);
+}
+
+void remember_eviction(Disk& disk, const Path& folder, const HostOptions& host_options,
+                       const Options& options, const MachineSet& evicted) {
+  replace_file(machine_file(folder, host_options.index.value()), text_for(host_options, options, evicted),
+               disk);
+}
+
+Standing recall_standing(const Path& folder) {
+  const std::vector<Path> files = machine_files(folder);
+  Standing standing;
+  std::set<Machine> places;
+  for (const Path& file : files) {
+    Standing each = standing_in(file);
+    // A folder that all share knows all, and a thousand machines must not each read a thousand files.
+    if (each.listed == files.size()) return {each.listed, all_machines(each.listed)};
+    places.insert(each.places.begin(), each.places.end());
+    if (standing.listed == 0 || each.evicted.size() > standing.evicted.size()) standing = std::move(each);
+  }
+  standing.places.assign(places.begin(), places.lower_bound(standing.listed));
+  return standing;
 }
 
 }  // namespace spikemux::launch

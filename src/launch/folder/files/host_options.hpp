@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "launch/agreement/rivals.hpp"
 #include "launch/folder/files/options.hpp"
 #include "launch/folder/files/take_back.hpp"
 #include "spikemux/disk.hpp"
@@ -25,14 +26,24 @@ void require_whole(const HostOptions& host_options, Machine count);
 /// wrote goes on alone.
 HostOptions recall_host_options(const Path& folder, HostOptions given);
 
+/// The list that the folder remembers, if any.
+std::string recall_hosts(const Path& folder);
+
 /// Those that may differ between machines, for which a shared run.json has only one place.
 Options recall_own_options(const Path& folder, const HostOptions& host_options);
 
 /// For a folder that has proved to be this machine's alone, whatever it was copied from.
-void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier);
+void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier,
+                           Disk& disk);
 
 /// Also forgets the files of other lists of machines.
 void remember_host_options(const Path& folder, const HostOptions& host_options, const Options& options,
-                           EarlierFiles& earlier);
+                           EarlierFiles& earlier, Disk& disk);
+
+/// Before this machine joins a generation that lacks the `evicted`.
+void remember_eviction(Disk& disk, const Path& folder, const HostOptions& host_options,
+                       const Options& options, const MachineSet& evicted);
+/// As much of it as these files tell.
+Standing recall_standing(const Path& folder);
 
 }  // namespace spikemux::launch

@@ -42,6 +42,8 @@ Json json_of(const Manifest& manifest) {
     json["needs"] = Json::array({"changes"});
     json["slice_steps"] = manifest.slice_steps;
   }
+  if (const auto& end = manifest.script_end)
+    json["script_end"] = {{"entries", end->entries}, {"step", end->step}};
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
   if (manifest.origins_log) json["origins_log"] = hex(*manifest.origins_log);
@@ -103,6 +105,8 @@ Manifest manifest_from(std::string_view text) try {
   manifest.names = from_hex(json.at("names"));
   manifest.salt = json.at("salt");
   manifest.slice_steps = json.value("slice_steps", Step());
+  if (const auto end = json.find("script_end"); end != json.end())
+    manifest.script_end = {end->at("entries"), end->at("step")};
   manifest.earlier_results = json.value("earlier_results", "");
   manifest.recordings_unknown_until = json.value("recordings_unknown_until", Step());
   if (const auto keys = json.find("sum_keys"); keys != json.end())
@@ -151,12 +155,10 @@ std::optional<Manifest> readable_manifest(const Path& folder) try {
   return {};
 }
 
-void write_manifest(const Path& folder, const Manifest& manifest) {
+void write_manifest(const Path& folder, const Manifest& manifest, Disk& disk) {
   const std::string text = to_text(manifest);
-  if (!is_known_to_hold(manifest_file(folder), text)) replace_file(manifest_file(folder), text);
+  if (!is_known_to_hold(manifest_file(folder), text)) replace_file(manifest_file(folder), text, disk);
 }
-
-void remove_manifest(const Path& folder) { make_system_disk()->remove(manifest_file(folder)); }
 
 Digest agreement_digest(const Manifest& manifest) {
   return checksum(text_bytes(to_text({manifest.run, 0, manifest.model, common_part(manifest.options), {}})));

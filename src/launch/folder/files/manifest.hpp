@@ -26,6 +26,13 @@ struct StoredFile {
   friend bool operator==(const StoredFile&, const StoredFile&) = default;
 };
 
+/// Where a script's own entries end in a log of changes.
+struct ScriptEnd {
+  std::uint64_t entries = 0;
+  Step step = 0;
+  friend auto operator<=>(const ScriptEnd&, const ScriptEnd&) = default;
+};
+
 struct Manifest {
   std::uint64_t run = 0;       ///< 0 until all machines have met.
   std::uint64_t revision = 0;  ///< Raised whenever an option changes that all must agree on.
@@ -39,6 +46,7 @@ struct Manifest {
   std::uint64_t salt = own_salt;
   /// Of a run with a log of changes: its script's min_delay. Otherwise 0.
   Step slice_steps = 0;
+  std::optional<ScriptEnd> script_end = {};  ///< Once such a run has been resumed. See parting.hpp.
 
   // Of a branch.
   std::optional<Origin> origin = {};       ///< Its folder may differ between machines.
@@ -83,8 +91,7 @@ bool has_manifest(const Path& folder);
 std::optional<Manifest> read_manifest(const Path& folder);
 /// Also empty if it is damaged.
 std::optional<Manifest> readable_manifest(const Path& folder);
-void write_manifest(const Path& folder, const Manifest& manifest);
-void remove_manifest(const Path& folder);
+void write_manifest(const Path& folder, const Manifest& manifest, Disk& disk = *make_system_disk());
 
 /// The digest of all that the ranks of a run must agree on.
 Digest agreement_digest(const Manifest& manifest);

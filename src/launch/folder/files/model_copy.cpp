@@ -22,11 +22,6 @@
 namespace spikemux::launch {
 namespace {
 
-void remove_tree(const Path& path) {
-  std::error_code ignored;  // what is left makes the next step fail, with a better message
-  std::filesystem::remove_all(path, ignored);
-}
-
 void sync_files(const Path& folder) {
   const auto disk = make_system_disk();
   for (const std::string& name : disk->list(folder)) sync_file(folder / name);
@@ -94,17 +89,22 @@ bool can_add_to_model_folder(const Path& folder) {
   return ::eaccess(model_folder(folder).c_str(), W_OK) == 0;
 }
 
-void remove_model_copy(const Path& folder) {
-  const auto disk = make_system_disk();
+void remove_tree(const Path& path) {
+  std::error_code ignored;  // what is left makes the next step fail, with a better message
+  std::filesystem::remove_all(path, ignored);
+}
+
+void remove_model_copy(const Path& folder, Disk& disk) {
   const Path copy = model_folder(folder);
-  std::vector<std::string> names = is_a_link(copy) ? std::vector<std::string>() : disk->list(copy);
+  std::vector<std::string> names = is_a_link(copy) ? std::vector<std::string>() : disk.list(copy);
   // To the last, these files show whose the folder is.
   std::partition(names.begin(), names.end(),
                  [](const std::string& name) { return name != sim::given_name && name != spare_model_name; });
   for (const std::string& name : names) {
-    if (belongs_to_model_copy(name)) remove_tree(copy / name);
+    if (belongs_to_model_copy(name))
+      is_a_folder(copy / name) ? remove_tree(copy / name) : disk.remove(copy / name);
   }
-  disk->remove(copy);
+  disk.remove(copy);
 }
 
 std::optional<StoredFile> describe_file(const Path& copy, const std::string& name) {
@@ -221,20 +221,19 @@ std::vector<StoredFile> ModelCopyDraft::copy_from(const Path& model_file,
   return files;
 }
 
-void ModelCopyDraft::install() {
-  const auto disk = make_system_disk();
+void ModelCopyDraft::install(Disk& disk) {
   // Without that file, nothing shows whose the copy is until run.json is written.
-  if (!disk->open(path_ / sim::given_name)) disk->create(path_ / spare_model_name);
+  if (!disk.open(path_ / sim::given_name)) disk.create(path_ / spare_model_name);
   sync_files(path_);
   const Path copy = model_folder(folder_);
-  remove_model_copy(folder_);
-  if (disk->is_folder(copy)) {  // with files of the user's
-    for (const std::string& name : disk->list(path_)) disk->rename(path_ / name, copy / name);
-    disk->sync_folder(copy);
+  remove_model_copy(folder_, disk);
+  if (disk.is_folder(copy)) {  // with files of the user's
+    for (const std::string& name : disk.list(path_)) disk.rename(path_ / name, copy / name);
+    disk.sync_folder(copy);
   } else {
-    disk->rename(path_, copy);
+    disk.rename(path_, copy);
   }
-  disk->sync_folder(folder_);
+  disk.sync_folder(folder_);
 }
 
 }  // namespace spikemux::launch

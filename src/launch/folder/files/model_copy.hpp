@@ -11,7 +11,9 @@ Path model_folder(const Path& folder);
 bool can_add_to_model_folder(const Path& folder);
 
 /// Leaves what the run has not made, and whatever a link leads to.
-void remove_model_copy(const Path& folder);
+void remove_model_copy(const Path& folder, Disk& disk);
+/// As far as it can.
+void remove_tree(const Path& path);
 
 /// Empty if there is no such file.
 std::optional<StoredFile> describe_file(const Path& copy, const std::string& name);
@@ -79,7 +81,7 @@ class ModelCopyDraft {
   const Path& path() const { return path_; }
   std::vector<StoredFile> copy_from(const Path& model_file, const sim::ModelOverrides& overrides);
   /// Syncs the files and puts them in place.
-  void install();
+  void install(Disk& disk);
 
  private:
   Path folder_;

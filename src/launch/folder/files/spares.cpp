@@ -49,10 +49,10 @@ std::optional<Manifest> spare_manifest(const Path& folder) try {
 
 bool has_spare_manifest(const Path& folder) { return spare_manifest(folder).has_value(); }
 
-void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
+void write_spare_manifest(const Path& folder, const Manifest& manifest, Disk& disk) try {
   const Path spare = spare_manifest_file(folder);
   const std::string text = to_text(manifest);
-  if (!is_known_to_hold(spare, text)) replace_file(spare, text);
+  if (!is_known_to_hold(spare, text)) replace_file(spare, text, disk);
 } catch (const BrokenFile&) {  // No run could go on otherwise.
 }
 

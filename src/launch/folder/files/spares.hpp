@@ -11,7 +11,7 @@ namespace spikemux::launch {
 inline constexpr const char* spare_model_name = "model.toml.spare";
 
 /// Whenever the run's options are settled.
-void write_spare_manifest(const Path& folder, const Manifest& manifest);
+void write_spare_manifest(const Path& folder, const Manifest& manifest, Disk& disk = *make_system_disk());
 /// Empty unless that file is an intact run.json.
 std::optional<Manifest> spare_manifest(const Path& folder);
 bool has_spare_manifest(const Path& folder);

@@ -4,6 +4,7 @@
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
+#include "launch/folder/guards/tenure.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -16,17 +17,16 @@ void EarlierFiles::keep(const Path& file) try {
   kept_.push_back({file, {}, std::move(second_name)});
 }
 
-void EarlierFiles::put_back() {
-  const auto disk = make_system_disk();
+void EarlierFiles::put_back(Disk& disk) {
   for (; !kept_.empty(); kept_.pop_back()) {
     const auto& [file, text, second_name] = kept_.back();
     if (!second_name.empty()) {
-      disk->rename(second_name, file);
-      disk->remove(second_name);  // which stays if the file was not replaced
+      disk.rename(second_name, file);
+      disk.remove(second_name);  // which stays if the file was not replaced
     } else if (!text) {
-      disk->remove(file);
+      disk.remove(file);
     } else if (!is_known_to_hold(file, *text)) {
-      replace_file(file, *text);
+      replace_file(file, *text, disk);
     }
   }
 }
@@ -54,11 +54,12 @@ void remove_probes(const Path& folder, const std::set<Path>& but) {
   }
 }
 
-void remove_unbegun_run(const Path& folder) {
+void remove_unbegun_run(const Path& folder, Disk& guarded) {
   const auto disk = make_system_disk();
-  remove_manifest(folder);
-  disk->remove(spare_manifest_file(folder));
-  remove_model_copy(folder);
+  guarded.remove(manifest_file(folder));
+  guarded.remove(spare_manifest_file(folder));
+  remove_model_copy(folder, guarded);
+  remove_tenures(folder);
   remove_probes(folder, {});
   bool is_clear = true;
   for (const std::string& name : disk->list(folder)) {

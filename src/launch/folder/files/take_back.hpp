@@ -21,7 +21,7 @@ class EarlierFiles {
   /// Call it before the file is changed.
   void keep(const Path& file);
   /// In the opposite order, which shows no state that the changes did not.
-  void put_back();
+  void put_back(Disk& disk);
 
  private:
   struct Kept {
@@ -38,6 +38,6 @@ void remove_probes(const Path& folder, const std::set<Path>& but);
 
 /// For a folder in which no run has begun, and no other command or member is at work. Removes all that
 /// commands have made in it.
-void remove_unbegun_run(const Path& folder);
+void remove_unbegun_run(const Path& folder, Disk& guarded);
 
 }  // namespace spikemux::launch

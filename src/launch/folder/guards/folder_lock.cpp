@@ -65,6 +65,13 @@ Descriptor open_lock_file(const Path& folder) try {
   throw InputError(error.what());
 }
 
+DiskError overtaken(const Path& folder) {
+  return DiskError(
+      fmt::format("this process has lost its lock of {}, and a later one has taken its place; it writes "
+                  "nothing more there",
+                  folder.string()));
+}
+
 LockRange folder_lock(const Inode& folder) {
   return {first_folder + static_cast<std::int64_t>(folder.number % first_folder), 1};
 }
@@ -102,13 +109,14 @@ class SignsOfLife {
 }  // namespace
 
 FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
-                       const std::function<void(bool)>& on_entry, const Patience& patience)
+                       const std::function<void(FolderLock&)>& on_entry, const Patience& patience)
     : FolderLock(folder, member, patience) {
+  command_ = command;
   bool entered = false;
   const auto enter = [&] {
     open_and_lock([&] {
-      entered = try_enter(command, member);
-      if (entered) on_entry(alone());
+      entered = try_enter();
+      if (entered) on_entry(*this);
     });
     return entered;
   };
@@ -119,8 +127,8 @@ FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
     std::this_thread::sleep_for(250ms);
   }
   if (!entered) {
-    throw InputError(fmt::format("{0} is in use by a run that is still going on; see: spikemux status {0}",
-                                 folder.string()));
+    throw InputError(fmt::format("{} is in use by a run that is still going on; see: spikemux status {}",
+                                 folder.string(), shell_word(folder)));
   }
 }
 
@@ -152,6 +160,14 @@ void FolderLock::exclusively(const std::function<void()>& change) {
     check_folder();
     for (const char* name : own_folders) require_no_link(folder_, folder_ / name);
     change();
+  });
+}
+
+void FolderLock::begin_tenure() {
+  tenure_.emplace(folder_, member_, [this] {
+    // It may have slept since it took the locks.
+    if (!try_lock(file_, change_lock, LockMode::exclusive) || !try_enter()) throw overtaken(folder_);
+    return alone();
   });
 }
 
@@ -199,7 +215,10 @@ bool FolderLock::has_lost_folder() const try { return !holds_folder(); } catch (
 }
 
 void FolderLock::check_folder() const {
-  if (holds_folder()) return;
+  if (holds_folder()) {
+    if (tenure_ && tenure_->has_passed_on()) throw overtaken(folder_);
+    return;
+  }
   throw DiskError(fmt::format(
       "{}, or its lock, was moved or removed while the run went on; nothing more is written under that name",
       folder_.string()));
@@ -215,11 +234,11 @@ bool FolderLock::leave_to_other_folder() {
   return unlink(lock_file(folder_).c_str()) == 0;
 }
 
-bool FolderLock::try_enter(Digest command, Rank member) {
-  const std::int64_t ours = first_command + 1 + static_cast<std::int64_t>(command >> 8);
+bool FolderLock::try_enter() {
+  const std::int64_t ours = first_command + 1 + static_cast<std::int64_t>(command_ >> 8);
   const bool another_command = locked_by_another(file_, {first_command, ours - first_command}) ||
                                locked_by_another(file_, {ours + 1, first_folder - ours - 1});
-  return !another_command && try_lock(file_, {first_member + member, 1}, LockMode::exclusive) &&
+  return !another_command && try_lock(file_, {first_member + member_, 1}, LockMode::exclusive) &&
          try_lock(file_, {ours, 1}, LockMode::shared) &&
          try_lock(file_, folder_lock(Inode(opened_folder_, folder_)), LockMode::shared);
 }

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
+#include "launch/folder/guards/tenure.hpp"
 #include "launch/system/open_files.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/types.hpp"
@@ -23,13 +25,17 @@ class FolderLock {
   };
 
   /// Makes the folder if it is missing. `command` is equal for all members, and `member` differs. `on_entry`
-  /// runs before another member can enter, and is told whether this is the only one.
+  /// runs before another member can enter.
   /// Throws InputError if the folder is in use by another command, or by the same member of this one.
-  FolderLock(const Path& folder, Digest command, Rank member, const std::function<void(bool alone)>& on_entry,
-             const Patience& patience);
+  FolderLock(const Path& folder, Digest command, Rank member,
+             const std::function<void(FolderLock&)>& on_entry, const Patience& patience);
 
   /// Runs `change` unless a command is in the folder. One that comes meanwhile waits for it.
   static void if_unused(const Path& folder, const Patience& patience, const std::function<void()>& change);
+
+  /// Inside `on_entry`, before it changes the folder or relies on what that holds. From then on, a process
+  /// that has lost its locks to this one can change nothing.
+  void begin_tenure();
 
   /// Once all members have entered: keeps out a later command that has the same digest.
   void close();
@@ -46,7 +52,8 @@ class FolderLock {
   bool holds_folder() const;
   /// False also if the disk does not tell.
   bool has_lost_folder() const;
-  /// Throws DiskError if it does not. Call it before any change outside exclusively().
+  /// Throws DiskError if it does not, or if a later process has the place. Call it before any change outside
+  /// exclusively().
   void check_folder() const;
 
  private:
@@ -55,13 +62,15 @@ class FolderLock {
   void await_change_lock();
   void with_change_lock(const std::function<void()>& change);
   bool leave_to_other_folder();
-  bool try_enter(Digest command, Rank member);
+  bool try_enter();
 
   Path folder_;
   Rank member_;
   Patience patience_;
   Descriptor opened_folder_;
   Descriptor file_;
+  Digest command_ = 0;
+  std::optional<Tenure> tenure_;
 };
 
 /// Tells whether a member holds the lock of `folder` at the moment. The caller must be one of them.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/reading.hpp"
+#include "launch/folder/checks/parting.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
@@ -84,38 +85,45 @@ auto progress_in(const Path& folder, const Manifest& manifest) {
 }
 
 /// Before the files, whose steps may lie beyond the earlier duration.
-void take_options(const Path& folder, const Manifest& theirs) {
+void take_options(const Path& folder, const Manifest& theirs, Disk& disk) {
   Manifest own = read_manifest(folder).value();
   if (theirs.revision <= own.revision) return;
   own.revision = theirs.revision;
   own.options = changed(own.options, common_part(theirs.options));
-  write_manifest(folder, own);
-  if (has_spare_manifest(folder)) write_spare_manifest(folder, own);
+  write_manifest(folder, own, disk);
+  if (has_spare_manifest(folder)) write_spare_manifest(folder, own, disk);
 }
 
-void take_in_one(const Path& folder, const Subfolder& subfolder) try {
-  const auto disk = make_guarded_disk(folder, [] {});  // The caller has just checked the folder itself.
+void refuse_other_history(const Path& folder, const Subfolder& subfolder) {
+  const Manifest own = read_manifest(folder).value();
+  if (!own.has_changes()) return;
+  common_end(std::array{Course::of(folder, own, steps_in(folder).first),
+                        Course::of(subfolder.path, subfolder.manifest, steps_in(subfolder.path).first)});
+}
+
+void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try {
   const Path note = note_of(folder, subfolder);
-  if (disk->open(note)) return;
+  if (disk.open(note)) return;
+  refuse_other_history(folder, subfolder);
   const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
                                                    progress_in(folder, read_manifest(folder).value());
-  if (was_ahead) take_options(folder, *subfolder.manifest);
+  if (was_ahead) take_options(folder, *subfolder.manifest, disk);
   const TakenIn taken =
-      take_in(*disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
+      take_in(disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
   for (const std::string& damage : taken.damage) say(damage);
   if (taken.files > 0) {
     say(fmt::format("took in {} file{} of {}", taken.files, taken.files > 1 ? "s" : "",
                     subfolder.path.string()));
   }
-  if (!subfolder.manifest && !model_of_files(*disk, folder)) {
+  if (!subfolder.manifest && !model_of_files(disk, folder)) {
     say(fmt::format("{} is ignored, since it has no intact run.json; if it is of this run, merge it into {}",
                     subfolder.path.string(), folder.string()));
   }
   if (!subfolder.manifest && taken.files == 0) return;
   if (was_ahead && steps_in(folder) == steps_in(subfolder.path) && read_ending(subfolder.path))
-    replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""));
-  disk->make_folder(note.parent_path());
-  disk->create(note);
+    replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""), disk);
+  disk.make_folder(note.parent_path());
+  disk.create(note);
 } catch (const Error& error) {
   if (subfolder.manifest)
     throw InputError(fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}",
@@ -150,9 +158,17 @@ bool holds_saved_state(const Path& folder) try {
 
 }  // namespace
 
-Step take_in_subfolders(const Path& folder) {
+std::vector<Path> copied_folders_in(const Path& folder) {
+  std::vector<Path> paths;
+  for (const auto& [path, manifest] : subfolders_of(folder)) {
+    if (manifest) paths.push_back(path);
+  }
+  return paths;
+}
+
+Step take_in_subfolders(const Path& folder, Disk& disk) {
   const std::vector<Subfolder> subfolders = subfolders_of(folder);
-  for (const Subfolder& each : subfolders) take_in_one(folder, each);
+  for (const Subfolder& each : subfolders) take_in_one(folder, each, disk);
   const std::optional<Path> later = later_subfolder(folder, subfolders);
   return later ? steps_in(*later).first : 0;
 }
@@ -164,7 +180,8 @@ void take_in_for_reading(const Path& folder, const FolderLock::Patience& patienc
   if (!is_behind && holds_saved_state(folder)) return;
   try {
     refuse_links(folder);  // before the lock's file is made
-    FolderLock::if_unused(folder, patience, [&] { take_in_subfolders(folder); });
+    FolderLock::if_unused(folder, patience,
+                          [&] { take_in_subfolders(folder, *make_guarded_disk(folder, [] {})); });
   } catch (const Error& error) {
     const std::string text =
         fmt::format("{} needs the files of the folders inside it, but: {}", folder.string(), error.what());

@@ -9,11 +9,14 @@
 
 namespace spikemux::launch {
 
+/// Those that are known to hold the folder's run.
+std::vector<Path> copied_folders_in(const Path& folder);
+
 /// For a command that holds the folder's lock, and is alone in it. Takes in each subfolder once, with its
 /// options if they are later and it has come as far, and leaves the subfolder as it is. If the folder was
 /// resumed without one that has come further, only a recovery can catch up; this then gives that one's last
 /// step, and else 0.
-Step take_in_subfolders(const Path& folder);
+Step take_in_subfolders(const Path& folder, Disk& disk);
 
 /// For a reader of the last saved state. It takes the lock and changes the folder only if that lacks some of
 /// this state, and no run is at work in it. Throws InputError if a subfolder still has more steps.

@@ -8,6 +8,7 @@
 #include "launch/start/launcher/agreement_process.hpp"
 #include "launch/start/launcher/doorman.hpp"
 #include "launch/start/launcher/rank_starter.hpp"
+#include "launch/start/launcher/successors.hpp"
 #include "launch/start/launcher/supervisor.hpp"
 #include "launch/start/session/fit.hpp"
 #include "launch/start/session/session.hpp"
@@ -35,8 +36,8 @@ std::string resume_command(const Request& request, const Options& options = {}) 
   std::string command = resume_words(request) + words_for(options);
   const HostOptions& host_options = request.host_options;
   if (host_options.hosts.empty()) return command;
-  return fmt::format("{} --hosts {} --host-index {} --secret-file {}  # and likewise on the other machines",
-                     command, shell_word(host_options.hosts), *host_options.index,
+  return fmt::format("{} --hosts {} --host-index {} --secret-file {}", command,
+                     shell_word(host_options.hosts), *host_options.index,
                      shell_word(host_options.secret_file));
 }
 
@@ -117,11 +118,12 @@ class Launcher {
     Request shorter = request_;
     shorter.host_options.hosts = list_.only(rest).text();
     shorter.host_options.index = position_in(rest, machine_);
+    shorter.options.merge(session_.unstored_options());
     shorter.options.erase("shares");
     if (const std::size_t processes = session_.ranks_of_members()(rest).size())
       shorter.options["processes"] = std::to_string(processes);
-    return fmt::format("to leave out {}, if the run has not gone further there: {}", name(lost),
-                       resume_command(shorter, shorter.options));
+    return fmt::format("to leave out {}, if the run has not gone further there: {}{}", name(lost),
+                       resume_command(shorter, shorter.options), remark_on_other_machines(shorter));
   }
 
   Group group(const Request& request) {
@@ -193,6 +195,7 @@ class Launcher {
     session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
     session_.status().status().generation = generation.number;
     evicted() = without(all_machines(list_.count()), generation.machines);
+    if (job.can_evict) guard_against_rivals(job);
     RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status(),
                         list_.machines(session_.job().settings.processes).ranks_on(machine_));
     for (RankNotes& notes : starter.notes()) notes.stop = stop_;
@@ -225,10 +228,28 @@ class Launcher {
     }
     session_.status().publish(State::running);
     std::optional<Outcome> outcome = supervise(children);
+    if (highest_in(starter.notes(), &RankNotes::started) != 0) session_.note_recovery();
     stop_ = highest_in(starter.notes(), &RankNotes::stop);
     state = agreement_process.present_state();
     evicted() = without(all_machines(list_.count()), state.history.latest().machines);
     return outcome;
+  }
+
+  /// See rivals.hpp.
+  void guard_against_rivals(Job& job) {
+    if (!evicted().empty()) {
+      job.before_joining = [this, &job](Disk& disk) {
+        remember_eviction(disk, job.folder, request_.host_options, job.manifest.options, evicted());
+      };
+    }
+    if (job.is_served) return;  // It never goes on without its first machine.
+    job.on_join = [this](Communicator& communicator) {
+      const bool knows_run = session_.found_a_mark() || memory_->last_noted().epoch != 0;
+      const bool is_successor = !knows_run && session_.has_come_late() && !request_.accepts_lost_steps;
+      stop_beside_rivals(communicator,
+                         {knows_run, is_successor,
+                          is_successor && std::ranges::none_of(all_machines(machine_), shares_disk_)});
+    };
   }
 
   /// Each machine keeps its number of ranks, and their shares if the user gave any.
@@ -283,6 +304,7 @@ int run_as_launcher(Request request) {
     request.model_file.reset();
     request.origin.reset();
     request.options = own_part(request.options);
+    request.accepts_lost_steps = false;
   }
 }
 

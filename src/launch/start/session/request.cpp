@@ -13,6 +13,10 @@ std::string resume_words(const Request& request) {
   return request.accepts_earlier_results ? fmt::format("{} {}", words, accept_earlier_flag) : words;
 }
 
+std::string remark_on_other_machines(const Request& request) {
+  return request.host_options.hosts.empty() ? "" : "  # and likewise on the other machines";
+}
+
 Settings early_timeouts(const Request& request) {
   Options options = request.options;
   options.merge(readable_manifest(request.folder).value_or(Manifest()).options);

@@ -34,6 +34,8 @@ struct Request {
 
 /// The command that goes on with the request's run, without any options for several machines.
 std::string resume_words(const Request& request);
+/// What follows a printed command, as a comment of the shell, if the request has a list of machines.
+std::string remark_on_other_machines(const Request& request);
 
 /// The timeouts that hold before the folder is entered: those of the request, or else of the folder's run.
 Settings early_timeouts(const Request& request);

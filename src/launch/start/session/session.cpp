@@ -10,6 +10,7 @@
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
+#include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/links.hpp"
 #include "launch/start/members/rendezvous.hpp"
@@ -55,14 +56,14 @@ Session::Session(Request request, Group group, bool reference)
   refuse_foreign_names(job_.folder);
   conversion::refuse_files_in_the_way(job_.folder);
   made_folder_ = !is_there(job_.folder);
-  const auto on_entry = [&](bool alone) {
-    if (alone && searches_on_entry) refuse_links(job_.folder);
-    enter(alone);
+  const auto on_entry = [&](FolderLock& lock) {
+    if (lock.alone() && searches_on_entry) refuse_links(job_.folder);
+    enter(lock);
   };
   lock_.emplace(job_.folder, group_.command, group_.member, on_entry, patience());
-  job_.check_folder = [this] { lock_->check_folder(); };
   branch_point_.reset();
   inspect_folder();
+  if (!wanted_ || request_.resume_if_started) given_options_ = request_.options;
 }
 
 FolderLock::Patience Session::patience() const {
@@ -72,10 +73,14 @@ FolderLock::Patience Session::patience() const {
 }
 
 void Session::appoint_deputy() {
-  const auto end_now = [this](const Outcome& outcome) {
+  // The duration of `run --resume` may stand in a model that has not been read yet.
+  const std::string advice = request_.resume_if_started
+                                 ? "to go on, give the same command again"
+                                 : "to go on: " + command_to_go_on(request_, request_.options);
+  const auto end_now = [this, advice](const Outcome& outcome) {
     say(outcome.message);
     try {
-      if (!reference_ && has_manifest(job_.folder)) say("to go on: " + group_.resume_command);
+      if (!reference_ && has_manifest(job_.folder)) say(advice);
     } catch (const ReadFailure& failure) {
       say(failure.what());
     }
@@ -101,13 +106,17 @@ void Session::refuse_if_taken(bool alone) const {
       throw InputError(
           fmt::format("{} already holds a run, which has lost its run.json{}", folder.string(), mend));
     throw InputError(fmt::format("{} already holds a run; choose another --out, or go on with: {}",
-                                 folder.string(), group_.resume_command));
+                                 folder.string(), command_to_go_on(request_, {})));
   }
 }
 
-void Session::enter(bool alone) {
+void Session::enter(FolderLock& lock) {
   const Path& folder = job_.folder;
-  if (alone && group_.members > 1) lock_probe_.emplace(folder);
+  if (lock.alone() && group_.members > 1) lock_probe_.emplace(folder);
+  lock.begin_tenure();
+  job_.check_folder = [&lock] { lock.check_folder(); };
+  disk_ = make_guarded_disk(folder, job_.check_folder);
+  const bool alone = lock.alone();
   const bool is_new = unchecked_.has_value();
   if (is_new && !(request_.resume_if_started && holds_a_run())) refuse_if_taken(alone);
   const std::optional<Manifest> held = readable_manifest(folder);
@@ -118,28 +127,31 @@ void Session::enter(bool alone) {
   found_nothing_ =
       found_no_run_ && (wanted_ || is_being_set_up || !(has("model") || has("checkpoints") || has("record")));
   const std::uint64_t launcher = group_.role == Role::launcher ? random_id() : 0;
+  job_.check_folder();
   status_.emplace(folder, ProcessStatus{.role = group_.role, .index = group_.member, .launcher = launcher});
   deputy_->keep_fresh(*status_);
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
-    saved_here_ = take_in_subfolders(folder);
+    saved_here_ = take_in_subfolders(folder, *disk_);
   }
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
   if (!held || (group_.member == 0 && !other_identity(*wanted_, *held).empty())) create_run();
-  remember_host_options(folder, request_.host_options, wanted_->options,
-                        earlier_);  // in case the others do not come
+  remember_host_options(folder, request_.host_options, wanted_->options, earlier_,
+                        *disk_);  // in case the others do not come
 }
 
 void Session::create_run() {
   ModelCopyDraft draft(job_.folder, group_.member);
   Manifest manifest = wanted_.value();
   manifest.files = draft.copy_from(request_.model_file.value(), request_.overrides);
-  remove_manifest(job_.folder);
-  make_system_disk()->remove(spare_manifest_file(job_.folder));
-  draft.install();
-  write_manifest(job_.folder, manifest);
+  // A removal that waits for the file server cannot be called back, so none is sent without need.
+  for (const Path& file : {manifest_file(job_.folder), spare_manifest_file(job_.folder)}) {
+    if (is_name_taken(file)) disk_->remove(file);
+  }
+  draft.install(*disk_);
+  write_manifest(job_.folder, manifest, *disk_);
 }
 
 void Session::inspect_folder() {
@@ -166,7 +178,9 @@ void Session::inspect_folder() {
     wanted_->files = stored_.value_or(Manifest()).files;
     stored_ = wanted_;
   }
-  saved_here_ = std::max({saved_here_, found_steps_.saved, found_steps_.recorded});
+  const Step reached = std::max(found_steps_.saved, found_steps_.recorded);
+  saved_here_ = std::max(saved_here_, reached);
+  if (!stored_ || stored_->has_changes()) course_ = Course::of(folder, stored_, reached);
   if (!damage_.empty()) return;
   if (stored_->has_changes()) extend_to_end_of_log(folder, *stored_);
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
@@ -193,14 +207,14 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     };
     if (!found_nothing_) {
       if (values(steps) != values(found_steps_)) return;
-      earlier_.put_back();
+      earlier_.put_back(*disk_);
       if (lock_->alone()) conversion::take_back(folder);
       if (found_probes_ && lock_->alone()) remove_probes(folder, *found_probes_);
     } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
       status_->supersede_others();
       status_->remove();
       clear_rendezvous(folder);
-      remove_unbegun_run(folder);
+      remove_unbegun_run(folder, *disk_);
       if (made_folder_) disk->remove(folder);
     }
   });
@@ -233,13 +247,19 @@ std::string Session::describe_saved() const try {
   return fmt::format("cannot tell what is saved: {}", error.what());
 }
 
+std::string Session::command_to_go_on(const Request& request, const Options& options) const {
+  const bool accepts_loss = request.accepts_lost_steps && !has_recovered_;
+  return fmt::format("{}{}{}{}", group_.resume_command, words_for(options),
+                     accepts_loss ? " --accept-lost-steps" : "", remark_on_other_machines(request));
+}
+
 void Session::tell(const Outcome& outcome, const std::string& further_advice) const {
   say(outcome.message);
   if (outcome.exit_status == exit_finished || outcome.exit_status == exit_bad_input || reference_) return;
   if (lock_->has_lost_folder() || (request_.is_served() && group_.member != 0)) return;
   say(describe_saved());
   if (!further_advice.empty()) say(further_advice);
-  say("to go on: " + group_.resume_command);
+  say("to go on: " + command_to_go_on(request_, unstored_options()));
 }
 
 }  // namespace spikemux::launch

@@ -9,6 +9,7 @@
 #include "launch/start/session/branch.hpp"
 #include "launch/start/session/request.hpp"
 #include "launch/start/session/startup.hpp"
+#include "launch/start/session/terms.hpp"
 #include "launch/status/report_file.hpp"
 #include "spikemux/record.hpp"
 
@@ -27,6 +28,9 @@ class Session {
   const Job& job() const { return job_; }
   /// This member's state after agree().
   const MemberState& state() const { return state_; }
+  /// Whether the others had settled the job before this member came.
+  bool has_come_late() const { return has_come_late_; }
+  bool found_a_mark() const { return found_steps_.epoch != 0; }
   /// Takes the status file over from the deputy, which looks after the process until this call or agree().
   StatusFile& status();
   Deputy& deputy() { return deputy_.value(); }
@@ -39,6 +43,10 @@ class Session {
   void take_back_if_refused(const Outcome& outcome);
   /// Tells the user of `outcome`, and how to go on from it.
   void tell(const Outcome& outcome, const std::string& further_advice = {}) const;
+  /// The request's options, for as long as a plain `resume` would not have them.
+  Options unstored_options() const { return has_stored_options_ ? Options() : given_options_; }
+  /// The ranks have loaded their state, so --accept-lost-steps must not carry over to later losses.
+  void note_recovery() { has_recovered_ = true; }
   Startup::RanksOf ranks_of_members() const;
 
  private:
@@ -49,7 +57,7 @@ class Session {
   void check_resumption();
   std::optional<std::string> check_request(const Manifest& held);
   void refuse_if_taken(bool alone) const;
-  void enter(bool alone);
+  void enter(FolderLock& lock);
   void create_run();
   void inspect_folder();
   bool holds_a_run() const;
@@ -58,17 +66,19 @@ class Session {
   void convert_folder();
   std::optional<Ending> own_finish() const;
   std::optional<Ending> start_with_others(Transport& transport, MemberState first);
+  FolderState folder_state() const;
   MemberState first_state() const;
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
-  Manifest decide(Manifest newest) const;
+  Manifest decide(Manifest newest, std::vector<FolderState> folders, const Machines* machines) const;
   bool yields_to(const Manifest& theirs) const;
-  void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
+  void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
   bool has_gone_on(const Manifest& agreed) const;
   void adopt(Manifest agreed, Step saved_elsewhere);
   Settings own_settings() const;
   std::string describe_saved() const;
+  std::string command_to_go_on(const Request& request, const Options& options) const;
 
   Request request_;
   Group group_;
@@ -76,6 +86,9 @@ class Session {
   Job job_;
   std::atomic<bool> has_model_{
       false};  ///< In the job. Another thread may end the command while it is loaded.
+  Options given_options_;
+  std::atomic<bool> has_stored_options_{false};
+  std::atomic<bool> has_recovered_{false};
   MemberState state_{History::blank(1)};
   std::unique_ptr<BranchPoint> branch_point_;  // until the new run has its own copy of the model
   std::optional<Digest> requested_model_;
@@ -89,6 +102,8 @@ class Session {
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
   bool is_unreadable_ = false;        ///< That damage may be a passing error.
   Step saved_here_ = 0;               ///< Likewise.
+  Course course_;
+  bool has_come_late_ = false;
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 
   // What a refusal goes back to.
@@ -102,6 +117,7 @@ class Session {
   std::optional<std::set<Path>> found_probes_;  ///< Once the ranks may start.
 
   std::optional<FolderLock> lock_;
+  std::unique_ptr<Disk> disk_;           ///< It changes nothing once this member has lost its place.
   std::optional<LockProbe> lock_probe_;  ///< Its thread must end before a fork.
   std::optional<StatusFile> status_;
   std::optional<Deputy> deputy_;  ///< Likewise.

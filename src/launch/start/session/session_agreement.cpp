@@ -11,6 +11,7 @@
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/start/session/fit.hpp"
+#include "launch/start/session/gathering.hpp"
 #include "launch/start/session/session.hpp"
 #include "launch/start/session/terms.hpp"
 #include "launch/system/files.hpp"
@@ -34,7 +35,7 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
     throw InputError(damage_ + "; a run goes on only with the model that it started with" +
                      how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
-  adopt(decide(*stored_), 0);
+  adopt(decide(*stored_, {folder_state()}, nullptr), 0);
   deputy_.reset();
   return {};
 } catch (const InputError& error) {
@@ -97,16 +98,22 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
   return {};
 }
 
+FolderState Session::folder_state() const {
+  return {.manifest = damage_.empty() ? stored_ : std::nullopt,
+          .saved = saved_here_,
+          .doubt = doubt_,
+          .cannot_begin = cannot_begin_,
+          .accepts_lost_steps = request_.accepts_lost_steps,
+          .course = course_,
+          .standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after)};
+}
+
 MemberState Session::first_state() const {
   const std::uint64_t run = stored_ ? stored_->run : 0;
-  const Epoch epoch = own_epoch(job_.folder);
-  const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
-                                 std::max<std::uint64_t>(calendar_time().count(), epoch + 1),
-                                 epoch,
-                                 saved_here_,
-                                 doubt_,
-                                 cannot_begin_,
-                                 record_identity(job_.folder)};
+  FolderState folder_state = this->folder_state();
+  folder_state.newest_epoch = own_epoch(job_.folder);
+  folder_state.launcher = std::max<std::uint64_t>(calendar_time().count(), folder_state.newest_epoch + 1);
+  folder_state.record = record_identity(job_.folder);
   const auto memory = MachineNote(job_.folder, request_.host_options, run).recall(found_steps_.epoch);
   return {
       .history = History::blank(group_.members),
@@ -122,16 +129,21 @@ MemberState Session::first_state() const {
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   const auto check = [this, &machines](const RunTerms& terms, bool settled) {
-    if (terms.manifest) check_agreement(*terms.manifest, machines.name(machines.of(terms.origin)), settled);
+    if (terms.manifest)
+      check_agreement(*terms.manifest, terms.saved, machines.name(machines.of(terms.origin)), settled);
   };
   Agreement::Callbacks callbacks;
-  callbacks.draft = [this, check](const auto& states) {
+  callbacks.draft = [this, check, &machines](const auto& states) {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
     check(terms, false);
     if (terms.manifest && is_converted_ && share_one_record(states))
       terms.refusal = RoomForCopy(job_.folder).shortage();
+    try {
+      if (terms.manifest) terms.manifest = decide(*terms.manifest, folders_of(states), &machines);
+    } catch (const InputError& error) {
+      terms.refusal = error.what();
+    }
     if (!terms.refusal.empty()) terms.manifest.reset();
-    if (terms.manifest) terms.manifest = decide(*terms.manifest);
     terms.origin = group_.member;
     Terms encoded = terms.encode();
     // A member would take a refusal of a lower revision for an earlier command's, and wait.
@@ -163,6 +175,7 @@ void Session::take_terms(Startup& startup) {
   }
   if (group_.role == Role::launcher) {
     job_.launchers = startup.launchers();
+    has_come_late_ = terms.launchers.at(group_.member) != FolderState::of(startup.state()).launcher;
     epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
     job_.has_gone_on_since = [folder = job_.folder, at_terms = *epoch_at_terms_](Epoch epoch) {
       return own_epoch(folder) > std::max(epoch, at_terms);
@@ -177,7 +190,12 @@ void Session::take_terms(Startup& startup) {
   startup.start_together();
 }
 
-Manifest Session::decide(Manifest newest) const {
+Manifest Session::decide(Manifest newest, std::vector<FolderState> folders, const Machines* machines) const {
+  if (newest.run != 0 && !request_.is_served()) {
+    const Gathering gathering(std::move(folders), machines, newest);
+    gathering.refuse_rivals(job_.folder);
+    if (newest.has_changes()) newest.script_end = gathering.script_end();
+  }
   Options options = changed(newest.options, request_.options);
   if (!request_.options.contains("processes") && settings_from(options).processes < group_.members) {
     options = changed(options, {{"processes", std::to_string(group_.members)}});
@@ -194,7 +212,8 @@ bool Session::yields_to(const Manifest& theirs) const {
          theirs.salt != stored_->salt;
 }
 
-void Session::check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const {
+void Session::check_agreement(const Manifest& theirs, Step saved, const std::string& whose,
+                              bool settled) const {
   const std::string folder = job_.folder.string();
   const std::optional<Manifest> own = yields_to(theirs) ? std::nullopt : stored_;
   if (own && own->model != theirs.model && own->origins_log == theirs.origins_log) {
@@ -205,6 +224,11 @@ void Session::check_agreement(const Manifest& theirs, const std::string& whose, 
     throw InputError(fmt::format("this machine and {} have different runs: there it is {}", whose, other));
   if (own && own->run != 0 && own->run != theirs.run) {
     throw InputError(fmt::format("{} holds another run than the folder on {}", folder, whose));
+  }
+  // One that joins late has had no say in the terms.
+  if (const auto& end = theirs.script_end; end && settled) {
+    common_end(std::array{course_,
+                          Course{"the folder on " + whose, {}, std::max(saved, end->step), *end, true, end}});
   }
   if (const std::string difference = disagreement(request_.options, theirs.options);
       settled && !difference.empty()) {
@@ -232,10 +256,10 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     }
     conversion::keep_earlier_manifest(job_.folder, earlier_);
     earlier_.keep(manifest_file(job_.folder));
-    draft->install();
-    write_manifest(job_.folder, manifest);
+    draft->install(*disk_);
+    write_manifest(job_.folder, manifest, *disk_);
     // Only now can they be told from other runs.
-    if (lock_->alone()) saved_here_ = std::max(saved_here_, take_in_subfolders(job_.folder));
+    if (lock_->alone()) saved_here_ = std::max(saved_here_, take_in_subfolders(job_.folder, *disk_));
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
@@ -294,12 +318,13 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
       earlier_.keep(manifest_file(job_.folder));
       earlier_.keep(spare_manifest_file(job_.folder));
     }
-    remove_report(job_.folder);  // first, lest it be taken for that of a longer run
-    write_manifest(job_.folder, agreed);
-    if (!reference_) write_spare_manifest(job_.folder, agreed);
-    remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
-    if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
+    remove_report(job_.folder, *disk_);  // first, lest it be taken for that of a longer run
+    write_manifest(job_.folder, agreed, *disk_);
+    if (!reference_) write_spare_manifest(job_.folder, agreed, *disk_);
+    remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_, *disk_);
+    if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_, *disk_);
   });
+  has_stored_options_ = true;
   found_probes_ = probes_in(job_.folder);
   if (reference_ || group_.member != 0) return;
   job_.check_folder();

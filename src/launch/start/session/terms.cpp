@@ -49,14 +49,28 @@ Bytes FolderState::encode() const {
   writer.array(cannot_begin.reason);
   writer.put(cannot_begin.through);
   writer.put(record);
+  writer.varint(accepts_lost_steps ? 1 : 0);
+  course.put(writer);
+  for (const Standing& standing : standings) standing.put(writer);
   return bytes;
 }
 
 FolderState FolderState::of(const MemberState& state) {
   if (state.folder_state.empty()) return {};
   ByteReader reader(state.folder_state);
-  return {get_manifest(reader), reader.get<std::uint64_t>(),         reader.get<Epoch>(), reader.get<Step>(),
-          reader.text(),        {reader.text(), reader.get<Step>()}, reader.get<Digest>()};
+  FolderState folder{
+      get_manifest(reader), reader.get<std::uint64_t>(),         reader.get<Epoch>(),  reader.get<Step>(),
+      reader.text(),        {reader.text(), reader.get<Step>()}, reader.get<Digest>(), reader.varint() != 0,
+      Course::get(reader)};
+  while (!reader.rest().empty()) folder.standings.push_back(Standing::get(reader));
+  return folder;
+}
+
+std::vector<FolderState> folders_of(const std::map<Machine, const MemberState*>& states) {
+  std::vector<FolderState> folders;
+  folders.reserve(states.size());
+  for (const auto& [machine, state] : states) folders.push_back(FolderState::of(*state));
+  return folders;
 }
 
 bool share_one_record(const std::map<Machine, const MemberState*>& states) {
@@ -68,9 +82,7 @@ bool share_one_record(const std::map<Machine, const MemberState*>& states) {
 RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
                          bool is_duration_given) {
   RunTerms terms{.manifest = {}, .launchers = Launchers(machine_count)};
-  std::vector<FolderState> folders;
-  folders.reserve(states.size());
-  for (const auto& [machine, state] : states) folders.push_back(FolderState::of(*state));
+  const std::vector<FolderState> folders = folders_of(states);
   const std::uint64_t run = prevailing_run(folders);
   const FolderState* newest = nullptr;
   for (auto next = folders.begin(); const auto& [machine, state] : states) {

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "launch/agreement/member_state.hpp"
-#include "launch/folder/files/manifest.hpp"
+#include "launch/agreement/rivals.hpp"
+#include "launch/folder/checks/parting.hpp"
 #include "spikemux/communicator.hpp"
 
 namespace spikemux::launch {
@@ -21,11 +22,15 @@ struct FolderState {
   std::string doubt = {};  ///< Why the manifest's duration needs a second witness, if it does.
   Reservation cannot_begin = {};  ///< Why the member joins only a run that has already begun, if so.
   Digest record = 0;              ///< See record_identity().
+  bool accepts_lost_steps = false;
+  Course course = {};                    ///< Of a script's run.
+  std::vector<Standing> standings = {};  ///< Its own, and those of the leavers' folders in it.
 
   Bytes encode() const;
   static FolderState of(const MemberState& state);
 };
 
+std::vector<FolderState> folders_of(const std::map<Machine, const MemberState*>& states);
 bool share_one_record(const std::map<Machine, const MemberState*>& states);
 
 struct RunTerms {

@@ -1,0 +1,29 @@
+// Whether the folders that a command has brought together can go on as one run, with all its saved steps.
+#pragma once
+
+#include "launch/start/session/terms.hpp"
+
+namespace spikemux::launch {
+
+/// See FolderState::standings. Unless they are `needed`, a failed read gives none.
+std::vector<Standing> standings_in(const Path& folder, bool needed);
+
+class Gathering {
+ public:
+  /// `folders` are by member, and `machines` names those. `run` is the newest manifest of any.
+  Gathering(std::vector<FolderState> folders, const Machines* machines, const Manifest& run);
+
+  /// Throws InputError if machines that are not here may have gone further, unless a member accepts that.
+  /// It takes their names from the list that `folder` remembers.
+  void refuse_rivals(const Path& folder) const;
+  /// See common_end().
+  std::optional<ScriptEnd> script_end() const;
+
+ private:
+  Absence absence() const;
+
+  std::vector<FolderState> folders_;  // but those of other runs
+  bool evicts_;
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,105 @@
+"""Machines that may have been evicted go on without the others only at the user's word."""
+
+import shutil
+
+import pytest
+from cluster import Cluster, kill_all, with_shorter_list
+from lab import ENDLESS, until
+from test_identity import ends
+from trees import snapshot
+
+EVICT = ("--evict-after", 2)
+REFUSAL = "may have gone on by themselves"
+
+
+def begin(lab, disks, *options):
+    """Each letter is a machine's disk. Nothing is saved before the stop, so no side lacks a part."""
+    cluster = Cluster(lab, len(disks))
+    cluster.folders = ["run" if disk == disks[0] else disk for disk in disks]
+    layout = ("--threads", 1, "--shares", "equal", "--checkpoint-every", ENDLESS[1])
+    runs = [cluster.run(machine, *ENDLESS, *layout, *options) for machine in cluster.all]
+    for run in runs:
+        run.when(lambda status: status["state"] == "running" and status["done_step"] > 100, "the simulation")
+    return cluster, runs
+
+
+def evict(runs, victims):
+    """The last machine stays."""
+    earlier = runs[-1].log.count("spikemux: going on without")
+    kill_all([runs[victim] for victim in victims])
+    until(lambda: runs[-1].log.count("spikemux: going on without") > earlier, "an eviction")
+    runs[-1].when(lambda status: status["state"] == "running" and status["done_step"] > 100, "the simulation")
+
+
+def test_the_list_that_evicted_machines_print_takes_no_saved_step_back(lab):
+    cluster, runs = begin(lab, "abcde", *EVICT)
+    evict(runs, [0, 1])
+    cluster.stop(runs[2:])
+    saved = lab.status("e")["last_saved_step"]
+    waiting = [cluster.resume(machine, "--timeout", 8 + 3 * machine) for machine in (0, 1)]
+    assert ends(waiting) == [3, 3]
+    before = snapshot(lab.path / "run", leave_out=["status"])
+    shorter = [with_shorter_list(run, "--duration", 1, "--timeout", 300) for run in waiting]
+    assert ends(shorter) == [2, 2]
+    assert all(REFUSAL in run.log and f"127.0.0.1:{cluster.ports[4]}" in run.log for run in shorter)
+    assert snapshot(lab.path / "run", leave_out=["status"]) == before
+    cluster.finish(at_least=saved)
+
+
+def test_a_majority_of_the_list_may_be_a_minority_of_the_last_generation(lab):
+    cluster, runs = begin(lab, "abcde", *EVICT)
+    evict(runs, [0, 1])
+    evict(runs, [2])
+    cluster.stop(runs[3:])
+    evicted = cluster.only([0, 1, 2])
+    assert ends([evicted.resume(machine, "--duration", 20) for machine in evicted.all]) == [2] * 3
+    evicted.resume_until(20, "--accept-lost-steps")
+    lab.check()
+
+
+@pytest.mark.parametrize(
+    ("disks", "options", "end", "staying"),
+    [
+        ("abc", (), "crash", [0]),
+        ("abc", EVICT, "gathered", [0]),
+        ("aaa", EVICT, "crash", [0]),
+        ("abb", EVICT, "crash", [0]),
+        ("abcd", EVICT, "crash", [0, 1]),
+        ("abccc", EVICT, "crash", [0, 1]),
+    ],
+)
+def test_no_word_is_needed_if_the_others_cannot_have_gone_on(lab, disks, options, end, staying):
+    cluster, runs = begin(lab, disks, *options)
+    kill_all(runs)
+    for folder in cluster.folders[1:] * (end == "gathered"):
+        shutil.copytree(lab.path / folder, lab.path / "run" / folder)
+    cluster.only(staying).resume_until(20)
+    lab.check()
+
+
+@pytest.mark.parametrize("disks", ["abc", "abcde"])
+def test_successors_of_a_majority_do_not_go_on_beside_it(lab, disks):
+    """The old ones may only be cut off, and would then evict the rest."""
+    cluster, runs = begin(lab, disks, "--evict-after", 100)
+    rest = len(disks) // 2
+    kill_all(runs[rest:])
+    cluster.folders[rest:] = [f"new-{folder}" for folder in cluster.folders[rest:]]
+    runs[rest:] = [cluster.resume(machine) for machine in cluster.all[rest:]]
+    marks = (lab.path / cluster.folders[-1]).glob
+    until(lambda: runs[0].process.poll() or [*marks("record/saved*")], "an outcome")
+    assert not [*marks("record/saved*")] and ends(runs[:rest]) == [3] * rest
+    kill_all(runs)
+    again = [cluster.resume(machine, "--duration", 20) for machine in cluster.all]
+    assert ends(again) == [2] * len(disks) and REFUSAL in again[0].log
+    cluster.resume_until(20, "--accept-lost-steps")
+    lab.check()
+
+
+def test_one_lost_disk_of_three_needs_no_word_even_if_it_had_a_majority(lab):
+    cluster, runs = begin(lab, "abccc", "--evict-after", 100)
+    kill_all(runs[2:])
+    shutil.rmtree(lab.path / "c")
+    runs[2:] = [cluster.resume(machine) for machine in (2, 3, 4)]
+    runs[-1].when(lambda status: status["state"] == "running" and status["done_step"] > 100, "the simulation")
+    cluster.stop(runs)
+    cluster.finish()

@@ -1,0 +1,62 @@
+"""Machines that have taken a kept run on in different ways are never joined."""
+
+import shutil
+
+import pytest
+import spikemux
+from script_machines import EVICTING, NETWORK, Machines, wait_until
+from test_nest_live import assert_equals_reference
+from test_nest_machines import resume
+
+TEXT = NETWORK + "nest.Simulate(25)\nrest()\nneurons.I_e = 900.0\nnest.Simulate(75)\nrest()"
+REFUSAL = "gone on in two ways"
+
+
+def stored_files(runs):
+    files = (file for run in runs for part in ("record", "checkpoints") for file in (run / part).rglob("*"))
+    return {file: file.read_bytes() for file in files if file.is_file()}
+
+
+def part(machines, duration, is_script_killed):
+    """The last machine is evicted, and later goes on alone. Gives all three folders."""
+    runs = [own / "kept/run-1" for own in machines.folders]
+    with machines.resting():
+        wait_until(lambda: spikemux.Run(runs[2]).status().last_saved_step == 200)
+        machines.lose(2)
+    with machines.resting():
+        wait_until(lambda: all(spikemux.Run(run).status().last_saved_step >= 800 for run in runs[:2]))
+        for index in [1, 0] * is_script_killed:
+            machines.lose(index)
+    machines.ends()
+    spikemux.resume(runs[2], hosts="localhost", processes=1, duration=duration, accept_lost_steps=True)
+    return runs
+
+
+@pytest.mark.parametrize(
+    ("duration", "is_script_killed", "given_up"), [(120, False, [2]), (60, False, [2]), (120, True, [0, 1])]
+)
+def test_two_histories_stay_apart_even_if_one_loses_its_log(duration, is_script_killed, given_up, tmp_path):
+    with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
+        runs = part(machines, duration, is_script_killed)
+        before = stored_files(runs)
+        for logs in ([], [log for index in given_up for log in runs[index].glob("model/changes.log*")]):
+            for log in logs:
+                log.unlink()
+            refusals = resume(machines, [0, 1, 2], 140)
+            assert [each.returncode for each in refusals] == [2] * 3
+        assert all(REFUSAL in each.stderr and machines.hosts[2] in each.stderr for each in refusals)
+        assert stored_files(runs) == before
+        for index in given_up:
+            shutil.rmtree(runs[index])
+        assert [each.returncode for each in resume(machines, [0, 1, 2], 140)] == [0] * 3
+    assert_equals_reference(runs[0], "--duration", "140")
+
+
+def test_a_copied_folder_of_the_other_history_is_not_taken_in(tmp_path):
+    with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
+        first, _, other = part(machines, 120, False)
+    before = stored_files([first])
+    shutil.copytree(other, first / "other")
+    with pytest.raises(spikemux.InputError, match=REFUSAL):
+        spikemux.resume(first, hosts="localhost", duration=140)
+    assert stored_files([first]) == before
