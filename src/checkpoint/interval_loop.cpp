@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/recovery/final_check.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "exchange/group/member.hpp"
@@ -259,7 +260,7 @@ Counts IntervalLoop::save_end(SaveJob job, TimePoint closed) {
   saver_->submit(std::move(job));
   Counts counts = saver_->finish();
   report_saved();
-  if (result.finished) verify_record();
+  if (result.finished) verify_files();
   result.part_bytes = saver_->part_bytes();
   const TimePoint now = scheduler_.now();
   result.final_save = now - closed;
@@ -270,7 +271,8 @@ Counts IntervalLoop::save_end(SaveJob job, TimePoint closed) {
 }
 
 /// Damage ends the epoch before any process has left it, and the recovery mends it.
-void IntervalLoop::verify_record() const {
+void IntervalLoop::verify_files() const {
+  if (step_ > start_.step) verify_states(context_, saver_->needed_states());  // else the recovery just has
   if (context_.keeps_record()) {
     saver_->verify_record(step_);
     if (newest_mark(context_.disk, context_.folder).value_or(Mark()).held < step_)

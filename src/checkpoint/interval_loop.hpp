@@ -47,7 +47,7 @@ class IntervalLoop {
   TimePoint close(bool has_advanced);
   Counts end();
   Counts save_end(SaveJob job, TimePoint closed);
-  void verify_record() const;
+  void verify_files() const;
   SaveJob cut_record();
   void add_state(SaveJob& job);
   void write_base();

@@ -40,6 +40,18 @@ class Branch : public ToyRun {
   Path origins_folder(Machine machine) const { return scratch.path() / std::to_string(machine); }
 };
 
+TEST_F(Branch, OutlastsOneDamagedFileAfterAnotherOfItsFirstCheckpointOnOneDisk) {
+  finish(2, 1, 40);
+  branch_off();
+  finish(2, 1, 40);
+  std::filesystem::remove_all(origins_folder(0));
+  for (const char* name : {"part1.state", "copy1.state", "part1.state"}) {
+    spoil(checkpoints().at(0) / name);
+    ASSERT_EQ(run_all(2, 1, 40)[0].error, "") << name;
+  }
+  EXPECT_EQ(finish(2, 1, 60).result.first_step, 40U);
+}
+
 TEST_F(Branch, EqualsARunFromTheStartOnAnyLayoutAndWithADiskOfTheOriginLost) {
   finish(6, 3, 53);
   branch_off();

@@ -15,7 +15,7 @@ constexpr int links = 16;
 std::vector<Holders> holders_without(Machine lost, Machine machines) {
   std::vector<Holders> parts;
   for (Machine own = 0; own < machines; ++own) {
-    Holders holders{own, (own + distance_of(Spacing::far, machines)) % machines};
+    Holders holders{own, (own + machines / 2) % machines};
     if (holders[0] == lost) holders[0] = holders[1];
     if (holders[1] == lost) holders[1] = holders[0];
     for (Machine& site : holders) site -= site > lost ? 1 : 0;

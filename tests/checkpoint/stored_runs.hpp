@@ -31,12 +31,12 @@ class StoredRuns : public ToyRun, public testing::WithParamInterface<std::string
   void back_up() { copy(scratch, backup_); }
   void put_back() { copy(backup_, scratch); }
 
- private:
   static void copy(const Scratch& from, const Scratch& to) {
     std::filesystem::remove_all(to.path());
     std::filesystem::copy(from.path(), to.path(), std::filesystem::copy_options::recursive);
   }
 
+ private:
   void replace_by_branch(Rank processes, Machine machines) {
     const Origin origin = origin_in(disk, folder());
     const Scratch origins;

@@ -49,7 +49,7 @@ class ToyRun : public testing::Test {
   /// By rank.
   std::vector<Outcome> run_all(Rank processes, Machine machines, Step last_step) {
     std::vector<Outcome> outcomes(processes);
-    run_ranks(make_machines(processes, machines),
+    run_ranks(names.empty() ? make_machines(processes, machines) : Machines::in_blocks(names, processes),
               [&](Transport& transport) { run_rank(transport, last_step, outcomes[transport.rank()]); });
     return outcomes;
   }
@@ -88,6 +88,7 @@ class ToyRun : public testing::Test {
 
   Scratch scratch;
   ToyModel model;
+  std::vector<std::string> names;  // of the machines, unless any will do
   CheckpointPolicy policy = {When::periodic, 20};
   SkippingScheduler scheduler;
   std::function<unsigned(Machine)> folder_of = [](Machine machine) { return machine; };

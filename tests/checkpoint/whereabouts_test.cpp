@@ -25,38 +25,42 @@ class Copies : public ToyRun {
   unsigned first_folder = 0;
 };
 
-TEST_F(Copies, OutlastAnyThirdOfTheListInOnePiece) {
+TEST_F(Copies, OutlastAnyHalfOfTheListInOnePiece) {
   for (const Step step : {40, 60}) {
     folder_of = std::identity();
     finish(12, 12, step);
     for (Machine first = 0; first < 12; ++first) {
-      const Machine left = leave(12, [&](Machine machine) { return (machine + 12 - first) % 12 < 4; });
+      const Machine left = leave(12, [&](Machine machine) { return (machine + 12 - first) % 12 < 6; });
       EXPECT_EQ(finish(left, left, step + 5).result.first_step, step) << first;
     }
   }
 }
 
-TEST_F(Copies, OfTheTwoCheckpointsNeverGoWithOnePairOfMachines) {
-  finish(7, 7, 20);
-  finish(7, 7, 40);
-  accepts_lost_steps = true;
-  for (Machine one = 1; one < 7; ++one) {
-    for (Machine other = one + 1; other < 7; ++other) {
-      leave(7, [&](Machine machine) { return machine == one || machine == other; });
-      EXPECT_GE(finish(5, 5, 45).result.first_step, 20U) << one << " and " << other;
+TEST_F(Copies, OutlastAnyTwoOfFourOrMoreMachines) {
+  for (const Machine machines : {4, 5, 7}) {
+    fs::remove_all(scratch.path());
+    folder_of = std::identity();
+    finish(machines, machines, 40);
+    for (Machine one = 0; one < machines; ++one) {
+      for (Machine other = one + 1; other < machines; ++other) {
+        const Machine left =
+            leave(machines, [&](Machine machine) { return machine == one || machine == other; });
+        EXPECT_EQ(run_all(left, left, 45)[0].result.first_step, 40U)
+            << one << " and " << other << " of " << machines;
+      }
     }
   }
 }
 
 TEST_F(Copies, ThatHaveLeftAreNamedAndNothingIsRecomputedUnasked) {
   finish(6, 6, 60);
-  leave(6, [](Machine machine) { return machine == 2 || machine == 5; });
+  leave(6, [](Machine machine) { return machine == 1 || machine == 4 || machine == 5; });
   const std::vector<Path> before = files_in(scratch.path(), ".state");
   for (int attempt = 0; attempt < 2; ++attempt) {
     for (const Outcome& outcome : run_all(4, 4, 100)) {
       EXPECT_EQ(outcome.status, 2);
-      EXPECT_THAT(outcome.error, HasSubstr("step 60 needs machines that have left: host2 or host5;"));
-      EXPECT_THAT(outcome.error, HasSubstr("recompute from step 40"));
+      EXPECT_THAT(outcome.error, HasSubstr("step 60 needs machines that have left: host1 or host4;"));
+      EXPECT_THAT(outcome.error, HasSubstr("recompute from step 0"));
     }
   }
   EXPECT_EQ(files_in(scratch.path(), ".state"), before);
@@ -66,13 +70,13 @@ TEST_F(Copies, ThatHaveLeftAreNamedAndNothingIsRecomputedUnasked) {
 
 TEST_F(Copies, MayHaveLeftIfNoMarkTells) {
   for (const bool is_removed : {false, true}) {
-    for (const Machine staying : {1, 4}) {
+    for (const Machine staying : {1, 3}) {
       SCOPED_TRACE(testing::Message() << is_removed << " " << staying);
       fs::remove_all(scratch.path());
       folder_of = std::identity();
       accepts_lost_steps = false;
       finish(6, 6, 60);
-      leave(6, [&](Machine machine) { return staying == 1 ? machine > 0 : machine % 3 == 2; });
+      leave(6, [&](Machine machine) { return staying == 1 ? machine > 0 : machine == 1 || machine >= 4; });
       for (const Path& mark : files_in(scratch.path(), ".ended"))
         is_removed ? disk.remove(mark) : fs::resize_file(mark, fs::file_size(mark) - 3);
       const std::vector<Path> before = files_in(scratch.path(), ".state");
@@ -102,8 +106,8 @@ TEST_F(Copies, OfAnAnchorMoveApartIfANewListMakesThemNeighbours) {
 
 TEST_F(Copies, OnEmptiedDisksOfTheSameListAreRecomputed) {
   finish(6, 6, 60);
-  for (const Machine machine : {2, 5}) fs::remove_all(folder(machine));
-  EXPECT_EQ(finish(6, 6, 100).result.first_step, 40U);
+  for (const Machine machine : {1, 4, 5}) fs::remove_all(folder(machine));
+  EXPECT_EQ(finish(6, 6, 100).result.first_step, 0U);
 }
 
 TEST_F(Copies, OfTheRecordStayWithTheirKeeperWhileThatIsFarEnough) {
@@ -115,13 +119,13 @@ TEST_F(Copies, OfTheRecordStayWithTheirKeeperWhileThatIsFarEnough) {
     return found;
   };
   finish(8, 8, 20);
-  EXPECT_THAT(keepers(8), testing::ElementsAre(0, 4));
+  EXPECT_THAT(keepers(8), testing::ElementsAre(0, 4, 5));
   leave(8, [](Machine machine) { return machine == 7; });
   finish(7, 7, 40);
-  EXPECT_THAT(keepers(7), testing::ElementsAre(0, 4));
+  EXPECT_THAT(keepers(7), testing::ElementsAre(0, 4, 5));
   leave(8, [](Machine machine) { return machine >= 1 && machine <= 3; });
   finish(5, 5, 40);
-  EXPECT_THAT(keepers(5), testing::ElementsAre(0, 2));
+  EXPECT_THAT(keepers(5), testing::ElementsAre(0, 1, 2));
 }
 
 }  // namespace

@@ -72,15 +72,18 @@ void require_one_folder_a_machine(const Context& context, bool sees_probe) {
                   machines.ranks_on(machine).front(), apart, machines.name(machine)));
 }
 
-/// A keeper stays one while it is far enough from the first, since a new one must be sent the whole record.
-Machine second_keeper(const Context& context, const std::vector<Sighting>& sightings) {
-  const Machine sites = context.sites.count();
-  const Machine least_distance = std::min(sites / 2, std::max<Machine>(2, sites / 4));
-  std::pair<Step, Machine> best = {0, sites / 2};
+/// The second keeper lies apart from the first, and the third anywhere else. One that has the record stays,
+/// since a new one must be sent all of it.
+Machine next_keeper(const Context& context, const std::vector<Sighting>& sightings) {
+  const auto fits = [&](Machine site) {
+    return !context.is_keeper(site) &&
+           (context.keepers.size() > 1 || context.ring.are_apart(Holders{0, site}));
+  };
+  const Machine opposite = context.ring.site_for(0, Spacing::opposite);
+  std::pair<Step, Machine> best = {0, fits(opposite) ? opposite : context.ring.site_for(0, Spacing::beyond)};
   for (const Sighting& each : sightings) {
     const Machine site = context.sites.of(context.communicator.machines().ranks_on(each.by).front());
-    if (each.held > 0 && std::min(site, sites - site) >= least_distance)
-      best = std::max(best, {each.held, site});
+    if (each.held > 0 && fits(site)) best = std::max(best, {each.held, site});
   }
   return best.second;
 }
@@ -124,7 +127,9 @@ void find_sites(Context& context) {
   if (first != probe.machine || held > 0) sightings.push_back({probe.machine, first, held});
   sightings = concatenate_all(communicator, sightings);
   context.sites = group_by_sightings(machines, sightings);
-  if (context.sites.count() > 1) context.keepers.push_back(second_keeper(context, sightings));
+  context.ring = Ring(context.sites);
+  while (context.keepers.size() <= context.ring.spacings().size())
+    context.keepers.push_back(next_keeper(context, sightings));
 }
 
 void remove_probe(const Context& context) {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "checkpoint/epoch/ring.hpp"
 #include "checkpoint/files/names.hpp"
-#include "checkpoint/files/whereabouts.hpp"
 #include "spikemux/origin.hpp"
 #include "spikemux/placement.hpp"
 #include "spikemux/run.hpp"
@@ -27,6 +27,7 @@ struct Context {
   SaveWitness* witness = nullptr;
   std::uint64_t id = 0;
   std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
+  Ring ring = Ring(sites);
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {id, model, origin}; }
@@ -37,7 +38,7 @@ struct Context {
   /// The leader does what only one process should do in a folder.
   bool leads() const { return leader_of(site()) == rank(); }
 
-  bool is_keeper(Machine site) const { return site == keepers.front() || site == keepers.back(); }
+  bool is_keeper(Machine site) const { return std::ranges::count(keepers, site) > 0; }
   bool keeps_record() const { return leads() && is_keeper(site()); }
   /// What each keeper keeps. A single one also keeps what the second would.
   std::span<const Series> kept_series() const {
@@ -54,9 +55,9 @@ struct Context {
   }
 };
 
-/// Collective: sets the sites and the keepers. A site is a group of machines that share the run's folder.
-/// Also makes that folder, and leaves a probe in it. Throws InputError if the processes of a machine do not
-/// share it, or if a part of it is a link or a mount.
+/// Collective: sets the sites, their ring and the keepers. A site is a group of machines that share the run's
+/// folder. Also makes that folder, and leaves a probe in it. Throws InputError if the processes of a machine
+/// do not share it, or if a part of it is a link or a mount.
 void find_sites(Context& context);
 
 void remove_probe(const Context& context);

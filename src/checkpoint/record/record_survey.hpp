@@ -1,4 +1,4 @@
-// Which steps of the record the disks still hold intact, and getting them back to both keepers.
+// Which steps of the record the disks still hold intact, and getting them back to all keepers.
 //
 // The record is what the newest mark lists. Other segments, such as a backup's or an old disk's, only fill
 // its gaps, the latest epoch's first, and then the checkpoint's digests must prove them.

@@ -35,7 +35,7 @@ std::optional<ReplayStart> find_replay_start(const Context& context, const Searc
   if (start) start->has_safe_anchor = anchor && (!anchor->id || anchor->parts.in_place);
   if (start && anchor) {
     start->anchor = anchor->id;
-    start->has_doubled_anchor = anchor->parts.is_doubled;
+    start->has_doubled_anchor = anchor->parts.is_twice_and_apart;
   }
   return start;
 }

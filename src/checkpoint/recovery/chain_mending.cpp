@@ -2,32 +2,24 @@
 
 #include <algorithm>
 #include <atomic>
-#include <deque>
-#include <map>
 #include <mutex>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
 #include "checkpoint/epoch/second_sites.hpp"
-#include "checkpoint/epoch/streaming.hpp"
-#include "checkpoint/files/part.hpp"
+#include "checkpoint/recovery/part_transfer.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
 
-struct Transfer {
-  Rank part = 0;
-  Rank from = 0;
-  Rank to = 0;
-};
-
 /// Those that go to the process which wrote them come first, since its replay waits for them.
 enum class Way { home, elsewhere };
 
 struct CopyPlan {
-  /// By link, and then in the order of its lone parts: how many places after its supplier a part is copied.
+  /// By link, and then in the order of its lone parts: how many places after its supplier a part of other
+  /// ranks is copied.
   std::vector<std::vector<Machine>> distances;
   /// Some disk has no room for the copies beside the replay's scratch files.
   bool waits_for_replay = false;
@@ -37,49 +29,20 @@ bool has_same_ranks(const Context& context, const Link& link) {
   return link.id.parts == context.communicator.size();
 }
 
-/// In each round, a process sends at most one file.
-std::vector<std::vector<Transfer>> plan_rounds(const Context& context, const Link& link,
-                                               std::span<const LonePart> lone,
-                                               std::span<const Machine> distances, Way way) {
+std::vector<Transfer> plan_transfers(const Context& context, const Link& link, std::span<const LonePart> lone,
+                                     std::span<const Machine> distances, Way way) {
   const Machines& sites = context.sites;
-  std::vector<std::vector<Transfer>> rounds;
-  std::map<Rank, std::size_t> sent;
+  std::vector<Transfer> transfers;
   for (std::size_t nth = 0; nth < lone.size(); ++nth) {
     const auto [part, from] = lone[nth];
     const bool goes_home = has_same_ranks(context, link) && sites.of(part) != sites.of(from);
     if (goes_home != (way == Way::home)) continue;
-    const std::size_t round = sent[from]++;
-    if (round == rounds.size()) rounds.emplace_back();
-    rounds[round].push_back({part, from, goes_home ? part : rank_at(sites, from, distances[nth])});
+    const Rank elsewhere = has_same_ranks(context, link) ? context.ring.holder_for(part, Spacing::opposite)
+                                                         : rank_at(sites, from, distances[nth]);
+    transfers.push_back({part, from, goes_home ? part : elsewhere});
   }
-  return rounds;
+  return transfers;
 }
-
-/// A file that this process sends. Only its header may have been read so far, so it can turn out to be
-/// damaged.
-class SuppliedFile {
- public:
-  SuppliedFile(Disk& disk, const PartSurvey& parts, Rank part)
-      : path_(*std::ranges::find(parts.supplied, part, part_in)),
-        file_(damage_if_broken(path_, [&] { return disk.open(path_); })) {
-    if (!file_) throw Damage(path_, "it is missing");
-  }
-
-  std::uint64_t size() const {
-    return damage_if_broken(path_, [&] { return file_->size(); });
-  }
-
-  Outflow outflow_to(Rank to) const {
-    auto next = damage_if_broken(path_, [&] { return chunks_of(*file_); });
-    return {to, [this, next](Bytes& chunk) { damage_if_broken(path_, [&] { next(chunk); }); }};
-  }
-
- private:
-  static Rank part_in(const Path& file) { return PartName::parse(file.filename().native()).value().part; }
-
-  Path path_;
-  std::unique_ptr<File> file_;
-};
 
 /// Collective. The parts of today's ranks go where a save would put them, and the others where there is room.
 CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
@@ -89,11 +52,11 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   std::vector<std::size_t> of_other_ranks;
   std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each such file
   for (std::size_t nth = 0; nth < links.size(); ++nth) {
-    distances.emplace_back(links[nth].lone.size(), distance_of(Spacing::far, sites));
+    distances.emplace_back(links[nth].lone.size());
     if (sites == 1 || has_same_ranks(context, chain.links[nth])) continue;
     of_other_ranks.push_back(nth);
     for (const auto [part, supplier] : links[nth].lone)
-      bytes.push_back(supplier == context.rank() ? SuppliedFile(context.disk, links[nth], part).size() : 0);
+      bytes.push_back(supplier == context.rank() ? supplied_bytes(context.disk, links[nth], part) : 0);
   }
   if (bytes.size() == sites) return plan;
 
@@ -114,37 +77,10 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   return plan;
 }
 
-void transfer(const Context& context, const Path& folder, const PartSurvey& parts,
-              std::span<const Transfer> round) {
-  std::optional<SuppliedFile> sent;
-  std::optional<Outflow> outflow;
-  std::deque<NewFile> copies;
-  std::vector<Inflow> inflows;
-  for (const auto [part, from, to] : round) {
-    if (from == context.rank()) {
-      outflow = sent.emplace(context.disk, parts, part).outflow_to(to);
-    } else if (to == context.rank()) {
-      context.disk.make_folder(folder);
-      copies.emplace_back(context.disk, folder / PartName{part, part != to}.name(),
-                          writer_tag(context.epoch));
-      inflows.push_back(inflow_to(copies.back().file(), from));
-    }
-  }
-  stream(context.communicator, checkpoint_channel, std::move(outflow), std::move(inflows));
-  if (copies.empty()) return;
-  for (NewFile& copy : copies) {
-    PartReader(context.disk, copy.unfinished_path()).verify();
-    copy.replace();
-  }
-  for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
-    context.disk.sync_folder(each);
-}
-
-void mend_link(const Context& context, const Link& link, const PartSurvey& parts,
+void mend_link(const Context& context, const Link& link, PartSurvey& parts,
                std::span<const Machine> distances, Way way) {
   if (context.sites.count() > 1) {
-    for (const std::vector<Transfer>& round : plan_rounds(context, link, parts.lone, distances, way))
-      transfer(context, context.folder_of(link.id, link.kind()), parts, round);
+    transfer_parts(context, link, parts, plan_transfers(context, link, parts.lone, distances, way));
   } else if (way == Way::elsewhere) {
     for (const auto [part, supplier] : parts.lone) {
       if (supplier == context.rank()) keep_anchor_twice(context, link.id, part, link.kind());
@@ -156,9 +92,9 @@ void mend_link(const Context& context, const Link& link, const PartSurvey& parts
 class Mending {
  public:
   Mending(const Context& context, const Chain& chain, std::span<const PartSurvey> links)
-      : context_(context), chain_(chain), links_(links) {}
+      : context_(context), chain_(chain), links_(links), mended_links_(links.begin(), links.end()) {}
 
-  void run(const std::function<void(const LinkFiles&)>& replay) {
+  std::vector<PartSurvey> run(const std::function<void(const LinkFiles&)>& replay) {
     Scheduler& scheduler = context_.communicator.scheduler();
     std::array tasks{scheduler.spawn([&] { attempt([&] { copy_files(); }); }),
                      scheduler.spawn([&] { attempt([&] { check_files(); }); })};
@@ -167,6 +103,7 @@ class Mending {
     end_of_replay_->notify();
     tasks = {};
     rethrow_error();
+    return std::move(mended_links_);
   }
 
  private:
@@ -193,7 +130,7 @@ class Mending {
     for (const Way way : {Way::home, Way::elsewhere}) {
       if (way == Way::elsewhere && plan.waits_for_replay) await_replay();
       for (std::size_t nth = 0; nth < links_.size(); ++nth) {
-        mend_link(context_, chain_.links[nth], links_[nth], plan.distances[nth], way);
+        mend_link(context_, chain_.links[nth], mended_links_[nth], plan.distances[nth], way);
         ++mended_;
         news_->notify();
       }
@@ -230,6 +167,7 @@ class Mending {
   const Context& context_;
   const Chain& chain_;
   std::span<const PartSurvey> links_;
+  std::vector<PartSurvey> mended_links_;  // the copying task's
   std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
   std::atomic<std::size_t> mended_ = 0;
   std::unique_ptr<Signal> end_of_replay_ = context_.communicator.scheduler().make_signal();
@@ -240,9 +178,12 @@ class Mending {
 
 }  // namespace
 
-void mend_chain(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
-                const std::function<void(const LinkFiles&)>& replay) {
-  links.empty() ? replay({}) : Mending(context, chain, links).run(replay);
+std::vector<PartSurvey> mend_chain(const Context& context, const Chain& chain,
+                                   std::span<const PartSurvey> links,
+                                   const std::function<void(const LinkFiles&)>& replay) {
+  if (!links.empty()) return Mending(context, chain, links).run(replay);
+  replay({});
+  return {};
 }
 
 }  // namespace spikemux::checkpoint

@@ -9,8 +9,10 @@
 namespace spikemux::checkpoint {
 
 /// Collective. `links` are the surveys of the chain's. The files are checked and copied while `replay` runs,
-/// which may use Channel::main. Each folder's leader must have seen to its mark. Throws Damage.
-void mend_chain(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
-                const std::function<void(const LinkFiles&)>& replay);
+/// which may use Channel::main. Each folder's leader must have seen to its mark. Returns the surveys with the
+/// new places. Throws Damage.
+std::vector<PartSurvey> mend_chain(const Context& context, const Chain& chain,
+                                   std::span<const PartSurvey> links,
+                                   const std::function<void(const LinkFiles&)>& replay);
 
 }  // namespace spikemux::checkpoint

@@ -1,5 +1,7 @@
 #include "checkpoint/recovery/holdings.hpp"
 
+#include <utility>
+
 #include "checkpoint/epoch/collectives.hpp"
 
 namespace spikemux::checkpoint {
@@ -19,10 +21,8 @@ Holding mirrored(const Machines& sites, Rank part, Holding holding) {
   const Rank own = part % sites.processes();
   if (holding.supplier != 0 && holding.supplier != Holding::none)
     holding.supplier = 1 + mirror(holding.supplier - 1, own, sites.processes());
-  if (holding.first_site != Holding::none) {
-    holding.first_site = mirror(holding.first_site, sites.of(own), sites.count());
-    holding.last_site = mirror(holding.last_site, sites.of(own), sites.count());
-  }
+  const SiteSet held = std::exchange(holding.sites, {});
+  for (const Machine site : held.all()) holding.sites.add(mirror(site, sites.of(own), sites.count()));
   return holding;
 }
 

@@ -5,14 +5,14 @@
 #include <limits>
 
 #include "checkpoint/epoch/context.hpp"
+#include "checkpoint/epoch/site_set.hpp"
 
 namespace spikemux::checkpoint {
 
 struct Holding {
   static constexpr std::uint32_t none = std::numeric_limits<std::uint32_t>::max();
   std::uint32_t supplier = none;  ///< 0 if the part is at hand for the rank that wrote it, else 1 + a rank.
-  Machine first_site = none;
-  Machine last_site = 0;
+  SiteSet sites = {};
   std::uint32_t own_files = 0;
   Step tail_after = 0;
   Step first_logged = 0;  ///< 0 for a whole part.
@@ -20,8 +20,7 @@ struct Holding {
 
   void merge(const Holding& other) {
     supplier = std::min(supplier, other.supplier);
-    first_site = std::min(first_site, other.first_site);
-    last_site = std::max(last_site, other.last_site);
+    for (const Machine site : other.sites.all()) sites.add(site);
     own_files += other.own_files;
     tail_after = std::max(tail_after, other.tail_after);
     first_logged = std::max(first_logged, other.first_logged);

@@ -20,12 +20,6 @@ struct PartFile {
   Chain chain = {};
 };
 
-/// The rank of the same number if it sees the folder, so that it will load what it has checked.
-Rank examiner_of(const SearchedFolder& folder, Rank part) {
-  const std::vector<Rank>& ranks = folder.readers;
-  return std::ranges::binary_search(ranks, part) ? part : ranks[part % ranks.size()];
-}
-
 std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath& folders,
                                        const CheckpointId& id, StateKind kind) {
   std::map<Rank, Bytes> lists;
@@ -34,7 +28,7 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
     for (const auto& name : parse_all<PartName>(
              list_unless_broken(context.disk, states_in(folder.path(context), kind) / id.name()))) {
       if (name.part >= id.parts) continue;
-      ByteWriter output(lists[examiner_of(folder, name.part)]);
+      ByteWriter output(lists[examiner_of(folder.readers, name.part)]);
       output.put(name.part);
       output.varint(folder.of_origin ? 1 : 0);
       output.array(name.name());
@@ -100,9 +94,10 @@ Holding holding_of(const Context& context, const PartFile& file) {
   const bool at_hand = !file.folder.of_origin && file.part == context.rank() &&
                        file.header.checkpoint.parts == context.communicator.size() &&
                        file.header.placement == context.placement.digest();
+  SiteSet sites;
+  if (!file.folder.of_origin) sites.add(context.site());
   return {.supplier = at_hand ? 0 : 1 + context.rank(),
-          .first_site = file.folder.of_origin ? Holding::none : context.site(),
-          .last_site = file.folder.of_origin ? 0 : context.site(),
+          .sites = sites,
           .own_files = file.folder.of_origin ? 0U : 1U,
           .tail_after = file.header.tail_after,
           .first_logged = file.anchor ? *file.anchor + 1 : 0,
@@ -115,33 +110,30 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
   holdings = merge_over_processes(context, holdings);
 
   PartSurvey survey;
-  survey.at_hand = survey.is_safe = survey.is_doubled = true;
+  survey.at_hand = survey.is_safe = survey.is_twice_and_apart = true;
   survey.can_come_home = std::ranges::count(holdings, 0U, &Holding::supplier) > 0;
   for (Rank part = 0; part < id.parts; ++part) {
     const Holding& holding = holdings[part];
     if (holding.supplier == Holding::none) survey.missing.push_back(part);
     survey.needs_record_through = std::max(survey.needs_record_through, holding.tail_after);
-    const bool safe =
-        context.sites.count() == 1 ? holding.own_files > 0 : holding.first_site < holding.last_site;
+    const bool safe = context.sites.count() == 1 ? holding.own_files > 0 : holding.sites.all().size() > 1;
     if (holding.first_logged > 0) survey.anchor = holding.first_logged - 1;
     survey.at_hand = survey.at_hand && holding.supplier == 0;
     survey.is_safe = survey.is_safe && safe;
-    survey.is_doubled = survey.is_doubled && holding.own_files > 1;
-    if (context.sites.count() > 1) survey.holders.push_back({holding.first_site, holding.last_site});
-    if (!safe || holding.own_files < 2)
-      survey.lone.push_back({part, holding.supplier == 0 ? part : holding.supplier - 1});
+    survey.is_twice_and_apart =
+        survey.is_twice_and_apart && holding.own_files > 1 && context.ring.are_apart(holding.sites.all());
+    const Rank supplier = holding.supplier == 0 ? part : holding.supplier - 1;
+    if (context.sites.count() > 1) survey.places.push_back({holding.sites, supplier});
+    if (!safe || holding.own_files < 2) survey.lone.push_back({part, supplier});
     survey.can_come_home =
-        survey.can_come_home && (holding.supplier == 0 || (holding.first_site == holding.last_site &&
-                                                           holding.first_site != context.sites.of(part)));
+        survey.can_come_home && (holding.supplier == 0 || (holding.sites.all().size() == 1 &&
+                                                           !holding.sites.contains(context.sites.of(part))));
   }
   if (std::ranges::max(holdings, {}, &Holding::links).links > 0) {
     survey.chain = Chain::from_bytes(
         any_of_all(context.communicator, files.empty() ? Bytes() : files[0].chain.to_bytes()));
   }
-  survey.in_place =
-      survey.at_hand && survey.is_safe && std::ranges::all_of(survey.holders, [&](Holders holders) {
-        return are_apart(holders, context.sites.count());
-      });
+  survey.in_place = survey.at_hand && (context.sites.count() == 1 || survey.is_twice_and_apart);
   for (const PartFile& file : files) {
     std::uint32_t& supplier = holdings[file.part].supplier;
     if (supplier != holding_of(context, file).supplier) continue;
@@ -153,6 +145,18 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
 }
 
 }  // namespace
+
+std::vector<Holders> PartSurvey::holders() const {
+  std::vector<Holders> pairs;
+  pairs.reserve(places.size());
+  for (const PartPlace& place : places)
+    pairs.push_back({place.sites.all().front(), place.sites.all().back()});
+  return pairs;
+}
+
+Rank examiner_of(std::span<const Rank> ranks, Rank part) {
+  return std::ranges::binary_search(ranks, part) ? part : ranks[part % ranks.size()];
+}
 
 std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders,
                                            StateKind kind) {

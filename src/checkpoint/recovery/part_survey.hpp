@@ -4,6 +4,7 @@
 #include <set>
 
 #include "checkpoint/epoch/search_path.hpp"
+#include "checkpoint/epoch/site_set.hpp"
 #include "checkpoint/files/chain.hpp"
 #include "spikemux/run.hpp"
 
@@ -19,6 +20,11 @@ struct LonePart {
   Rank supplier = 0;
 };
 
+struct PartPlace {
+  SiteSet sites;
+  Rank supplier = 0;
+};
+
 /// Equal on all processes, but for the paths.
 struct PartSurvey {
   std::vector<Rank>
@@ -28,16 +34,23 @@ struct PartSurvey {
   bool at_hand = false;        ///< Every process has its own part.
   bool is_safe = false;        ///< The run's own folders have every part, on two sites if there are two.
   bool in_place = false;       ///< Both, and those sites are far apart in today's list.
-  bool is_doubled = false;     ///< They have two files of every part.
+  /// They have two files of every part, and a lost rack leaves one if there are several sites.
+  bool is_twice_and_apart = false;
   std::vector<Path> supplied;  ///< Over all processes, one file for each part.
   std::optional<Path> own;     ///< That of them which has just this process's sources, if any has.
   Chain chain;
-  std::vector<Holders> holders;  ///< By part, on several sites.
+  std::vector<PartPlace> places;  ///< By part, on several sites.
   std::vector<LonePart> lone;
   /// Today's layout wrote it, and each part is at hand, or lone on another site than its process.
   bool can_come_home = false;
   std::vector<Path> unchecked;  ///< This process's files of which only the header was read.
+
+  std::vector<Holders> holders() const;
 };
+
+/// Which of a site's `ranks` sees to a part: that of the same number if it is among them, so that it will
+/// load what it has checked.
+Rank examiner_of(std::span<const Rank> ranks, Rank part);
 
 /// Gives the files of a chain's `nth` link, and may wait for them.
 using LinkFiles = std::function<PartSurvey(std::size_t nth)>;

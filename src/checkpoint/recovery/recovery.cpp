@@ -10,6 +10,7 @@
 #include "checkpoint/epoch/one_model.hpp"
 #include "checkpoint/record/collect.hpp"
 #include "checkpoint/recovery/chain_mending.hpp"
+#include "checkpoint/recovery/chain_spreading.hpp"
 #include "checkpoint/recovery/checkpoint_search.hpp"
 #include "checkpoint/recovery/clean_up.hpp"
 #include "checkpoint/recovery/leavers.hpp"
@@ -92,7 +93,7 @@ std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_f
                      choice.id ? fmt::format("step {}", choice.step()) : "the start");
 }
 
-/// Gets the record up to `step` to both keepers: first from segments, then from the tails of the parts.
+/// Gets the record up to `step` to all keepers: first from segments, then from the tails of the parts.
 SegmentLists restore_record(const Context& context, const RecordSurvey& record, Step step,
                             const CheckpointChoice& choice) {
   remove_unfinished_files(context);
@@ -139,7 +140,7 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
       parts.anchor && (choice.step() == context.origin_step() || !choice.replay.has_safe_anchor);
   SavedCheckpoint& saved = start.checkpoint.emplace(SavedCheckpoint{choice.id.value()});
   const bool is_stored_anew = must_be_whole || !parts.in_place;
-  saved.holders = is_stored_anew ? holders_of(context.sites, Spacing::far) : parts.holders;
+  saved.holders = is_stored_anew ? context.ring.holders() : parts.holders();
   if (is_stored_anew) context.communicator.barrier(Channel::main);  // every folder now has a mark
   if (must_be_whole) {
     return time_replay(context, choice, start, [&] {
@@ -155,11 +156,18 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
   if (choice.replay.kind == StateKind::base) saved.base = choice.replay.id;
 }
 
-/// A branch falls back to its first checkpoint, so that must outlast lost disks too. It may
-/// stay in another layout. This comes last, since it needs the room that the clean-up has made.
+/// A branch falls back to its first checkpoint, so that must outlast a damaged file and lost disks too. It
+/// may stay in another layout. This comes last, since it needs the room that the clean-up has made.
 void restore_first(const Context& context, const CleanUp& clean_up, const ReplayStart& first,
                    StartingPoint& start) {
+  if (context.sites.count() > 1 && !first.id) return;  // It is the start, and so in place.
   context.communicator.barrier(Channel::main);
+  if (context.sites.count() == 1) {
+    const CheckpointId id = start.reserve.first.value();
+    for (Rank part = context.rank(); part < id.parts; part += context.communicator.size())
+      keep_anchor_twice(context, id, part);
+    return context.communicator.barrier(Channel::main);
+  }
   start.reserve.first = rewrite_checkpoint(context, first.step(), first.parts);
   context.communicator.barrier(Channel::main);
   clean_up.remove_outdated(start);
@@ -182,6 +190,7 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
 struct FoundStart {
   StartingPoint start;
   ReplayStart first;  ///< A branch's first checkpoint, if it is whole and the start is a later one.
+  std::vector<PartSurvey> links;  ///< Of the start's chain, once it is mended.
 };
 
 FoundStart find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
@@ -220,12 +229,13 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =
       choice.id && choice.step() == context.origin_step() ? start.checkpoint.value().id : first.id;
+  std::vector<PartSurvey> mended;
   if (start.checkpoint) {
     const Chain& chain = start.checkpoint->chain;
-    mend_chain(context, chain, std::span(choice.replay.links).first(chain.links.size()),
-               [&, &chosen = choice](const LinkFiles& links) {
-                 if (needs_state) load(context, simulation, chosen, links, start);
-               });
+    mended = mend_chain(context, chain, std::span(choice.replay.links).first(chain.links.size()),
+                        [&, &chosen = choice](const LinkFiles& links) {
+                          if (needs_state) load(context, simulation, chosen, links, start);
+                        });
   } else if (needs_state) {
     simulation.reset();
   }
@@ -238,7 +248,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   } else if (!start.log) {
     start.log.emplace(context.placement, context.rank(), start.step);
   }
-  return {std::move(start), std::move(first)};
+  return {std::move(start), std::move(first), std::move(mended)};
 }
 
 }  // namespace
@@ -261,11 +271,12 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
   doubt_single_witness(context, stored, reported, observer);
   const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});
   if (context.leads()) reinstate_intact_segments(context);
-  auto [start, first] = find_start(context, simulation, options, newest, mark.held, observer);
+  auto [start, first, links] = find_start(context, simulation, options, newest, mark.held, observer);
   // A link's file is mended under its old name.
   for (const Link& link : start.checkpoint ? start.checkpoint->chain.links : std::vector<Link>()) {
     std::erase_if(options.distrusted, [&](const Path& file) {
-      return file.parent_path() == context.folder_of(link.id, link.kind());
+      const Path folder = context.folder_of(link.id, link.kind());
+      return file == folder || file.parent_path() == folder;
     });
   }
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
@@ -284,7 +295,8 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
   if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);
   const CleanUp clean_up(context, simulation, options, observer);
   clean_up.remove_outdated(start);
-  if (first.id && !first.parts.is_safe) restore_first(context, clean_up, first, start);
+  if (start.reserve.first && !first.parts.is_twice_and_apart) restore_first(context, clean_up, first, start);
+  if (start.checkpoint) spread_chain(context, start.checkpoint->chain, std::move(links), observer);
   return std::move(start);
 }
 

@@ -21,7 +21,7 @@ struct RecoveryOptions {
 };
 
 /// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:
-/// it and the record up to its step are on two sites, if there are two.
+/// it, all that it builds on and the record up to its step are on sites that lie apart, if there are several.
 StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOptions& options,
                       RunObserver& observer);
 

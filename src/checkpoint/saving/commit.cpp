@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <set>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/mark.hpp"
@@ -14,26 +13,31 @@ namespace {
 Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_short) {
   const auto next_chunk = [&, next = chunks_of(file)](Bytes& chunk) {
     next(chunk);
-    is_cut_short = !chunk.empty() && copying.is_obsolete && copying.is_obsolete();
+    is_cut_short = is_cut_short || (!chunk.empty() && copying.is_obsolete && copying.is_obsolete());
     if (is_cut_short) chunk.clear();
   };
   return {to, next_chunk, copying.window};
 }
 
 /// The disks write while the network copies. False if the checkpoint was given up.
-bool publish_with_copies(const Context& context, NewFile& own, const Copying& copying) {
+bool publish_with_copies(const Context& context, NewFile& own, const Copying& copying, bool has_slices) {
+  // A further copy would be of no use, since all links of a chain are needed.
+  const std::span<const Spacing> all = context.ring.spacings();
+  const std::span<const Spacing> spacings = has_slices && !all.empty() ? all.first(1) : all;
   std::deque<NewFile> copies;
-  if (const Machines& sites = context.sites; sites.count() > 1) {
-    const Rank holder = rank_at(sites, context.rank(), distance_of(copying.spacing, sites.count()));
-    std::vector<Inflow> inflows;
-    for (const Rank rank : copied_to(sites, context.rank(), copying.spacing)) {
-      copies.emplace_back(context.disk, own.unfinished_path().parent_path() / PartName{rank, true}.name());
-      inflows.push_back(inflow_to(copies.back().file(), rank));
-    }
+  if (!spacings.empty()) {
     const auto writing = context.communicator.scheduler().spawn([&] { own.file().begin_sync(); });
     bool is_cut_short = false;
-    stream(context.communicator, checkpoint_channel, outflow_of(own.file(), holder, copying, is_cut_short),
-           std::move(inflows));
+    for (const Spacing spacing : spacings) {
+      std::vector<Inflow> inflows;
+      for (const Rank rank : context.ring.copied_to(context.rank(), spacing)) {
+        copies.emplace_back(context.disk, own.unfinished_path().parent_path() / PartName{rank, true}.name());
+        inflows.push_back(inflow_to(copies.back().file(), rank));
+      }
+      const Rank holder = context.ring.holder_for(context.rank(), spacing);
+      stream(context.communicator, checkpoint_channel, outflow_of(own.file(), holder, copying, is_cut_short),
+             std::move(inflows));
+    }
     if (copying.is_obsolete && holds_anywhere(context.communicator, checkpoint_channel, is_cut_short))
       return false;
     for (NewFile& copy : copies) copy.file().begin_sync();
@@ -82,7 +86,7 @@ void store_base(const Context& context, PartWriter& part, Step step) {
 
 void store_link(const Context& context, PartWriter& part, Step step, ChunkWindow window) {
   part.seal(header_of(context, {step, step}), context.run(), {}, {});
-  publish_with_copies(context, part.output(), {window});
+  publish_with_copies(context, part.output(), {window}, true);
   const Path folder = context.folder_of(context.id_at(step), StateKind::slices);
   context.disk.sync_folder(folder);
   if (context.leads()) context.disk.sync_folder(folder.parent_path());
@@ -94,7 +98,7 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
                                        const Copying& copying) {
   const CheckpointId id = context.id_at(tail_range.last);
   part->seal(header_of(context, tail_range), context.run(), counts, tail);
-  if (!publish_with_copies(context, part->output(), copying)) {
+  if (!publish_with_copies(context, part->output(), copying, !part->chain().empty())) {
     part.reset();
     remove_own_files(context, id, StateKind::checkpoint);
     return std::nullopt;
@@ -136,11 +140,10 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind, bool may_be_anchor) {
   const Path folder = context.folder_of(id, kind);
   discard(context.disk, folder / PartName{context.rank()}.name());
-  std::set<Rank> copied;  // on one site, its own
-  for (const Spacing spacing : {Spacing::far, Spacing::nearer})
-    std::ranges::copy(copied_to(context.sites, context.rank(), spacing), std::inserter(copied, copied.end()));
-  if (context.sites.count() == 1 && !may_be_anchor) copied.clear();
-  for (const Rank rank : copied) discard(context.disk, folder / PartName{rank, true}.name());
+  const auto remove_copy = [&](Rank rank) { discard(context.disk, folder / PartName{rank, true}.name()); };
+  for (const Spacing spacing : context.ring.spacings())
+    std::ranges::for_each(context.ring.copied_to(context.rank(), spacing), remove_copy);
+  if (context.sites.count() == 1 && may_be_anchor) remove_copy(context.rank());
   discard(context.disk, folder);  // the last process to get here succeeds
 }
 

@@ -23,14 +23,13 @@ struct Copying {
   /// Set on all processes or on none. It is asked before each chunk, and a yes makes all give the checkpoint
   /// up.
   std::function<bool()> is_obsolete = {};
-  Spacing spacing = Spacing::far;
 };
 
 /// Seals a link's part, and makes it durable twice. The checkpoint of that step must follow.
 void store_link(const Context& context, PartWriter& part, Step step, ChunkWindow window);
 
-/// Seals the part, and makes it durable here and on another site. `tail` ends at the checkpoint's step.
-/// Returns nothing, and leaves no file, if the checkpoint was given up.
+/// Seals the part, and makes it durable here and on the sites of its copies. `tail` ends at the checkpoint's
+/// step. Returns nothing, and leaves no file, if the checkpoint was given up.
 std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,
                                        StepRange tail_range, ByteView tail, const Counts& counts,
                                        const Copying& copying = {});

@@ -72,11 +72,11 @@ int slices_in(const Chain& chain) {
 
 /// How many processes like this one its disk stores, with the copies.
 double shares_on_disk(const Context& context) {
-  const Machine sites = context.sites.count();
   double sources = 0;
-  for (const Machine site :
-       {context.site(), (context.site() + sites - distance_of(Spacing::far, sites)) % sites}) {
-    for (const Rank rank : context.sites.ranks_on(site)) sources += context.placement.count_on(rank);
+  for (const Rank own : context.sites.ranks_on(context.site())) {
+    sources += context.placement.count_on(own);
+    for (const Rank rank : context.ring.copied_to(own, Spacing::opposite))
+      sources += context.placement.count_on(rank);
   }
   return sources / std::max<double>(1, context.placement.count_on(context.rank()));
 }
@@ -158,9 +158,9 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   const Machine sites = context_.sites.count();
   // From here on, room is counted in slices. A single disk gets a whole checkpoint's copy only once slices
   // build on it.
-  const int whole = sites > 1 ? slice_count : slice_count / 2;
+  const int whole = static_cast<int>(1 + context_.ring.spacings().size()) * slice_count / 2;
   const double beside_chain = free / slice_bytes + kept_slices_ - slice_count;
-  const double beside_chain_and_whole = beside_chain + kept_wholes_ * whole - slice_count;
+  const double beside_chain_and_whole = beside_chain + kept_wholes_ * whole - std::max(whole, slice_count);
   const double spare = kept_wholes_ > 0 ? beside_chain_and_whole : beside_chain;
   // Each link also holds the neurons' own state, so the least room by this count may not last for a cycle.
   lacking_bytes_ =

@@ -17,21 +17,20 @@ bool may_serve_a_later_one(const CheckpointId& id, StateKind kind, Step saved, c
   });
 }
 
-bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckpoint& newest,
-               const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+bool is_kept(const CheckpointId& id, StateKind kind, const SavedCheckpoint& newest,
+             const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
   const auto needs = [&](const SavedCheckpoint& saved) {
-    return id == saved.id || id == saved.anchor || saved.chain.contains(id);
+    return std::ranges::any_of(states_needed_by(saved),
+                               [&](const NeededState& each) { return each.id == id && each.kind == kind; });
   };
-  const bool is_first = reserve.first ? id == reserve.first : id.step == context.origin_step();
-  return id.step > newest.id.step || is_first || needs(newest) || (older && needs(*older)) ||
-         may_serve_a_later_one(id, StateKind::checkpoint, newest.id.step, reserve);
+  return needs(newest) || (older && needs(*older)) ||
+         may_serve_a_later_one(id, kind, newest.id.step, reserve);
 }
 
-bool is_needed_link(const CheckpointId& id, const SavedCheckpoint& newest,
-                    const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
-  return newest.chain.contains(id, StateKind::slices) ||
-         (older && older->chain.contains(id, StateKind::slices)) ||
-         may_serve_a_later_one(id, StateKind::slices, newest.id.step, reserve);
+bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckpoint& newest,
+               const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+  const bool is_first = reserve.first ? id == reserve.first : id.step == context.origin_step();
+  return id.step > newest.id.step || is_first || is_kept(id, StateKind::checkpoint, newest, older, reserve);
 }
 
 void remove_other_bases(const Context& context, const SavedCheckpoint& newest, const Reserve& reserve) {
@@ -53,12 +52,22 @@ void remove_passed_notes(const Context& context, Step saved) {
 
 }  // namespace
 
+std::vector<NeededState> states_needed_by(const SavedCheckpoint& saved) {
+  std::vector<NeededState> states = {{.id = saved.id, .has_fallback = true}};
+  if (saved.anchor) states.push_back({*saved.anchor});
+  for (const Link& link : saved.chain.links) {
+    if (link.id.step > 0) states.push_back({link.id, link.kind()});
+  }
+  return states;
+}
+
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
   remove_earlier_checkpoints(
       context, [&](const CheckpointId& id) { return !is_needed(context, id, newest, older, reserve); });
   remove_earlier_checkpoints(
-      context, [&](const CheckpointId& id) { return !is_needed_link(id, newest, older, reserve); },
+      context,
+      [&](const CheckpointId& id) { return !is_kept(id, StateKind::slices, newest, older, reserve); },
       StateKind::slices);
   remove_other_bases(context, newest, reserve);
   remove_passed_notes(context, newest.id.step);
@@ -78,6 +87,12 @@ Retention::Retention(const Context& context, const std::optional<SavedCheckpoint
   if (start && start->id.epoch == context.epoch) own_.push_back(start->id);
 }
 
+std::vector<NeededState> Retention::needed_states() const {
+  std::vector<NeededState> states = newest_ ? states_needed_by(*newest_) : std::vector<NeededState>();
+  if (reserve_.first) states.push_back({*reserve_.first});
+  return states;
+}
+
 void Retention::keep(const SavedCheckpoint& newest) {
   const std::optional<SavedCheckpoint> older = std::exchange(newest_, newest);
   own_.push_back(newest.id);
@@ -89,7 +104,7 @@ void Retention::keep(const SavedCheckpoint& newest) {
   });
   if (newest.chain.contains(newest.id, StateKind::slices)) own_links_.push_back(newest.id);
   std::erase_if(own_links_, [&](const CheckpointId& id) {
-    if (is_needed_link(id, newest, older, reserve_)) return false;
+    if (is_kept(id, StateKind::slices, newest, older, reserve_)) return false;
     remove_own_files(context_, id, StateKind::slices, true);
     return true;
   });

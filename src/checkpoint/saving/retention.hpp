@@ -16,6 +16,16 @@ struct SavedCheckpoint {
   std::vector<Holders> holders = {};  ///< By part, on several sites.
 };
 
+/// A folder of parts without which a saved step could be lost.
+struct NeededState {
+  CheckpointId id;
+  StateKind kind = StateKind::checkpoint;
+  bool has_fallback = false;  ///< The checkpoint before does without it, so a single disk holds it only once.
+};
+
+/// The checkpoint, and all that it builds on. A base only spares time.
+std::vector<NeededState> states_needed_by(const SavedCheckpoint& saved);
+
 /// A checkpoint that a recovery has not loaded. The user may yet bring back files that it lacks, so it is not
 /// known which of the checkpoints of its anchor's step, or which base, it will need.
 struct OtherCheckpoint {
@@ -47,6 +57,8 @@ class Retention {
   Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve);
 
   const std::optional<SavedCheckpoint>& newest() const { return newest_; }
+  /// By the newest checkpoint, and by a branch.
+  std::vector<NeededState> needed_states() const;
   /// On all processes, once `newest` counts as saved.
   void keep(const SavedCheckpoint& newest);
 

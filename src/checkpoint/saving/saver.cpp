@@ -239,8 +239,7 @@ void Saver::commit(Commit commit) {
     const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : ChunkWindow::with_slices;
     Copying copying{job.ends_run ? ChunkWindow::full_speed : beside};
     if (job.link) store_link(context_, *job.link, job.step, copying.window);
-    if (holders == holders_of(context_.sites, Spacing::far)) copying.spacing = Spacing::nearer;
-    holders = holders_of(context_.sites, copying.spacing);
+    holders = context_.ring.holders();
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =
         store_part(context_, std::move(job.part), tail.range, joined(tail.blocks()), commit.counts, copying);

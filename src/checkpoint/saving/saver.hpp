@@ -55,6 +55,8 @@ class Saver {
   Counts finish();
   /// After finish(), on a keeper. Throws Damage unless it has the record up to that step.
   void verify_record(Step through) const { archive_.verify(through); }
+  /// After finish().
+  std::vector<NeededState> needed_states() const { return retention_.needed_states(); }
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
   std::exception_ptr fail(const std::exception_ptr& cause);
 

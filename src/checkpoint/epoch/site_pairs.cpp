@@ -1,0 +1,102 @@
+#include "checkpoint/epoch/site_pairs.hpp"
+
+#include <tuple>
+
+namespace spikemux::checkpoint {
+namespace {
+
+class PairChoice {
+ public:
+  PairChoice(const Ring& ring, std::span<const std::uint64_t> free_bytes,
+             std::span<const std::vector<PlacedPart>> links)
+      : ring_(ring), sites_(free_bytes.size()) {
+    std::uint64_t total = 0;
+    for (const std::vector<PlacedPart>& parts : links) {
+      for (const PlacedPart& part : parts) {
+        total += 2 * part.bytes;
+        for (const Machine site : part.sites.all()) sites_[site].load += part.bytes;
+      }
+    }
+    even_load_ = total / sites_.size();
+    for (Machine site = 0; site < sites_.size(); ++site) {
+      sites_[site].capacity = sites_[site].load + std::min(free_bytes[site], 2 * total);
+      pairs_.push_back({site, ring.site_for(site, Spacing::opposite)});
+    }
+  }
+
+  std::vector<std::optional<Holders>> move(std::span<const PlacedPart> parts) {
+    for (Site& site : sites_) site.peak = site.load;
+    std::vector<std::size_t> close;
+    for (std::size_t nth = 0; nth < parts.size(); ++nth) {
+      if (ring_.are_apart(parts[nth].sites.all())) continue;
+      close.push_back(nth);
+      for (const Machine site : parts[nth].sites.all()) sites_[site].load -= parts[nth].bytes;
+    }
+    std::vector<std::optional<Holders>> chosen(parts.size());
+    for (const std::size_t nth : close) {
+      const PlacedPart& part = parts[nth];
+      const std::optional<Holders> pair = chosen[nth] = best_for(part);
+      for (const Machine site : pair ? std::span<const Machine>(*pair) : part.sites.all()) {
+        sites_[site].load += part.bytes;
+        if (!part.sites.contains(site)) sites_[site].peak += part.bytes;
+      }
+    }
+    return chosen;
+  }
+
+ private:
+  /// In bytes of the chain.
+  struct Site {
+    std::uint64_t capacity = 0;
+    std::uint64_t load = 0;
+    std::uint64_t peak = 0;  ///< With the old files of the link that moves.
+  };
+
+  using Cost = std::tuple<std::uint64_t, std::uint64_t, int, std::uint64_t>;
+
+  std::optional<Cost> cost_of(const PlacedPart& part, Holders pair) const {
+    std::uint64_t shortage = 0;
+    std::uint64_t load = 0;
+    int sent = 0;
+    for (const Machine number : pair) {
+      const Site& site = sites_[number];
+      const bool is_new = !part.sites.contains(number);
+      if (is_new && site.peak + part.bytes > site.capacity) return std::nullopt;
+      const std::uint64_t wanted = site.load + part.bytes + even_load_ / 4;  // with room for the next links
+      shortage = std::max(shortage, wanted - std::min(wanted, site.capacity));
+      load = std::max(load, site.load);
+      sent += is_new ? 1 : 0;
+    }
+    return Cost{shortage, std::max(load, even_load_), sent, load};
+  }
+
+  std::optional<Holders> best_for(const PlacedPart& part) const {
+    std::optional<Holders> best;
+    Cost least;
+    for (const Holders pair : part.usual ? std::span(&*part.usual, 1) : std::span(pairs_)) {
+      const std::optional<Cost> cost = cost_of(part, pair);
+      if (!cost || (best && *cost >= least)) continue;
+      best = pair;
+      least = *cost;
+    }
+    return best;
+  }
+
+  const Ring& ring_;
+  std::vector<Site> sites_;
+  std::vector<Holders> pairs_;
+  std::uint64_t even_load_ = 0;
+};
+
+}  // namespace
+
+std::vector<std::vector<std::optional<Holders>>> choose_pairs(
+    const Ring& ring, std::span<const std::uint64_t> free_bytes,
+    std::span<const std::vector<PlacedPart>> links) {
+  PairChoice choice(ring, free_bytes, links);
+  std::vector<std::vector<std::optional<Holders>>> chosen;
+  for (const std::vector<PlacedPart>& parts : links) chosen.push_back(choice.move(parts));
+  return chosen;
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,24 @@
+// Which two opposite sites get the files of a chain that lie too close together in a new list.
+#pragma once
+
+#include <optional>
+
+#include "checkpoint/epoch/ring.hpp"
+#include "checkpoint/epoch/site_set.hpp"
+
+namespace spikemux::checkpoint {
+
+struct PlacedPart {
+  SiteSet sites;
+  std::uint64_t bytes = 0;
+  std::optional<Holders> usual = {};  ///< Where a save would put it, if today's processes wrote it.
+};
+
+/// By link and part: its new sites. None for one that is apart, or that no pair has room for. The links move
+/// in turn, and each frees its old places. It spares full disks first, then evens out the load, and then
+/// sends little.
+std::vector<std::vector<std::optional<Holders>>> choose_pairs(const Ring& ring,
+                                                              std::span<const std::uint64_t> free_bytes,
+                                                              std::span<const std::vector<PlacedPart>> links);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,22 @@
+// Copies whole files of a link from one site to another.
+#pragma once
+
+#include "checkpoint/recovery/part_survey.hpp"
+
+namespace spikemux::checkpoint {
+
+struct Transfer {
+  Rank part = 0;
+  Rank from = 0;  ///< Its supplier.
+  Rank to = 0;
+};
+
+/// The size of a part's file, for its supplier. Throws Damage.
+std::uint64_t supplied_bytes(Disk& disk, const PartSurvey& parts, Rank part);
+
+/// Collective, on checkpoint_channel. Returns when this process has checked and synced the files that it
+/// gets. `parts` then has the new places, and the receivers as the suppliers. Throws Damage.
+void transfer_parts(const Context& context, const Link& link, PartSurvey& parts,
+                    std::span<const Transfer> transfers);
+
+}  // namespace spikemux::checkpoint

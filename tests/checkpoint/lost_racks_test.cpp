@@ -1,0 +1,111 @@
+// Whatever a run has gone through, a lost rack, or any one lost file, costs it no saved step.
+#include "checkpoint/stored_runs.hpp"
+
+namespace spikemux::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class SavedSteps : public StoredRuns {
+ protected:
+  /// For each of the `losses` in turn, from the folders as they are now.
+  void expect_to_outlast(const std::vector<std::vector<Path>>& losses, Machine machines, Step step) {
+    const Scratch state;
+    copy(scratch, state);
+    for (const std::vector<Path>& lost : losses) {
+      for (const Path& path : lost) fs::remove_all(path);
+      EXPECT_EQ(finish(machines, machines, step).result.first_step, step) << testing::PrintToString(lost);
+      copy(state, scratch);
+    }
+  }
+
+  /// Each half of the list in a row.
+  std::vector<std::vector<Path>> racks(Machine machines) const {
+    std::vector<std::vector<Path>> all(machines);
+    for (Machine first = 0; first < machines; ++first) {
+      for (Machine nth = 0; nth < machines / 2; ++nth) all[first].push_back(folder((first + nth) % machines));
+    }
+    return all;
+  }
+
+  static std::vector<Path> files_below(const Path& top) {
+    std::vector<Path> files;
+    for (const auto& entry : fs::recursive_directory_iterator(top)) {
+      if (entry.is_regular_file()) files.push_back(entry.path());
+    }
+    std::ranges::sort(files);
+    return files;
+  }
+
+  /// Each file that the first machine has in a run is removed or damaged in turn, and the run finishes at
+  /// step 90.
+  void harm_each_file(Machine machines, const std::function<void()>& check) {
+    back_up();
+    for (std::size_t nth = 0, count = 1; nth < 2 * count && !HasFailure(); ++nth) {
+      put_back();
+      Path harmed;
+      after_interval = [&](Communicator& communicator, Step) {
+        if (communicator.rank() > 0 || !harmed.empty()) return;
+        const std::vector<Path> files = files_below(folder());
+        count = files.size();
+        harmed = files.at(nth / 2);
+        nth % 2 == 0 ? spoil(harmed) : disk.remove(harmed);
+      };
+      finish(machines, machines, 90);
+      after_interval = [](Communicator&, Step) {};
+      SCOPED_TRACE(harmed);
+      check();
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SavedSteps, kinds_of_runs, name_of_kind);
+
+TEST_P(SavedSteps, OutlastEachRackAfterEachCheckpoint) {
+  store(6, 6);
+  expect_to_outlast(racks(6), 6, 80);
+  finish(6, 6, 100);
+  expect_to_outlast(racks(6), 6, 100);
+}
+
+TEST_P(SavedSteps, OutlastEachRackOnceTheListHasChanged) {
+  store(2, 2);
+  for (const Machine machines : {4, 7, 6}) {
+    SCOPED_TRACE(machines);
+    finish(machines, machines, 80);
+    expect_to_outlast(racks(machines), machines, 80);
+  }
+  folder_of = [](Machine machine) { return machine % 2 * 3 + machine / 2; };
+  finish(6, 6, 80);
+  expect_to_outlast(racks(6), 6, 80);
+}
+
+TEST_P(SavedSteps, OutlastAHostThatIsListedTwice) {
+  names = {"a:1", "b:1", "a:2", "b:2"};
+  store(4, 4);
+  expect_to_outlast({{folder(0), folder(2)}, {folder(1), folder(3)}}, 4, 80);
+  names = {"[::1]:1", "b", "[::1]:2", "[::1]:3"};
+  finish(4, 4, 100);
+  expect_to_outlast({{folder(0), folder(2), folder(3)}, {folder(1)}}, 4, 100);
+}
+
+TEST_P(SavedSteps, OutlastADiskAfterAnyFileWasHarmedInTheRun) {
+  store(2, 2);
+  harm_each_file(2, [&] { expect_to_outlast(racks(2), 2, 90); });
+}
+
+TEST_P(SavedSteps, OnOneDiskHaveTheirCopiesAgainAfterAnyFileWasHarmedInTheRun) {
+  store(1, 1);
+  harm_each_file(1, [&] {
+    // Only the last checkpoint has no copy.
+    std::vector<std::vector<Path>> halves(2);
+    for (const Path& file : files_below(folder())) {
+      if (file.native().find("checkpoints/step0000000090") != std::string::npos) continue;
+      halves[file.filename().native().find("copy") == std::string::npos ? 0 : 1].push_back(file);
+    }
+    expect_to_outlast(halves, 1, 90);
+  });
+}
+
+}  // namespace
+}  // namespace spikemux::test
