@@ -68,6 +68,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& 
   excuse_after_progress(tasks);
   choose_needed(tasks, unresponsive);
   test_datagrams();
+  close_quiet_links();
   if (needed_.empty()) return std::nullopt;
 
   for (const Rank rank : needed_) {
@@ -233,10 +234,25 @@ void Watch::let_finds_go() {
     if (alarmed_since_ && unanswered_for(rank) < with_slack(missing_after)) return false;
     if (needed_.contains(rank)) return true;
     peers_[rank].unanswered_since.reset();
-    roster_.hang_up(rank);
+    if (alarmed_since_) {
+      roster_.hang_up(rank);
+    } else {
+      parting_.insert(rank);
+    }
     return true;
   });
   finds_left_ = 0;
+}
+
+// The reply to a probe that crosses the hang-up would open the link again, and for good.
+void Watch::close_quiet_links() {
+  std::erase_if(parting_, [&](Rank rank) {
+    if (needed_.contains(rank) || found_.contains(rank)) return true;
+    const Peer& peer = peers_[rank];
+    if (clock_ - peer.probed < spreads_within || last_tick_ - peer.stamp_came < spreads_within) return false;
+    roster_.hang_up(rank);
+    return true;
+  });
 }
 
 // Ranks that hear of each other share the work: with one rank missing, all together send 2.5 knocks a second.

@@ -108,6 +108,7 @@ class Watch {
   void renew_signs();
   void read_signs();
   void let_finds_go();
+  void close_quiet_links();
   void knock();
   void take_up(Rank found);
   void test_datagrams();
@@ -142,9 +143,10 @@ class Watch {
   std::vector<Rank> awaited_;  // in the stall, ascending
 
   std::map<Rank, Peer> peers_;
-  std::set<Rank> needed_;  // the peers that the run itself needs
-  std::set<Rank> found_;   // by a knock, and probed while the alarm lasts
-  Duration slack_{};       // added to the patience with each peer
+  std::set<Rank> needed_;   // the peers that the run itself needs
+  std::set<Rank> found_;    // by a knock, and probed while the alarm lasts
+  std::set<Rank> parting_;  // found ones whose links close once they are quiet
+  Duration slack_{};        // added to the patience with each peer
   std::uint64_t stamp_ = 0;
 
   LifeSigns signs_;
