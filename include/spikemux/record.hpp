@@ -60,7 +60,7 @@ Step verify_record(Disk& disk, const Path& folder);
 /// recovery that finds files lost does.
 struct StoredSteps {
   Step saved = 0;           ///< The last saved step, or 0.
-  Step recorded = 0;        ///< The folder must hold the record up to here. Only two disks hold any.
+  Step recorded = 0;        ///< The folder must hold the record up to here. At most three disks hold any.
   bool ended = false;       ///< The run finished, or stopped on request.
   Digest label = 0;         ///< From RunOptions, or 0 if it is not known.
   std::uint64_t id = 0;     ///< Likewise.

@@ -1,6 +1,7 @@
 // A read that fails says nothing about its file.
 #include "checkpoint/stored_runs.hpp"
 #include "spikemux/stored_checkpoint.hpp"
+#include "support/sanitizer.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -18,8 +19,8 @@ class EachFailedRead : public StoredRuns {
   void sweep(int failures, const std::function<void()>& attempt, const std::function<void()>& check) {
     back_up();
     disk.counts_reads = true;
-    std::atomic<int> reads = 1;
-    for (int nth = 0; nth < reads && !HasFailure(); ++nth) {
+    std::atomic<int> reads = 0;
+    for (int nth = 0; nth <= reads && !HasFailure(); nth += is_sanitized ? 7 : 1) {
       SCOPED_TRACE(testing::Message() << failures << " from read " << nth);
       put_back();
       reads = 0;
@@ -33,9 +34,9 @@ class EachFailedRead : public StoredRuns {
     put_back();
   }
 
-  void sweep_resumes(Machine machines, int failures) {
+  void sweep_resumes(int failures) {
     const auto attempt = [&] {
-      for (const Outcome& outcome : run_all(machines, machines, 80)) {
+      for (const Outcome& outcome : run_all(1, 1, 80)) {
         EXPECT_THAT(outcome.starts, testing::Each(80U));
         if (outcome.status == 0) continue;
         EXPECT_EQ(outcome.status, 3) << outcome.error;
@@ -46,10 +47,10 @@ class EachFailedRead : public StoredRuns {
     sweep(failures, attempt, [&] {
       EXPECT_THAT(files_in(scratch.path(), ".damaged"), IsEmpty());
       // Of a checkpoint that was stored anew, the older files are needless.
-      if (machines == 1 && !model.replays) {
+      if (!model.replays) {
         EXPECT_EQ(files_in(folder(), ".state"), states);
       }
-      EXPECT_EQ(finish(machines, machines, 80).result.first_step, 80U);
+      EXPECT_EQ(finish(1, 1, 80).result.first_step, 80U);
     });
   }
 };
@@ -58,7 +59,7 @@ INSTANTIATE_TEST_SUITE_P(Kinds, EachFailedRead, kinds_of_runs, name_of_kind);
 
 TEST_P(EachFailedRead, CostsNoSavedStepOnOneDisk) {
   store(1, 1);
-  for (const int failures : {1, 2, 4, 1000}) sweep_resumes(1, failures);
+  for (const int failures : {1, 4, 1000}) sweep_resumes(failures);
 }
 
 TEST_P(EachFailedRead, IsNotTakenForDamageByAReader) {

@@ -312,7 +312,7 @@ TEST_F(Faults, WithMoreLostItSaysWhatAndKeepsNewerFilesUntilItIsPastThem) {
   std::filesystem::rename(folder(3), scratch.path() / "away3");
   wants_stop = [](Rank, Step step) { return step == 40; };
   const Outcome outcome = run_all(4, 4, 100)[0];
-  EXPECT_THAT(outcome.notices, HasSubstr("ranks 1, 3 of 4; recomputing from the start"));
+  EXPECT_THAT(outcome.notices, HasSubstr("rank 3 of 4; recomputing from the start"));
   EXPECT_EQ(last_saved_step(disk, folder()), 45U);
   EXPECT_EQ(read_record(folder()), simulate_plainly(model, 100).record);  // what is intact stays readable
 

@@ -289,7 +289,7 @@ TEST_F(Running, FindsDepartedMachinesFilesWhereverTheyWereCopied) {
   const Outcome outcome = finish(3, 1, 50);
   EXPECT_EQ(outcome.result.first_step, 50U);
   EXPECT_EQ(outcome.notices, "");
-  EXPECT_THAT(files_in(folder() / "others", ".state"), SizeIs(8));
+  EXPECT_THAT(files_in(folder() / "others", ".state"), SizeIs(12));
   std::filesystem::remove_all(folder() / "others");
   EXPECT_EQ(finish(3, 1, 80).result.first_step, 50U);
 }

@@ -57,7 +57,7 @@ TEST_F(Copies, ThatHaveLeftAreNamedAndNothingIsRecomputedUnasked) {
   leave(6, [](Machine machine) { return machine == 1 || machine == 4 || machine == 5; });
   const std::vector<Path> before = files_in(scratch.path(), ".state");
   for (int attempt = 0; attempt < 2; ++attempt) {
-    for (const Outcome& outcome : run_all(4, 4, 100)) {
+    for (const Outcome& outcome : run_all(3, 3, 100)) {
       EXPECT_EQ(outcome.status, 2);
       EXPECT_THAT(outcome.error, HasSubstr("step 60 needs machines that have left: host1 or host4;"));
       EXPECT_THAT(outcome.error, HasSubstr("recompute from step 0"));
@@ -65,7 +65,7 @@ TEST_F(Copies, ThatHaveLeftAreNamedAndNothingIsRecomputedUnasked) {
   }
   EXPECT_EQ(files_in(scratch.path(), ".state"), before);
   take_in(disk, folder(1), scratch.path() / "5");
-  EXPECT_EQ(finish(4, 4, 100).result.first_step, 60U);
+  EXPECT_EQ(finish(3, 3, 100).result.first_step, 60U);
 }
 
 TEST_F(Copies, MayHaveLeftIfNoMarkTells) {

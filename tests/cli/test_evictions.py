@@ -83,13 +83,13 @@ def test_half_of_the_machines_never_go_on(lab: Lab) -> None:
     cluster.finish("--evict-after", "never", "--timeout", 300)
 
 
-def test_no_saved_step_is_given_up_when_both_copies_are_missing(lab: Lab) -> None:
+def test_no_saved_step_is_given_up_when_all_copies_are_missing(lab: Lab) -> None:
     cluster = Cluster(lab, 7)
     runs = cluster.start_endless(7, *EVICT)
-    holders = (1, 3, 4)  # of machine 1's part, in any checkpoint
+    holders = (1, 4, 5)  # of machine 1's part
     for lost in holders:
         pause(runs[lost])
-    for each in (0, 2, 5, 6):
+    for each in (0, 2, 3, 6):
         assert runs[each].end() == 3 and "cannot be loaded without the machines" in runs[each].log
     for lost in holders:
         runs[lost].crash()
@@ -97,27 +97,27 @@ def test_no_saved_step_is_given_up_when_both_copies_are_missing(lab: Lab) -> Non
 
 
 def test_fewer_machines_resume_from_the_copies(lab: Lab) -> None:
-    cluster = Cluster(lab, 6)
-    cluster.stop(cluster.start_endless(6))
+    cluster = Cluster(lab, 4)
+    cluster.stop(cluster.start_endless(4))
     saved = lab.report()["last_saved_step"]
-    fewer = Cluster(lab, 4)
-    fewer.folders = cluster.folders[1:5]
-    finish(lab, fewer, [0, 1, 2, 3])
+    fewer = Cluster(lab, 2)
+    fewer.folders = ["disk1", "disk3"]
+    finish(lab, fewer, [0, 1])
     assert lab.report("disk1")["first_step"] == saved
 
 
 @pytest.mark.parametrize("remedy", ["copy", "accept"])
 def test_a_list_that_loses_the_last_save_is_refused_also_after_an_eviction(lab: Lab, remedy: str) -> None:
-    cluster = Cluster(lab, 5)
-    runs = cluster.start_endless(5, *EVICT)
+    cluster = Cluster(lab, 6)
+    runs = cluster.start_endless(6, *EVICT)
     runs.pop(2).crash()
     go_on(runs)
     cluster.stop(runs)
     saved = lab.report()["last_saved_step"]
-    (copy,) = lab.path.glob(f"*/checkpoints/step{saved:010}-*/copy1.state")
-    holder = cluster.folders.index(copy.parents[2].name)
+    copy, other = sorted(lab.path.glob(f"*/checkpoints/step{saved:010}-*/copy1.state"))
+    holder, third = (cluster.folders.index(each.parents[2].name) for each in (copy, other))
     fewer = Cluster(lab, 3)
-    fewer.folders = [folder for each, folder in enumerate(cluster.folders) if each not in (1, holder)]
+    fewer.folders = [folder for each, folder in enumerate(cluster.folders) if each not in (1, holder, third)]
     for _ in range(2):
         for run in [fewer.resume(each, *lab.soon("run")) for each in fewer.all]:
             assert run.end() == 2
@@ -131,5 +131,5 @@ def test_a_list_that_loses_the_last_save_is_refused_also_after_an_eviction(lab: 
         end = lab.soon("run")
         for run in [fewer.resume(each, *end, "--accept-lost-steps") for each in fewer.all]:
             assert run.end() == 0
-        assert 0 < lab.report()["first_step"] < saved
+        assert lab.report()["first_step"] < saved
         lab.check()

@@ -162,14 +162,14 @@ def test_ranks_that_are_paused_by_turns_keep_their_machine(lab):
 
 def test_a_second_loss_during_the_wait_for_an_eviction_ends_no_run(lab):
     """The second machine's time runs out after the timeout for the first."""
-    cluster = Cluster(lab, 6)  # Of five, any two may hold both files of a part.
-    runs = cluster.start_endless(6, "--evict-after", 8, "--timeout", 1)
+    cluster = Cluster(lab, 5)
+    runs = cluster.start_endless(5, "--evict-after", 8, "--timeout", 1)
     runs[1].crash()
     time.sleep(6)
-    runs[2].crash()
+    runs[3].crash()
     runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")
     runs[0].when_saved_again()
-    cluster.stop([runs[0], *runs[3:]])
+    cluster.stop(runs[::2])
     cluster.finish("--timeout", 300)
 
 

@@ -36,9 +36,9 @@ def test_a_hung_disk_is_evicted_though_the_progress_timeout_is_shorter(lab, monk
 @needs_gates
 def test_a_disk_that_hangs_in_an_eviction_is_evicted_too(lab, monkeypatch):
     gates = Gates(lab, monkeypatch)
-    runs = Cluster(lab, 6).start_endless(6, "--evict-after", 3, "--progress-timeout", 20)
+    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3, "--progress-timeout", 20)
     with gates.closed("sync", "/disk2/"):
-        runs[1].crash()
+        runs[4].crash()
         runs[0].when_logged("spikemux: going on without")
         runs[0].when_saved_again()
 

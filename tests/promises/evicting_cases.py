@@ -35,11 +35,11 @@ def _finish(client: Client, boxes: list[Box], has_shorter_list: bool = False) ->
 
 
 def evicting_across_a_cut(client: Client) -> Claims:
-    boxes = Subnet(client, 6).boxes
+    boxes = Subnet(client, 5).boxes
     for box in boxes:
         box.start(f"{RUN} --processes 8")
     _save_again(client, boxes)
-    for minority in ([boxes[0], boxes[1]], [boxes[2]], [boxes[3]]):
+    for minority in ([boxes[0], boxes[2]], [boxes[1]]):
         boxes = [box for box in boxes if box not in minority]
         saved, begin = _saved(client, boxes), time.monotonic()
         for box in minority:
@@ -98,7 +98,7 @@ def _finish_together(client: Client, count: int) -> Claims:
 def too_few_to_evict(client: Client) -> Claims:
     """Half of the machines are left, or a majority that lacks the copy of a part."""
     client.reserve_machines(7)
-    for count, lost in ((2, [1]), (4, [0, 2]), (7, [1, 3, 4])):
+    for count, lost in ((2, [1]), (4, [0, 2]), (7, [1, 4, 5])):
         commands = _begin(client, count)
         for machine in lost:
             send([commands[machine].process.pid], signal.SIGKILL)
@@ -114,9 +114,9 @@ def too_few_to_evict(client: Client) -> Claims:
 
 
 def rival_majorities(client: Client) -> Claims:
-    """Machines 0, 2 and 4 are evicted. Later these three, a majority of the list, are resumed alone."""
+    """Machines 0 and 2 are evicted, then 4. Later these three, a majority of the list, are resumed alone."""
     commands = _begin(client, 5)
-    for lost in ([0], [2], [4]):
+    for lost in ([0, 2], [4]):
         for machine in lost:
             send([commands[machine].process.pid], signal.SIGKILL)
         time.sleep(1)

@@ -25,8 +25,7 @@ class Cluster {
   bool is_complete() const { return processes().size() == machines().processes(); }
   bool is_present(const Process& process) const;
   bool has_replaced_processes() const;
-  /// Copies that were written for another list of machines need not be far apart in this one.
-  bool may_lose_a_rack() const { return around_.model.has_racks && plans_.size() == 1; }
+  bool may_lose_a_rack() const { return around_.model.has_racks; }
   unsigned jobs_started() const { return jobs_started_; }
   /// Whether some process of the present job has returned from run().
   bool has_result() const;

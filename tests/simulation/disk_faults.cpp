@@ -48,7 +48,7 @@ std::optional<Duration> Faults::lose_disk(Process& victim) {
   cluster_.change_disk(machine_of(victim), std::move(volume));
   // Its whole rack may go with it.
   if (const Machine machines = cluster_.machines().count(); cluster_.may_lose_a_rack()) {
-    for (Machine further = 1; further + 1 < machines / 2; ++further) {
+    for (Machine further = 1; further < machines / 2; ++further) {
       const Machine machine = (machine_of(victim) + further) % machines;
       timeline_.trace(Detail::events, "FAULT and m{} with an empty one", machine);
       cluster_.lose_power(machine, downtime.value());
