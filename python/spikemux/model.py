@@ -97,7 +97,7 @@ class Model:
         model = cls()
         try:
             model.document = tomllib.loads(Path(file).read_text(encoding="utf-8-sig"))
-        except (OSError, ValueError) as error:
+        except (OSError, ValueError, RecursionError) as error:
             raise InputError(f"{file}: {error}") from None
         for projection in _projections_with_files(model.document):
             projection["file"] = _find_edges(Path(file), str(projection["file"]))
@@ -197,7 +197,7 @@ def _is_same(one: PathLike, other: PathLike) -> bool:
 def _edge_names_in(file: Path) -> set[str]:
     try:
         document = tomllib.loads(file.read_text(encoding="utf-8-sig"))
-    except (OSError, ValueError):
+    except (OSError, ValueError, RecursionError):
         return set()
     return {os.path.normpath(str(projection["file"])) for projection in _projections_with_files(document)}
 

@@ -27,6 +27,7 @@ from .sigterm import is_main_thread, sigterm_passed_on_to
 
 PathLike = str | os.PathLike[str]
 
+MEMORY = "/dev/shm"
 POLL_S = 0.5
 KEPT_LINES = 20
 MOST_COMMAND_BYTES = 100_000  # Linux takes 128 kB in one argument.
@@ -57,6 +58,11 @@ def as_options(options: Mapping[str, object]) -> list[str]:
         elif value is not None and value is not False:
             arguments += [flag, str(value)]
     return arguments
+
+
+def file_for_messages() -> IO[bytes]:
+    """It has no name. It is in memory, since the message may be that TMPDIR is full."""
+    return tempfile.TemporaryFile(buffering=0, dir=MEMORY if os.access(MEMORY, os.W_OK) else None)
 
 
 def pass_on_notes(messages: str) -> None:
@@ -118,7 +124,7 @@ def known_models() -> dict[str, dict[str, Any]]:
 @contextmanager
 def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
     """The command's output, to be read to its end. If the command fails, so does the `with` block."""
-    with tempfile.TemporaryFile("w+", errors="replace") as messages:
+    with file_for_messages() as messages:
         with _started(arguments, stderr=messages) as process:
             assert isinstance(process.stdout, io.BufferedReader)
             # The caller may stop reading early. To seek would move the position at which the command writes.
@@ -127,14 +133,23 @@ def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
             pass_on_notes(first_notes)
             yield process.stdout
         messages.seek(0)
+        notes = messages.read().decode(errors="replace")
         if process.returncode != 0:
-            raise error_for(process.returncode, messages.read())
-        pass_on_notes(messages.read().removeprefix(first_notes))
+            raise error_for(process.returncode, notes)
+        pass_on_notes(notes.removeprefix(first_notes))
 
 
 def _about_this_process() -> dict[str, str]:
     """The program stops if its parent is killed."""
     return {"SPIKEMUX_PARENT": str(os.getpid())} | at_a_prompt()
+
+
+def _way_to_mpi_starter() -> tuple[int, ...]:
+    """MPICH's mpirun, and srun with PMI-2, give each task a socket. Its child may have only its number."""
+    with suppress(KeyError, ValueError, OSError):
+        if os.get_inheritable(descriptor := int(os.environ["PMI_FD"])):
+            return (descriptor,)
+    return ()
 
 
 def at_a_prompt() -> dict[str, str]:
@@ -170,6 +185,7 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
             errors="replace",
             process_group=0 if is_main_thread() else None,
             env=os.environ | _about_this_process(),
+            pass_fds=_way_to_mpi_starter(),
         )
     with sigterm_passed_on_to(process.terminate), process:
         threading.Thread(target=relay, args=[process.stdout], daemon=True).start()

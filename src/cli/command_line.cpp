@@ -89,6 +89,9 @@ class CommandLine {
     add_command("bounds", "For the Python package: the range of an expression", bounds)
         .group("")
         ->add_option("--expression", arguments_.expression);
+    add_command("sample-keys", "For the Python package: the keys of multimeters' samples", sample_keys)
+        .group("")
+        ->add_option("--multimeters", arguments_.recorder, "As JSON: each one's name and record_from");
   }
 
   int run(int count, char** words) {
@@ -189,6 +192,7 @@ class CommandLine {
     add_hosts(crew);
     crew.add_flag("--keep", arguments_.crew.keeps_runs);
     crew.add_flag("--progress", arguments_.crew.shows_progress);
+    crew.add_option("--memory", arguments_.crew.memory);
   }
 
   void add_reading_commands() {

@@ -51,5 +51,6 @@ int positions(const Arguments& arguments);
 int census(const Arguments& arguments);
 int connections(const Arguments& arguments);
 int bounds(const Arguments& arguments);
+int sample_keys(const Arguments& arguments);
 
 }  // namespace spikemux::cli

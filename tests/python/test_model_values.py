@@ -175,3 +175,9 @@ def test_no_unit_is_dropped(values, tmp_path):
 def test_brians_numbers_without_a_dimension_are_plain(tmp_path):
     weights = array_with(dim=SimpleNamespace(is_dimensionless=True), unit=1)
     assert edges_in(pair(weights).save(tmp_path / "model.toml"))[:, 2].tolist() == [2, 3]
+
+
+def test_a_file_that_is_nested_too_deeply_is_bad_input(tmp_path):
+    (file := tmp_path / "model.toml").write_text("a = " + "[" * 5000 + "]" * 5000)
+    with pytest.raises(spikemux.InputError, match="model.toml"):
+        spikemux.Model.load(file)

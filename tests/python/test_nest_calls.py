@@ -26,8 +26,16 @@ def fresh_kernel():
 
 def result_of(call, nest):
     """The last statement's value, as JSON."""
+
+    def fails(function, *arguments, **keys):
+        try:
+            function(*arguments, **keys)
+        except nest.NESTError:
+            return True
+        return False
+
     nest.ResetKernel()
-    scope = {"nest": nest, "np": np, "json": json}
+    scope = {"nest": nest, "np": np, "json": json, "fails": fails}
     scope |= {"a": nest.Create("iaf_psc_exp", 3), "b": nest.Create("iaf_psc_delta", 3)}
     *statements, last = call.split("; ")
     exec("\n".join(statements), scope)
@@ -72,6 +80,8 @@ def test_a_call_gives_nests_value_or_nests_error(call):
         ("nest.Connect(np.ma.masked_equal([1, 2], 1), [4, 5], 'one_to_one')", "masked"),
         ("a.set(I_e=np.ma.masked_equal([1.0, 2.0, 3.0], 1))", "masked"),
         ("a[np.ma.masked_equal([0, 1], 1)]", "masked"),
+        ("a.set(I_e=sum(nest.random.uniform() for _ in range(1200)))", "nested so deeply"),
+        ("p = nest.random.uniform(); for _ in range(20): p = p + p; 0", "more than 1,000,000 characters"),
         ("nest.GetConnections().disconnect()", "disconnect"),
         ("nest.ResetKernel(); nest.set(resolution=0.0625, tics_per_ms=1024)", "tics_per_ms"),
         ("nest.NESTErrors.BadDelay", "BadDelay"),
@@ -81,6 +91,26 @@ def test_what_only_nest_takes_is_a_refusal_that_cannot_be_swallowed(call, named)
     with noting_refusals() as refusals, pytest.raises(spikemux.UnsupportedError, match=named) as caught:
         result_of(call, spikemux.nest)
     assert not isinstance(caught.value, spikemux.nest.NESTError)
+    assert list(refusals) == [str(caught.value)]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "nest.Connect(nest.Create('voltmeter', 3), a, {'rule': 'fixed_indegree', 'indegree': 2})",
+        "nest.Connect(a, b, 'one_to_one', {'delay': [1.0, 0.01, 1.0]})",
+        "nest.Connect(a, b, syn_spec=nest.CollocatedSynapses({}, {'delay': 0.01}))",
+        "nest.Connect(a, b[0]); nest.GetConnections().set(weight=[3.0] * 3, no=1.0)",
+        "nest.Connect(a, b, syn_spec='tsodyks2_synapse'); nest.GetConnections().set(U=2.0)",
+        "nest.Connect(a, b, syn_spec='stdp_synapse'); nest.GetConnections().set(weight=-1.0)",
+        "nest.SetDefaults('tsodyks2_synapse', {'U': 2.0})",
+        "nest.SetDefaults('static_synapse', {'delay': 0.0})",
+        "nest.set(rng_seed=5, wfr_tol=-1.0)",
+    ],
+)
+def test_an_error_after_which_nest_has_done_a_part_cannot_be_swallowed(call):
+    with noting_refusals() as refusals, pytest.raises(spikemux.nest.NESTError) as caught:
+        result_of(call, spikemux.nest)
     assert list(refusals) == [str(caught.value)]
 
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import signal
+import tempfile
 
 import numpy as np
 import pytest
@@ -128,3 +129,14 @@ def test_an_interrupted_call_with_a_wrong_value_changes_no_later_noise(seed):
         return eval("recorder.events, meter.events, neurons.V_m", names)
 
     np.testing.assert_equal(play(slips=True), play(slips=False))
+
+
+def test_the_programs_reason_arrives_although_tmpdir_is_full(monkeypatch):
+    def temporary_file(*arguments, real=tempfile.TemporaryFile, **keys):
+        return real(*arguments, **keys) if keys.get("dir") else open("/dev/full", "wb", buffering=0)
+
+    start()
+    nest.Create("iaf_psc_exp", params={"I_e": np.inf})
+    monkeypatch.setattr(tempfile, "TemporaryFile", temporary_file)
+    with pytest.raises(ValueError, match="I_e"):
+        nest.Simulate(1)

@@ -2,8 +2,12 @@
 
 import contextlib
 import itertools
+import os
 import random
+import signal
+from pathlib import Path
 
+import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
@@ -12,7 +16,9 @@ from test_nest_live import (  # noqa: F401
     SEEDS,
     assert_equals_reference,
     driven_neuron,
+    group,
     no_program_is_left,
+    ranks,
     start,
 )
 
@@ -74,3 +80,28 @@ def test_a_new_weight_is_checked_against_the_present_wmax(tmp_path):
     nest.GetConnections(sources).weight = -15.0
     nest.Simulate(50)
     assert target.V_m == pytest.approx(-70.2925, abs=0.002)  # NEST's
+
+
+def kill_the_launcher():
+    [launcher] = Path(f"/proc/{ranks()[0]}/stat").read_text().rpartition(")")[2].split()[1:2]
+    os.kill(int(launcher), signal.SIGKILL)
+
+
+KILLS = {"launcher": kill_the_launcher, "all": lambda: os.killpg(group(), signal.SIGKILL)}
+
+
+@pytest.mark.parametrize("victim", KILLS)
+@pytest.mark.parametrize("seed", SEEDS[:3])
+def test_a_kill_between_two_calls_changes_no_result(seed, victim, tmp_path):
+    start()
+    expected = Script(nest, seed, noisy=True).play(calls=8)
+    passed, moment = itertools.count(), random.Random(seed).randrange(4)
+    start(tmp_path)
+    got = Script(nest, seed, noisy=True).play(8, lambda: next(passed) == moment and KILLS[victim]())
+    np.testing.assert_equal(got, expected)
+    assert next(passed) > moment
+    KILLS[victim]()
+    nest.ResetKernel()
+    run = max(tmp_path.glob("run-*"))
+    assert spikemux.Run(run).status().state == "finished"
+    assert_equals_reference(run)

@@ -223,7 +223,7 @@ def test_a_refused_change_names_its_line_and_costs_nothing():
     neuron, recorder = driven_neuron()
     nest.Simulate(50)
     first = ranks()
-    neuron.V_reset = 0.0
+    neuron.V_reset = np.nan
     with pytest.raises(spikemux.errors.UnsupportedError, match=r"test_nest_live.py:\d+: V_reset"):
         nest.Simulate(50)
     neuron.V_reset = -70.0
@@ -232,7 +232,7 @@ def test_a_refused_change_names_its_line_and_costs_nothing():
 
 
 @pytest.mark.parametrize(
-    ("model", "key", "bad"), [("iaf_psc_exp", "V_reset", 0.0), ("poisson_generator", "rate", 1e11)]
+    ("model", "key", "bad"), [("iaf_psc_exp", "V_reset", np.nan), ("poisson_generator", "rate", 1e11)]
 )
 def test_a_refused_value_of_one_node_among_many_names_its_line(model, key, bad):
     neuron, recorder = driven_neuron()
@@ -366,8 +366,6 @@ def test_a_script_goes_on_after_its_whole_program_was_killed():
     _, recorder = driven_neuron()
     nest.Simulate(50)
     os.killpg(group(), signal.SIGKILL)
-    with pytest.raises(spikemux.RunStopped, match="signal 9"):
-        nest.Simulate(50)
     nest.Simulate(50)
     assert recorder.n_events == 8
 
@@ -486,8 +484,8 @@ def test_a_killed_run_resumes_up_to_the_scripts_last_simulate(tmp_path):
         neuron.I_e = float(current)
         nest.Simulate(12.3)
     os.killpg(group(), signal.SIGKILL)
-    with pytest.raises(spikemux.RunStopped):
-        nest.ResetKernel()
+    nest.ResetKernel()
+    assert spikemux.Run(tmp_path / "run-2").status().state == "finished"
     run = spikemux.Run(tmp_path / "run-1")
     assert "at least 98.4" in attempt("resume", run.folder, "--duration", "95").stderr
     spikemux.resume(run, progress=False)

@@ -35,6 +35,30 @@ def test_the_script_goes_on_without_a_machine_that_is_lost_in_a_simulate(tmp_pat
         assert machines.ends() == [alone(LONG + AGAIN, tmp_path), SERVED, KILLED]
 
 
+def test_a_killed_chief_is_replaced_by_one_that_knows_what_it_knew(tmp_path):
+    """It must not wait for the evicted machine, and must tell the other that the script has ended well."""
+    text = NETWORK + "trial()\nrest()\ntrial()\n" + (AGAIN + "rest()\n") * 2
+    with Machines(tmp_path, text, 3, *EVICTING) as machines:
+        with machines.resting():
+            machines.lose(2)
+        for _ in range(2):
+            with machines.resting():
+                [chief] = machines.processes(0, "crew")
+                os.kill(chief, signal.SIGKILL)
+        assert machines.ends() == [alone(text, tmp_path), SERVED, KILLED]
+        assert machines.errors(0).count("the script has lost") == 1
+
+
+def test_a_question_that_a_killed_chief_had_taken_is_answered(tmp_path):
+    text = NETWORK + "trial()"
+    with Machines(tmp_path, text, 2, late=[1]) as machines:
+        wait_until(lambda: "waiting for" in machines.errors(0))
+        machines.signal(0, signal.SIGKILL, "crew")
+        machines.start(1)
+        assert machines.end(0) == alone(text, tmp_path)
+        assert machines.ends()[1] == SERVED
+
+
 def test_a_machine_whose_command_is_killed_in_a_simulate_leaves_nothing_behind(tmp_path):
     with held_in_a_long_simulate(tmp_path, LONG, 3, *EVICTING) as (machines, release):
         machines.commands[1].kill()

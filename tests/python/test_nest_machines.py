@@ -117,7 +117,7 @@ def test_a_machine_with_another_secret_neither_drives_nor_serves(tmp_path):
 @pytest.mark.parametrize("out", [(), ("--out", "kept"), ("--out", "../kept")], ids=["none", "own", "shared"])
 def test_the_script_goes_on_after_a_refused_model(out, tmp_path):
     text = f"""{NETWORK}
-neurons.V_reset = 0.0
+neurons.V_reset = np.nan
 try:
     nest.Simulate(5)
 except ValueError as error:

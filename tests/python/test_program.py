@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -112,3 +113,13 @@ def test_an_error_has_the_notices_but_not_the_progress(tmp_path: Path, monkeypat
     with pytest.raises(spikemux.InputError) as caught:
         supervise([*lines], False, None)
     assert str(caught.value) == f"spikemux: {lines[2]}\nspikemux: {lines[5]}"
+
+
+def test_a_run_gets_the_socket_to_its_mpi_starter(monkeypatch: pytest.MonkeyPatch) -> None:
+    starter, task = socket.socketpair()
+    with starter, task:
+        task.set_inheritable(True)
+        monkeypatch.setenv("PMI_FD", str(task.fileno()))
+        monkeypatch.setenv("SPIKEMUX_PROGRAM", sys.executable)
+        supervise(["-c", "import os; os.write(int(os.environ['PMI_FD']), b'init')"], echo=False, poll=None)
+        assert starter.recv(16) == b"init"

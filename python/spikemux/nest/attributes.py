@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 from ..nest_rules.names import KERNEL_ATTRIBUTES
 from .backends import BACKENDS
 from .delays import LONGEST
-from .errors import Mistake, NESTError, WrongType, missing_name
+from .errors import Mistake, NESTError, WrongType, missing_name, partly_done_if
 from .kernel import Kernel
 from .other_names import is_in_nest
 from .pairs import RULES
@@ -91,6 +91,7 @@ def set_attributes(kernel: Kernel, values: Mapping[str, Any]) -> None:
             raise Mistake(f"the kernel attribute {key} can only be read")
     if values.keys() & {"min_delay", "max_delay"} and kernel.connector.links:
         raise NESTError("min_delay and max_delay cannot be set once there are connections")
-    settings.set(values, is_begun=kernel.nodes.size > 0 or kernel.catalog.is_changed)
+    with partly_done_if(lambda: len(values.keys() - {"max_delay", "total_num_virtual_procs"}) > 1):
+        settings.set(values, is_begun=kernel.nodes.size > 0 or kernel.catalog.is_changed)
     if "resolution" in values:
         kernel.catalog.move_to_grid(settings)

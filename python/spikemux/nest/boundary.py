@@ -3,7 +3,6 @@
 import json
 import os
 import sys
-import tempfile
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -12,7 +11,8 @@ from types import FunctionType
 from typing import ParamSpec, TypeVar
 
 from ..errors import InputError, SpikemuxError
-from .errors import PACKAGE, Mistake, script_line, unsupported
+from ..program import file_for_messages
+from .errors import PACKAGE, Mistake, PartlyDone, script_line, unsupported
 
 VARIABLE = "SPIKEMUX_SCRIPT_REFUSALS"  # The file that takes them, also those of a pool's workers.
 # What Python and NumPy raise for a value that no check has foreseen.
@@ -49,6 +49,10 @@ def entry(function: Callable[Arguments, Result]) -> Callable[Arguments, Result]:
                 return function(*args, **kwargs)
             with _turn:
                 return function(*args, **kwargs)
+        except RecursionError:
+            refusal = unsupported("a Parameter, or another value, that is nested so deeply")
+            _note(refusal)
+            raise refusal from None
         except RAW_ERRORS as error:
             is_own_call = sys._getframe(1).f_code.co_filename.startswith(PACKAGE)
             # The signatures are NEST's, so arguments that do not fit one are a TypeError there too.
@@ -74,7 +78,7 @@ def entries(cls: Class) -> Class:
 
 
 def _note(error: SpikemuxError) -> None:
-    is_refusal = isinstance(error, InputError) and not isinstance(error, Mistake)
+    is_refusal = isinstance(error, PartlyDone if isinstance(error, Mistake) else InputError)
     if is_refusal and VARIABLE in os.environ and str(error) not in _noted:
         _noted.add(str(error))
         # A worker may outlive the script, and with it the file.
@@ -87,7 +91,7 @@ def noting_refusals() -> Iterator[dict[str, str]]:
     """After the block, the dict has the message of each refusal in it, and the line where it came first."""
     refusals: dict[str, str] = {}
     _noted.clear()
-    with tempfile.TemporaryFile() as file:
+    with file_for_messages() as file:
         os.environ[VARIABLE] = path = f"/proc/{os.getpid()}/fd/{file.fileno()}"
         try:
             yield refusals

@@ -1,17 +1,19 @@
 """The models that a script can name, with their defaults. Checks the values that it gives them."""
 
 import copy
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from ..model import Table
+from ..nest_rules.demands import broken_demands
 from ..nest_rules.names import RECORDING_BACKENDS, is_nest_model
 from ..nest_rules.nodes import node_rules
 from ..nest_rules.synapses import synapse_rules
 from ..nest_rules.values import ValueRules
 from .conversion import by_position, converted
 from .errors import NESTError, UnknownModelName, unaccessed, unsupported
+from .parameters import Parameter
 from .settings import MS_PER_TIC, Settings
 
 # A syn_spec of NEST takes these besides the values of its model.
@@ -25,13 +27,28 @@ class NestModel:
     rules: ValueRules
     defaults: Table
 
-    def checked(self, values: Mapping[str, Any]) -> Table:
-        """In the types of the defaults. A number may also be a Parameter, or an array of numbers."""
+    def known_part(self, values: Mapping[str, Any]) -> Table:
+        """NEST sets these before it raises for any other key."""
+        return {key: values[key] for key in values if self.rules.knows(key) or key in OTHER_SYNAPSE_KEYS}
+
+    def check_keys(self, values: Mapping[str, Any]) -> None:
         for key in values:
             if key not in self.defaults:
                 what = f"setting {key} of {self.name}, which takes {', '.join(self.rules.carried)}"
-                is_in_nest = self.rules.knows(key) or key in OTHER_SYNAPSE_KEYS
-                raise unsupported(what) if is_in_nest else unaccessed(what)
+                raise unsupported(what) if key in self.known_part(values) else unaccessed(what)
+
+    def check_demands(self, given: Collection[str], value_of: Callable[[str], Any]) -> None:
+        """`value_of` gives a number, an array or a Parameter, as it would be with the `given` keys set."""
+
+        def known_value(key: str) -> Any:
+            return None if isinstance(value := value_of(key), Parameter) else value
+
+        for text in broken_demands(self.original, self.rules.keys_in_nest, given, known_value):
+            raise NESTError(f"{self.name}: {text}")
+
+    def checked(self, values: Mapping[str, Any]) -> Table:
+        """In the types of the defaults. A number may also be a Parameter, or an array of numbers."""
+        self.check_keys(values)
         for key in self.rules.obstacles(values):
             raise unsupported(f"{key} of {self.name}, other than its default")
         return {
@@ -72,11 +89,12 @@ class Catalog:
         return [each for each in self._models.values() if each.original == model.original]
 
     def copy(self, existing: str, name: str) -> NestModel:
-        """The copy is not listed until it is added, so that one with wrong defaults leaves no trace."""
         model = self[existing]
         if name in self._models or is_nest_model(name):
             raise NESTError(f"there is already a model {name}")
-        return NestModel(name, model.original, model.rules, copy.copy(model.defaults))
+        self._models[name] = NestModel(name, model.original, model.rules, copy.copy(model.defaults))
+        self.is_changed = True
+        return self._models[name]
 
     def move_to_grid(self, settings: Settings) -> None:
         """What a new resolution makes of the defaults in NEST."""
@@ -89,6 +107,3 @@ class Catalog:
                 model.defaults["delay"] = settings.delay_ms(-(-tics["delay"] // settings.step_us))
             if tics.get("dt", 0) % settings.step_us != 0:
                 model.defaults["dt"] = settings.nest_ms(10)
-
-    def add(self, model: NestModel) -> None:
-        self._models[model.name] = model

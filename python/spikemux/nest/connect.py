@@ -14,7 +14,7 @@ from ..nest_rules.synapses import synapse_rules
 from .catalog import Catalog, NestModel
 from .conn_spec import DEGREES, check_sizes, check_spatial_synapse, connects_nothing
 from .conversion import converted, without_labels
-from .errors import NESTError, WrongType, script_line, unaccessed, unsupported
+from .errors import NESTError, WrongType, partly_done_if, script_line, unaccessed, unsupported
 from .laws import expression_law
 from .layers import Layer
 from .link_checks import LinkChecks
@@ -57,6 +57,18 @@ class Connector:
     ) -> None:
         """The ids ascend, but for one_to_one. There are `layers` if the call uses positions."""
         self._calls += 1
+        before = len(self.links)
+        with partly_done_if(lambda: len(self.links) > before):  # NEST makes them in another order.
+            self._connect_all(sources, targets, rule, syn_specs, layers)
+
+    def _connect_all(
+        self,
+        sources: Ids,
+        targets: Ids,
+        rule: Table,
+        syn_specs: Sequence[Any],
+        layers: tuple[Layer, Layer] | None,
+    ) -> None:
         for ids, own in self._by_degree(sources, targets, rule):
             check_sizes(own, *map(len, ids))
             reaches_devices = layers and (own.get("use_on_source") or own["rule"] == "pairwise_poisson")
@@ -125,7 +137,8 @@ class Connector:
             self._add([link])
 
     def _add(self, links: list[Link]) -> None:
-        self._checks.admit(links)
+        with partly_done_if(lambda: len(links) > 1 or not self._checks.fails_at_once(links[0])):
+            self._checks.admit(links)
         self.links += links
 
     def _is_large_drive_of_many(self, sources: Ids, targets: Ids, rule: Table, values: Table) -> bool:
@@ -146,9 +159,10 @@ class Connector:
         common = synapse_rules()[synapse.original].common
         for key in given.keys() & common:
             raise NESTError(f"all connections of {synapse.name} share {key}; use SetDefaults or CopyModel")
-        values = synapse.defaults | synapse.checked(
-            {key: without_labels(each) for key, each in given.items()}
-        )
+        with partly_done_if(lambda: np.ndim(given.get("synapse_label", 0))):  # Some may be right.
+            values = synapse.defaults | synapse.checked(
+                {key: without_labels(each) for key, each in given.items()}
+            )
         for key in given.keys() & {"weight", "delay"}:
             values[key] = _nan_as(synapse.defaults[key], values[key])
         return synapse, {

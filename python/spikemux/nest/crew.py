@@ -10,7 +10,7 @@ from typing import NoReturn
 
 from ..errors import InputError, RunStopped, error_for
 from ..model import Table
-from ..program import as_options, program_path
+from ..program import as_options, file_for_messages, program_path
 from .detached import start_detached
 from .errors import unsupported
 from .scratch import Scratch
@@ -27,7 +27,10 @@ class Crew:
         self.machines = 0  # Of the latest run.
         self.was_stopped = False  # Whether that has ended on request.
         self._questions = 0
-        self._socket, _ = start_detached(["crew", *as_options(run_options | {"keep": keeps_runs})])
+        options = as_options(run_options | {"keep": keeps_runs})
+        with file_for_messages() as memory:
+            held = (memory.fileno(),)
+            self._socket, _ = start_detached(["crew", *options, "--memory", *held], held=held, revives=True)
         self._answer()
 
     def begin_run(self, number: int) -> Table:

@@ -17,12 +17,16 @@ from ..program import PathLike, at_a_prompt, program_path
 # It goes into the background of a shell that ends at once, since a script may wait for all its children. So
 # its exit status comes as the last packet.
 DETACHED = '{ trap : TERM USR1; "$@" <&1 >&2; echo $? 2>/dev/null; } &'
+REVIVED = '{ trap : TERM USR1; while "$@" <&1 >&2; [ $? = 137 ]; do sleep 0.1; done; } &'  # After a SIGKILL.
 
 _sockets: "WeakSet[socket.socket]" = WeakSet()
 
 
 def start_detached(
-    arguments: list[PathLike | int], messages: IO[bytes] | None = None, held: tuple[int, ...] = ()
+    arguments: list[PathLike | int],
+    messages: IO[bytes] | None = None,
+    held: tuple[int, ...] = (),
+    revives: bool = False,
 ) -> tuple[socket.socket, int]:
     """Gives the socket, which is closed in a forked child, and the command's process group.
 
@@ -39,7 +43,7 @@ def start_detached(
         _sockets.add(own)
         with theirs:
             shell = subprocess.Popen(
-                ["/bin/sh", "-c", DETACHED, "sh", program_path(), *words],
+                ["/bin/sh", "-c", REVIVED if revives else DETACHED, "sh", program_path(), *words],
                 stdin=subprocess.DEVNULL,
                 stdout=theirs.fileno(),
                 stderr=messages,

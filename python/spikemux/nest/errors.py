@@ -4,7 +4,7 @@ import inspect
 import os
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -29,6 +29,10 @@ class WrongIndex(Mistake, IndexError):
 
 class NESTError(Mistake):
     """The errors of NEST's kernel. A script that catches them does not catch what only NEST can do."""
+
+
+class PartlyDone(NESTError):
+    """NEST raises too, but may have done a part of the call. So to catch this one counts as a refusal."""
 
 
 class DynamicModuleManagementError(NESTError):
@@ -82,6 +86,17 @@ def missing_module(what: str, is_in_nest: bool) -> UnsupportedImport:
 def unaccessed(what: str) -> UnaccessedDictionaryEntry:
     """For a key that NEST does not take either. Libraries look for the first word in NEST's message."""
     return UnaccessedDictionaryEntry(f"Unaccessed key: neither NEST nor spikemux.nest supports {what}")
+
+
+@contextmanager
+def partly_done_if(condition: Callable[[], object]) -> Iterator[None]:
+    """For a block that changes nothing if it raises."""
+    try:
+        yield
+    except NESTError as error:
+        if isinstance(error, PartlyDone) or not condition():
+            raise
+        raise PartlyDone(f"{error}; {_lacks('keeping the part of this call that NEST does first')}") from None
 
 
 def without_place(error: InputError) -> str:

@@ -27,6 +27,7 @@ from .errors import (
     ResultsNeeded,
     WrongType,
     missing_name,
+    partly_done_if,
     unaccessed,
     unsupported,
 )
@@ -78,9 +79,8 @@ def Install(module_name: str) -> None:
 
 
 def CopyModel(existing: str, new: str, params: Mapping[str, Any] | None = None) -> None:
-    model = current().catalog.copy(existing, new)
-    _set_defaults(model, {} if params is None else params)
-    current().catalog.add(model)
+    """As in NEST, the copy stays if its defaults are wrong."""
+    _set_defaults(current().catalog.copy(existing, new), {} if params is None else params)
 
 
 def SetDefaults(model: str, params: Any, val: Any = None) -> None:
@@ -93,10 +93,25 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
 def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
     if not isinstance(params, Mapping):
         raise WrongType("a model's defaults must be given as a dict")
+    known, is_synapse = model.known_part(params), model.rules.role == "synapse"
+    with partly_done_if(lambda: is_synapse and len(known) > 1):
+        _set_known_defaults(model, known)
+    if model.rules.role in (
+        "neuron",
+        "synapse",
+    ):  # A device leaves other keys to a backend that ignores them.
+        model.check_keys(params)
+
+
+def _set_known_defaults(model: NestModel, params: Table) -> None:
     kernel, values = current(), model.checked(params)
     for key, value in values.items():
         if isinstance(params[key], Parameter) or is_sequence(value) != is_sequence(model.defaults[key]):
             raise NESTError(f"a default must be a single value, which that of {key} is not")
+    with partly_done_if(lambda: model.rules.role == "synapse"):  # NEST keeps even the wrong value.
+        model.check_demands(values, (model.defaults | values).get)
+        if "delay" in values and kernel.settings.delay_steps(values["delay"]) < 1:
+            raise NESTError(f"a delay must be at least the resolution, not {values['delay']}")
     if PORT_LIST in values:
         checked_lists(model, values, values.get("tau_m", model.defaults.get("tau_m")))
     if "weight" in values and kernel.settings.step > 0:
@@ -119,7 +134,7 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
     )
     if "record_to" in model.defaults:
         options = default_options(values, model.defaults, model.rules.harmless)
-        for each in (model, *kernel.catalog.family_of(model)):
+        for each in kernel.catalog.family_of(model):
             each.defaults = each.defaults | options
     kernel.catalog.is_changed = True
 

@@ -12,6 +12,7 @@ from .link_laws import LinkLaws
 from .links import Link
 from .neurons import Neurons
 from .nodes import Ids, Nodes
+from .parameters import Parameter
 from .receptors import check_receptors, note_connected
 from .settings import Settings
 
@@ -33,6 +34,19 @@ class LinkChecks:
         for each in links:
             note_connected(each, self._nodes)
 
+    def fails_at_once(self, link: Link) -> bool:
+        """Of a link that was not admitted: whether NEST surely rejects the first connection that it tries."""
+        varies = any(isinstance(each, Parameter) or np.ptp(each) > 0 for each in link.values.values())
+        ends = [list(self._nodes.group(ids)) for ids in (link.sources, link.targets)]
+        if varies or max(map(len, ends)) > 1:
+            return False
+        targets, sources = ends[1][0][0], self._nodes.present(link.sources).tolist()
+        if link.roles[0] == "multimeter":
+            return len(_metered_pairs(link) - self._metered) in (0, len(link.sources))
+        if isinstance(targets, Neurons) and targets.ports and np.ptp(targets.ports.counts) > 0:
+            return len(link.targets) == 1
+        return len({self._synapse_of.get(node) for node in sources}) == 1
+
     def _check(self, link: Link) -> None:
         if obstacle := connection_obstacle(*link.roles, link.rules.model):
             raise unsupported(obstacle)
@@ -43,6 +57,8 @@ class LinkChecks:
         if link.joins_neurons and self._settings.step > 0:
             raise unsupported("new connections between neurons after Simulate")
         self._laws.check_delays(*link.delay_extremes())
+        given = [key for key, value in link.values.items() if value is not link.synapse.defaults[key]]
+        link.synapse.check_demands(set(given) - {"weight"}, link.value)  # NEST's Connect takes any weight.
         check_receptors(link, self._nodes)
         if link.roles == ("generator", "spike_recorder"):
             self._check_recorded_generators(link.sources)
@@ -83,7 +99,11 @@ class LinkChecks:
 
     def _note_metered(self, links: list[Link]) -> None:
         for link in links:
-            pairs = set((link.sources.astype(np.int64) << 32 | link.targets).tolist())
+            pairs = _metered_pairs(link)
             if len(pairs) < len(link.targets) or not self._metered.isdisjoint(pairs):
                 raise NESTError("a multimeter can be connected to a neuron only once")
             self._metered |= pairs
+
+
+def _metered_pairs(link: Link) -> set[int]:
+    return set((link.sources.astype(np.int64) << 32 | link.targets).tolist())

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from ..interrupts import uninterrupted
 from . import static_weights
+from .catalog import OTHER_SYNAPSE_KEYS
 from .errors import NESTError, unaccessed, unsupported
 from .kernel import Kernel
 from .learned import whole_of
@@ -21,6 +22,7 @@ Rows = NDArray[Any] | None  # Positions in the link's list. None stands for all,
 
 # A Simulate changes these, and only a checkpoint holds them.
 SYNAPSE_STATE = ("u", "x", "y", "Kplus")
+RECEPTOR_KEYS = ("receptor", "receptor_type", "rport")
 
 
 def keys_of(kernel: Kernel, link: Link) -> set[str]:
@@ -87,6 +89,20 @@ def all_or_nothing(kernel: Kernel, links: list[Link]) -> Iterator[None]:
         raise
 
 
+def has_key(link: Link, key: str) -> bool:
+    """Whether NEST looks at it when such a connection is set."""
+    is_known = key in link.synapse.defaults or key in OTHER_SYNAPSE_KEYS
+    return is_known and key not in (*link.rules.common, *RECEPTOR_KEYS)
+
+
+def refuse_key(link: Link, key: str) -> None:
+    if key in link.rules.common:
+        raise NESTError(f"all connections of {link.synapse.name} share {key}; use SetDefaults")
+    if link.synapse.rules.knows(key):
+        raise unaccessed(f"setting the {key} of a connection that exists")
+    link.synapse.check_keys({key: None})
+
+
 def set_without_list(kernel: Kernel, link: Link, ends: tuple[Ids, Ids], key: str, value: Any) -> bool:
     """For all connections between these sources and targets. False if they must be listed for that."""
     is_static = link.joins_neurons and not link.learns and kernel.settings.step > 0
@@ -100,13 +116,7 @@ def set_without_list(kernel: Kernel, link: Link, ends: tuple[Ids, Ids], key: str
 
 def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> None:
     """`value` is a number, a Parameter, or an array beside `rows`."""
-    if key in link.rules.common:
-        raise NESTError(f"all connections of {link.synapse.name} share {key}; use SetDefaults")
-    if key in ("receptor", "receptor_type", "rport"):
-        raise unaccessed(f"setting the {key} of a connection that exists")
     value = link.synapse.checked({key: value})[key]
-    if key == "receptor":
-        raise unaccessed("setting receptor of a connection")
     if key not in link.values:  # It is fixed, and was given its default.
         return
     if link.joins_neurons and kernel.settings.step > 0:

@@ -5,6 +5,7 @@ script's clock, as after a Ctrl-C, in a forked child or after the loss of too ma
 started and taken there.
 """
 
+import re
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -25,7 +26,7 @@ from ..sigterm import sigterm_passed_on_to
 from .arrivals import NO_SAMPLES, Arrivals
 from .boundary import turn
 from .edits import edit_between
-from .errors import unsupported
+from .errors import say, unsupported
 from .messages import EDIT, Request, advance, read_state
 from .model_files import ModelFiles, refusals_at_script_lines
 from .options import Options
@@ -38,6 +39,7 @@ from .windows import MOST_STEPS
 
 MOST_RETRIES = 2  # Of one call, on the same machines.
 EDIT_NAME = "the change"  # In the program's messages.
+RESUME_ADVICE = re.compile(r"\nspikemux: to go on: .*")  # It is of no use for a temporary folder.
 
 Result = TypeVar("Result")
 
@@ -64,6 +66,7 @@ class LiveRun:
         self._server: Server | None = None
         self._is_in_step = False
         self._is_kept = False  # Its folder.
+        self._was_lost = False  # The one before, with steps that the next must repeat.
         self._scratch: Scratch | None = None
         self._at_exit: Finalize | None = None
 
@@ -189,11 +192,15 @@ class LiveRun:
                 has_ended = server and not server.is_open
                 if not self._is_in_step:  # It must not go on computing for nobody.
                     self._dismiss()
-                if not (crew and server and isinstance(error, RunStopped)):
+                if not (server and isinstance(error, RunStopped)):
                     raise
-                if (has_ended and crew.was_stopped) or failures.count(crew.machines) == MOST_RETRIES:
+                if not self._is_kept:
+                    error.args = (RESUME_ADVICE.sub("", str(error)),)
+                may_pass = server.was_killed or (crew and not (has_ended and crew.was_stopped))
+                if not may_pass or failures.count(machines := crew.machines if crew else 1) == MOST_RETRIES:
                     raise
-                failures.append(crew.machines)
+                failures.append(machines)
+                self._was_lost = self._settings.step > 0
 
     @contextmanager
     def _caught_up(self) -> Iterator[Server]:
@@ -228,6 +235,12 @@ class LiveRun:
         self._model_file: Path = ModelFiles().save_temporary(model, scratch.path)
         number, kept = (1, None) if is_child else (self._options.next_run_number(), self._options.out)
         self._folder: Path = (kept or scratch.path) / f"run-{number}"
+        if self._was_lost:
+            say(
+                "a fault has ended the simulation, which starts anew"
+                + (f" in {self._folder}" if kept else "")
+            )
+            self._was_lost = False
         options = self._options.run_options | {"slice": self._slice_steps, "out": self._folder}
         if crew := self._options.crew:
             options |= crew.begin_run(number)

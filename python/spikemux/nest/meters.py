@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from ..model import Table
+from .meter_names import MeterNames
 from .model_files import content
 from .settings import Settings
 from .windows import Window, window_of
@@ -34,10 +35,15 @@ class Meters:
     def __init__(self, settings: Settings) -> None:
         self.sections: list[MeterSection] = []
         self._settings = settings
+        self._names = MeterNames()
         self._of_probe: dict[Probe, list[MeterSection]] = defaultdict(list)
         self._wanted: dict[Probe, tuple[str, Window]] = {}
 
     def tables(self) -> list[Table]:
+        self._names.make_distinct([each.table for each in self.sections])
+        return self._tables()
+
+    def _tables(self) -> list[Table]:
         return [each.table | each.window.keys(self._settings) for each in self.sections if each.window]
 
     def update(self, wanted: Mapping[Probe, Table], passed_step: int) -> None:
@@ -66,7 +72,7 @@ class Meters:
 class LiveMeters(Meters):
     """A live simulation sends the samples of a Run's last slice whatever the window."""
 
-    def tables(self) -> list[Table]:
+    def _tables(self) -> list[Table]:
         return [each.table for each in self.sections]
 
     def update(self, wanted: Mapping[Probe, Table], passed_step: int) -> None:

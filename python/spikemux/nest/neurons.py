@@ -9,14 +9,14 @@ from numpy.typing import NDArray
 
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST
-from ..nest_rules.sections import merged, neuron_params
+from ..nest_rules.sections import list_params, merged, neuron_params
 from .catalog import NestModel
 from .drawn_values import drawn_values
 from .errors import script_line
 from .laws import expression_law
 from .layers import Layer
 from .parameters import Parameter
-from .ports import Ports
+from .ports import Lists, Ports
 from .settings import Settings
 
 # The values that a simulation changes.
@@ -52,7 +52,9 @@ class Neurons:
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
 
-    def changed(self, offsets: NDArray[Any], values: Table, state: list[str], settings: Settings) -> Table:
+    def changed(
+        self, offsets: NDArray[Any], values: Table, lists: Lists, state: list[str], settings: Settings
+    ) -> Table:
         """The values of all, with these for some. Of the `state`, which the program holds, only these."""
         changed = {}
         for key, value in values.items():
@@ -65,12 +67,26 @@ class Neurons:
                 else:
                     value = value.draw(settings.rng, len(offsets))
             changed[key] = value
+        self._check_demands(offsets, changed, lists)
         if len(offsets) < self.size:  # Nothing is refused from here on, so a column need not be copied.
             columns = {key: self._listed(key, settings) for key in changed if key not in state}
             for key, column in columns.items():
                 column[offsets] = changed[key]
             return changed | columns
         return changed
+
+    def _check_demands(self, offsets: NDArray[Any], changed: Table, lists: Lists) -> None:
+        def value_of(key: str) -> Any:
+            if self.ports and key in self.ports.lists:  # With a row for each entry.
+                entries = list_params({key: lists.get(key) or list(self.ports.lists[key][offsets])})[key]
+                return np.reshape(
+                    [np.broadcast_to(each, len(offsets)) for each in entries], (-1, len(offsets))
+                )
+            if key in changed:
+                return changed[key]
+            return value[offsets] if isinstance(value := self.values[key], np.ndarray) else value
+
+        self.model.check_demands(changed.keys() | lists.keys(), value_of)
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
         if self.ports and key in self.ports.lists:

@@ -134,15 +134,29 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
         keys = _keys_by_node(creation.model, values, len(ids))
         own = {key: value for key, value in values.items() if key not in keys}
         lists = {key: values[key][part] for key in keys}
-        if isinstance(creation, Neurons):
-            _set_neurons(kernel, creation, ids[part], own | lists)
-        elif not lists:
-            _set_devices(kernel, creation, ids[part], own)
-        elif not _set_together(kernel, creation, ids[part], own, lists):
-            for i, node in enumerate(ids[part]):
-                _set_devices(
-                    kernel, creation, np.array([node]), own | {key: each[i] for key, each in lists.items()}
-                )
+        if unknown := values.keys() - creation.model.known_part(
+            values
+        ):  # NEST raises once it has set one node.
+            firsts = {key: each[:1] for key, each in lists.items()}
+            _set_in_turn(kernel, creation, ids[part][:1], *map(creation.model.known_part, (own, firsts)))
+            creation.model.check_keys({key: values[key] for key in values if key in unknown})
+        _set_in_turn(kernel, creation, ids[part], own, lists)
+
+
+def _set_in_turn(kernel: Kernel, creation: Creation, ids: Ids, own: Table, lists: Table) -> None:
+    """As in NEST, the nodes before one with a wrong value get theirs."""
+    if isinstance(creation, Neurons):
+        try:
+            _set_neurons(kernel, creation, ids, own | lists)
+        except NESTError:
+            for half in (slice(len(ids) // 2), slice(len(ids) // 2, None)) if len(ids) > 1 else ():
+                _set_in_turn(kernel, creation, ids[half], own, {key: lists[key][half] for key in lists})
+            raise
+    elif not lists:
+        _set_devices(kernel, creation, ids, own)
+    elif not _set_together(kernel, creation, ids, own, lists):
+        for i, node in enumerate(ids.reshape(-1, 1)):
+            _set_devices(kernel, creation, node, own | {key: each[i] for key, each in lists.items()})
 
 
 def _keys_by_node(model: NestModel, values: Table, nodes: int) -> list[str]:
@@ -220,7 +234,7 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
     some = restarted if len(ids) < population.size else []
     if some:
         kernel.require_results()
-    changed = population.changed(offsets, values, some, kernel.settings)
+    changed = population.changed(offsets, values, lists, some, kernel.settings)
     with uninterrupted():
         for key in restarted:
             kernel.new_state.note(population, key, offsets, changed.pop(key) if key in some else None)
@@ -231,13 +245,13 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
         kernel.note_set(population)
 
 
-def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> None:
+def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, given: Table) -> None:
     is_recorder = devices.first_node in kernel.recorders.of_node
-    clears = is_recorder and "n_events" in values
-    if clears and values["n_events"] != 0:
+    clears = is_recorder and "n_events" in given
+    if clears and given["n_events"] != 0:
         raise NESTError("n_events can only be set to 0")
     values = devices.model.checked(
-        {key: value for key, value in values.items() if not (clears and key == "n_events")}
+        {key: value for key, value in given.items() if not (clears and key == "n_events")}
     )
     if is_recorder and kernel.preparation:
         raise NESTError("a recorder cannot be changed between Prepare and Cleanup")
@@ -246,9 +260,13 @@ def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> N
     meters = (link.sources for link in kernel.connector.links if link.roles[0] == "multimeter")
     if values.keys() & {"interval", "record_from"} and any(np.isin(ids, each).any() for each in meters):
         raise NESTError("a multimeter's interval and record_from cannot change once it is connected")
-    for node in ids.tolist() if is_recorder else ():
-        for key in values.keys() & foreign_keys(after := devices.values_of(node) | values):
-            raise unaccessed(f"{key} for a recorder whose record_to is {after['record_to']!r}")
+    for at, node in enumerate(ids.tolist() if is_recorder else ()):
+        if foreign := values.keys() & foreign_keys(after := devices.values_of(node) | values):
+            _set_devices(kernel, devices, ids[:at], given)
+            _set_devices(
+                kernel, devices, ids[at : at + 1], {key: given[key] for key in given.keys() - foreign}
+            )
+            raise unaccessed(f"{min(foreign)} for a recorder whose record_to is {after['record_to']!r}")
     if values:
         devices.set(ids - devices.first_node, values, kernel.settings)
     for node in ids.tolist() if is_recorder else ():

@@ -20,6 +20,8 @@ from .seeding import Draws
 
 Draw = Callable[[np.random.Generator, Places], NDArray[Any]]
 
+# NumPy draws one that is too long for the program. But `p = p + p` doubles the work each time.
+MOST_CHARACTERS = 1_000_000
 # In the text of an expression.
 SPATIAL_INPUT = re.compile(r"distance|(\b|_)[xyz]\b")
 RANDOM_FUNCTION = re.compile("uniform|normal|exponential")
@@ -50,6 +52,8 @@ class Parameter:
     _nodes_of: ClassVar[Callable[[Any], tuple[Layer | None, NDArray[Any]]]]  # So does the NodeCollection.
 
     def __init__(self, draw: Draw, text: str, law: Law | None = None, varies: bool = True) -> None:
+        if len(text) > MOST_CHARACTERS:
+            raise unsupported(f"a Parameter whose expression has more than {MOST_CHARACTERS:,} characters")
         self.draw_at = draw
         self._text = text
         self.varies = varies and not (law and law.is_one_value())

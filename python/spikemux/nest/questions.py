@@ -13,7 +13,7 @@ from tempfile import TemporaryFile
 from typing import IO
 
 from ..errors import InputError, error_for
-from ..program import PathLike
+from ..program import PathLike, file_for_messages
 from .detached import exit_status_in, has_news, start_detached
 
 
@@ -22,7 +22,8 @@ class _Program:
 
     def __init__(self) -> None:
         with ExitStack() as stack:
-            self._output, self._messages = (stack.enter_context(TemporaryFile(buffering=0)) for _ in range(2))
+            self._output = stack.enter_context(TemporaryFile(buffering=0))
+            self._messages = stack.enter_context(file_for_messages())
             number = self._output.fileno()
             self._socket, _ = start_detached(["--questions", number], self._messages, (number,))
             stack.enter_context(self._socket)

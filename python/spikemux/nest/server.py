@@ -6,17 +6,17 @@ import signal
 import socket
 import struct
 import sys
-import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from ..errors import InputError, RunStopped, error_for
 from ..forks import no_fork
-from ..program import KEPT_LINES, POLL_S, PathLike
+from ..program import KEPT_LINES, POLL_S, PathLike, file_for_messages
 from .detached import exit_status_in, has_news, start_detached
 from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in
 
 REQUEST_HEAD, REPLY_HEAD = struct.Struct("<IIQQ"), struct.Struct("<QQ")
+STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1)
 
 
 class Server:
@@ -28,10 +28,11 @@ class Server:
         """`check_start` is called again and again until its ranks have met."""
         self.step = 0  # Up to which its events have come.
         self.echoes = False
+        self.was_killed = False  # Whether `finish` has found that, by a signal that asks for no stop.
         self._entries = 0
         self._status: int | None = None
         self._stream: socket.socket | None = None
-        self._lines = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
+        self._lines = file_for_messages()
         self._echoed = 0
         self._check_start = check_start
         self._control, self._group = start_detached(["serve", *arguments], self._lines, held)
@@ -125,6 +126,7 @@ class Server:
         """Between two requests its run ends there. Otherwise it saves and stops, which raises RunStopped."""
         last_lines = self._wait()
         if self._status:
+            self.was_killed = self._status < 0 and -self._status not in STOP_SIGNALS
             raise error_for(self._status, last_lines)
 
     def _signal(self, number: signal.Signals) -> None:

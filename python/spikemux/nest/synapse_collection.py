@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import cached_property
+from itertools import product
 from typing import Any, NoReturn
 
 import numpy as np
@@ -15,7 +17,7 @@ from .collection import OUTPUTS, as_output, one_of
 from .connect import MOST_LISTED
 from .connection_order import Order, Query
 from .conversion import by_position, is_sequence, key_list
-from .errors import NESTError, WrongIndex, WrongType, missing_name, unsupported
+from .errors import NESTError, WrongIndex, WrongType, missing_name, partly_done_if, unsupported
 from .kernel import Kernel, current
 from .link_status import Rows
 from .links import Link
@@ -206,8 +208,9 @@ class SynapseCollection:
         return Status(result, self._refusal()) if keys is None and output not in OUTPUTS else result
 
     def _refusal(self) -> Callable[[str], NoReturn]:
-        models = {link.synapse for link, _ in self._parts}
-        return refusal("these connections", {key for each in models for key in each.rules.keys_in_nest})
+        rules = {link.synapse: link.rules for link, _ in self._parts}.values()
+        in_nest = {key for each in rules for key in each.values.keys_in_nest.difference(each.common)}
+        return refusal("these connections", in_nest)
 
     def _read(self, keys: list[str]) -> dict[str, list[Any]]:
         for key in set(keys) - self._keys() if self._parts else ():
@@ -224,12 +227,38 @@ class SynapseCollection:
             if self._chosen is None
             else [link for link, _ in self._parts]
         )
-        with link_status.all_or_nothing(self._kernel, links):
-            if isinstance(given, Mapping):
-                for key, value in given.items() if links else ():
-                    self._set(key, by_position(value))
-            else:
+        if not isinstance(given, Mapping):
+            with self._setting(links, list(dict.fromkeys(key for each in given for key in each)), True):
                 self._set_each(given)
+            return
+        values = {key: by_position(value) for key, value in given.items()} if links else {}
+        known = [key for key in values if any(link_status.has_key(link, key) for link in links)]
+        if is_listed := any(map(is_sequence, values.values())):
+            with partly_done_if(lambda: known):
+                self._require_of_all(values)
+            for link, _ in self._parts[:1]:  # With a wrong type at its start, a list changes nothing in NEST.
+                link.synapse.checked({key: each[:1] for key, each in values.items() if is_sequence(each)})
+        with self._setting(links, known, is_listed):
+            for key in known:
+                self._set(key, values[key])
+        for key in values.keys() - known:  # NEST raises only now, and only if no connection has the key.
+            link_status.refuse_key(links[0], key)
+
+    @contextmanager
+    def _setting(self, links: list[Link], keys: list[str], is_listed: bool) -> Iterator[None]:
+        """NEST goes connection by connection and key by key, and keeps a value that breaks a demand."""
+        with link_status.all_or_nothing(self._kernel, links):
+            with partly_done_if(lambda: is_listed or len(keys) > 1 or "delay" in keys or len(links) > 1):
+                yield
+            with partly_done_if(lambda: True):
+                for link in links:
+                    link.synapse.check_demands(keys, link.value)
+
+    def _require_of_all(self, keys: Iterable[str]) -> None:
+        """As NEST does where each connection gets values of its own."""
+        for (link, _), key in product(self._parts, keys):
+            if not link_status.has_key(link, key):
+                link_status.refuse_key(link, key)
 
     def _set_each(self, tables: list[Mapping[str, Any]]) -> None:
         if len(tables) != len(self):
@@ -237,7 +266,9 @@ class SynapseCollection:
         for key in dict.fromkeys(key for each in tables for key in each):
             own = [at for at, each in enumerate(tables) if key in each]
             values = by_position([tables[at][key] for at in own])
-            SynapseCollection(self._found, self._positions[own])._set(key, values)
+            some = SynapseCollection(self._found, self._positions[own])
+            some._require_of_all([key])
+            some._set(key, values)
 
     def _set(self, key: str, value: Any) -> None:
         if not is_sequence(value) and self._chosen is None:
@@ -254,6 +285,8 @@ class SynapseCollection:
 
     def _set_parts(self, parts: list[tuple[Link, Rows]], key: str, value: Any) -> None:
         for link, rows in parts:
+            if not link_status.has_key(link, key):
+                continue
             if isinstance(link, Snapshot):
                 raise unsupported(
                     f"setting only some of the more than {MOST_LISTED:,} connections of {link.line}, "

@@ -28,7 +28,7 @@ class Part:
     """Those of a link's connections that have one kind and one receptor_type."""
 
     link: Link
-    rows: Any
+    rows: Any  # Their positions, or a slice of all.
     receptor: int | None
 
 
@@ -131,7 +131,8 @@ def _neurons(span: tuple[int, int], nodes: Nodes) -> Any:
 def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], ...], Any]]:
     keys = [key for key in link.rules.parameters if key not in link.rules.common]
     if any(isinstance(link.values[key], np.ndarray) for key in keys):
-        return parameter_sets({key: link.column(key) for key in keys})
+        sets = parameter_sets({key: link.column(key) for key in keys})
+        return ((params, np.arange(len(link.sources))[chosen]) for params, chosen in sets)
     return iter([(tuple((key, link.values[key]) for key in keys), slice(None))])
 
 

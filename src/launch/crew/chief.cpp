@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/descriptor.hpp"
 #include "launch/agreement/member_state.hpp"
 #include "launch/crew/crew_link.hpp"
 #include "launch/serving/client.hpp"
@@ -23,6 +25,7 @@ constexpr Duration look_period = 10ms;
 constexpr Duration links_return_within = 10s;
 /// A script that has failed waits no longer for silent machines to hear of that.
 constexpr Duration patience_after_failure = 10s;
+constexpr std::size_t longest_memory = 1 << 20;
 
 /// The script has asked something else, as after a Ctrl-C.
 struct Superseded {};
@@ -33,9 +36,9 @@ bool has_question() {
 }
 
 /// A script that is gone has ended by a failure.
-Packet take_question() {
+Packet read_question(int flags) {
   std::string text(1 << 16, '\0');
-  const ssize_t size = recv(STDIN_FILENO, text.data(), text.size(), 0);
+  const ssize_t size = recv(STDIN_FILENO, text.data(), text.size(), flags);
   return size > 0 ? Packet::parse(text.substr(0, size)) : Packet{{"end", exit_other}};
 }
 
@@ -57,20 +60,27 @@ class Chief {
         runs_list_(link_.list().on_next_ports()),
         layout_(runs_list_.machines(settings_.processes)),
         order_{.script = random_id(), .machines = all_machines(count()), .keeps_runs = options.keeps_runs},
-        members_(count()) {
+        members_(count()),
+        memory_(options.memory) {
     link_.list().rank_endpoints(layout_, 1);
+    recall();
   }
 
   void serve() {
-    tell_script(Packet::object());
+    tell_script(answer_);
     for (;;) {
-      while (!has_question()) turn();
-      const Packet question = take_question();
-      if (question.contains("end")) return end(question["end"]);
+      while (question_.is_null() && !has_question()) turn();
+      if (has_question()) {
+        question_ = read_question(MSG_PEEK);
+        remember();
+        read_question(0);
+      }
+      if (question_.contains("end")) return end(question_["end"]);
       try {
-        Packet answer = answer_to(question);
-        answer["number"] = question.at("number");
-        tell_script(answer);
+        answer_ = answer_to(question_);
+        answer_["number"] = std::exchange(question_, Packet()).at("number");
+        remember();
+        tell_script(answer_);
       } catch (const Superseded&) {
         continue;
       }
@@ -84,6 +94,28 @@ class Chief {
     unsigned failed_starts = 0;
     std::uint64_t told_of_end = 0;  ///< Which of the machine's processes was.
   };
+
+  /// Before anyone hears of a change, so that a successor can go on if this process is killed.
+  void remember() const {
+    const std::string text = Packet::array({order_.encode(), last_run_.encode(), question_, answer_}).dump();
+    if (pwrite(memory_, text.c_str(), text.size() + 1, 0) != std::ssize(text) + 1)
+      throw Fault("cannot note the state of the script's machines: " + errno_text());
+  }
+
+  void recall() {
+    std::string text(longest_memory, '\0');
+    const ssize_t size = pread(memory_, text.data(), text.size(), 0);
+    if (size < 0) throw Fault("cannot read the state of the script's machines: " + errno_text());
+    if (size == 0) return remember();
+    const Packet known = Packet::parse(text.substr(0, text.find('\0')));
+    order_ = CrewOrder::from(known.at(0).get<Bytes>(), count());
+    last_run_ = CrewOrder::from(known.at(1).get<Bytes>(), count());
+    question_ = known.at(2);
+    answer_ = known.at(3);
+    for (const Machine machine : last_run_.machines) {
+      if (machine != 0) members_[machine].heard = Duration();
+    }
+  }
 
   Packet answer_to(const Packet& question) try {
     if (question.contains("begin")) return begin_run(question["begin"]);
@@ -205,6 +237,7 @@ class Chief {
     order_.run = run;
     ++order_.number;
     if (run != 0) last_run_ = order_;
+    remember();
     announce(order_.machines);
   }
 
@@ -221,6 +254,7 @@ class Chief {
 
   void leave_out(const MachineSet& machines) {
     order_.machines = without(order_.machines, machines);
+    remember();
     announce(machines);
     mention(fmt::format("the script has lost {}", link_.name(machines)));
   }
@@ -262,6 +296,9 @@ class Chief {
   CrewOrder last_run_;
   std::vector<Member> members_;  // by machine
   Duration in_minority_at_{};
+  int memory_;
+  Packet question_;                  // until it is answered
+  Packet answer_ = {{"number", 0}};  // the latest, or the greeting
 };
 
 }  // namespace

@@ -13,6 +13,7 @@ namespace spikemux::launch {
 struct CrewOptions {
   bool keeps_runs = false;  ///< Otherwise a member removes each of its runs, and at the end their folder.
   bool shows_progress = false;
+  int memory = -1;  ///< The descriptor of a file that a chief leaves to the next, if it is killed.
 };
 
 /// A member's runs are in the request's folder. Returns the exit status.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "simulator/model/sections/neuron_set.hpp"
+#include "simulator/model/sections/sample_key.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/model/values/values.hpp"
@@ -20,16 +21,16 @@ std::string read_into(Multimeter& meter, const Table& table, const ModelDraft& /
   if (target.recordables.empty()) record_from.refuse(fmt::format("a {} has nothing to record", target.name));
   std::vector<Named<const Recordable*>> known;
   for (const Recordable* recordable : shape.recordables()) known.emplace_back(recordable->name, recordable);
-  std::string meaning;
+  std::vector<std::string> names;
   for (const Field& name : record_from.elements()) {
     const Recordable* recordable = name.choice(fmt::format("recordable of {}", target.name), known);
     if (std::ranges::count(meter.recordables, recordable) > 0)
       name.refuse(fmt::format("record_from has {} twice", in_quotes(name.text())));
     meter.recordables.push_back(recordable);
-    meaning += name.text() + ',';
+    names.push_back(name.text());
   }
   if (meter.recordables.empty()) record_from.must_be("one or more names, such as [\"V_m\"]");
-  return meaning;
+  return meaning_of(names);
 }
 
 Names keys_of(const WeightSampler& /*sampler*/) { return {"synapse_type"}; }
@@ -71,8 +72,7 @@ Recorder read_recorder(const Table& table, const ModelDraft& draft) {
   if (recorder.neurons.size() == 0) table.get("neurons").refuse("a recorder needs at least one neuron");
   const std::string meaning = std::visit(
       [&](auto& model) { return read_into(model, table, draft, population.shape()); }, recorder.model);
-  const std::string identity = fmt::format("{}\n{}\n{}", recorder.name, table.get("model").text(), meaning);
-  recorder.id = static_cast<std::uint32_t>(checksum(std::as_bytes(std::span(identity))));
+  recorder.id = sample_key(recorder.name, table.get("model").text(), meaning);
   read_times(table, recorder, draft.model.step_ms);
   return recorder;
 }
