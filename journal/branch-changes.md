@@ -37,4 +37,4 @@ them only where all targets are recorded, and lies on two machines. Keeping more
 ## Initial values
 
 A changed `V_m` sets the potential, as in NEST. So does one that `--set` names with the origin's own value, since resetting to the start is the usual wish.
-The first version did that also with `--model`. But scripts for 0.3.0 had to repeat the origin's overrides there, and would have lost their warm-up.
+Up to 0.7.1 that did not hold with `--model`, since scripts for 0.3.0 had to repeat the origin's overrides there. That exception was [bug 539](bugs/539-repeated-initial-value.md).

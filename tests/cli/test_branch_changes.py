@@ -137,7 +137,9 @@ def test_another_file_keeps_the_origins_overrides_and_noise(lab):
     new = "  stimulus.0 (poisson_generator on E) is new"
     assert spikes_before_the_pulse(lab, "warm", "moved", moved) == (control, [new])
     repeated = as_options({key: value for key, value in overrides.items() if key.startswith("population")})
-    assert spikes_before_the_pulse(lab, "warm", "repeated", moved, *repeated) == (control, [new])
+    assert spikes_before_the_pulse(lab, "warm", "repeated", moved, *repeated[:-2]) == (control, [new])
+    spikes, changes = spikes_before_the_pulse(lab, "warm", "restarted", moved, *repeated)
+    assert spikes != control and changes == ["  population.E.params.V_m: the state is set to -60", new]
     lab.call("branch", "warm", "--out", "middle", "--model", "other.toml", "--duration", 50)
     assert spikes_before_the_pulse(lab, "middle", "same", moved) == (control, [])
     gone = "  the origin's stimulus.0 (poisson_generator on E) is gone"

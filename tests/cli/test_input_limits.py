@@ -1,6 +1,7 @@
 """Very many tiny deliveries to one neuron in one step."""
 
 import shutil
+from array import array
 
 import pytest
 from lab import ROOT
@@ -51,3 +52,69 @@ def test_a_sum_that_was_saved_inexactly_stops_the_run_on_any_layout(lab, command
     shutil.copytree(ROOT / "tests/data/release-0.5.0/overfull", lab.path / "run")
     layout = ("--threads", 2, "--workers", 2, "--sharing", sharing)
     assert "summed exactly" in lab.call(*command, "--duration", 8, *layout, expect=2).stderr
+
+
+GROWING = """
+simulation.duration_ms = 40
+synapse_type = [
+  {{ name = "L", model = "stdp_synapse", params = {{ Wmax = {bound}, lambda = 0.3, alpha = 0 }} }},
+]
+population = [{{ name = "P", size = 2000, model = "parrot_neuron" }},
+              {{ name = "E", size = 1, model = "{neuron}", params.I_e = 5000 }},
+              {{ name = "Q", size = 1, model = "parrot_neuron" }}]
+stimulus = [{{ model = "spike_generator", target = "P", spike_times = [8, 18, 28] }}]
+projection = [{{ source = "P", target = "E", rule = "all_to_all", synapse_type = "L", delay = 3 }},
+              {{ source = "E", target = "Q", rule = "all_to_all" }}]
+"""
+
+
+@pytest.mark.parametrize(
+    "neuron, bound", [("iaf_psc_exp", 1e5), ("iaf_psc_delta", 1e9), ("iaf_psc_exp", 1e30)]
+)
+def test_the_sums_have_room_for_weights_that_learn_up_to_their_bound(lab, neuron, bound):
+    (lab.path / "m.toml").write_text(GROWING.format(neuron=neuron, bound=bound))
+    lab.call("run", "m.toml", "--out", "run", "--threads", 1, "--duration", 20)
+    lab.call("resume", "run", "--processes", 2, "--duration", 40)
+    lab.check(model="m.toml")
+    sent, relayed = (
+        lab.call("spikes", "run", "--population", name, "--to", end).stdout
+        for name, end in (("E", 39), ("Q", 40))
+    )
+    assert sent.count("\n") == relayed.count("\n") > 0
+
+
+def test_sums_that_were_saved_without_that_room_go_on_alike(lab):
+    shutil.copytree(ROOT / "tests/data/branches-0.7.1/far-bound", lab.path / "run")
+    lab.call("branch", "run", "--out", "branch", "--duration", 60)
+    lab.call("resume", "run", "--duration", 60)
+    for folder in "run", "branch":
+        assert lab.report(folder)["sample_digest"] == "4ea9c24e94188f25"  # as in that release
+
+
+SMALL = """
+simulation = {{ duration_ms = 1.1, wiring = "{wiring}" }}
+population = [{{ name = "E", size = 100000, model = "iaf_psc_exp" }},
+              {{ name = "S", size = 1, model = "iaf_psc_exp", params.V_m = -40 }}]
+recorder = [{{ name = "R", model = "multimeter", target = "E", record_from = ["I_syn_ex"], interval = 1.1 }}]
+projection = [{{ source = "S", target = "E", rule = "pairwise_bernoulli", p = 0.9, weight = {weight} }}]
+"""
+UNIFORM = '{ distribution = "uniform", min = 0, max = 1000 }'
+
+
+@pytest.mark.parametrize(
+    "weight, wiring",
+    [(UNIFORM, "by-target"), (UNIFORM, "by-source"), ('"((1 + target_index) / 1e5)**6"', "by-target")],
+    ids=["uniform", "drawn", "power"],
+)
+def test_the_smallest_static_weights_arrive_as_they_are_listed(lab, weight, wiring):
+    (lab.path / "m.toml").write_text(SMALL.format(weight=weight, wiring=wiring))
+    lab.call("run", "m.toml", "--out", "run", "--threads", 1, "--duration", 0.5)
+    lab.call("resume", "run", "--threads", 2, "--duration", 1.1)
+    listed, arrived = (
+        sorted(filter(None, (float(row.split(",")[2]) for row in lab.call(*command).stdout.split()[1:])))
+        for command in (
+            ("weights", "run", "--synapse-type", "static_synapse"),
+            ("traces", "run", "--recorder", "R"),
+        )
+    )
+    assert not [pair for pair in zip(array("f", listed), arrived, strict=True) if pair[0] != pair[1]]

@@ -143,3 +143,18 @@ def test_jumps_in_flight_and_new_ones_are_summed_exactly_after_a_change_of_gain(
     lab.call("resume", "first", "--duration", 20, "--processes", 2)
     for branch in ("first", "second"):
         assert lab.call("spikes", branch, "--population", "post").stdout == "1 131\n"
+
+
+@pytest.mark.parametrize("listed, expected", [([0], [0, 0, 0]), ([5, 0], [5, 0, 0]), ([1, 2, 3], [1, 2, 3])])
+def test_a_listed_pair_gets_new_weights_for_all_its_connections(lab, listed, expected):
+    (lab.path / "model.toml").write_text("""
+        simulation.duration_ms = 1
+        population = [{ name = "E", size = 1, model = "iaf_psc_exp" }]
+        projection = [{ source = "E", target = "E", rule = "fixed_indegree", indegree = 3, weight = 9 }]
+        """)
+    ids = [1] * len(listed)
+    lesion = f"projection.0.gain.set=[{{ source = {ids}, target = {ids}, weight = {listed} }}]"
+    lab.call("run", "model.toml", "--out", "origin")
+    lab.call("branch", "origin", "--out", "cut", "--duration", 2, "--set", lesion)
+    rows = lab.call("weights", "cut", "--synapse-type", "static_synapse").stdout.split()[1:]
+    assert [float(row.split(",")[2]) for row in rows] == expected

@@ -1,5 +1,10 @@
 """A gain that is a ratio, and `rescale`, which changes learned weights once."""
 
+import shutil
+
+import pytest
+from lab import ROOT
+
 MODEL = """
 [simulation]
 duration_ms = 50
@@ -93,12 +98,20 @@ def test_the_changes_of_branches_that_made_no_step_add_up(lab):
     assert learned(lab, "last") == [weight * 3 * 2 * 4 * 8 for weight in learned(lab, "warm")]
 
 
-def test_a_rescale_that_the_origin_had_all_along_does_nothing(lab):
+@pytest.mark.parametrize("at", [0, 20, 50])
+def test_only_a_branch_that_has_learned_weights_takes_a_rescale(lab, at):
     (lab.path / "model.toml").write_text(MODEL)
-    lab.call(
-        "run", "model.toml", "--out", "warm", "--set", "projection.0.rescale={at = 50, from = 1, to = 2}"
-    )
-    lab.call(
-        "branch", "warm", "--out", "next", "--duration", 51, "--set", "synapse_type.learning.params.lambda=0"
-    )
-    assert learned(lab, "next") == learned(lab, "warm")
+    lab.call("run", "model.toml", "--out", "stepless", "--duration", 0)
+    rescale = ("--set", f"projection.0.rescale={{at = {at}, from = 1, to = 2}}")
+    for command in ("run", "model.toml"), ("reference", "model.toml"), ("branch", "stepless"):
+        assert "rescale" in lab.call(*command, "--out", "new", "--duration", 50, *rescale, expect=2).stderr
+        assert not (lab.path / "new").exists()
+
+
+def test_a_rescale_that_an_earlier_releases_run_has_stopped_at_acts_once_in_its_branch(lab):
+    shutil.copytree(ROOT / "tests/data/branches-0.7.1/rescale-ahead", lab.path / "warm")
+    frozen = ("--set", "synapse_type.learning.params.lambda=0")
+    assert "rescale" in lab.call("branch", "warm", "--out", "stepless", *frozen).stderr
+    for origin in "warm", "stepless":
+        lab.call("branch", origin, "--out", f"{origin}2", "--duration", 51, *frozen)
+        assert learned(lab, f"{origin}2") == [2 * weight for weight in learned(lab, "warm")]

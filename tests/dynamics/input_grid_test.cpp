@@ -35,12 +35,24 @@ TEST(InputGrid, IsNarrowForOrdinaryWeights) {
   EXPECT_EQ(grid_for({}).planes(), 1U);
   EXPECT_EQ(grid_for({"0"}).planes(), 1U);
   EXPECT_EQ(grid_for({"1", "100", "-1e6"}).planes(), 1U);
-  EXPECT_EQ(grid_for({"{ distribution = 'normal', mean = 0, std = 7 }"}).planes(), 1U);
-  EXPECT_EQ(grid_for({"{ distribution = 'lognormal', mean = 1, std = 1 }",
-                      "{ distribution = 'lognormal', mean = 1, std = 1, scale = -5 }"})
+  EXPECT_EQ(grid_for({"{ distribution = 'normal', mean = 50, std = 7 }"}).planes(), 1U);
+  EXPECT_EQ(grid_for({"{ distribution = 'lognormal', mean = 1, std = 0.5 }",
+                      "{ distribution = 'lognormal', mean = 1, std = 0.5, scale = -5 }"})
                 .planes(),
             1U);
   EXPECT_EQ(grid_for({"1e30", "1e-30"}, "parrot_neuron").planes(), 1U);
+}
+
+TEST(InputGrid, NeedsFurtherPlanesOnlyForTheRareWeightsOfAWideDistribution) {
+  for (const char* law :
+       {"{ distribution = 'normal', mean = 0, std = 7 }", "{ distribution = 'lognormal', mean = 1, std = 1 }",
+        "{ distribution = 'lognormal', mean = 1, std = 1, scale = -5 }"}) {
+    const InputGrid grid = grid_for({law, "{ distribution = 'lognormal', mean = 1, std = 1 }"});
+    EXPECT_EQ(grid.plain().planes(), 1U) << law;
+    EXPECT_EQ(grid.usual_planes(), 1U) << law;
+    EXPECT_EQ(grid.limit(), grid.plain().limit()) << law;
+    EXPECT_EQ(grid.effective(0.0051), 0.0051F) << law;
+  }
 }
 
 TEST(InputGrid, KeepsEveryDigitAndLeavesRoom) {

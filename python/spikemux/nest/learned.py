@@ -16,13 +16,8 @@ from .listing import Listing
 from .live import LiveRun
 from .messages import LEARNED, READ_WEIGHTS, Request, choice, set_weights
 from .nodes import Ids, Nodes
-from .ratio import Ratio
 from .settings import Settings
 from .wiring import Part
-
-MOST_GROWTH = (
-    16  # Weights that are set to more times their size get another gain, so that their sums have room.
-)
 
 
 @dataclass(eq=False, kw_only=True)
@@ -49,11 +44,11 @@ class LearnedWeights:
         self._settings = settings
         self._places: WeakKeyDictionary[Link, NDArray[Any]] = WeakKeyDictionary()
         self._rivals: dict[Link, dict[int, list[Part]]] = {}
-        self._sizes: dict[Link, float] = {}  # For which the gains of the links that were set provide.
+        self._set_links: set[Link] = set()
         self._pending: list[Request] = []
 
     def were_set(self, link: Link) -> bool:
-        return whole_of(link) in self._sizes
+        return whole_of(link) in self._set_links
 
     def excerpt(self, link: Link, sources: Ids, targets: Ids) -> Excerpt | None:
         """None if only the link's whole list tells its synapses from those of others."""
@@ -79,13 +74,13 @@ class LearnedWeights:
     @contextmanager
     def setting(self) -> Iterator[None]:
         """What is set within the block acts at its end, unless it raises."""
-        sizes = dict(self._sizes)
+        set_before = self._set_links.copy()
         try:
             yield
             if self._pending:
                 self._run.change(self._pending)
         except BaseException:
-            self._sizes = sizes
+            self._set_links = set_before
             raise
         finally:
             self._pending = []
@@ -98,31 +93,22 @@ class LearnedWeights:
         if np.any(sizes != weights) and "Wmax" not in link.synapse.rules.carried:
             raise unsupported(f"weights of {link.synapse.name} that are negative")
         link.check_signs(slice(None) if rows is None else rows, weights)
+        self._set_links.add(whole_of(link))
         if (
             rows is None
             and np.ndim(weights) == 0
             and (chosen := self._own_choice(link, link.sources, link.targets))
         ):
             self._pending.append(set_weights(chosen, np.empty(0, LEARNED), weights))
-            some = self.excerpt(link, link.sources, link.targets[:1])
-            assert some is not None
-            self._make_room(link, some.values["weight"], sizes)
             return
         rows = np.arange(len(self._listing.listed(link).sources)) if rows is None else rows
         for own, chosen, found, at in self._find(link, rows):
-            self._make_room(whole_of(link), found["weight"][at], np.max(sizes))
             found["weight"] = np.nan
             found["weight"][at] = np.broadcast_to(weights, len(rows))[own]
             pairs = _pairs(found["source"], found["target"])
             self._pending.append(
                 set_weights(chosen, found if len(at) == len(found) else found[np.isin(pairs, pairs[at])])
             )
-
-    def _make_room(self, link: Link, old: NDArray[Any], largest: float) -> None:
-        size = self._sizes.setdefault(link, float(np.abs(old).max(initial=1.0)))
-        if largest > MOST_GROWTH * size:
-            link.gain = Ratio(link.gain.new * float(largest) / size)
-            self._sizes[link] = float(largest)
 
     def _read(self, chosen: bytes) -> NDArray[Any]:
         return np.frombuffer(self._run.read(Request(READ_WEIGHTS, chosen)), LEARNED)

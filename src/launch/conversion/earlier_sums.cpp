@@ -25,12 +25,12 @@ double last_quantum_in(Release edition, const sim::Model& model, const sim::Inpu
 }  // namespace
 
 bool had_coarser_grid(const sim::Model& model, Release edition) {
-  const sim::InputGrid today(model);
+  const sim::InputGrid today(model, sim::InputGrid::Extent::plain);
   return last_quantum_in(edition, model, today) > today.quanta().back();
 }
 
 std::uint8_t plane_bits_in(Release edition, const sim::Model& model) {
-  const sim::InputGrid today(model);
+  const sim::InputGrid today(model, sim::InputGrid::Extent::plain);
   const double last = last_quantum_in(edition, model, today);
   const auto coarser = std::ranges::count_if(today.quanta(), [&](double quantum) { return quantum > last; });
   return sim::plane_bits_for(std::min<std::size_t>(coarser + 1, today.planes()));

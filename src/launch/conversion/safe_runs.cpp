@@ -31,7 +31,7 @@ bool has_no_tiny_jumps(const sim::Model& model) {
 
 /// Up to 0.4.0, a potential's two signs were added before any rounding only in one plane, or with doubles.
 bool adds_jumps_exactly(const sim::Model& model) {
-  const sim::InputGrid grid(model);
+  const sim::InputGrid grid(model, sim::InputGrid::Extent::plain);
   if (grid.quantum() == grid.quanta().front()) return true;
   std::map<std::size_t, bool> gets_doubles;
   for (const sim::Projection& projection : model.projections) {

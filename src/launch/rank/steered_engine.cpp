@@ -8,6 +8,7 @@
 #include "launch/serving/items_in_memory.hpp"
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input/input_grid.hpp"
+#include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/model/branches/lineage.hpp"
 
 namespace spikemux::launch {
@@ -31,6 +32,12 @@ Job with_first_placement(Job job, Rank processes) {
   sim::EngineOptions& engine = job.settings.engine;
   engine.delivery.block_neurons = engine.placement(job.model, processes).block_size();
   return job;
+}
+
+/// For an order that sets weights. Returns whether the engine must be built anew.
+bool make_room(ByteView body, sim::Model& model) {
+  const sim::LargestSetWeight largest(body);
+  return sim::make_room_for(largest.type, largest.magnitude, model);
 }
 
 /// NEST judges a slice's samples by the window that its multimeter has when the next slice begins. So while
@@ -116,6 +123,7 @@ void SteeredEngine::go_to(Step step) {
   while (goal_.passed < step) {
     const Order order = next_order();
     if (order.verb == Verb::advance) aim_at(order);
+    if (order.verb == Verb::set_weights && make_room(order.body, edited)) ++builds;
     if (order.verb != Verb::edit) continue;
     sim::Edit edit(edited, text_bytes(as_meant(order.body)));
     edit.apply(edited);
@@ -202,27 +210,36 @@ void SteeredEngine::set_weights(ByteView body) {
   std::optional<sim::WeightEdit> read;
   if (!is_valid([&] { read.emplace(model(), body); })) return;
   if (director_) director_->accept();
+  if (make_room(body, model())) rebuild(as_origin(), [] {});
   sim::WeightEdit& edit = read.value();
   engine().visit_learned(edit.choice(), [&](Worker, const sim::LearningSynapse& each, double& weight) {
     edit.apply({each.source, each.target, each.port}, weight);
   });
 }
 
+sim::OriginModel SteeredEngine::as_origin() {
+  return {step_, model(), {}, {}, std::vector<std::vector<sim::Gain>>(model().projections.size())};
+}
+
 /// As a branch does it, so that the input on its way keeps the old weights.
-void SteeredEngine::rebuild_for(sim::Edit& edit) {
+void SteeredEngine::rebuild(sim::OriginModel origin, const std::function<void()>& change) {
   ItemsInMemory items;
   balanced_.save(items);
   earlier_totals_ = totals();
-  sim::OriginModel origin{step_, model(), edit.restarts(), {}};
-  origin.scalings.resize(model().projections.size());
-  for (const std::size_t projection : edit.reweighted()) origin.scalings[projection] = {sim::Gain()};
   balanced_.rebuild([&] {
-    edit.apply(model());
+    change();
     ++builds_;
   });
   model().origin = std::make_shared<sim::OriginModel>(std::move(origin));
   balanced_.load(step_, items);
   model().origin = nullptr;
+}
+
+void SteeredEngine::rebuild_for(sim::Edit& edit) {
+  sim::OriginModel origin = as_origin();
+  origin.restarts = edit.restarts();
+  for (const std::size_t projection : edit.reweighted()) origin.scalings[projection] = {sim::Gain()};
+  rebuild(std::move(origin), [&] { edit.apply(model()); });
   engine().change([] {}, {.neurons = edit.renewal().neurons});  // A branch restarts only whole populations.
 }
 

@@ -53,6 +53,8 @@ class SteeredEngine final : public Simulation {
   std::string as_meant(ByteView text) const;
   void edit(ByteView text);
   void set_weights(ByteView body);
+  sim::OriginModel as_origin();
+  void rebuild(sim::OriginModel origin, const std::function<void()>& change);
   void rebuild_for(sim::Edit& edit);
 
   /// The next steps after `after` that fit into one exchange.

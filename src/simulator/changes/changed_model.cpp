@@ -6,8 +6,12 @@
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/edit_text.hpp"
 #include "simulator/changes/variants.hpp"
+#include "simulator/changes/weight_edit.hpp"
+#include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/values.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -80,12 +84,30 @@ void apply(toml::table& edit, toml::table& document) {
     if (!merged.empty()) document.insert(kind, std::move(merged));
   }
   for (const Table& values : table.tables("values")) apply_values(values, document);
+}
+
+std::vector<SynapseTypeSpec> synapse_types_in(const toml::table& document) {
+  ModelDraft draft;
+  read_synapse_types({document, "the model"}, draft);
+  return std::move(draft.model.synapse_types);
+}
+
+void apply_gains(toml::table& edit, std::span<const SynapseTypeSpec> types, toml::table& document,
+                 ChangedModel& changed) {
   const auto gains = sections_of(edit, "projection");
   if (gains.empty()) return;
   const auto projections = sections_of(document, "projection");
   auto gain = gains.begin();
-  for (const std::size_t at : SectionOrder(table, "projection", projections.size()).replaced())
-    projections[at]->insert_or_assign("gain", (**gain++)["gain"]);
+  for (const std::size_t at : SectionOrder({edit, edit_name}, "projection", projections.size()).replaced()) {
+    const toml::table& given = **gain++;
+    const auto type = std::ranges::find(types, (*projections[at])["synapse_type"].value_or(std::string()),
+                                        &SynapseTypeSpec::name);
+    if (type != types.end() && learns(*type)) {
+      changed.idle_gains[at] = read_gain(Table(given, edit_name).get("gain"));
+    } else {
+      projections[at]->insert_or_assign("gain", given["gain"]);
+    }
+  }
 }
 
 }  // namespace
@@ -94,14 +116,28 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
   const std::filesystem::path file = copy / "model.toml";
   toml::table document = load_document(file, {});
   ChangedModel changed;
+  const auto note_range = [&](std::size_t type, double range) {
+    double& largest = changed.learned_ranges[static_cast<SynapseType>(type)];
+    largest = std::max(largest, range);
+  };
+  std::vector<SynapseTypeSpec> types = synapse_types_in(document);
   LogReader log(best_log_in(copy));
   for (auto entry = log.next(); entry && log.place().goal.passed < step; entry = log.next()) {
+    if (entry->kind == EntryKind::weights) {
+      const LargestSetWeight largest(entry->body);
+      note_range(largest.type, range_of_set_weight(largest.magnitude));
+    }
     if (entry->kind != EntryKind::edit) continue;
     toml::table edit = parse_document({reinterpret_cast<const char*>(entry->body.data()), entry->body.size()},
                                       edit_name, {});
     if (records_more(edit, document))
       changed.past.push_back(recording_of(parse_populations(text_of(document), file), log.place().last_step));
+    const bool changes_types = edit.contains("synapse_type");
     apply(edit, document);
+    apply_gains(edit, types, document, changed);
+    if (!changes_types) continue;
+    for (std::size_t type = 0; type < types.size(); ++type) note_range(type, learned_range(types[type]));
+    types = synapse_types_in(document);
   }
   changed.text = text_of(document);
   return changed;

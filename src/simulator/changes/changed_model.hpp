@@ -8,6 +8,10 @@ namespace spikemux::sim {
 struct ChangedModel {
   std::string text;             ///< A model file. Its edge files are those of the run's copy.
   std::vector<Recording> past;  ///< Up to the last change of the neurons that are recorded.
+  std::map<SynapseType, double> learned_ranges;  ///< Of the past, which the text does not show.
+  /// By projection. Releases up to 0.7.1 gave learning ones a gain, only to widen the sums. The text lacks
+  /// it.
+  std::map<std::size_t, Gain> idle_gains;
 };
 
 /// As the state that is saved after `step` has it. `copy` is the run's copy of its model.

@@ -4,6 +4,7 @@
 #include "simulator/changes/variants.hpp"
 #include "simulator/dynamics/groups/neuron_group.hpp"
 #include "simulator/dynamics/input/grid_change.hpp"
+#include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/limits.hpp"
@@ -157,10 +158,12 @@ void Edit::read_network(const Model& model) {
     SynapseTypeSpec& own = network.synapse_types[at + 1];
     if (++type; type->name != own.name || type->model.index() != own.model.index())
       table.refuse("a synapse type keeps its name and model");
+    if (!renewal_.synapse_types) keep_learned_ranges(network);
     own = *type;
     renewal_.synapse_types = true;
   }
-  changes_grid_ = renewal_.synapse_types && types_change_the_grid(model, network);
+  changes_grid_ = renewal_.synapse_types && (types_change_the_grid(model, network) ||
+                                             InputGrid(model).limit() != InputGrid(network).limit());
 
   if (table.find("population")) read_populations(table, given);
   auto population = given.model.populations.begin();
@@ -234,6 +237,7 @@ void Edit::apply(Model& model) {
     model.recorders = sections_->recorders.merge(std::move(model.recorders), std::move(devices.recorders));
   if (!sections_->network) return;
   Model& network = *sections_->network;
+  if (renewal_.synapse_types) keep_learned_ranges(model);
   std::ranges::move(network.synapse_types, model.synapse_types.begin());
   std::ranges::move(network.populations, model.populations.begin());
   if (needs_build()) model.projections = std::move(network.projections);

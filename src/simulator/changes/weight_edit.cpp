@@ -15,10 +15,12 @@ void check_weight(const SynapseTypeSpec& type, double weight) {
   if (!std::isnan(weight) && !is_valid_weight(weight)) throw InputError(describe_bad_weight(weight));
 }
 
+NeuronSet read_set(ByteReader& in) { return {in.get<NeuronRange>(), in.array<SourceId>()}; }
+
 }  // namespace
 
 NeuronSet read_neurons(const Model& model, ByteReader& in) {
-  NeuronSet set{in.get<NeuronRange>(), in.array<SourceId>()};
+  NeuronSet set = read_set(in);
   const bool fits =
       std::uint64_t{set.range.first} + set.range.size <= model.neurons() &&
       std::ranges::all_of(set.listed, [&](SourceId each) { return set.range.contains(each); }) &&
@@ -32,6 +34,16 @@ SynapseChoice read_choice(const Model& model, ByteReader& in) {
   if (type >= model.synapse_types.size() || !learns(model.synapse_types[type]))
     throw InputError("only the weights of a learning synapse type can be read or set one by one");
   return {static_cast<SynapseType>(type), read_neurons(model, in), read_neurons(model, in)};
+}
+
+LargestSetWeight::LargestSetWeight(ByteView body) {
+  ByteReader in(body);
+  type = static_cast<SynapseType>(in.get<std::uint32_t>());
+  read_set(in);  // the sources
+  read_set(in);  // the targets
+  magnitude = std::fmax(0, std::abs(in.get<double>()));
+  for (const LearnedWeight& each : in.array<LearnedWeight>())
+    magnitude = std::fmax(magnitude, std::abs(each.weight));
 }
 
 WeightEdit::WeightEdit(const Model& model, ByteView body) {

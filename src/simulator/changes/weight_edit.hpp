@@ -26,6 +26,14 @@ NeuronSet read_neurons(const Model& model, ByteReader& in);
 /// Throws InputError unless it is of the model's neurons, and of a type that learns.
 SynapseChoice read_choice(const Model& model, ByteReader& in);
 
+/// Of the weights that the body of a WeightEdit sets.
+struct LargestSetWeight {
+  explicit LargestSetWeight(ByteView body);
+
+  SynapseType type = 0;
+  double magnitude = 0;
+};
+
 class WeightEdit {
  public:
   /// A choice, one weight for all of it, and a list. NaN leaves a weight as it is. Throws InputError.

@@ -91,6 +91,15 @@ std::multimap<std::uint32_t, Distribution> drawn_from_stream(const Population& p
   return drawn;
 }
 
+/// Of the population's draws of one parameter.
+std::vector<Digest> laws_of(const Population& population, std::uint32_t key) {
+  std::vector<Digest> laws;
+  for (const auto& [own, law] : drawn_from_stream(population)) {
+    if (own == key) laws.push_back(value_digest(law));
+  }
+  return laws;
+}
+
 bool has_random_term(const Expression& expression, const Expression::Term& term, Stream number) {
   return (number != 0 && term.stream == number) ||
          std::ranges::any_of(term.operands, [&](Expression::TermId id) {
@@ -203,7 +212,11 @@ void check_neurons(const Model& model) {
   check_fine_thresholds(model);
 }
 
-void check_streams(const Model& model) {
+void check_streams(const Model& model, const Model* origin) {
+  const auto is_inherited = [&](const Population& population, std::uint32_t key) {
+    return origin != nullptr &&
+           laws_of(population, key) == laws_of(population_of(*origin, population.neurons.first), key);
+  };
   for (const Population& moved : model.populations) {
     if (!has_own_stream(model, moved)) continue;
     const auto drawn = drawn_from_stream(moved);
@@ -216,6 +229,7 @@ void check_streams(const Model& model) {
         const auto [first, last] = drawn.equal_range(key);
         if (std::all_of(first, last, [](const auto& own) { return own.second.expression != nullptr; }))
           continue;
+        if (is_inherited(moved, key) && is_inherited(other, key)) continue;
         throw InputError(fmt::format(
             "{}: with stream {}, population '{}' would get the same random numbers as an expression of "
             "population '{}'; give it a stream of 1000 or more",

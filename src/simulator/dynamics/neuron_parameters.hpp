@@ -33,7 +33,7 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
 void check_neurons(const Model& model);
 
 /// An expression's n-th random term and a population's stream n derive the same seed. Throws InputError if
-/// two neurons would so share a number. A stored run and its branches keep their values, and are not checked.
-void check_streams(const Model& model);
+/// two neurons would so share a number. A branch may keep the values that its `origin` has drawn.
+void check_streams(const Model& model, const Model* origin = nullptr);
 
 }  // namespace spikemux::sim

@@ -34,6 +34,7 @@ inline constexpr Step max_delay_steps = 65535;
 
 /// A distribution, or one number for each neuron of the population.
 using NeuronValue = std::variant<Distribution, std::vector<double>>;
+Digest value_digest(const NeuronValue& value);
 
 /// Keys a section's random draws. By default it is the section's position among those of its kind.
 using Stream = std::uint32_t;
@@ -168,6 +169,7 @@ struct Projection {
   Distribution weight_before_gain = Distribution::constant(1);
   Gain gain;
   std::optional<Rescaling> rescaling;
+  double past_range = 0;  ///< Of its learned weights: see dynamics/input/learned_range.hpp.
   Distribution delay_ms = Distribution::constant(1);
   EdgeFile file;
   /// By the target population's position; excitatory, then inhibitory. Of drawn weights, only doubles.

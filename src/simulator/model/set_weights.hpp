@@ -11,7 +11,7 @@ struct Projection;
 
 /// Either all connections from any of the sources onto any of the targets get the one weight, or the three
 /// lists are columns. Their rows are then sorted by target and source, and a pair's go to its connections in
-/// turn.
+/// turn. Its last row also serves all further connections.
 struct SetWeights {
   struct Ids {
     std::uint32_t first = 0;

@@ -50,7 +50,7 @@ const double* WeightSetter::find(const SetWeights& set, std::uint32_t source_id,
   if (rows == 0) return nullptr;
   const double* weights = &set.weights[first - set.sources.begin()];
   const std::size_t turn = turns_[weights]++;
-  return turn < rows ? weights + turn : nullptr;
+  return weights + std::min(turn, rows - 1);
 }
 
 }  // namespace spikemux::sim

@@ -14,8 +14,11 @@
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 #include "simulator/changes/changed_model.hpp"
+#include "simulator/dynamics/input/learned_range.hpp"
+#include "simulator/engine/state/stored_input.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/recordings.hpp"
+#include "simulator/model/sections/gain.hpp"
 #include "simulator/model/temporary_folder.hpp"
 #include "spikemux/record.hpp"
 
@@ -41,6 +44,7 @@ sim::Model as_stored(sim::Model model, const Path& copy, const Manifest& manifes
   model.sum_keys = manifest.sum_keys;
   model.is_branch = manifest.origin.has_value();
   if (manifest.origin) model.origin = sim::load_origin_model(copy, model, manifest.origin->step, saved_with);
+  if (model.origin) sim::inherit_learned_ranges(model);
   return model;
 }
 
@@ -77,6 +81,12 @@ void copy_with_biased_redraws(const Path& copy, const Manifest& manifest, const 
   }
 } catch (const std::filesystem::filesystem_error& error) {
   throw DiskError(error.what());
+}
+
+/// Of the sums that were saved under those gains.
+std::uint8_t plane_bits_with(const std::map<std::size_t, sim::Gain>& gains, sim::Model model) {
+  for (const auto& [at, gain] : gains) model.projections[at] = with_gain(model, model.projections[at], gain);
+  return sim::plane_bits_for(sim::InputGrid(model).plain().planes());
 }
 
 Path new_scratch_folder() { return sim::temporary_folder() / ("spikemux-" + hex(random_id())); }
@@ -192,6 +202,10 @@ void StoredModel::copy_with_changes(const Path& folder, Step step) try {
   }
   if (!changed.past.empty()) sim::write_recordings(changed.past, copy_ / sim::recorded_before_name);
   model_ = sim::load_model(copy_ / model_name, duration_of(manifest_));
+  for (sim::Projection& each : model_.projections) {
+    if (changed.learned_ranges.contains(each.type)) each.past_range = changed.learned_ranges.at(each.type);
+  }
+  if (!changed.idle_gains.empty()) manifest_.sum_keys.own = plane_bits_with(changed.idle_gains, model_);
 } catch (const std::filesystem::filesystem_error& error) {
   throw DiskError(error.what());
 }

@@ -173,7 +173,7 @@ Options BranchPoint::complete(Request& request, Rank members) const {
   if (settings_from(inherited).processes < members)
     inherited = changed(inherited, {{"processes", std::to_string(members)}});
   const Step first_step = manifest_.origin.value_or(Origin()).step;
-  inherit(request, sim::inheritance_from(stored_.copy(), stored_.model().file, first_step));
+  inherit(request, sim::inheritance_from(stored_.copy(), stored_.model(), first_step));
   return inherited;
 }
 
@@ -206,6 +206,8 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
   std::string text = fmt::format("branching from {} at {:.10g} ms, with {}", folder_.string(),
                                  step * model.step_ms, changes.empty() ? "the same model" : "these changes:");
   for (const sim::Change& change : changes) text += "\n  " + change.text;
+  for (const std::string& line : sim::list_overruled(model.file, request.overrides))
+    text += "\nkeeping what an option gave the origin for " + line;
   if (step == model.last_step) text += "\nthat is also its end; give a later --duration, which counts from 0";
   return text;
 }

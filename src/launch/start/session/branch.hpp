@@ -36,6 +36,7 @@ class BranchPoint {
   Digest restarts(const Request& request) const;
   /// Empty for a run of no steps, whose branch is a plain run.
   std::optional<Origin> origin() const { return origin_; }
+  const sim::Model& model() const { return stored_.model(); }
   std::uint64_t run() const { return manifest_.run; }
   /// Gives a new branch its origin, and what a conversion has found out about that. Throws InputError if the
   /// origin's results are doubtful, and the user has not accepted them, now or for the origin.

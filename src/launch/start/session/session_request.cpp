@@ -9,6 +9,7 @@
 #include "launch/start/session/session.hpp"
 #include "simulator/dynamics/groups/neuron_group.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/model/branches/branch_limits.hpp"
 #include "simulator/model/branches/section_names.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 
@@ -60,7 +61,11 @@ void Session::check_new_run() try {
     throw InputError("a run that a script changes needs a duration above 0, and can have no weight_sampler");
   check_memory(model, *request.model_file, settings_from(wanted.options), group_);
   sim::check_neurons(model);
-  if (!branch_point_ && !holds_a_run()) sim::check_streams(model);
+  if (!holds_a_run()) {
+    const bool inherits_state = branch_point_ && branch_point_->origin();
+    sim::check_streams(model, inherits_state ? &branch_point_->model() : nullptr);
+    if (!inherits_state) sim::check_first_weights(model);
+  }
   if (branch_point_) branch_point_->pass_on(wanted, request.accepts_earlier_results);
   if (wanted.origin) {
     // The highest revision wins, and with it the latest step that any machine knows to be saved.

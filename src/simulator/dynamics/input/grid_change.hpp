@@ -7,14 +7,15 @@
 
 namespace spikemux::sim {
 
-/// Whether the later model's synapse types alone give it another grid of input than the earlier one's.
+/// Whether the later model's synapse types alone give it another plain grid than the earlier one's.
 inline bool types_change_the_grid(const Model& earlier, const Model& later) {
-  const auto shape = [](const InputGrid& grid) {
+  const auto shape = [](const Model& model) {
+    const InputGrid grid(model, InputGrid::Extent::plain);
     return std::tuple(grid.planes(), grid.quantum(), grid.limit());
   };
   Model changed = earlier;
   changed.synapse_types = later.synapse_types;
-  return shape(InputGrid(earlier)) != shape(InputGrid(changed));
+  return shape(earlier) != shape(changed);
 }
 
 }  // namespace spikemux::sim

@@ -6,6 +6,8 @@
 #include <bit>
 #include <set>
 
+#include "simulator/dynamics/input/learned_range.hpp"
+#include "simulator/dynamics/input/projection_needs.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/members.hpp"
@@ -14,61 +16,6 @@
 
 namespace spikemux::sim {
 namespace {
-
-// Sizes are exponents of two here.
-constexpr int double_digits = 53;
-constexpr int float_digits = 24;
-/// Room for plastic weights to grow and to shrink.
-constexpr int plastic_room = 4;
-
-int exponent_above(double value) { return std::ilogb(value) + 1; }
-
-/// What one projection asks of the grid.
-struct Needs {
-  double large = 0;    ///< An effective weight that few exceed.
-  double largest = 0;  ///< One that none does, but by learning.
-  double small = 0;
-  int quantum = SumGrid::highest_limit;
-};
-
-Needs needs_of(const Model& model, const Projection& projection, const ProjectionBounds& bounds) {
-  const bool listed = projection.rule == Rule::from_file;
-  Needs needs = {
-      listed ? bounds.largest_weight : std::min(bounds.largest_weight, large_magnitude_of(projection.weight)),
-      bounds.largest_weight, small_weight_of(projection)};
-  for (const double weight : set_weights_of(projection))
-    needs.large = std::max(needs.large, std::abs(weight));
-  const SynapseTypeSpec& type = model.synapse_types[projection.type];
-  if (const auto* rule = std::get_if<StdpSynapse>(&type.model);
-      rule != nullptr && rule->mu == 0 && needs.largest == 0) {
-    const double increment = std::abs(rule->lambda);  // Additive learning leaves 0 in such steps.
-    needs = {increment, increment, increment};
-  }
-  if (bound_of(type) && needs.largest == 0) needs = {1, 1, 1};  // Such a rule leaves 0 too.
-  if (needs.largest == 0) return {};
-  if (needs.small == 0) needs.small = needs.large;
-  needs.quantum = exponent_above(needs.small) - float_digits;
-
-  if (!has_trace(type)) {
-    if (needs.small != needs.largest) return needs;
-    // A single value, such as 100, needs only the digits that it has.
-    const auto digits =
-        std::bit_cast<std::uint32_t>(static_cast<float>(needs.small)) | 1U << (float_digits - 1);
-    needs.quantum += std::countr_zero(digits);
-    return needs;
-  }
-  needs.quantum -= plastic_room;
-  visit_plastic(type, [&]<class Synapse>(const Synapse& synapse) {
-    if constexpr (Synapse::plasticity == Plasticity::release) {
-      needs.large *= synapse.largest_release();
-      needs.largest *= synapse.largest_release();
-    } else {
-      // The power law draws a small weight towards a size that depends on the rule alone, of the order of 1.
-      needs.large = std::ldexp(std::max(1.0, needs.large), plastic_room);
-    }
-  });
-  return needs;
-}
 
 /// The mean, but a varying probability, a mask or a file may well have a hub that every source reaches.
 double indegree_of(const Projection& projection, const ProjectionBounds& bounds) {
@@ -85,16 +32,19 @@ double indegree_of(const Projection& projection, const ProjectionBounds& bounds)
 
 /// What the model asks of the grid.
 struct Demand {
-  double sum = 0;         ///< To hold ...
-  double deliveries = 0;  ///< ... with so many terms.
+  double sum = 0;          ///< To hold ...
+  double deliveries = 0;   ///< ... with so many terms.
+  double learned_sum = 0;  ///< To hold once the weights have left their initial size.
   const Projection* large = nullptr;
   Needs of_large;
   int quantum = SumGrid::highest_limit;
+  int finest = SumGrid::highest_limit;
 };
 
 Demand demand_of(const Model& model) {
   Demand demand;
   std::vector<double> sums(model.populations.size());
+  std::vector<double> learned_sums(model.populations.size());
   std::vector<double> synapses(model.populations.size());
   for (const Projection& projection : model.projections) {
     const ProjectionBounds bounds = bounds_of(model, projection);
@@ -104,8 +54,14 @@ Demand demand_of(const Model& model) {
     const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
     const Needs needs = needs_of(model, projection, bounds);
     const double indegree = indegree_of(projection, bounds);
+    const int finest = finest_digit_of(model, projection);
+    const double learned = std::max(needs.large, learned_range(model, projection));
     for (std::size_t p = first; p <= last; ++p) {
-      if (model.populations[p].model->counts_spikes || needs.largest == 0) continue;
+      if (model.populations[p].model->counts_spikes) continue;
+      learned_sums[p] += indegree * learned;
+      demand.learned_sum = std::max(
+          {demand.learned_sum, SumGrid::volleys * learned_sums[p], SumGrid::large_weights * learned});
+      if (needs.largest == 0) continue;
       sums[p] += indegree * needs.large;
       synapses[p] += indegree;
       demand.sum = std::max({demand.sum, SumGrid::volleys * sums[p], SumGrid::large_weights * needs.large,
@@ -117,6 +73,7 @@ Demand demand_of(const Model& model) {
         demand.of_large = needs;
       }
       demand.quantum = std::min(demand.quantum, needs.quantum);
+      demand.finest = std::min(demand.finest, finest);
     }
   }
   return demand;
@@ -166,7 +123,7 @@ bool has_plastic_synapses(const Model& model) {
 
 }  // namespace
 
-InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size()) {
+InputGrid::InputGrid(const Model& model, Extent extent) : has_doubles_(model.synapse_types.size()) {
   const Demand demand = demand_of(model);
   const bool has_fine_planes = has_plastic_synapses(model);
   // A branch may hold learned weights although its model asks for none.
@@ -184,6 +141,26 @@ InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size
   }
   provide_for_doubles(model);
   if (planes() == 1 && !adds_up_all()) unit_ = unit_for(model, float_quantum_);
+  plain_ = sums_;
+  if (extent == Extent::plain) return;
+  refine_to(demand.finest, model);
+  widen_for(std::min(demand.learned_sum, std::ldexp(1.0, SumGrid::highest_limit - 1)));
+}
+
+void InputGrid::refine_to(int quantum, const Model& model) {
+  if (quantum >= std::ilogb(float_quantum_)) return;
+  float_quantum_ = std::ldexp(1.0, quantum);
+  sums_.refine(std::min(quantum, std::ilogb(sums_.quanta().back())));
+  unit_ = 0;
+  exact_targets_.clear();
+  provide_for_doubles(model);
+}
+
+void InputGrid::widen_for(double sum) {
+  if (sum < limit()) return;
+  const int last = std::ilogb(sums_.quanta().back());
+  sums_ = SumGrid(sum, SumGrid::large_weights, exponent_above(sum) - double_digits);
+  sums_.refine(last);
 }
 
 void InputGrid::provide_for_doubles(const Model& model) {

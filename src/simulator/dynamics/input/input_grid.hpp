@@ -3,6 +3,10 @@
 // An effective weight is a float32 that is a multiple of the grid's quantum. That suits the model's static
 // weights. No bound is known for what a plastic synapse delivers, so for those it is the smallest normal
 // float32. Excitation and inhibition are summed apart. The grid depends on the model alone.
+//
+// The *plain* grid follows from the usual sizes of the initial weights. Where learned weights may leave its
+// range, or a rare static weight may have finer digits, the sums get other planes. A total does not depend on
+// the planes, and a checkpoint fits any.
 #pragma once
 
 #include <array>
@@ -22,8 +26,10 @@ inline constexpr std::uint32_t max_multiplicity = 1 << 24;
 
 class InputGrid {
  public:
+  enum class Extent : std::uint8_t { plain, whole };
+
   /// Throws InputError if the weights are too large.
-  explicit InputGrid(const Model& model);
+  explicit InputGrid(const Model& model, Extent extent = Extent::whole);
 
   std::size_t planes() const { return sums_.planes(); }
   std::span<const double> quanta() const { return sums_.quanta(); }  ///< By plane.
@@ -71,6 +77,8 @@ class InputGrid {
                            std::size_t stride) const;
 
   const SumGrid& sums() const { return sums_; }
+  const SumGrid& plain() const { return plain_; }  ///< Checkpoints name its planes.
+  bool is_plain() const { return std::ranges::equal(sums_.quanta(), plain_.quanta()); }
 
   /// Whether all sums need add_up(). If not, one without digits in a further plane is its own total.
   bool adds_up_all() const { return has_any_doubles_ || !exact_targets_.empty(); }
@@ -91,8 +99,11 @@ class InputGrid {
   };
 
   void provide_for_doubles(const Model& model);
+  void refine_to(int quantum, const Model& model);
+  void widen_for(double sum);
 
   SumGrid sums_;
+  SumGrid plain_;
   double float_quantum_ = 1;
   double plastic_quantum_ = 1;
   double unit_ = 0;

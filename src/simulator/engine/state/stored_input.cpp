@@ -8,11 +8,11 @@ namespace spikemux::sim {
 namespace {
 
 /// A stored sum's key holds the steps until it arrives, then its plane in at least one bit, then this bit.
-/// Key 0 ends a neuron's sums.
+/// Key 0 ends a neuron's sums. The planes are the plain grid's, and plane 0 also stands for any other grid's.
 constexpr std::uint64_t inhibitory_bit = 1;
 
 unsigned ahead_shift_for(const InputGrid& grid, std::uint8_t fixed_bits) {
-  return 1 + (fixed_bits > 0 ? fixed_bits : plane_bits_for(grid.planes()));
+  return 1 + (fixed_bits > 0 ? fixed_bits : plane_bits_for(grid.plain().planes()));
 }
 
 /// A row of a block's sums, with the key that is stored before each.
@@ -53,14 +53,20 @@ std::uint8_t plane_bits_for(std::size_t planes) { return std::bit_width((planes 
 void read_stored_sums(const InputGrid& grid, std::uint8_t fixed_bits, Step max_delay, ByteReader& in,
                       const std::function<void(const StoredSum&)>& take) {
   const unsigned shift = ahead_shift_for(grid, fixed_bits);
+  const bool is_plain = grid.is_plain();
   std::vector<double> parts;
   while (const std::uint64_t key = in.varint()) {
     const std::uint64_t ahead = key >> shift;
     const std::size_t plane = fixed_bits > 0 ? 0 : (key - (ahead << shift)) >> 1;
-    if (ahead == 0 || ahead > max_delay || plane >= grid.planes())
+    if (ahead == 0 || ahead > max_delay || plane >= grid.plain().planes())
       throw FormatError("a neuron's pending input does not fit the model");
     const StoredSum sum{static_cast<Step>(ahead), (key & inhibitory_bit) != 0, plane, in.get<double>()};
-    if (fixed_bits == 0) {
+    // Releases up to 0.5.0 could save a plane that was no longer exact. That must still stop the run.
+    if (plane > 0 && !(std::abs(sum.value) < grid.plain().quanta()[plane] * 0x1p53)) {
+      take({sum.ahead, sum.inhibitory, 0, sum.inhibitory ? -grid.limit() : grid.limit()});
+      continue;
+    }
+    if (is_plain && grid.sums().plane(plane).part_of(sum.value) == sum.value) {
       take(sum);
       continue;
     }
@@ -92,7 +98,7 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
           const std::uint64_t key =
               std::uint64_t{arrival - now} << ahead_shift_for(grid_, fixed_bits_) | sign;
           for (std::size_t plane = 0; plane < planes; ++plane)
-            rows.emplace_back(fixed_bits_ > 0 ? key : key | plane << 1,
+            rows.emplace_back(fixed_bits_ > 0 || !grid_.is_plain() ? key : key | plane << 1,
                               block.sums_of(arrival, sign != 0, plane), key_scratch);
         }
       }

@@ -191,6 +191,15 @@ class BranchLimits {
 
 }  // namespace
 
+void check_first_weights(const Model& model) {
+  for (const Projection& each : model.projections) {
+    if (!each.rescaling) continue;
+    throw InputError(each.origin +
+                     ": a rescale multiplies the weights that a branch inherits, but this run starts at 0 "
+                     "ms; give it to the branch that starts at its time, or use gain");
+  }
+}
+
 void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes,
                    bool allows_no_effect) {
   const BranchLimits limits(origin, branch, step, changes);

@@ -6,6 +6,9 @@
 
 namespace spikemux::sim {
 
+/// For a new run that begins at step 0, even as a branch. Throws InputError if it has a `rescale`.
+void check_first_weights(const Model& model);
+
 /// Throws an InputError that names the first such change. The branch begins after `step`, which is above 0.
 void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes,
                    bool allows_no_effect);

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "simulator/model/branches/inheritance.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
@@ -64,9 +66,7 @@ void add_sections(std::string_view kind, toml::table& origin, toml::table& branc
 struct Documents {
   toml::table origin;
   toml::table branch;
-  bool has_other_file = false;
   std::span<const std::string> restart_keys;
-  std::optional<toml::table> given;  ///< The origin's file, if it is known and the branch has another.
 };
 
 /// A parameter of a population or synapse type.
@@ -82,15 +82,12 @@ struct Parameter {
     return document[kind][table]["params"][name].node();
   }
 
-  /// --restart asks for a restart. So does a --set of an initial value, unless it repeats the origin's for
-  /// another file.
+  /// --restart asks for a restart, and so does a --set of an initial value.
   bool is_asked_for(const Documents& documents) const {
     const std::string key = fmt::format("{}.{}.params.{}", kind, section, name);
     if (is_initial && std::ranges::count(documents.restart_keys, key) > 0) return true;
     const toml::node* value = find_in(documents.branch);
-    if (!is_initial || value == nullptr || !is_from_option(*value)) return false;
-    return !documents.has_other_file ||
-           (documents.given && are_equal(find_in(*documents.given), find_in(documents.origin)));
+    return is_initial && value != nullptr && is_from_option(*value);
   }
 
   Change change(std::string_view before, std::string_view now) const {
@@ -158,12 +155,10 @@ void add_populations(const Model& origin, const Model& branch, const Documents& 
 
 std::vector<Change> list_changes(const Model& origin, const Model& branch, const ModelOverrides& overrides) {
   const Inheritance& inheritance = overrides.inheritance.value();
-  Documents documents = {load_document(inheritance.model, {}),
-                         load_document(branch.file, overrides),
-                         branch.file != inheritance.model,
-                         overrides.restart_keys,
-                         {}};
-  if (documents.has_other_file && inheritance.given) documents.given = load_document(*inheritance.given, {});
+  Documents documents = {load_document(inheritance.model, {}), load_document(branch.file, overrides),
+                         overrides.restart_keys};
+  for (const std::size_t at : inheritance.idle_rescales)
+    documents.origin["projection"][at].as_table()->erase("rescale");
   std::vector<Change> changes;
   add_synapse_types(origin, branch, documents, changes);
   add_populations(origin, branch, documents, changes);
@@ -178,6 +173,12 @@ std::vector<Change> list_changes(const Model& origin, const Model& branch, const
   for (const std::string_view kind : {"population", "projection", "stimulus", "recorder"})
     add_sections(kind, documents.origin, documents.branch, changes);
   return changes;
+}
+
+std::vector<std::string> list_overruled(const Path& file, const ModelOverrides& overrides) {
+  if (file == overrides.inheritance.value().model) return {};
+  toml::table document = load_document(file, {});
+  return inherit_and_override(overrides, document);
 }
 
 }  // namespace spikemux::sim

@@ -18,4 +18,7 @@ struct Change {
 /// An initial value that --set names is a change also if the origin began with the same.
 std::vector<Change> list_changes(const Model& origin, const Model& branch, const ModelOverrides& overrides);
 
+/// A line for each value of the branch's file that gives way to one which the origin got from an option.
+std::vector<std::string> list_overruled(const std::filesystem::path& file, const ModelOverrides& overrides);
+
 }  // namespace spikemux::sim

@@ -4,9 +4,12 @@
 
 #include <set>
 
+#include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/document/gain_parts.hpp"
+#include "simulator/model/document/overrides.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 
@@ -16,28 +19,49 @@ namespace {
 constexpr std::string_view section_kinds[] = {"synapse_type", "population", "projection", "stimulus",
                                               "recorder"};
 
-/// Moves the values in which `ran` differs from `given` into `now`, where that still has the given ones.
-void keep_overrides(toml::table& ran, const toml::table& given, toml::table& now) {
-  for (const auto& [key, value] : given) {
-    if (!ran.contains(key) && are_equal(&value, now.get(key))) now.erase(key);
+/// Where a value lies in a document.
+struct Place {
+  std::string key;   ///< As --set spells it.
+  std::string path;  ///< As toml::at_path does.
+
+  Place operator/(std::string_view part) const {
+    return {fmt::format("{}.{}", key, part), fmt::format("{}.{}", path, part)};
   }
-  for (auto&& entry : ran) {
-    const std::string_view key = entry.first.str();
-    toml::node& value = entry.second;
+};
+
+/// A value of the origin's that has overruled the file's.
+struct Kept {
+  Place place;
+  std::string origins;
+  std::string files;
+};
+
+/// Moves the values in which `ran` differs from `given` into `now`, where that still has the given ones.
+void keep_overrides(const Place& place, toml::table& ran, const toml::table& given, toml::table& now,
+                    std::vector<Kept>& kept) {
+  for (const auto& [key, value] : given) {
+    if (ran.contains(key) || !are_equal(&value, now.get(key))) continue;
+    if (key != "part") kept.push_back({place / key, describe_value(nullptr), describe_value(&value)});
+    now.erase(key);
+  }
+  for (auto&& [key, value] : ran) {
     const toml::node* before = given.get(key);
     // A copy has edge files of its own, and the duration is no part of a branch's past.
     if (key == "file" || key == "part" || key == "duration_ms" || are_equal(&value, before)) continue;
-    if (are_equal(before, now.get(key))) {
-      value.visit([&](auto& kept) { now.insert_or_assign(key, std::move(kept)); });
+    if (key != "params" && are_equal(before, now.get(key))) {
+      kept.push_back({place / key, describe_value(&value), describe_value(before)});
+      move_into(now, key, value);
       continue;
     }
+    if (key == "gain" || key == "rescale") continue;  // The numbers of a ratio mean nothing apart.
     if (key == "params") now.emplace<toml::table>(key);
     toml::table* part = now[key].as_table();
     if (part == nullptr || !value.is_table() ||
         !are_equal(value.as_table()->get("distribution"), part->get("distribution")))
       continue;
     if (before == nullptr ? key == "params" : before->is_table())
-      keep_overrides(*value.as_table(), before == nullptr ? toml::table() : *before->as_table(), *part);
+      keep_overrides(place / key, *value.as_table(), before == nullptr ? toml::table() : *before->as_table(),
+                     *part, kept);
   }
 }
 
@@ -52,7 +76,7 @@ void keep_edge_file(const toml::table& ran, const toml::table& given, const Path
 
 /// A stimulus's draws go by its `stream`, which is its position unless it is given. So one that has moved
 /// gets its old position as that, and a new one gives way to it.
-void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& given,
+void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& ran,
                   const std::vector<toml::table*>& now) {
   std::set<std::int64_t> taken;
   for (const toml::table* stimulus : now) {
@@ -61,7 +85,7 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
   std::vector<std::size_t> open;
   for (const auto& [before, at] : pairs) {
     if (!at || now[*at]->contains("stream")) continue;
-    if (!before || given[*before]->contains("stream")) {
+    if (!before || ran[*before]->contains("stream")) {
       open.push_back(*at);
       continue;
     }
@@ -74,49 +98,118 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
     if (before != at) now[*at]->insert("stream", stream);
   }
   std::erase_if(open, [&](std::size_t at) { return taken.insert(static_cast<std::int64_t>(at)).second; });
-  auto unused = static_cast<std::int64_t>(given.size());
+  auto unused = static_cast<std::int64_t>(ran.size());
   for (const std::size_t at : open) {
     while (!taken.insert(unused).second) ++unused;
     now[at]->insert("stream", unused);
   }
 }
 
-/// The origin's file, if each of its sections stands for the one at the same position in `ran`.
-std::optional<toml::table> load_given(const Inheritance& inheritance, toml::table& ran) {
-  if (!inheritance.given) return {};
-  toml::table given = load_document(*inheritance.given, {});
-  for (const std::string_view kind : section_kinds) {
-    if (sections_of(given, kind).size() != sections_of(ran, kind).size()) return {};
-  }
-  return given;
-}
+/// Brings what the origin's options did to the sections of one kind into the branch's document.
+class SectionMerge {
+ public:
+  SectionMerge(std::string_view kind, toml::table& ran, toml::table& given, toml::table& document,
+               std::vector<Kept>& kept)
+      : kind_(kind),
+        ran_(sections_of(ran, kind)),
+        given_(sections_of(given, kind)),
+        document_(document),
+        kept_(kept) {}
 
-}  // namespace
-
-bool inherit(const Inheritance& inheritance, toml::table& document) {
-  toml::table ran = load_document(inheritance.model, {});
-  std::optional<toml::table> known = load_given(inheritance, ran);
-  const bool is_known = known.has_value();
-  toml::table given = is_known ? *std::move(known) : ran;
-  if (toml::table* simulation = document["simulation"].as_table()) {
-    given.emplace<toml::table>("simulation");
-    keep_overrides(*ran["simulation"].as_table(), *given["simulation"].as_table(), *simulation);
-  }
-  for (const std::string_view kind : section_kinds) {
-    const std::vector<toml::table*> as_run = sections_of(ran, kind);
-    const std::vector<toml::table*> as_given = sections_of(given, kind);
-    const std::vector<toml::table*> now = sections_of(document, kind);
-    const std::vector<SectionPair> pairs = pair_sections(kind, as_given, now);
-    for (const auto& [before, at] : pairs) {
-      if (before && at) keep_overrides(*as_run[*before], *as_given[*before], *now[*at]);
-      if (before && at)
-        keep_edge_file(*as_run[*before], *as_given[*before], inheritance.model.parent_path(), *now[*at]);
+  /// `folder` has the origin's edge files.
+  void apply(const Path& folder) {
+    keep_list();
+    const std::vector<toml::table*> now = sections_of(document_, kind_);
+    std::vector<SectionPair> pairs;
+    for (std::size_t at = 0; at < now.size(); ++at) {
+      const auto [given, ran] = counterparts_[at];
+      pairs.push_back({ran, at});
+      if (!given || !ran) continue;
+      if (kind_ == "projection")
+        std::ranges::for_each(std::array{ran_[*ran], given_[*given], now[at]},
+                              [](toml::table* each) { split_gain(*each); });
+      keep_overrides(place_of(*now[at], at), *ran_[*ran], *given_[*given], *now[at], kept_);
+      join_gain(*now[at]);
+      keep_edge_file(*ran_[*ran], *given_[*given], folder, *now[at]);
     }
-    if (kind == "stimulus") keep_streams(pairs, as_given, now);
+    if (kind_ == "stimulus") keep_streams(pairs, ran_, now);
   }
-  return is_known;
-}
 
+ private:
+  /// The positions that one of the document's sections has in the origin's two texts.
+  struct Counterparts {
+    std::optional<std::size_t> given, ran;
+  };
+
+  Place place_of(const toml::table& section, std::size_t at) const {
+    return {fmt::format("{}.{}", kind_, section["name"].value_or(fmt::to_string(at))),
+            fmt::format("{}[{}]", kind_, at)};
+  }
+
+  /// Returns the positions of the sections that only the origin's --set had.
+  std::vector<std::size_t> find_counterparts() {
+    std::vector<std::optional<std::size_t>> as_run(given_.size());
+    std::vector<std::size_t> added, fresh;
+    for (const auto& [given, ran] : pair_overridden(kind_, given_, ran_)) {
+      if (given) as_run[*given] = ran;
+      if (!given && ran) added.push_back(*ran);
+    }
+    const std::vector<toml::table*> now = sections_of(document_, kind_);
+    counterparts_.resize(now.size());
+    for (const auto& [given, at] : pair_sections(kind_, given_, now)) {
+      if (given && at) counterparts_[*at] = {given, as_run[*given]};
+      if (at && !counterparts_[*at].ran) fresh.push_back(*at);
+    }
+    // The file may have such a section by now.
+    std::vector<std::size_t> missing;
+    for (const auto& [old, own] : pair_namesakes(chosen(ran_, added), chosen(now, fresh))) {
+      if (old && own) counterparts_[fresh[*own]] = {{}, added[*old]};
+      if (old && !own) missing.push_back(added[*old]);
+    }
+    return missing;
+  }
+
+  static std::vector<toml::table*> chosen(const std::vector<toml::table*>& all,
+                                          std::span<const std::size_t> positions) {
+    std::vector<toml::table*> some(positions.size());
+    std::ranges::transform(positions, some.begin(), [&](std::size_t at) { return all[at]; });
+    return some;
+  }
+
+  /// Removes the unedited sections that the origin's --set has removed, and adds those that it has added.
+  void keep_list() {
+    const std::vector<std::size_t> missing = find_counterparts();
+    if (!missing.empty()) document_.emplace<toml::array>(kind_);
+    toml::array* list = document_[kind_].as_array();
+    if (list == nullptr || list->size() != counterparts_.size()) return;  // for the model's reader to refuse
+    const Place whole = {std::string(kind_), std::string(kind_)};
+    for (auto at = std::ssize(counterparts_); at-- > 0;) {
+      const auto [given, ran] = counterparts_[at];
+      if (!given || ran || !are_equal(given_[*given], list->get(at))) continue;
+      kept_.push_back({whole, "no such section", describe_value(list->get(at))});
+      list->erase(list->cbegin() + at);
+      counterparts_.erase(counterparts_.begin() + at);
+    }
+    // The network keeps the origin's order. Other sections keep the file's, by which --set picks them.
+    const bool may_move = kind_ == "stimulus" || kind_ == "recorder";
+    for (const std::size_t ran : missing) {
+      const auto at = static_cast<std::ptrdiff_t>(may_move ? list->size() : std::min(ran, list->size()));
+      kept_.push_back({whole, describe_value(ran_[ran]), "no such section"});
+      ran_[ran] = list->insert(list->cbegin() + at, std::move(*ran_[ran]))->as_table();
+      counterparts_.insert(counterparts_.begin() + at, {{}, ran});
+    }
+  }
+
+  std::string_view kind_;
+  std::vector<toml::table*> ran_;
+  std::vector<toml::table*> given_;
+  toml::table& document_;
+  std::vector<Kept>& kept_;
+  std::vector<Counterparts> counterparts_;  // beside the document's sections
+};
+
+/// For an origin that has no given.toml: refuses any value that is not the origin's, unless an option
+/// confirms it.
 void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document) {
   toml::table ran = load_document(inheritance.model, {});
   for (const std::string_view kind : {"synapse_type", "population", "projection", "stimulus"}) {
@@ -139,6 +232,40 @@ void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document) {
           });
     }
   }
+}
+
+}  // namespace
+
+std::vector<std::string> inherit_and_override(const ModelOverrides& overrides, toml::table& document) {
+  const Inheritance& inheritance = overrides.inheritance.value();
+  toml::table ran = load_document(inheritance.model, {});
+  toml::table given = inheritance.given ? load_document(*inheritance.given, {}) : ran;
+  const EditedText edited = text_edited_in(document, given, ran);
+  if (edited == EditedText::ran) given = ran;
+
+  std::vector<Kept> kept;
+  if (toml::table* simulation = document["simulation"].as_table()) {
+    given.emplace<toml::table>("simulation");
+    keep_overrides({"simulation", "simulation"}, *ran["simulation"].as_table(),
+                   *given["simulation"].as_table(), *simulation, kept);
+  }
+  for (const std::string_view kind : section_kinds)
+    SectionMerge(kind, ran, given, document, kept).apply(inheritance.model.parent_path());
+  apply_overrides(overrides, document);
+  if (!inheritance.given && edited != EditedText::ran) refuse_unconfirmed(inheritance, document);
+
+  std::vector<std::string> lines;
+  for (const auto& [place, origins, files] : kept) {
+    if (const toml::node* now = document.at_path(place.path).node(); now != nullptr && is_from_option(*now))
+      continue;
+    lines.push_back(fmt::format("{}: the origin has {}, and the file has {}", place.key, origins, files));
+    if (edited != EditedText::unknown) continue;
+    throw InputError(
+        fmt::format("{}; nothing shows whether you have set that back or left it alone, so say which you "
+                    "mean with --set {}=VALUE",
+                    lines.back(), place.key));
+  }
+  return lines;
 }
 
 }  // namespace spikemux::sim

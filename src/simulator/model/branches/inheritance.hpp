@@ -8,13 +8,9 @@
 
 namespace spikemux::sim {
 
-/// Inheriting comes before the branch's own overrides. A value that the file itself has changed since the
-/// origin's stays. Returns whether the origin says which of its values came from --set, which one without
-/// given.toml does not.
-[[nodiscard]] bool inherit(const Inheritance& inheritance, toml::table& document);
-
-/// For an origin that does not say it, and after the overrides: refuses any value that is not the origin's,
-/// unless an option confirms it.
-void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document);
+/// For overrides that have an inheritance. A value that the user has edited in the file stays, and the
+/// branch's own overrides go on top. Returns a line for each value in which the origin overrules the file.
+/// Throws InputError where it cannot tell an edit from an old value, unless an override settles that.
+std::vector<std::string> inherit_and_override(const ModelOverrides& overrides, toml::table& document);
 
 }  // namespace spikemux::sim

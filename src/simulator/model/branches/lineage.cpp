@@ -51,7 +51,8 @@ toml::table list_saved_values(const Inheritance& inheritance) {
   }
   toml::array gains, restarts;
   for (const toml::table* projection : sections_of(origin, "projection")) {
-    if (const toml::table* rescale = (*projection)["rescale"].as_table())
+    if (const toml::table* rescale = (*projection)["rescale"].as_table();
+        rescale != nullptr && !inheritance.idle_rescales.contains(gains.size()))
       values.emplace<toml::table>("rescales")
           .first->second.as_table()
           ->insert(std::to_string(gains.size()), *rescale);
@@ -62,6 +63,12 @@ toml::table list_saved_values(const Inheritance& inheritance) {
     restarts.push_back(toml::array(each.kind, static_cast<std::int64_t>(each.position), each.parameter));
   values.insert("gains", std::move(gains));
   values.insert("restarts", std::move(restarts));
+  if (const auto& ranges = inheritance.past_ranges;
+      std::ranges::any_of(ranges, [](double each) { return each > 0; })) {
+    toml::array listed;
+    listed.insert(listed.cend(), ranges.begin(), ranges.end());
+    values.insert("past_ranges", std::move(listed));
+  }
   toml::array past_gains;
   if (inheritance.saved_with) {
     toml::table earlier = saved_values(load_document(*inheritance.saved_with, {}), inheritance.first_step);
@@ -118,8 +125,22 @@ bool is_set_edge_file(const Path& file) {
   return name.starts_with("edges_") && name.ends_with("_set");
 }
 
-Inheritance inheritance_from(const Path& copy, const Path& model, Step first_step) {
-  return {model, if_there(copy / given_name), if_there(copy / saved_with_name), copy, first_step};
+bool has_idle_rescale(const Model& model, std::size_t projection) {
+  const std::optional<Rescaling>& rescaling = model.projections[projection].rescaling;
+  if (!rescaling) return false;
+  if (!model.origin || rescaling->step > model.origin->step) return true;
+  return rescaling->step == model.origin->step &&
+         std::ranges::count(model.origin->scalings[projection], rescaling->by) == 0;
+}
+
+Inheritance inheritance_from(const Path& copy, const Model& model, Step first_step) {
+  Inheritance inheritance = {model.file, if_there(copy / given_name), if_there(copy / saved_with_name), copy,
+                             first_step};
+  for (std::size_t at = 0; at < model.projections.size(); ++at) {
+    inheritance.past_ranges.push_back(model.projections[at].past_range);
+    if (has_idle_rescale(model, at)) inheritance.idle_rescales.insert(at);
+  }
+  return inheritance;
 }
 
 std::optional<Inheritance> inheritance_of(const Path& copy) {
@@ -168,6 +189,10 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
     gains_until.emplace(past.get("until").whole_number(0, max_step), read_gains(past));
   gains_until.emplace(step, read_gains(document));
   model.projections = with_gains(branch, gains_until.at(step));
+  if (const auto ranges = document.find("past_ranges")) {
+    for (std::size_t at = 0; const Field& range : ranges->elements())
+      model.projections.at(at++).past_range = range.number();
+  }
   std::set<Restart> restarts = read_restarts(document);
   return std::make_shared<OriginModel>(OriginModel{step, std::move(model), std::move(restarts),
                                                    std::move(gains_until),

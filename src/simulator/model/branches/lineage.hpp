@@ -33,10 +33,13 @@ struct OriginModel {
   std::vector<std::vector<Gain>> scalings = {};  ///< Each projection's learned_scalings().
 };
 
-/// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's model file, and
+/// Whether a stored run's projection has a `rescale` that is not of an origin's time, and yet has not acted.
+/// Releases up to 0.7.1 accepted such a one.
+bool has_idle_rescale(const Model& model, std::size_t projection);
+
+/// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's, and
 /// `first_step` is the step at which that run began.
-Inheritance inheritance_from(const std::filesystem::path& copy, const std::filesystem::path& model,
-                             Step first_step);
+Inheritance inheritance_from(const std::filesystem::path& copy, const Model& model, Step first_step);
 
 /// What the branch whose copy is in that folder inherited. Empty if it has no origin.toml.
 std::optional<Inheritance> inheritance_of(const std::filesystem::path& copy);

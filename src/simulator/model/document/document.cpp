@@ -32,10 +32,11 @@ toml::table parse_document(std::string_view text, const Path& file, const ModelO
     throw InputError(fmt::format("{}: not valid TOML in UTF-8, at column {}: {}", origin_of(error.source()),
                                  error.source().begin.column, error.description()));
   }
-  const bool inherits = overrides.inheritance && overrides.inheritance->model != file;
-  const bool is_in_doubt = inherits && !inherit(*overrides.inheritance, document);
-  apply_overrides(overrides, document);
-  if (is_in_doubt) refuse_unconfirmed(*overrides.inheritance, document);
+  if (overrides.inheritance && overrides.inheritance->model != file) {
+    inherit_and_override(overrides, document);
+  } else {
+    apply_overrides(overrides, document);
+  }
   return document;
 }
 

@@ -32,9 +32,10 @@ std::size_t count_differences(const toml::table& a, const toml::table& b) {
 
 std::string name_of(const toml::table& section) { return section["name"].value_or(""); }
 
-/// Two names make two stimuli, unless nothing but the name was changed.
-bool may_be_one_stimulus(const toml::table& a, const toml::table& b) {
-  return agree_in("model", a, b) && agree_in("target", a, b) &&
+/// Two names make two sections, unless nothing but the name was changed.
+bool may_be_one(const toml::table& a, const toml::table& b) {
+  constexpr std::string_view essentials[] = {"model", "source", "target", "synapse_type"};
+  return std::ranges::all_of(essentials, [&](std::string_view key) { return agree_in(key, a, b); }) &&
          (name_of(a).empty() || name_of(b).empty() || count_differences(a, b) == 1);
 }
 
@@ -53,6 +54,13 @@ class Pairing {
   void by_position(bool only_equal) {
     for (std::size_t at = 0; at < std::min(before_.size(), now_.size()); ++at) {
       if (!only_equal || are_equal(before_[at], now_[at])) pair(at, at);
+    }
+  }
+
+  void in_order() {
+    const std::vector<std::size_t> left = left_before();
+    for (std::size_t j = 0, nth = 0; j < now_.size() && nth < left.size(); ++j) {
+      if (!partners_[j]) pair(left[nth++], j);
     }
   }
 
@@ -75,7 +83,7 @@ class Pairing {
     for (std::size_t j = 0; j < now_.size(); ++j) {
       if (partners_[j]) continue;
       for (const std::size_t i : left) {
-        if (may_be_one_stimulus(*before_[i], *now_[j]))
+        if (may_be_one(*before_[i], *now_[j]))
           candidates.push_back(
               {count_differences(*before_[i], *now_[j]), std::max(i, j) - std::min(i, j), i, j});
       }
@@ -91,13 +99,13 @@ class Pairing {
     return all;
   }
 
- private:
   void pair(std::size_t i, std::size_t j) {
     if (is_paired_[i] || partners_[j]) return;
     partners_[j] = i;
     is_paired_[i] = true;
   }
 
+ private:
   std::vector<std::size_t> left_before() const {
     std::vector<std::size_t> left;
     for (std::size_t i = 0; i < before_.size(); ++i) {
@@ -136,15 +144,36 @@ std::vector<toml::table*> sections_of(toml::table& document, std::string_view ki
 std::vector<SectionPair> pair_sections(std::string_view kind, const std::vector<toml::table*>& before,
                                        const std::vector<toml::table*>& now) {
   Pairing pairing(before, now);
-  if (kind == "stimulus") {
+  if (kind == "recorder") {
+    pairing.by_key(name_of);
+  } else if (kind != "stimulus" && before.size() == now.size()) {
+    pairing.by_position(false);
+  } else {
     pairing.by_key(name_of);
     pairing.by_position(true);
     pairing.by_key(text_of);  // so that thousands that have only moved are not all compared with each other
     pairing.by_similarity();
-  } else if (kind == "recorder") {
-    pairing.by_key(name_of);
-  } else if (before.size() == now.size()) {
-    pairing.by_position(false);
+  }
+  return pairing.pairs();
+}
+
+std::vector<SectionPair> pair_overridden(std::string_view kind, const std::vector<toml::table*>& before,
+                                         const std::vector<toml::table*>& now) {
+  if (before.size() != now.size()) return pair_sections(kind, before, now);
+  Pairing pairing(before, now);
+  pairing.by_key(name_of);
+  pairing.in_order();
+  return pairing.pairs();
+}
+
+std::vector<SectionPair> pair_namesakes(const std::vector<toml::table*>& before,
+                                        const std::vector<toml::table*>& now) {
+  Pairing pairing(before, now);
+  pairing.by_key(name_of);
+  for (std::size_t i = 0; i < before.size(); ++i) {
+    for (std::size_t j = 0; j < now.size(); ++j) {
+      if (are_equal(before[i], now[j])) pairing.pair(i, j);
+    }
   }
   return pairing.pairs();
 }

@@ -22,9 +22,16 @@ struct SectionPair {
 };
 
 /// A stimulus or recorder is known by its name, and a stimulus also as the most similar one of its model and
-/// target. Other sections are known by their position.
+/// target. Other sections are known by their position, or like stimuli if their number has changed.
 std::vector<SectionPair> pair_sections(std::string_view kind, const std::vector<toml::table*>& before,
                                        const std::vector<toml::table*>& now);
+/// The same for a document before and after --set, which moves no section unless it replaces their whole
+/// list.
+std::vector<SectionPair> pair_overridden(std::string_view kind, const std::vector<toml::table*>& before,
+                                         const std::vector<toml::table*>& now);
+/// Pairs only sections that have one name, or are equal.
+std::vector<SectionPair> pair_namesakes(const std::vector<toml::table*>& before,
+                                        const std::vector<toml::table*>& now);
 
 using DifferenceVisitor =
     std::function<void(const std::string& key, const toml::node* before, const toml::node* now)>;

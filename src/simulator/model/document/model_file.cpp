@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/by_source.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/edge_store.hpp"
@@ -61,7 +62,8 @@ bool asks_for_wiring_by_source(const Table& document) {
 Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
                  std::span<const Projection> surveyed = {}) {
   const Table document(root, "the model", read_quirks(root));
-  document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder"});
+  document.allow_only(
+      {"simulation", "synapse_type", "population", "projection", "stimulus", "recorder", copy_mark_key});
   ModelDraft draft;
   draft.folder = file.parent_path();
   draft.model.read_edge_text = overrides.read_edge_text;
@@ -114,6 +116,7 @@ std::vector<std::string> copy_model(const Path& file, const ModelOverrides& over
   } catch (const std::filesystem::filesystem_error& error) {
     throw DiskError(error.what());
   }
+  mark_copy(document);
   write_document(document, folder / names.emplace_back("model.toml"));
   return names;
 }

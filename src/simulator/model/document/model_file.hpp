@@ -22,9 +22,11 @@ struct Inheritance {
   std::filesystem::path model;
   std::optional<std::filesystem::path> given = {};
   std::optional<std::filesystem::path> saved_with = {};
-  std::filesystem::path copy = {};  ///< The folder of the origin's copy.
-  Step first_step = 0;              ///< Of the origin, if it is a branch too.
-  std::set<Restart> restarts = {};  ///< What the branch does not take from the origin's state.
+  std::filesystem::path copy = {};           ///< The folder of the origin's copy.
+  Step first_step = 0;                       ///< Of the origin, if it is a branch too.
+  std::set<Restart> restarts = {};           ///< What the branch does not take from the origin's state.
+  std::vector<double> past_ranges = {};      ///< Of the origin's projections.
+  std::set<std::size_t> idle_rescales = {};  ///< Those of them for which has_idle_rescale().
 };
 
 struct ModelOverrides {

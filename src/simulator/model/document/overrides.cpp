@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/document/gain_parts.hpp"
 #include "simulator/model/edges/cells.hpp"
 #include "simulator/model/values/names.hpp"
 #include "spikemux/errors.hpp"
@@ -20,9 +21,12 @@ class Assignment {
       : option_(std::move(option)), rest_(path), value_(value) {}
 
   void apply(toml::table& document) {
+    const bool is_of_projection = rest_.starts_with("projection.");
     for (toml::table* table = &document;;) {
       const std::string key(take(rest_.find('.')));
       if (key.empty()) refuse("the key has an empty part");
+      if (key == "gain" && is_of_projection && (rest_.empty() || rest_ == "set"))
+        return put_part_of_gain(*table);
       if (rest_.empty()) return put(*table, key, value_document());
       if (!table->contains(key)) {
         if (table == &document && key != "simulation")
@@ -98,9 +102,22 @@ class Assignment {
     }
   }
 
-  /// Moving a node keeps its source, and copying it would not.
   static void put(toml::table& table, const std::string& key, toml::table document) {
-    document.get("value")->visit([&](auto& value) { table.insert_or_assign(key, std::move(value)); });
+    move_into(table, key, *document.get("value"));
+  }
+
+  void put_part_of_gain(toml::table& projection) const {
+    split_gain(projection);
+    if (rest_.empty()) {
+      toml::table given;
+      put(given, "gain", value_document());
+      split_gain(given);
+      for (auto&& [key, part] : given) move_into(projection, key, part);
+    } else {
+      put(projection, std::string(gain_set_key), parse("{}"));
+      put(*projection[gain_set_key].as_table(), "set", value_document());
+    }
+    join_gain(projection);
   }
 
   std::string option_;

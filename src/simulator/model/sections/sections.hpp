@@ -65,7 +65,6 @@ double read_parameter(const Field& field, const NeuronParameter& parameter, doub
 void make_signal(const Model& model, Stimulus& stimulus);
 
 Digest model_digest(const Model& model);
-Digest value_digest(const NeuronValue& value);
 Digest projection_digest(const Projection& projection);
 
 }  // namespace spikemux::sim

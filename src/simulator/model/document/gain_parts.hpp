@@ -1,0 +1,20 @@
+// A gain's factor and its `set` are two values to the user, but share one key. Whoever replaces one of them
+// in a document takes the gain apart first, so that the other stays.
+#pragma once
+
+#include <toml++/toml.h>
+
+namespace spikemux::sim {
+
+/// Where the `set` lies meanwhile, as a gain that has nothing else.
+inline constexpr std::string_view gain_set_key = "gain.set";
+
+/// Leaves only the factor under `gain`, if there is one.
+void split_gain(toml::table& projection);
+/// Undoes that.
+void join_gain(toml::table& projection);
+
+/// Moving a node keeps its source for messages, and copying it would not.
+void move_into(toml::table& table, std::string_view key, toml::node& value);
+
+}  // namespace spikemux::sim
