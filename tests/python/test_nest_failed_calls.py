@@ -133,7 +133,7 @@ def test_an_interrupted_call_with_a_wrong_value_changes_no_later_noise(seed):
 
 def test_the_programs_reason_arrives_although_tmpdir_is_full(monkeypatch):
     def temporary_file(*arguments, real=tempfile.TemporaryFile, **keys):
-        return real(*arguments, **keys) if keys.get("dir") else open("/dev/full", "wb", buffering=0)
+        return real(*arguments, **keys) if keys.get("dir") else open("/dev/full", "w+b", buffering=0)
 
     start()
     nest.Create("iaf_psc_exp", params={"I_e": np.inf})

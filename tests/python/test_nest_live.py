@@ -484,12 +484,13 @@ def test_a_killed_run_resumes_up_to_the_scripts_last_simulate(tmp_path):
         neuron.I_e = float(current)
         nest.Simulate(12.3)
     os.killpg(group(), signal.SIGKILL)
+    times = recorder.events["times"]
     nest.ResetKernel()
     assert spikemux.Run(tmp_path / "run-2").status().state == "finished"
     run = spikemux.Run(tmp_path / "run-1")
     assert "at least 98.4" in attempt("resume", run.folder, "--duration", "95").stderr
     spikemux.resume(run, progress=False)
-    assert run.spikes().steps.tolist() == np.rint(recorder.events["times"] * 10).tolist()
+    assert run.spikes().steps.tolist() == np.rint(times * 10).tolist()
     assert_equals_reference(run.folder)
 
 
