@@ -177,3 +177,33 @@ def test_resume_goes_on_only_with_the_same_branch(lab):
     lab.call(*command, *change, "--duration", 70, "--processes", 2)
     assert lab.report()["first_step"] == 500
     check_against_nest(lab, "run", "tau_minus")
+
+
+@pytest.mark.parametrize("first_ms", [0, 30])
+def test_a_branch_knows_its_origin_after_both_were_moved(lab, first_ms):
+    (lab.path / "m.toml").write_text(NOISY + BACKGROUND)
+    lab.call("run", "m.toml", "--out", "a/warm", "--duration", first_ms)
+    lab.call("branch", "a/warm", "--out", "a/run", "--resume", "--duration", 40)
+    lab.call("resume", "a/warm", "--duration", 35)
+    (lab.path / "a").rename(lab.path / "b")
+    lab.call("branch", "b/warm", "--out", "b/run", "--resume", "--duration", 50)
+    shutil.rmtree(lab.path / "b/warm")
+    (lab.path / "b").rename(lab.path / "c")
+    assert "in another place" in lab.call("branch", "c/cold", "--out", "c/run", "--resume", expect=2).stderr
+    lab.call("branch", "c/warm", "--out", "c/run", "--resume", "--duration", 60)
+    assert lab.report("c/run")["first_step"] == 500
+
+
+@pytest.mark.parametrize("first_ms", [0, 30])
+def test_a_run_of_another_seed_is_not_the_origin_even_without_a_checkpoint(lab, first_ms):
+    (lab.path / "m.toml").write_text(NOISY + BACKGROUND)
+    lab.call("run", "m.toml", "--out", "warm", "--duration", first_ms)
+    lab.call("branch", "warm", "--out", "run", "--duration", 40)
+    for origin, options, status in (
+        ("other", ("--seed", 2), 2),
+        ("warm", ("--seed", 2, "--checkpoint-every", "never"), 2),
+        ("warm", (), 0),
+    ):
+        shutil.rmtree(lab.path / origin, ignore_errors=True)
+        lab.call("run", "m.toml", "--out", origin, "--duration", first_ms, *options)
+        lab.call("branch", origin, "--out", "run", "--resume", "--duration", 50, expect=status)

@@ -45,6 +45,7 @@ Json json_of(const Manifest& manifest) {
   if (const auto& end = manifest.script_end)
     json["script_end"] = {{"entries", end->entries}, {"step", end->step}};
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
+  if (!manifest.origins_place.empty()) json["origins_place"] = json_of_path(manifest.origins_place);
   if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
   if (manifest.origins_log) json["origins_log"] = hex(*manifest.origins_log);
   if (!manifest.earlier_results.empty()) json["earlier_results"] = manifest.earlier_results;
@@ -98,6 +99,8 @@ Manifest manifest_from(std::string_view text) try {
     manifest.knows_origins_path = !origin->value("fetched", false);
   }
   manifest.restarts = digest_under("restarts", json);
+  if (const auto place = json.find("origins_place"); place != json.end())
+    manifest.origins_place = path_from(*place);
   manifest.origins_run = digest_under("origins_run", json).value_or(0);
   manifest.origins_log = digest_under("origins_log", json);
   manifest.origins_gains = digest_under("origins_gains", json);

@@ -54,6 +54,7 @@ struct Manifest {
   std::uint64_t origins_run = 0;           ///< 0 if it is not known.
   std::optional<Digest> origins_log = {};  ///< sim::digest_of_changes(), if the origin is a script's run.
   bool knows_origins_path = true;          ///< False if that came with another machine's run.json.
+  Path origins_place = {};  ///< The path from the branch, which holds if both move. Empty if it is not known.
 
   // What a conversion has found out. A branch inherits the first three.
   std::string earlier_results =

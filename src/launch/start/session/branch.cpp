@@ -81,26 +81,46 @@ std::set<sim::Restart> restarts_among(const std::vector<sim::Change>& changes) {
   return restarts;
 }
 
-/// A machine that knows only another's path takes any where no other run is.
-bool is_origins_place(const Path& folder, const Manifest& branch) {
-  const auto is_same = [&] { return resolved(folder / "x") == resolved(branch.origin.value().folder / "x"); };
-  if (unless_denied(is_same)) return true;
-  if (branch.knows_origins_path) return false;
-  const std::optional<Manifest> there = readable_manifest(folder);
-  return !there || there->run == branch.origins_run;
+/// A machine that knows no path, or only another's, takes any where no other run is.
+bool is_origins_place(const Request& request, const Manifest& branch, bool holds_a_run) {
+  const auto is_same = [&] {
+    return (!branch.origins_place.empty() && origins_place(request) == branch.origins_place) ||
+           (branch.origin && resolved(request.origin.value() / "x") == resolved(branch.origin->folder / "x"));
+  };
+  const bool is_known = branch.origin ? branch.knows_origins_path : !branch.origins_place.empty();
+  return unless_denied(is_same) || (!is_known && !holds_a_run);
 }
 
-/// An origin may have been moved, or else extended or removed, since the branch began.
-bool is_origin(const Path& folder, const Manifest& branch) {
-  const Origin& origin = branch.origin.value();
+/// A branch that has begun needs nothing of its origin, so one that cannot be read in its place counts as
+/// gone.
+std::optional<Manifest> manifest_of_origin(const Request& request, const Manifest& branch) try {
+  return readable_manifest(request.origin.value());
+} catch (const DiskError&) {
+  if (!is_origins_place(request, branch, false)) throw;
+  return {};
+}
+
+/// An origin may have been moved, extended or removed since the branch began, or made anew. For a branch that
+/// began at step 0, the caller must still compare the models.
+bool is_origin(const Request& request, const std::optional<Manifest>& there, const Manifest& branch) {
+  if (there && there->run != 0 && there->run == branch.origins_run) return true;
+  const bool is_another_run = there && branch.origins_run != 0;
+  const bool is_in_place = is_origins_place(request, branch, there.has_value());
+  if (!branch.origin)
+    return there ? !is_another_run || is_in_place || settings_from(there->options).duration_ms == 0
+                 : is_in_place;
+  const Path& folder = request.origin.value();
+  const Origin& origin = *branch.origin;
   if (has_other_changes(folder, branch)) return false;
-  const bool is_in_place = is_origins_place(folder, branch);
   try {
     const Origin found = origin_in(*make_system_disk(), folder);
     return found.model == origin.model &&
            (is_in_place || found.step == origin.step || found.doubtful_step == origin.step);
+  } catch (const DiskError&) {
+    if (is_another_run || !is_in_place) throw;
+    return true;
   } catch (const Error&) {
-    return is_in_place;
+    return is_in_place && !is_another_run;
   }
 }
 
@@ -223,6 +243,7 @@ void BranchPoint::pass_on(Manifest& branch, bool accepts_earlier_results) const 
   if (manifest_.is_earlier() && !accepts_earlier_results) refuse_earlier_results(folder_, converted);
   branch.earlier_results = converted.earlier_results;
   branch.origin = origin_;
+  branch.origins_run = manifest_.run;
   if (!origin_) return;
   if (manifest_.has_changes()) branch.origins_log = digest_of_changes_in(folder_, origin_->step);
   branch.recordings_unknown_until = converted.recordings_unknown_until;
@@ -235,6 +256,14 @@ Digest BranchPoint::restarts(const Request& request) const {
   sim::Restarts restarts = {request.overrides.inheritance.value().restarts, {}};
   if (const auto& before = stored_.model().origin) restarts.of_origin = before->restarts;
   return restarts.digest();
+}
+
+Path origins_place(const Request& request) {
+  return unless_denied([&] {
+    return resolved(request.origin.value() / "x")
+        .parent_path()
+        .lexically_relative(resolved(request.folder / "x").parent_path());
+  });
 }
 
 void require_first_step(const Request& request, const Manifest& branch) {
@@ -253,11 +282,23 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     throw InputError(fmt::format("{} holds a branch of an earlier release; go on with: {} resume {}",
                                  folder.string(), request.program, shell_word(folder)));
   }
-  if (!inheritance || (manifest.origin && !is_origin(request.origin.value(), manifest))) {
-    throw InputError(fmt::format("{} holds a run that is no branch of {}", folder.string(),
-                                 request.origin.value().string()));
+  const Path& named = request.origin.value();
+  const std::optional<Manifest> there = manifest_of_origin(request, manifest);
+  if (!inheritance || !is_origin(request, there, manifest)) {
+    if (there || !inheritance)
+      throw InputError(
+          fmt::format("{} holds a run that is no branch of {}", folder.string(), named.string()));
+    throw InputError(
+        fmt::format("{} holds no run, and the origin of {} was in another place; go on with: {} resume {}",
+                    named.string(), folder.string(), request.program, shell_word(folder)));
   }
   inheritance->model = copy / stored.manifest().name_of(sim::origin_name);
+  std::optional<StoredModel>
+      other;  // Without a checkpoint, only the model that it would give tells it apart.
+  if (!manifest.origin && there && there->run != manifest.origins_run) {
+    other.emplace(named, *there);
+    inheritance = sim::inheritance_from(other->copy(), other->model(), 0);
+  }
   const bool has_duration = sets_duration(request);
   inherit(request, *inheritance);
   const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);

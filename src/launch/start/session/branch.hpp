@@ -37,7 +37,6 @@ class BranchPoint {
   /// Empty for a run of no steps, whose branch is a plain run.
   std::optional<Origin> origin() const { return origin_; }
   const sim::Model& model() const { return stored_.model(); }
-  std::uint64_t run() const { return manifest_.run; }
   /// Gives a new branch its origin, and what a conversion has found out about that. Throws InputError if the
   /// origin's results are doubtful, and the user has not accepted them, now or for the origin.
   void pass_on(Manifest& branch, bool accepts_earlier_results) const;
@@ -51,6 +50,9 @@ class BranchPoint {
   std::optional<Origin> origin_;
   std::string doubt_;  ///< About the duration that the origin passes on.
 };
+
+/// See Manifest::origins_place.
+Path origins_place(const Request& request);
 
 /// Throws InputError if the request names another first step than the branch has.
 void require_first_step(const Request& request, const Manifest& branch);

@@ -245,6 +245,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   });
   Manifest manifest = agreed;
   manifest.knows_origins_path = !agreed.origin;
+  if (!agreed.origin) manifest.origins_place.clear();  // Nothing else would mark it as another machine's.
   manifest.files = startup.fetch_model(agreed.model, *draft);
   const auto install = [&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
@@ -281,6 +282,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   const Options own = changed(stored_->options, request_.options);
   agreed.options = changed(own, common_part(agreed.options));
   agreed.files = stored_->files;
+  agreed.origins_place = request_.origin ? origins_place(request_) : stored_->origins_place;
   if (agreed.origin && stored_->origin) {
     agreed.origin->folder = request_.origin ? absolute(*request_.origin) : stored_->origin->folder;
     agreed.knows_origins_path = request_.origin || stored_->knows_origins_path;

@@ -70,7 +70,6 @@ void Session::check_new_run() try {
   if (wanted.origin) {
     // The highest revision wins, and with it the latest step that any machine knows to be saved.
     wanted.revision = wanted.origin->step;
-    wanted.origins_run = branch_point_->run();
     wanted.restarts = wanted.origin->changes = branch_point_->restarts(request);
   }
   if (speaks()) std::ranges::for_each(sim::count_edge_rows(model), say, &sim::RowCount::text);
