@@ -18,6 +18,9 @@
 
 namespace spikemux {
 
+/// Numbers that add up over processes and across resumes, such as counts and digests. Sums wrap.
+using Totals = std::vector<std::uint64_t>;
+
 /// Takes a process's state as one opaque item for each of its sources.
 class ItemWriter {
  public:
@@ -32,10 +35,9 @@ class ItemReader {
   /// The item of one of this process's sources. In any order, from any worker at the same time.
   /// If it throws, let the exception leave load(): the run then falls back to another file.
   virtual void read(SourceId id, Bytes& item) = 0;
+  /// This process's share of the totals that were saved with the items. It may have any length.
+  virtual Totals totals() const { return {}; }
 };
-
-/// Numbers that add up over processes and across resumes, such as counts and digests. Sums wrap.
-using Totals = std::vector<std::uint64_t>;
 
 class PortionedSimulation;
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/checks/label.hpp"
+#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/launch.hpp"
@@ -73,7 +74,7 @@ Report reference_report(const Job& job, StatusFile& status) {
 }
 
 /// The run lasts as long as its script's, unless the user says otherwise.
-void fit_to_log(const Path& log, Request& request) {
+sim::LogPlace fit_to_log(const Path& log, Request& request) {
   const sim::LogPlace end = sim::end_of_log(log);
   const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
   if (end.entries == 0 || end.model != model.digest) {
@@ -83,6 +84,7 @@ void fit_to_log(const Path& log, Request& request) {
   if (!end.goal.is_release())
     throw InputError(log.string() + " is damaged, or its run has not finished; resume that run first");
   request.options.emplace("duration", number_text(end.last_step * model.step_ms));
+  return end;
 }
 
 }  // namespace
@@ -90,13 +92,14 @@ void fit_to_log(const Path& log, Request& request) {
 int simulate_reference(Request request) {
   request.options.emplace("threads", "1");
   const std::optional<Path> log = request.changes;
-  if (log) fit_to_log(*log, request);
+  const sim::LogPlace end = log ? fit_to_log(*log, request) : sim::LogPlace();
   const std::string resume = fmt::format("{} resume {}", request.program, shell_word(request.folder));
   Session session(std::move(request), {.role = Role::rank, .command = random_id(), .resume_command = resume},
                   true);
   session.agree();
   if (log)
-    replace_file(model_folder(session.job().folder) / sim::change_log_name, read_file(*log).value_or(""));
+    copy_log(*make_system_disk(), sim::KnownLog({*log}, end),
+             model_folder(session.job().folder) / sim::change_log_name);
   const Report report = reference_report(session.job(), session.status());
   session.job().check_folder();
   write_report(session.job().folder, report);

@@ -102,6 +102,7 @@ class PartReader final : public ItemReader {
   const SealedFile& file() const { return file_; }
 
   void read(SourceId id, Bytes& item) override;
+  Totals totals() const override { return counts_.totals; }
 
   /// Gives each item once, checked, in few large reads.
   class Scan {

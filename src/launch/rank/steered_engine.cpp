@@ -1,5 +1,7 @@
 #include "launch/rank/steered_engine.hpp"
 
+#include <fmt/format.h>
+
 #include <numeric>
 
 #include "launch/conversion/biased_redraws.hpp"
@@ -19,6 +21,10 @@ constexpr std::uint32_t vote_to_send = 1U << 30;
 constexpr std::uint64_t most_exchanges_in_an_interval = 10;
 /// How often a run that advances looks whether its script is still there.
 constexpr std::chrono::milliseconds look_period(100);
+
+/// After the engine's totals: the step of a checkpoint, and the digest of the changes that it includes.
+enum SteeredTotal : std::size_t { total_step = sim::total_count, total_changes, steered_total_count };
+static_assert(total_step == 3, "checkpoints store these positions");
 
 sim::Model changeable(sim::Model model, Step slice_steps) {
   model.is_branch = true;
@@ -72,7 +78,7 @@ SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, Workers
       monitor_(monitor),
       balanced_(job_, communicator, workers, monitor),
       outbound_(communicator, workers.size()),
-      log_copies_(communicator, job.folder, monitor.disk_watch()),
+      log_copies_(communicator, job.folder, job.check_folder, monitor.disk_watch()),
       has_biased_redraws_(conversion::has_biased_redraws(model_folder(job.folder), job.manifest)) {
   model() = changeable(first_, job.manifest.slice_steps);
 }
@@ -89,10 +95,11 @@ void SteeredEngine::adjust(RunOptions& options) const {
 
 Digest SteeredEngine::connect() {
   job_.check_folder();
-  log_copies_.settle();
+  const sim::FoundLog log = log_copies_.settle(job_.manifest);
   if (communicator_.rank() == 0 && !director_)
-    director_.emplace(job_.folder, job_.manifest, first_, job_.is_served);
+    director_.emplace(ChangeFile(log_copies_.disk(), log), job_.manifest, first_, job_.is_served);
   if (director_) director_->connect();
+  log_copies_.update(director_ ? &director_->log() : nullptr, false);
   model().origin = nullptr;
   balanced_.connect();  // Its digest follows the gains.
   return as_begun(job_.manifest, mix(mix(first_.digest + sim::numerics_version) + job_.manifest.slice_steps));
@@ -105,7 +112,21 @@ void SteeredEngine::reset() {
 
 void SteeredEngine::load(Step step, ItemReader& items) {
   go_to(step);
+  require_same_changes(step, items);
   balanced_.load(step, items);
+}
+
+void SteeredEngine::require_same_changes(Step step, const ItemReader& items) {
+  loaded_totals_ = items.totals();
+  loaded_totals_.resize(steered_total_count);
+  const auto stored = all_reduce(communicator_, Channel::main, loaded_totals_, Reduction::sum);
+  // Releases up to 0.7.1 stored neither number.
+  if (!director_ || stored[total_step] != step || stored[total_changes] == director_->changes_so_far())
+    return;
+  throw InputError(
+      fmt::format("the checkpoint of step {} was saved with other changes than {} has; put back the log that "
+                  "belongs to it",
+                  step, (model_folder(job_.folder) / sim::change_log_name).string()));
 }
 
 void SteeredEngine::go_to(Step step) {
@@ -116,7 +137,11 @@ void SteeredEngine::go_to(Step step) {
   samples_.clear();
   outbound_.clear();
   earlier_totals_.assign(sim::total_count, 0);
-  if (director_) director_->rewind();
+  loaded_totals_.assign(steered_total_count, 0);
+  if (director_) {
+    require_changes_until(step, job_.folder, job_.manifest, director_->log().end());
+    director_->rewind();
+  }
 
   sim::Model edited = changeable(first_, job_.manifest.slice_steps);
   std::uint64_t builds = 0;
@@ -313,31 +338,37 @@ void SteeredEngine::take_samples(std::vector<Sample>& samples) {
 /// A recovery from this checkpoint cannot give the script the events before it.
 void SteeredEngine::save(ItemWriter& items) {
   send_events();
-  secure_log();
+  secure_log(false);
   balanced_.save(items);
 }
 
 void SteeredEngine::close() {
-  secure_log();
+  secure_log(true);
   balanced_.close();
 }
 
-void SteeredEngine::secure_log() {
+void SteeredEngine::secure_log(bool checks_all) {
   job_.check_folder();
-  const auto store = [&](std::uint64_t last_step) {
-    lengthen(job_.manifest, static_cast<Step>(last_step), first_.step_ms);
+  const auto store = [&](Step last_step) {
+    lengthen(job_.manifest, last_step, first_.step_ms);
     if (log_copies_.keeps_one()) store_duration(job_.folder, job_.manifest);
   };
-  const sim::LogPlace own = director_ ? director_->secure() : sim::LogPlace();
-  if (director_) store(own.last_step);  // first, so that those who share its folder find nothing to write
-  const auto end = all_reduce(communicator_, Channel::main, {own.bytes, own.last_step}, Reduction::max);
-  log_copies_.extend(end[0]);
-  if (!director_) store(end[1]);
+  if (director_) {
+    director_->log().secure(checks_all);
+    store(
+        director_->log().end().last_step);  // first, so that those who share its folder find nothing to write
+  }
+  const sim::LogPlace end = log_copies_.update(director_ ? &director_->log() : nullptr, checks_all);
+  if (!director_) store(end.last_step);
 }
 
 Totals SteeredEngine::totals() const {
   Totals totals = balanced_.totals();
   std::ranges::transform(totals, earlier_totals_, totals.begin(), std::plus());
+  // These two are not sums over time, so each rank takes back what it has loaded.
+  totals.resize(steered_total_count);
+  totals[total_step] = (director_ ? passed_ : 0) - loaded_totals_.at(total_step);
+  totals[total_changes] = (director_ ? director_->changes_so_far() : 0) - loaded_totals_.at(total_changes);
   return totals;
 }
 

@@ -66,7 +66,9 @@ class SteeredEngine final : public Simulation {
   Ballot pass_piece(Interval steps, Ballot ballot);
   void send_events();
   void share_stop();
-  void secure_log();
+  void secure_log(bool checks_all);
+  /// Throws InputError unless the checkpoint was saved with the changes that go_to() has just made.
+  void require_same_changes(Step step, const ItemReader& items);
 
   const sim::Model& first_;
   Job job_;  // with the edited model
@@ -86,6 +88,7 @@ class SteeredEngine final : public Simulation {
   Step final_step_ = max_step;
   std::vector<Sample> samples_;  // for the record
   Totals earlier_totals_;        // of the engines that edits have replaced
+  Totals loaded_totals_;         // this rank's share
   std::uint64_t builds_ = 0;     // the model's edits that needed one
   bool has_begun_ = false;
   TimePoint next_look_;

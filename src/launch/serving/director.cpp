@@ -10,27 +10,26 @@ constexpr std::chrono::milliseconds idle_period(100);
 
 }  // namespace
 
-Director::Director(const Path& folder, const Manifest& manifest, const sim::Model& model, bool is_served)
-    : file_(folder, manifest), slice_steps_(manifest.slice_steps) {
+Director::Director(ChangeFile file, const Manifest& manifest, const sim::Model& model, bool is_served)
+    : file_(std::move(file)), slice_steps_(manifest.slice_steps), first_goal_(model.last_step) {
   if (is_served) {
     client_.emplace();
-    if (file_.end().entries == 0) file_.append(advance_to(model.last_step).entry());
-    return;
-  }
-  if (model.last_step < file_.end().last_step) {
+  } else if (model.last_step < file_.end().last_step) {
     throw InputError(fmt::format(
         "a script has changed this run on its way to {0:.10g} ms, so --duration must be at least {0:.10g}",
         file_.end().last_step * model.step_ms));
   }
-  release();
 }
 
 void Director::connect() {
   waiting_.reset();
-  if (client_) client_->connect();
+  file_.renew();
+  if (!client_) return;
+  if (file_.end().entries == 0) file_.append(advance_to(first_goal_).entry());
+  client_->connect();
 }
 
-void Director::rewind() { replay_.emplace(file_.path()); }
+void Director::rewind() { changes_ = replay_.emplace(file_.read()).place().chain; }
 
 void Director::release() {
   if (!file_.end().goal.is_release()) file_.append(sim::Advance::release().entry());
@@ -43,16 +42,22 @@ Order Director::next(bool stops) {
     if (!stops) waiting_ = client_->receive(idle_period);
     if (!waiting_ && !stops && !client_->is_gone()) return {};
     if (!waiting_) release();
+    if (waiting_ && waiting_->number > file_.end().entries) {
+      throw InputError(
+          "changes.log and its spare were both damaged while the run went on, so some of the script's "
+          "changes are not known; run the script again");
+    }
   }
   if (std::optional<sim::LogEntry> entry = replay_ ? replay_->next() : std::nullopt) {
+    if (entry->kind != sim::EntryKind::advance) changes_ = replay_.value().place().chain;
     return {static_cast<Verb>(entry->kind), waiting_ ? waiting_->events_after : max_step, 0,
             std::move(entry->body)};
   }
-  const bool is_released = file_.end().goal.is_release();
-  if (replay_ && replay_->place().entries + (is_released ? 1 : 0) < file_.end().entries)
-    throw Fault(file_.path().string() + " was damaged while the run went on");
   replay_.reset();
-  if (is_released) return {Verb::advance, max_step, 0, sim::Advance::release().entry().body};
+  // Only now, or a log that has lost its end would pass for a whole one before a checkpoint could show that.
+  if (!client_) release();
+  if (file_.end().goal.is_release())
+    return {Verb::advance, max_step, 0, sim::Advance::release().entry().body};
   return take(std::exchange(waiting_, {}).value());
 }
 
@@ -78,6 +83,7 @@ Order Director::take(Order order) {
 void Director::accept() {
   if (!open_) return;
   file_.append({static_cast<sim::EntryKind>(open_->verb), std::move(open_->body)});
+  changes_ = file_.end().chain;
   open_.reset();
   answer(Reply::done, {});
 }

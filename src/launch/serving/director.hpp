@@ -10,12 +10,14 @@ namespace spikemux::launch {
 class Director {
  public:
   /// Unless it `is_served`, no change can follow those in the log.
-  Director(const Path& folder, const Manifest& manifest, const sim::Model& model, bool is_served);
+  Director(ChangeFile file, const Manifest& manifest, const sim::Model& model, bool is_served);
 
   /// In every epoch.
   void connect();
   /// Goes back to the log's first entry.
   void rewind();
+  /// As sim::digest_of_changes(), of the orders given since rewind() and accepted.
+  Digest changes_so_far() const { return changes_; }
   /// It waits only a moment for the script, and then gives Verb::idle. Once the script is gone, or with
   /// `stops`, the log ends.
   Order next(bool stops);
@@ -27,11 +29,7 @@ class Director {
   void answer(Reply kind, ByteView body) { client_.value().send(kind, body); }
 
   bool is_deserted() const { return client_ && client_->is_gone(); }
-  /// Before anything is saved that depends on the log. Returns its end.
-  sim::LogPlace secure() {
-    file_.secure();
-    return file_.end();
-  }
+  ChangeFile& log() { return file_; }
 
  private:
   sim::Advance advance_to(Step last) const { return {last, (last - 1) / slice_steps_ * slice_steps_}; }
@@ -40,8 +38,10 @@ class Director {
 
   ChangeFile file_;
   Step slice_steps_;
+  Step first_goal_;
   std::optional<Client> client_;
-  std::optional<sim::LogReader> replay_;
+  std::optional<sim::KnownLog> replay_;
+  Digest changes_ = 0;
   std::optional<Order> waiting_;  // for the end of the replay
   std::optional<Order> open_;     // from the script, and not yet accepted
 };

@@ -3,91 +3,153 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/serving/outbound.hpp"
 #include "launch/status/progress.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/open_files.hpp"
-#include "simulator/changes/change_log.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
 
-constexpr std::uint64_t chunk_bytes = 8 << 20;
-
-/// Fewer bytes where the file ends.
-Bytes read_part(const Path& path, std::uint64_t at, std::size_t size) {
-  const auto file = make_system_disk()->open(path);
-  Bytes bytes(size);
-  bytes.resize(file ? file->read(at, bytes) : 0);
-  return bytes;
-}
-
-void write_part(const Path& path, std::uint64_t at, ByteView bytes) {
+void write_and_sync(const Path& path, std::uint64_t at, ByteView bytes) {
   const Descriptor file = open_or_create(path);
   for (std::size_t done = 0; done < bytes.size();) {
     const ssize_t size = pwrite(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(at + done));
     if (size < 0) throw DiskError(fmt::format("cannot write {}: {}", path.string(), errno_text()));
     done += size;
   }
+  if (fsync(file.get()) != 0) throw DiskError(fmt::format("cannot sync {}: {}", path.string(), errno_text()));
+}
+
+std::optional<std::uint64_t> known_inode(const Path& file) try {
+  return Inode(file).number;
+} catch (const ReadFailure&) {
+  return {};
 }
 
 }  // namespace
 
-LogCopies::LogCopies(Communicator& communicator, const Path& folder, DiskWatch& disk_watch)
+LogCopies::LogCopies(Communicator& communicator, const Path& folder,
+                     const std::function<void()>& check_folder, DiskWatch& disk_watch)
     : communicator_(communicator),
       disk_watch_(disk_watch),
+      disk_(disk_watch.watch(make_guarded_disk(folder, check_folder))),
       keeps_(speaks_for_machine(communicator.rank(), communicator.machines(), {})),
-      model_folder_(model_folder(folder)) {}
+      folder_(folder),
+      file_(model_folder(folder) / sim::change_log_name) {}
 
-void LogCopies::settle() {
-  if (communicator_.machines().count() == 1) return;
+std::uint64_t LogCopies::highest(std::uint64_t own) {
+  return all_reduce(communicator_, Channel::main, {own}, Reduction::max)[0];
+}
+
+sim::LogPlace LogCopies::place_of(Rank source, const sim::LogPlace& own) {
+  sim::LogPlace place = communicator_.rank() == source ? own : sim::LogPlace();
+  const auto words = all_reduce(communicator_, Channel::main,
+                                {place.model, place.entries, place.bytes, place.chain, place.goal.last,
+                                 place.goal.passed, place.last_step},
+                                Reduction::max);
+  const auto step = [&](std::size_t nth) { return static_cast<Step>(words[nth]); };
+  return {words[0], words[1], words[2], words[3], {step(4), step(5)}, step(6)};
+}
+
+sim::FoundLog LogCopies::settle(const Manifest& manifest) {
+  const Rank rank = communicator_.rank();
+  copied_ = {};
+  sim::FoundLog own;
+  StoredSteps stored;
   if (keeps_) {
-    forget_missing_names(model_folder_);
-    file_ = sim::best_log_in(model_folder_);
-    intact_ = sim::end_of_log(file_).bytes;
+    forget_missing_names(file_.parent_path());
+    remove_log_drafts(*disk_, file_.parent_path());
+    inode_at_start_ = known_inode(file_);
+    own = sim::FoundLog(file_.parent_path());
+    stored = stored_steps(*disk_, folder_);
   }
-  const auto highest = [&](std::uint64_t own) {
-    return all_reduce(communicator_, Channel::main, {keeps_ ? own : 0}, Reduction::max)[0];
+  const std::uint64_t longest = highest(own.end.bytes);
+  own.require_no_more_than(longest);
+  const auto source = static_cast<Rank>(~highest(own.end.bytes == longest ? ~std::uint64_t{rank} : 0));
+  sim::LogPlace end = place_of(source, own.end);
+  refuse_parted_logs(source, own);
+  require_changes_until(static_cast<Step>(highest(std::max(stored.saved, stored.recorded))), folder_,
+                        manifest, end);
+  if (source != 0) {
+    std::optional<LogDraft> draft;
+    if (rank == 0) draft.emplace(*disk_, own.files.front());
+    pass_on(rank == source ? std::optional(sim::KnownLog(own.files, end)) : std::nullopt, 0, end.bytes,
+            [&](std::uint64_t, ByteView bytes) {
+              if (draft) draft->write(bytes);
+            });
+    if (draft) draft->install();
+  }
+  if (end.entries == 0) end.begin(manifest.model);
+  own.end = end;
+  return own;
+}
+
+// An entry's checksum covers all before it, so a log is the beginning of one that has its last checksum.
+void LogCopies::refuse_parted_logs(Rank source, const sim::FoundLog& own) {
+  Bytes last;
+  if (own.end.entries > 0) ByteWriter(last).put(own.end.chain);
+  const Bytes all = broadcast(communicator_, std::move(last));
+  std::set<Digest> unseen;
+  if (communicator_.rank() == source) {
+    for (ByteReader reader(all); !reader.rest().empty();) unseen.insert(reader.get<Digest>());
+    unseen.erase(own.end.chain);
+    for (sim::KnownLog log(own.files, own.end); !unseen.empty() && log.next();)
+      unseen.erase(log.place().chain);
+  }
+  if (highest(unseen.size()) == 0) return;
+  throw InputError(fmt::format(
+      "{} differs between the machines, since the run has gone on in two ways; keep one: move the whole run "
+      "folder away on the machines that have the other",
+      file_.string()));
+}
+
+void LogCopies::pass_on(std::optional<sim::KnownLog> log, std::uint64_t first, std::uint64_t end,
+                        const std::function<void(std::uint64_t, ByteView)>& take) {
+  for (std::uint64_t at = first; at < end;) {
+    const Bytes bytes = broadcast(communicator_, log ? log->next_bytes() : Bytes());
+    take(at, bytes);
+    at += bytes.size();
+  }
+}
+
+LogCopies::Lack LogCopies::own_lack(const sim::LogPlace& end, bool checks_all) const {
+  if (!keeps_ || communicator_.rank() == 0) return nothing;
+  forget_missing_names(file_.parent_path());
+  if (copied_.bytes == 0) {
+    // As in ChangeFile::renew(), only a file of this epoch is trusted. One that shares the folder has made
+    // it.
+    const std::optional<std::uint64_t> inode = known_inode(file_);
+    const bool is_new = inode && inode_at_start_ && inode != inode_at_start_;
+    return is_new && is_known_to_hold(file_, {}, end) ? nothing : everything;
+  }
+  if (!is_known_to_hold(file_, checks_all ? sim::LogPlace() : copied_, copied_)) return everything;
+  return is_known_to_hold(file_, copied_, end) ? nothing : new_entries;
+}
+
+sim::LogPlace LogCopies::update(const ChangeFile* log, bool checks_all) {
+  const sim::LogPlace end = place_of(0, log != nullptr ? log->end() : sim::LogPlace());
+  if (communicator_.machines().count() == 1) return end;
+  const Lack lack = disk_watch_.during("read", file_, [&] { return own_lack(end, checks_all); });
+  const std::uint64_t worst = highest(lack);
+  const sim::LogPlace from = worst == everything ? sim::LogPlace() : worst == new_entries ? copied_ : end;
+  std::optional<LogDraft> draft;
+  if (lack == everything) draft.emplace(*disk_, file_);
+  const auto take = [&](std::uint64_t at, ByteView bytes) {
+    if (draft) draft->write(bytes);
+    if (lack != new_entries || at + bytes.size() <= copied_.bytes) return;
+    const std::uint64_t first = std::max(at, copied_.bytes);
+    disk_watch_.during("write", file_, [&] { write_and_sync(file_, first, bytes.subspan(first - at)); });
   };
-  const std::uint64_t longest = highest(intact_), shortest = ~highest(~intact_);
-  const auto source = static_cast<Rank>(highest(intact_ == longest ? communicator_.rank() : 0));
-  // A log ends with a checksum of all of it, so that much of it must be compared.
-  copy(source, shortest - std::min<std::uint64_t>(shortest, sizeof(Digest)), longest);
-}
-
-void LogCopies::extend(std::uint64_t size) {
-  if (communicator_.machines().count() == 1) return;
-  copy(0, intact_, size);
-}
-
-void LogCopies::copy(Rank source, std::uint64_t first, std::uint64_t end) {
-  const bool gives = communicator_.rank() == source;
-  for (std::uint64_t at = first; at < end; at += chunk_bytes) {
-    const std::size_t size = std::min(chunk_bytes, end - at);
-    Bytes bytes = gives ? read_part(file_, at, size) : Bytes();
-    if (gives && bytes.size() < size) throw Fault(file_.string() + " was damaged while the run went on");
-    bytes = broadcast(communicator_, std::move(bytes));
-    if (keeps_ && !gives) disk_watch_.during("write", file_, [&] { store(at, bytes); });
-  }
-  intact_ = end;
-}
-
-void LogCopies::store(std::uint64_t at, ByteView bytes) {
-  const Bytes own = read_part(file_, at, bytes.size());
-  const std::size_t equal = std::ranges::mismatch(own, bytes).in1 - own.begin();
-  if (equal < bytes.size()) {  // never in the source's own folder
-    if (equal < own.size() && at + equal < intact_) {
-      throw InputError(fmt::format(
-          "{} differs between the machines, since the run has gone on without one of them; remove that file "
-          "and its spare on the machine that was left out",
-          file_.string()));
-    }
-    write_part(file_, at + equal, bytes.subspan(equal));
-  }
-  sync_file(file_);
-  if (at == 0) make_system_disk()->sync_folder(model_folder_);
+  pass_on(log != nullptr ? std::optional(log->read(from)) : std::nullopt, from.bytes, end.bytes, take);
+  if (draft) draft->install();
+  copied_ = end;
+  return end;
 }
 
 }  // namespace spikemux::launch

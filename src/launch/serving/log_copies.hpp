@@ -1,33 +1,48 @@
 // Keeps the log of a script's changes in every machine's folder, so that a saved step outlives any one disk.
 #pragma once
 
+#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/guards/disk_watch.hpp"
 #include "spikemux/communicator.hpp"
 
 namespace spikemux::launch {
 
-/// settle() and extend() are collective. The first rank of each machine keeps its copy.
+/// settle() and update() are collective. The first rank of each machine keeps its copy.
 class LogCopies {
  public:
-  LogCopies(Communicator& communicator, const Path& folder, DiskWatch& disk_watch);
+  LogCopies(Communicator& communicator, const Path& folder, const std::function<void()>& check_folder,
+            DiskWatch& disk_watch);
 
-  /// In every epoch, before the log is used: gives all machines the longest one. Throws InputError if a
-  /// machine's own is not the beginning of that.
-  void settle();
-  /// Copies what the first rank has added and synced.
-  void extend(std::uint64_t size);
+  /// In every epoch, before the log is used: gives the first rank the longest one, and returns it there.
+  /// Before it writes, it throws InputError if a machine's own is not the beginning of that, or if a machine
+  /// has stored steps that it does not reach.
+  sim::FoundLog settle(const Manifest& manifest);
+  /// Makes every copy hold the first rank's `log`, which is null elsewhere, and syncs it. With `checks_all`,
+  /// it also looks for damage in what was copied before. Returns the log's end.
+  sim::LogPlace update(const ChangeFile* log, bool checks_all);
+
   bool keeps_one() const { return keeps_; }
+  Disk& disk() { return *disk_; }
 
  private:
-  void copy(Rank source, std::uint64_t first, std::uint64_t end);
-  void store(std::uint64_t at, ByteView bytes);
+  enum Lack : std::uint64_t { nothing, new_entries, everything };
+
+  std::uint64_t highest(std::uint64_t own);
+  sim::LogPlace place_of(Rank source, const sim::LogPlace& own);
+  void refuse_parted_logs(Rank source, const sim::FoundLog& own);
+  /// From the one rank that has a `log` to all. `take` gets the bytes and their offset.
+  void pass_on(std::optional<sim::KnownLog> log, std::uint64_t first, std::uint64_t end,
+               const std::function<void(std::uint64_t, ByteView)>& take);
+  Lack own_lack(const sim::LogPlace& end, bool checks_all) const;
 
   Communicator& communicator_;
   DiskWatch& disk_watch_;
+  std::unique_ptr<Disk> disk_;
   bool keeps_;
-  Path model_folder_;
+  Path folder_;
   Path file_;
-  std::uint64_t intact_ = 0;  // bytes
+  sim::LogPlace copied_;  // in this epoch
+  std::optional<std::uint64_t> inode_at_start_;
 };
 
 }  // namespace spikemux::launch

@@ -1,10 +1,20 @@
 #include "simulator/changes/change_log.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 namespace spikemux::sim {
 namespace {
 
 constexpr std::string_view magic = "SPXLOG01";
 constexpr std::size_t entry_head_bytes = sizeof(std::uint64_t) + sizeof(EntryKind);
+
+std::uint64_t largest_size_of(const Path& file) try {
+  return size_of_file(file).value_or(0);
+} catch (const ReadFailure&) {
+  return UINT64_MAX;
+}
 
 }  // namespace
 
@@ -32,13 +42,20 @@ Bytes LogPlace::add(const LogEntry& entry) {
   return stored;
 }
 
-LogReader::LogReader(const std::filesystem::path& file)
+LogReader::LogReader(const Path& file, const LogPlace& from)
     : file_(FileReader::open(file)), left_(file_ ? file_->size() : 0) {
-  Bytes head;
+  Bytes bytes;
+  const auto last_word = [&] { return ByteReader(ByteView(bytes).last(sizeof(Digest))).get<Digest>(); };
   LogPlace first;
-  const bool has_head = read(magic.size() + sizeof(Digest), head) &&
-                        first.begin(ByteReader(ByteView(head).last(sizeof(Digest))).get<Digest>()) == head;
-  if (has_head) {
+  bool fits = read(magic.size() + sizeof(Digest), bytes) && first.begin(last_word()) == bytes;
+  if (file_ && fits && from.entries > 0) {
+    const std::uint64_t seam = std::min(from.bytes - sizeof(Digest), file_->size());
+    file_->seek(seam);
+    left_ = file_->size() - seam;
+    fits = first.model == from.model && read(sizeof(Digest), bytes) && last_word() == from.chain;
+    first = from;
+  }
+  if (fits) {
     place_ = first;
   } else {
     left_ = 0;
@@ -69,8 +86,45 @@ std::optional<LogEntry> LogReader::next() {
   return {};
 }
 
-LogPlace end_of_log(const std::filesystem::path& file) {
-  LogReader reader(file);
+KnownLog::KnownLog(std::vector<Path> files, const LogPlace& end, const LogPlace& from)
+    : files_(std::move(files)), end_(end), place_(from) {
+  if (from.bytes == 0) head_ = place_.begin(end.model);
+}
+
+std::optional<LogEntry> KnownLog::next() {
+  if (place_.bytes >= end_.bytes) return {};
+  std::exception_ptr failure;
+  for (std::size_t tried = 0; tried < files_.size(); ++tried) {
+    try {
+      LogReader& reader = reader_ ? *reader_ : reader_.emplace(files_.front(), place_);
+      std::optional<LogEntry> entry = reader.place().chain == place_.chain ? reader.next() : std::nullopt;
+      if (entry && (reader.place().bytes < end_.bytes || reader.place().chain == end_.chain)) {
+        place_ = reader.place();
+        return entry;
+      }
+    } catch (const ReadFailure&) {
+      failure = std::current_exception();
+    }
+    reader_.reset();
+    std::ranges::rotate(files_, files_.begin() + 1);
+  }
+  if (failure) std::rethrow_exception(failure);
+  throw Fault(files_.front().string() + " was damaged while the run went on");
+}
+
+Bytes KnownLog::next_bytes() {
+  constexpr std::size_t enough_bytes = 8 << 20;
+  Bytes bytes = std::exchange(head_, {});
+  for (LogPlace before = place_; bytes.size() < enough_bytes;) {
+    const std::optional<LogEntry> entry = next();
+    if (!entry) break;
+    ByteWriter(bytes).raw(before.add(*entry));
+  }
+  return bytes;
+}
+
+LogPlace end_of_log(const Path& file, const LogPlace& from) {
+  LogReader reader(file, from);
   while (reader.next()) continue;
   return reader.place();
 }
@@ -90,9 +144,32 @@ std::filesystem::path spare_log_in(const std::filesystem::path& copy) {
   return copy / change_log_name += ".spare";
 }
 
-std::filesystem::path best_log_in(const std::filesystem::path& copy) {
-  const std::filesystem::path log = copy / change_log_name, spare = spare_log_in(copy);
-  return end_of_log(spare).bytes > end_of_log(log).bytes ? spare : log;
+FoundLog::FoundLog(const Path& copy) {
+  for (const Path& file : {copy / change_log_name, spare_log_in(copy)}) {
+    LogPlace own;
+    try {
+      own = end_of_log(file);
+    } catch (const ReadFailure& failure) {
+      if (const std::uint64_t size = largest_size_of(file); size > unread_size_)
+        std::tie(unread_size_, failure_) = std::pair(size, failure.what());
+    }
+    // Only an entry's checksum vouches for the head.
+    const bool is_better = own.entries > 0 && own.bytes > end.bytes;
+    files.insert(is_better ? files.begin() : files.end(), file);
+    if (is_better) end = own;
+  }
+}
+
+void FoundLog::require_no_more_than(std::uint64_t known_bytes) const {
+  if (unread_size_ <= known_bytes) return;
+  throw DiskError(fmt::format(
+      "{}; it may hold changes that no other copy has, so remove it only if that error lasts", failure_));
+}
+
+Path best_log_in(const Path& copy) {
+  const FoundLog found(copy);
+  found.require_no_more_than(found.end.bytes);
+  return found.files.front();
 }
 
 }  // namespace spikemux::sim

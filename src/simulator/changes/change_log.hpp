@@ -54,7 +54,8 @@ struct LogPlace {
 /// so an error never passes for the end.
 class LogReader {
  public:
-  explicit LogReader(const std::filesystem::path& file);
+  /// If the file does not have the head and the checksum that lead up to `from`, it is like an empty one.
+  explicit LogReader(const Path& file, const LogPlace& from = {});
 
   std::optional<LogEntry> next();
   const LogPlace& place() const { return place_; }
@@ -67,12 +68,48 @@ class LogReader {
   LogPlace place_;
 };
 
-LogPlace end_of_log(const std::filesystem::path& file);
+/// Reads a log whose end is known, and takes each entry from a file that has it intact. It throws a Fault if
+/// none does.
+class KnownLog {
+ public:
+  KnownLog(std::vector<Path> files, const LogPlace& end, const LogPlace& from = {});
+
+  std::optional<LogEntry> next();
+  /// In place of next(): some more of what a copy of the log holds. Empty at the end.
+  Bytes next_bytes();
+  const LogPlace& place() const { return place_; }
+
+ private:
+  std::vector<Path> files_;  // the open one first
+  LogPlace end_;
+  LogPlace place_;
+  Bytes head_;  // until it is given out
+  std::optional<LogReader> reader_;
+};
+
+LogPlace end_of_log(const Path& file, const LogPlace& from = {});
 /// Of the changes that the state saved after `step` includes, with their times. Empty if the log ends before.
 std::optional<Digest> digest_of_changes(const std::filesystem::path& file, Step step);
 
 std::filesystem::path spare_log_in(const std::filesystem::path& copy);
-/// In a run's copy of its model: the log, or its spare if more of that is intact.
-std::filesystem::path best_log_in(const std::filesystem::path& copy);
+
+/// The log in a run's copy of its model, or its spare if more of that is intact.
+struct FoundLog {
+  FoundLog() = default;
+  explicit FoundLog(const Path& copy);
+
+  /// Throws DiskError if a file that could not be read may hold more than the `known_bytes`.
+  void require_no_more_than(std::uint64_t known_bytes) const;
+
+  std::vector<Path> files;  ///< The better one first.
+  LogPlace end;
+
+ private:
+  std::uint64_t unread_size_ = 0;
+  std::string failure_;
+};
+
+/// Throws DiskError unless that file has all that the folder knows.
+Path best_log_in(const Path& copy);
 
 }  // namespace spikemux::sim

@@ -2,20 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "base/descriptor.hpp"
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/system/files.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
-namespace {
-
-void require_written(std::ofstream& stream, const Path& file) {
-  if (!stream.flush()) throw DiskError(fmt::format("cannot write {}: {}", file.string(), errno_text()));
-}
-
-}  // namespace
 
 Step require_change_log(const Path& folder, const Manifest& manifest) {
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
@@ -25,13 +18,18 @@ Step require_change_log(const Path& folder, const Manifest& manifest) {
 }
 
 void require_changes_until(Step step, const Path& folder, const Manifest& manifest) {
-  const Path log = sim::best_log_in(model_folder(folder));
-  const sim::LogPlace end = sim::end_of_log(log);
+  const sim::FoundLog found(model_folder(folder));
+  found.require_no_more_than(found.end.bytes);
+  require_changes_until(step, folder, manifest, found.end);
+}
+
+void require_changes_until(Step step, const Path& folder, const Manifest& manifest,
+                           const sim::LogPlace& end) {
   if (step == 0 || (end.model == manifest.model && (end.goal.passed >= step || manifest.reference))) return;
   throw InputError(
       fmt::format("{} and its spare are missing, damaged or old, so the changes before step {} are not "
                   "known; put one back, or run the script again",
-                  log.string(), step));
+                  (model_folder(folder) / sim::change_log_name).string(), step));
 }
 
 std::optional<Digest> digest_of_changes_in(const Path& folder, Step step) {
@@ -51,50 +49,79 @@ void store_duration(const Path& folder, const Manifest& manifest) {
   write_spare_manifest(folder, manifest);
 }
 
-void extend_to_end_of_log(const Path& folder, Manifest& manifest) {
+void extend_to_end_of_log(const Path& folder, Manifest& manifest, bool others_have_copies) {
   const Path copy = model_folder(folder);
-  lengthen(manifest, sim::end_of_log(sim::best_log_in(copy)).last_step,
-           sim::load_populations(copy / model_name).step_ms);
+  const sim::FoundLog found(copy);
+  if (!others_have_copies) found.require_no_more_than(found.end.bytes);
+  lengthen(manifest, found.end.last_step, sim::load_populations(copy / model_name).step_ms);
 }
 
-ChangeFile::ChangeFile(const Path& folder, const Manifest& manifest)
-    : path_(model_folder(folder) / sim::change_log_name), spare_(sim::spare_log_in(model_folder(folder))) {
-  require_change_log(folder, manifest);
-  try {
-    spare_bytes_ = sim::end_of_log(spare_).bytes;
-    if (spare_bytes_ > sim::end_of_log(path_).bytes)
-      copy_file(spare_, path_, std::filesystem::copy_options::overwrite_existing);
-    end_ = sim::end_of_log(path_);
-    if (exists(spare_)) resize_file(spare_, spare_bytes_);
-    if (exists(path_)) resize_file(path_, end_.bytes);
-  } catch (const std::filesystem::filesystem_error& error) {
-    throw DiskError(error.what());
+LogDraft::LogDraft(Disk& disk, Path file)
+    : disk_(disk), file_(std::move(file)), draft_(draft_name(file_)), opened_(disk.create(draft_)) {}
+
+LogDraft::~LogDraft() {
+  if (opened_) unlink(draft_.c_str());
+}
+
+void LogDraft::write(ByteView bytes) {
+  opened_->write(size_, bytes);
+  size_ += bytes.size();
+}
+
+std::unique_ptr<File> LogDraft::install() {
+  opened_->sync();
+  disk_.rename(draft_, file_);
+  disk_.sync_folder(file_.parent_path());
+  return std::move(opened_);
+}
+
+std::unique_ptr<File> copy_log(Disk& disk, sim::KnownLog log, const Path& file) {
+  LogDraft draft(disk, file);
+  for (Bytes bytes = log.next_bytes(); !bytes.empty(); bytes = log.next_bytes()) draft.write(bytes);
+  return draft.install();
+}
+
+void remove_log_drafts(Disk& disk, const Path& copy) {
+  for (const std::string& name : disk.list(copy)) {
+    if (is_draft_of_log(name)) disk.remove(copy / name);
   }
-  stream_.open(path_, std::ios::binary | std::ios::app);
-  if (end_.bytes == 0) write(end_.begin(manifest.model));
 }
 
-void ChangeFile::append(const sim::LogEntry& entry) { write(end_.add(entry)); }
+ChangeFile::ChangeFile(Disk& disk, const sim::FoundLog& found)
+    : disk_(disk), paths_(found.files), files_(paths_.size()), end_(found.end) {}
 
-void ChangeFile::write(ByteView bytes) {
-  is_secure_ = false;
-  stream_.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
-  require_written(stream_, path_);
+void ChangeFile::renew() {
+  // The worse one first, so that there are two copies before the better one is replaced.
+  for (std::size_t nth = paths_.size(); nth-- > 0;) renew(nth);
+  secured_ = end_;
 }
 
-void ChangeFile::secure() {
-  if (is_secure_) return;
-  sync_file(path_);
-  if (spare_bytes_ < end_.bytes) {
-    std::ifstream log(path_, std::ios::binary);
-    std::ofstream spare(spare_, std::ios::binary | std::ios::app);
-    spare << log.seekg(static_cast<std::streamoff>(spare_bytes_)).rdbuf();
-    require_written(spare, spare_);
-    spare_bytes_ = end_.bytes;
+void ChangeFile::renew(std::size_t nth) { files_[nth] = copy_log(disk_, read(), paths_[nth]); }
+
+void ChangeFile::append(const sim::LogEntry& entry) {
+  sim::LogPlace after = end_;
+  const Bytes bytes = after.add(entry);
+  for (const auto& file : files_) file->write(end_.bytes, bytes);
+  end_ = after;
+}
+
+void ChangeFile::secure(bool checks_all) {
+  for (std::size_t nth = 0; nth < paths_.size(); ++nth) {
+    if (!is_known_to_hold(paths_[nth], checks_all ? sim::LogPlace() : secured_, end_)) {
+      renew(nth);
+    } else if (secured_.bytes < end_.bytes) {
+      files_[nth]->sync();
+    }
   }
-  sync_file(spare_);
-  make_system_disk()->sync_folder(path_.parent_path());
-  is_secure_ = true;
+  secured_ = end_;
+}
+
+bool is_known_to_hold(const Path& log, const sim::LogPlace& from, const sim::LogPlace& to) try {
+  sim::LogReader reader(log, from);
+  while (reader.place().bytes < to.bytes && reader.next()) continue;
+  return reader.place().chain == to.chain;
+} catch (const ReadFailure&) {
+  return false;
 }
 
 }  // namespace spikemux::launch

@@ -1,7 +1,5 @@
-// DIR/model/changes.log: what a script has changed in a run. A spare beside it has all that is synced.
+// DIR/model/changes.log: what a script has changed in a run. A spare beside it has the same.
 #pragma once
-
-#include <fstream>
 
 #include "launch/folder/files/manifest.hpp"
 #include "simulator/changes/change_log.hpp"
@@ -13,6 +11,8 @@ namespace spikemux::launch {
 Step require_change_log(const Path& folder, const Manifest& manifest);
 /// The same check for any step.
 void require_changes_until(Step step, const Path& folder, const Manifest& manifest);
+/// The same for a log that ends at `end`, wherever it lies.
+void require_changes_until(Step step, const Path& folder, const Manifest& manifest, const sim::LogPlace& end);
 /// sim::digest_of_changes() of the run in `folder`.
 std::optional<Digest> digest_of_changes_in(const Path& folder, Step step);
 
@@ -21,29 +21,64 @@ void lengthen(Manifest& manifest, Step last_step, double step_ms);
 /// Writes the manifest, unless the folder's is at least as long.
 void store_duration(const Path& folder, const Manifest& manifest);
 /// A run whose script was killed goes on at least to where that wanted it.
-void extend_to_end_of_log(const Path& folder, Manifest& manifest);
+void extend_to_end_of_log(const Path& folder, Manifest& manifest, bool others_have_copies);
 
-class ChangeFile {
+/// A copy of the log that is being written. It takes the place of `file` only when it is whole and synced.
+class LogDraft {
  public:
-  /// Makes the log, or mends it from its spare and drops an entry that was half written.
-  ChangeFile(const Path& folder, const Manifest& manifest);
+  LogDraft(Disk& disk, Path file);
+  LogDraft(const LogDraft&) = delete;
+  LogDraft& operator=(const LogDraft&) = delete;
+  ~LogDraft();
 
-  const Path& path() const { return path_; }
-  const sim::LogPlace& end() const { return end_; }
-  /// It then outlives this process, but not yet the machine.
-  void append(const sim::LogEntry& entry);
-  /// Syncs the log and its spare.
-  void secure();
+  void write(ByteView bytes);
+  /// Returns the file, still open.
+  std::unique_ptr<File> install();
 
  private:
-  void write(ByteView bytes);
-
-  Path path_;
-  Path spare_;
-  std::ofstream stream_;
-  sim::LogPlace end_;
-  std::uint64_t spare_bytes_ = 0;
-  bool is_secure_ = false;
+  Disk& disk_;
+  Path file_;
+  Path draft_;
+  std::unique_ptr<File> opened_;
+  std::uint64_t size_ = 0;
 };
+
+/// All of `log` through a LogDraft.
+std::unique_ptr<File> copy_log(Disk& disk, sim::KnownLog log, const Path& file);
+
+/// Those that a killed process has left in a run's copy of its model.
+void remove_log_drafts(Disk& disk, const Path& copy);
+
+/// The first rank's log and spare. Each entry goes from memory to both, so neither inherits the other's
+/// damage.
+class ChangeFile {
+ public:
+  /// It keeps the reference, and writes nothing before renew().
+  ChangeFile(Disk& disk, const sim::FoundLog& found);
+
+  const sim::LogPlace& end() const { return end_; }
+  sim::KnownLog read(const sim::LogPlace& from = {}) const { return {paths_, end_, from}; }
+
+  /// Writes both files anew, which also drops an entry that was half written. What an earlier process wrote
+  /// may be in memory only: after its failed sync, a second one would report success.
+  void renew();
+  /// It then outlives this process, but not yet the machine.
+  void append(const sim::LogEntry& entry);
+  /// Syncs both files, and restores one that has lost any of its new entries, or with `checks_all` any at
+  /// all.
+  void secure(bool checks_all);
+
+ private:
+  void renew(std::size_t nth);
+
+  Disk& disk_;
+  std::vector<Path> paths_;
+  std::vector<std::unique_ptr<File>> files_;
+  sim::LogPlace end_;
+  sim::LogPlace secured_;
+};
+
+/// False also if the file cannot be read.
+bool is_known_to_hold(const Path& log, const sim::LogPlace& from, const sim::LogPlace& to);
 
 }  // namespace spikemux::launch

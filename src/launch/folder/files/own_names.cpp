@@ -92,7 +92,13 @@ std::string_view final_name(std::string_view name) {
   return dot != std::string_view::npos && stem[dot] == '.' ? stem.substr(0, dot) : name;
 }
 
+bool is_draft_of_log(std::string_view name) {
+  const std::string_view wanted = final_name(name);
+  return wanted != name && (wanted == sim::change_log_name || wanted == sim::spare_log_in({}).native());
+}
+
 bool belongs_to_model_copy(std::string_view name) {
+  if (is_draft_of_log(name)) return true;
   if (name.ends_with(spare_suffix)) name.remove_suffix(spare_suffix.size());
   if (name == converted_name("run.json")) return true;
   if (name.starts_with(converted_name(""))) name.remove_prefix(converted_name("").size());

@@ -16,6 +16,7 @@ std::string_view final_name(std::string_view name);
 
 /// Whether a run may have written a file or folder of this name into its copy of the model.
 bool belongs_to_model_copy(std::string_view name);
+bool is_draft_of_log(std::string_view name);
 
 inline constexpr std::array own_folders = {"checkpoints", "record", "model", "status", "rendezvous"};
 
