@@ -50,6 +50,8 @@ ReadFailure::ReadFailure(std::string_view action, const Path& path, int error)
           fmt::format("cannot {} {}: {}", action, path.string(), std::generic_category().message(error))),
       error(error) {}
 
+std::optional<struct stat> examine(const Path& path) { return examine(path, ::stat); }
+
 file_status status_of(const Path& path) { return status_from(examine(path, ::stat)); }
 
 file_status link_status_of(const Path& path) { return status_from(examine(path, ::lstat)); }

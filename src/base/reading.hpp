@@ -4,6 +4,8 @@
 // no such name, or throws ReadFailure. `scripts/lint reading` keeps the ways out that blur these.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,7 +32,9 @@ auto unless_denied(const Look& look) -> decltype(look()) try {
   return {};
 }
 
-/// The type is not_found if the name is missing, or is a link that leads nowhere.
+/// Empty if the name is missing, or is a link that leads nowhere.
+std::optional<struct stat> examine(const Path& path);
+/// The type is then not_found.
 std::filesystem::file_status status_of(const Path& path);
 /// Of a link itself, and not of its target.
 std::filesystem::file_status link_status_of(const Path& path);

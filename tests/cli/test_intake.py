@@ -170,7 +170,7 @@ def test_an_intake_that_fails_is_repeated(lab, monkeypatch, passes):
     left = gather(lab, stays=2)
     before = snapshot(left)
     with Gates(lab, monkeypatch).closed("sync", "/run/", passes, errno.ENOSPC):
-        assert "cannot be taken in" in lab.call("resume", "run", *ALONE, expect=2).stderr
+        assert "cannot be taken in" in lab.call("resume", "run", *ALONE, expect=3).stderr
     assert snapshot(left) == before
     goes_on_from_the_saved_step(lab)
 

@@ -178,13 +178,13 @@ std::pair<Manifest, sim::Model> read_in_memory(const Path& folder, Manifest mani
                              std::move(overrides))};
 }
 
-std::pair<Manifest, Path> convert_into(const Path& scratch, const Path& folder,
+std::pair<Manifest, Path> convert_into(const std::function<Path()>& make_scratch, const Path& folder,
                                        const Manifest& manifest) try {
   const Path copy = model_folder(folder);
   Manifest converted = manifest;
   Meaning meaning = judge(copy, converted);
   if (!meaning.needs_files) return {converted, copy};
-  create_directories(scratch);
+  const Path scratch = make_scratch();
   write_files(copy, std::move(meaning), scratch, converted);
   for (const StoredFile& file : manifest.files)
     create_symlink(absolute(copy / file.name), scratch / file.name);

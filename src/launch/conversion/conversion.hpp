@@ -29,8 +29,8 @@ std::pair<launch::Manifest, sim::Model> read_in_memory(const Path& folder, launc
                                                        sim::ModelOverrides overrides);
 
 /// For a branch. Returns the manifest and a whole copy of the model in today's form. That is the folder's own
-/// if it needs no further file, and else `scratch`, which is made for it.
-std::pair<launch::Manifest, Path> convert_into(const Path& scratch, const Path& folder,
+/// if it needs no further file, and else the folder that `make_scratch` returns.
+std::pair<launch::Manifest, Path> convert_into(const std::function<Path()>& make_scratch, const Path& folder,
                                                const launch::Manifest& manifest);
 
 /// Throws InputError if a file of the user's has a name that the folder's release left free, and a run now

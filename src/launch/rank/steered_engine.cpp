@@ -351,7 +351,7 @@ void SteeredEngine::secure_log(bool checks_all) {
   job_.check_folder();
   const auto store = [&](Step last_step) {
     lengthen(job_.manifest, last_step, first_.step_ms);
-    if (log_copies_.keeps_one()) store_duration(job_.folder, job_.manifest);
+    if (log_copies_.keeps_one()) store_duration(job_.folder, job_.manifest, log_copies_.disk());
   };
   if (director_) {
     director_->log().secure(checks_all);

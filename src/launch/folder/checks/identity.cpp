@@ -6,6 +6,16 @@
 #include "spikemux/errors.hpp"
 
 namespace spikemux::launch {
+namespace {
+
+bool shows_other_changes(const Path& folder, const Manifest& branch) {
+  const std::optional<Manifest> there = readable_manifest(folder);
+  if (!there || !there->has_changes() || there->run == branch.origins_run) return false;
+  return !branch.origins_log ||
+         digest_of_changes_in(folder, branch.origin.value().step) != branch.origins_log;
+}
+
+}  // namespace
 
 std::string other_identity(const Manifest& wanted, const Manifest& held) {
   const auto differ = [](std::optional<Digest> a, std::optional<Digest> b) { return a && b && a != b; };
@@ -35,18 +45,21 @@ std::string other_identity(const Manifest& wanted, const Manifest& held) {
 }
 
 bool has_other_changes(const Path& folder, const Manifest& branch) try {
-  const std::optional<Manifest> there = readable_manifest(folder);
-  if (!there || !there->has_changes() || there->run == branch.origins_run) return false;
-  return !branch.origins_log ||
-         digest_of_changes_in(folder, branch.origin.value().step) != branch.origins_log;
+  return shows_other_changes(folder, branch);
 } catch (const Error&) {  // A branch that has begun needs nothing there.
   return false;
 }
 
+// A name that leads nowhere fails only a branch that still needs its origin, and shows the reason.
 std::optional<Origin> origin_to_load(const Manifest& manifest) {
   std::optional<Origin> origin = manifest.origin;
-  if (origin && has_other_changes(origin->folder, manifest))
-    origin->folder += " (as it was before it was replaced)";
+  if (!origin) return {};
+  try {
+    if (shows_other_changes(origin->folder, manifest))
+      origin->folder += " (as it was before it was replaced)";
+  } catch (const Error& error) {
+    origin->folder += fmt::format(" ({})", error.what());
+  }
   return origin;
 }
 

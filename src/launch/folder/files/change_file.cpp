@@ -41,12 +41,12 @@ void lengthen(Manifest& manifest, Step last_step, double step_ms) {
   manifest.options = changed(manifest.options, normalised({{"duration", number_text(last_step * step_ms)}}));
 }
 
-void store_duration(const Path& folder, const Manifest& manifest) {
+void store_duration(const Path& folder, const Manifest& manifest, Disk& disk) {
   const std::optional<Manifest> stored = readable_manifest(folder);
   if (stored && settings_from(stored->options).duration_ms >= settings_from(manifest.options).duration_ms)
     return;
-  write_manifest(folder, manifest);
-  write_spare_manifest(folder, manifest);
+  write_manifest(folder, manifest, disk);
+  write_spare_manifest(folder, manifest, disk);
 }
 
 void extend_to_end_of_log(const Path& folder, Manifest& manifest, bool others_have_copies) {

@@ -19,7 +19,7 @@ std::optional<Digest> digest_of_changes_in(const Path& folder, Step step);
 /// Unless the duration already reaches that step.
 void lengthen(Manifest& manifest, Step last_step, double step_ms);
 /// Writes the manifest, unless the folder's is at least as long.
-void store_duration(const Path& folder, const Manifest& manifest);
+void store_duration(const Path& folder, const Manifest& manifest, Disk& disk);
 /// A run whose script was killed goes on at least to where that wanted it.
 void extend_to_end_of_log(const Path& folder, Manifest& manifest, bool others_have_copies);
 

@@ -7,6 +7,8 @@
 namespace spikemux::launch {
 namespace {
 
+constexpr int deepest_nesting = 64;
+
 /// Replaces what is not UTF-8.
 std::string dump(const Json& json, int indent) {
   return json.dump(indent, ' ', false, Json::error_handler_t::replace);
@@ -23,6 +25,12 @@ std::string checked_text(Json object) {
 }
 
 Json parse_checked(std::string_view text, int newest_format) try {
+  // Copying and printing take the stack for each level.
+  const auto refuse_depth = [](int depth, Json::parse_event_t, const Json&) {
+    if (depth > deepest_nesting) throw FormatError("it is nested more deeply than any file of a run");
+    return false;  // This first pass keeps nothing.
+  };
+  std::ignore = Json::parse(text, refuse_depth);
   Json object = Json::parse(text);
   const Json sum = object.value("checksum", Json());
   object.erase("checksum");

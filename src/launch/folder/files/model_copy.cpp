@@ -12,7 +12,6 @@
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/system/files.hpp"
-#include "launch/system/secret.hpp"
 #include "simulator/changes/changed_model.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/engine/state/stored_input.hpp"
@@ -71,7 +70,6 @@ sim::ChangedModel changed_until(Step step, const Path& copy, const Manifest& man
 
 /// A branch of this copy has the biased draws in its own model's text.
 void copy_with_biased_redraws(const Path& copy, const Manifest& manifest, const Path& to) try {
-  create_directories(to);
   for (const StoredFile& file : manifest.files) {
     if (file.name == model_name || file.name == sim::origin_name || file.name == sim::saved_with_name) {
       replace_file(to / file.name, biased_text_of(copy / file.name));
@@ -89,7 +87,15 @@ std::uint8_t plane_bits_with(const std::map<std::size_t, sim::Gain>& gains, sim:
   return sim::plane_bits_for(sim::InputGrid(model).plain().planes());
 }
 
-Path new_scratch_folder() { return sim::temporary_folder() / ("spikemux-" + hex(random_id())); }
+/// Private, like the run's own folder may be.
+Path new_scratch_folder() {
+  std::string name = sim::temporary_folder() / "spikemux-XXXXXX";
+  make_system_disk()->make_folder(sim::temporary_folder());
+  if (mkdtemp(name.data()) == nullptr)
+    throw DiskError(
+        fmt::format("cannot create a folder in {}: {}", sim::temporary_folder().string(), errno_text()));
+  return name;
+}
 
 }  // namespace
 
@@ -117,13 +123,15 @@ void remove_model_copy(const Path& folder, Disk& disk) {
   disk.remove(copy);
 }
 
-std::optional<StoredFile> describe_file(const Path& copy, const std::string& name) {
+std::optional<StoredFile> describe_file(const Path& copy, const std::string& name,
+                                        const std::function<void(std::uint64_t, ByteView)>& take) {
   auto file = FileReader::open(copy / name);
   if (!file) return {};
   StoredFile stored{name};
   Bytes buffer(1 << 16);
   while (const std::size_t size = file->read_at(stored.size, buffer)) {
     stored.checksum = checksum(std::span(buffer).first(size), stored.checksum);
+    if (take) take(stored.size, std::span(buffer).first(size));
     stored.size += size;
   }
   return stored;
@@ -179,8 +187,8 @@ StoredModel::StoredModel(const Path& folder, const Manifest& manifest, std::opti
     return;
   }
   if (manifest.is_earlier()) {
-    scratch_.path = new_scratch_folder();
-    std::tie(manifest_, copy_) = conversion::convert_into(scratch_.path, folder, manifest);
+    const auto make_scratch = [this] { return scratch_.path = new_scratch_folder(); };
+    std::tie(manifest_, copy_) = conversion::convert_into(make_scratch, folder, manifest);
   } else if (is_biased) {
     copy_ = scratch_.path = new_scratch_folder();
     copy_with_biased_redraws(model_folder(folder), manifest, copy_);
@@ -192,7 +200,6 @@ void StoredModel::copy_with_changes(const Path& folder, Step step) try {
   require_changes_until(step, folder, manifest_);
   const sim::ChangedModel changed = changed_until(step, model_folder(folder), manifest_);
   copy_ = scratch_.path = new_scratch_folder();
-  create_directories(copy_);
   for (const StoredFile& file : manifest_.files) {
     if (file.name.ends_with(".toml")) {
       replace_file(copy_ / file.name, changed.text);

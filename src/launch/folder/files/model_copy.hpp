@@ -15,8 +15,9 @@ void remove_model_copy(const Path& folder, Disk& disk);
 /// As far as it can.
 void remove_tree(const Path& path);
 
-/// Empty if there is no such file.
-std::optional<StoredFile> describe_file(const Path& copy, const std::string& name);
+/// Empty if there is no such file. `take` gets the bytes that are described, and their offset.
+std::optional<StoredFile> describe_file(const Path& copy, const std::string& name,
+                                        const std::function<void(std::uint64_t, ByteView)>& take = {});
 /// Says which of `files` is missing or changed in `copy`. Empty if none is.
 std::string find_damage(const Path& copy, const std::vector<StoredFile>& files);
 /// The same, or which one cannot be read just now. It is for a caller that has a checked copy to put there.

@@ -7,6 +7,7 @@
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/room.hpp"
+#include "launch/status/console.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -33,6 +34,27 @@ void refuse_unless_empty(const Path& file) {
       fmt::format("{} is in the way: the run now needs that name for a spare; move it", file.string()));
 }
 
+void write_spare(Disk& disk, const Path& copy, const StoredFile& file) {
+  const auto spare = disk.create(copy / spare_of(file).name);
+  if (describe_file(copy, file.name, std::bind_front(&File::write, spare.get())) != file)
+    throw DiskError((copy / file.name).string() + " was changed while it was copied");
+  spare->sync();
+}
+
+void tell_of_lack(const Path& spare, const DiskError& error) {
+  say(fmt::format("{}; the run goes on without {}", error.what(), spare.string()));
+}
+
+/// A spare is no reason to stop, unless it is needed. So `write` gets a second try, and then the user is
+/// told.
+void try_to_keep(const Path& spare, const std::function<void()>& write) {
+  for (int tries_left = 1;; --tries_left) try {
+      return write();
+    } catch (const DiskError& error) {
+      if (tries_left == 0) return tell_of_lack(spare, error);
+    }
+}
+
 std::string command_to_copy(const Path& from, const Path& to) {
   return fmt::format("cp --remove-destination {} {}", shell_word(from), shell_word(to));
 }
@@ -53,7 +75,8 @@ void write_spare_manifest(const Path& folder, const Manifest& manifest, Disk& di
   const Path spare = spare_manifest_file(folder);
   const std::string text = to_text(manifest);
   if (!is_known_to_hold(spare, text)) replace_file(spare, text, disk);
-} catch (const BrokenFile&) {  // No run could go on otherwise.
+} catch (const BrokenFile& error) {  // No run could go on otherwise.
+  tell_of_lack(spare_manifest_file(folder), error);
 }
 
 void refuse_foreign_spares(const Path& folder, const Manifest& manifest) {
@@ -80,21 +103,17 @@ void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& fil
   for (const StoredFile& file : files) {
     if (is_intact(copy, spare_of(file))) continue;
     const Path spare = copy / spare_of(file).name;
-    try {
+    try_to_keep(spare, [&] {
       disk->remove(spare);
-    } catch (const BrokenFile&) {
-      continue;
-    }
-    if (!has_room_for_spare(folder, copy / file.name)) continue;
-    earlier.keep(spare);
-    std::error_code error;
-    copy_file(copy / file.name, spare, error);
-    try {
-      if (const auto written = disk->open(spare); written && !error) written->sync();
-    } catch (const DiskError&) {
-      error = std::make_error_code(std::errc::io_error);
-    }
-    if (error) disk->remove(spare);  // A quota shows only now.
+      if (!has_room_for_spare(folder, copy / file.name)) return;
+      earlier.keep(spare);
+      try {
+        write_spare(*disk, copy, file);
+      } catch (const DiskError&) {  // A quota shows only now.
+        disk->remove(spare);
+        throw;
+      }
+    });
   }
   disk->sync_folder(copy);
 }

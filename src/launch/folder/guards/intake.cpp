@@ -1,7 +1,6 @@
 #include "launch/folder/guards/intake.hpp"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <utility>
 
@@ -22,23 +21,37 @@
 namespace spikemux::launch {
 namespace {
 
+bool is_disk_error(const Error& error) { return dynamic_cast<const DiskError*>(&error) != nullptr; }
+
 struct Subfolder {
   Path path;
   std::optional<Manifest> manifest;  ///< Of the same run. Without one, only the files' digests can tell.
 };
 
+/// A user's file of that name may have any size. A run's ends with its checksum, or is of the first format.
+bool may_be_manifest(const Path& file) {
+  constexpr std::uint64_t end_bytes = 100;
+  std::optional<FileReader> reader = FileReader::open(file);
+  if (!reader) return false;
+  if (reader->size() <= 1 << 20) return true;
+  reader->seek(reader->size() - end_bytes);
+  return reader->text(end_bytes).find("\n  \"checksum\": \"") != std::string::npos;
+}
+
 void add_subfolders(const Path& root, std::uint64_t run, const Path& parent, std::vector<Subfolder>& found) {
-  for (const std::string& name : make_system_disk()->list_folders(parent)) try {
-      const Path path = parent / name;
-      std::error_code ignored;
-      if (is_own_folder(name) || equivalent(path, root, ignored)) continue;
-      std::optional<Manifest> manifest = readable_manifest(path);
-      if (!manifest) manifest = spare_manifest(path);
+  for (const auto& [path, type] : entries_of(parent)) try {
+      if (type == std::filesystem::file_type::regular || is_own_folder(path.filename().native()) ||
+          !is_a_folder(path) || Inode(path).is(Inode(root)))
+        continue;
+      std::optional<Manifest> manifest;
+      if (may_be_manifest(manifest_file(path))) manifest = readable_manifest(path);
+      if (!manifest && may_be_manifest(spare_manifest_file(path))) manifest = spare_manifest(path);
       if (manifest && manifest->run != run) continue;
       if (manifest || has_stored_files(path)) found.push_back({path, std::move(manifest)});
       if (parent == root) add_subfolders(root, run, path, found);
-    } catch (const DiskError&) {    // someone else's, such as lost+found
-    } catch (const LaterFormat&) {  // and so another run's
+    } catch (const ReadFailure& failure) {
+      if (!failure.is_denied()) throw;  // or else it is someone else's, such as lost+found
+    } catch (const LaterFormat&) {      // and so another run's
     }
 }
 
@@ -52,22 +65,19 @@ std::vector<Subfolder> subfolders_of(const Path& folder) {
 
 /// Changes whenever a file is added or copied anew.
 Digest digest_of_tree(const Path& path, int levels) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0) return 0;
-  Digest digest = mix(mix(status.st_ino + mix(status.st_size)) + status.st_mtime);
-  if (levels == 0 || !S_ISDIR(status.st_mode)) return digest;
-  try {
-    for (const std::string& name : make_system_disk()->list(path))
-      digest = checksum(text_bytes(name), digest + digest_of_tree(path / name, levels - 1));
-  } catch (const DiskError&) {  // for the intake to report
-  }
+  const std::optional<struct stat> status = unless_denied([&] { return examine(path); });
+  if (!status) return 0;
+  Digest digest = mix(mix(status->st_ino + mix(status->st_size)) + status->st_mtime);
+  if (levels == 0 || !S_ISDIR(status->st_mode)) return digest;
+  for (const std::string& name : unless_denied([&] { return names_in(path); }))
+    digest = checksum(text_bytes(name), digest + digest_of_tree(path / name, levels - 1));
   return digest;
 }
 
 /// An empty file that says that the subfolder, as it is now, has been taken in. Without it the work is only
 /// repeated.
 Path note_of(const Path& folder, const Subfolder& subfolder) {
-  Digest digest = 0;
+  Digest digest = 1;  // Up to 0.7.1 it was 0, and a note was also made after a failed read.
   for (const char* name : {"run.json", "checkpoints", "record"})
     digest = mix(digest + digest_of_tree(subfolder.path / name, 3));
   return folder / "checkpoints" / fmt::format("subfolder-{}.taken", hex(digest));
@@ -125,9 +135,10 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try
   disk.make_folder(note.parent_path());
   disk.create(note);
 } catch (const Error& error) {
-  if (subfolder.manifest)
-    throw InputError(fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}",
-                                 subfolder.path.string(), error.what(), folder.string()));
+  const std::string text = fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}",
+                                       subfolder.path.string(), error.what(), folder.string());
+  if (is_disk_error(error)) throw DiskError(text);
+  if (subfolder.manifest) throw InputError(text);
   say(fmt::format("{} is ignored: {}", subfolder.path.string(), error.what()));
 }
 
@@ -143,6 +154,7 @@ std::optional<Path> later_subfolder(const Path& folder, const std::vector<Subfol
       later = path;
       furthest = progress;
     } catch (const Error& error) {  // The next one may tell more.
+      if (is_disk_error(error)) throw;
       say(error.what());
     }
   }
@@ -185,6 +197,7 @@ void take_in_for_reading(const Path& folder, const FolderLock::Patience& patienc
   } catch (const Error& error) {
     const std::string text =
         fmt::format("{} needs the files of the folders inside it, but: {}", folder.string(), error.what());
+    if (is_behind && is_disk_error(error)) throw DiskError(text);
     if (is_behind) throw InputError(text);
     say(text);  // Other machines may have them.
   }
@@ -201,7 +214,8 @@ std::optional<Path> mention_later_subfolder(const Path& folder) try {
   std::optional<Path> later = later_subfolder(folder, subfolders_of(folder));
   if (later) say(fmt::format("the run has gone on in {}, which resume will take in", later->string()));
   return later;
-} catch (const DiskError&) {  // The reader may do without a listing of the folder.
+} catch (const ReadFailure& failure) {  // The reader may lack the right to list the folder.
+  if (!failure.is_denied()) throw;
   return {};
 }
 
