@@ -1,5 +1,6 @@
 """Describes and runs spiking networks with the spikemux program, and reads their spikes."""
 
+from . import clean_path  # noqa: F401
 from .errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from .model import Model, lognormal, normal, uniform
 from .nest_import import NestModel, from_nest

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from .errors import InputError
-from .plain_values import own_copy
+from .plain_values import digits_of, own_copy
 from .program import PathLike, call
 from .saving import replace_text, write_new
 from .toml_text import format_document
@@ -78,13 +78,15 @@ def _printable(column: NDArray[Any]) -> list[Any]:
     if column.dtype == np.float64 and is_long and len(np.unique(column[:SAMPLED_ROWS])) < SAMPLED_ROWS // 2:
         # Delays, and often weights, have few values. Each is printed once, since that is the slow part.
         bits, places = np.unique(column.view(np.uint64), return_inverse=True)
-        return bits.view(np.float64).astype(str).astype(object)[places].tolist()
+        return digits_of(bits.view(np.float64)).astype(object)[places].tolist()
     python_prints_alike = column.dtype.kind in "iu" or column.dtype == np.float64  # and is faster
-    return (column if python_prints_alike else column.astype(str)).tolist()
+    return (column if python_prints_alike else digits_of(column)).tolist()
 
 
 class Model:
     """`document` is the model file as dicts and lists. Each `add_` method returns its table in there."""
+
+    _folder: Path | None = None  # Of the file that it was loaded from.
 
     def __init__(
         self, duration_ms: float | None = None, *, step_ms: float | None = None, seed: int | None = None
@@ -99,6 +101,7 @@ class Model:
             model.document = tomllib.loads(Path(file).read_text(encoding="utf-8-sig"))
         except (OSError, ValueError, RecursionError) as error:
             raise InputError(f"{file}: {error}") from None
+        model._folder = Path(file).parent.resolve()
         for projection in _projections_with_files(model.document):
             projection["file"] = _find_edges(Path(file), str(projection["file"]))
         return model
@@ -145,6 +148,8 @@ class Model:
         document = dict(self.document)
         if _projections_with_files(document):
             document["projection"] = [dict(projection) for projection in document["projection"]]
+        for projection in _projections_with_files(document):
+            projection["file"] = self._located(projection["file"], path)
         # Edges are looked for beside the name that is given, so a link from another folder needs whole paths.
         real = Path(os.path.realpath(path))
         is_linked = real.parent != path.parent.resolve()
@@ -165,10 +170,23 @@ class Model:
         replace_text(path, format_document(document), is_durable)
         return path
 
+    def _located(self, edges: Any, saved: Path) -> Any:
+        """Only the user puts a relative name into the document, and may mean any of three folders by it."""
+        if isinstance(edges, EdgeArrays):
+            return edges
+        if os.path.isabs(edges):
+            return _without_dots(Path(edges))
+        folders = filter(None, (saved.parent.resolve(), self._folder, Path.cwd()))
+        places = [_without_dots(folder / edges) for folder in folders]
+        found = list({each.resolve(): each for each in places if each.exists()}.values())
+        if len(found) > 1:
+            raise InputError(f"the edge file {edges} may be {found[0]} or {found[1]}; give its whole path")
+        return (found or places)[0]
+
     def _refuse_to_replace(self, file: Path) -> None:
         call("check-files", "--output", file.absolute())
         for projection in _projections_with_files(self.document):
-            edges = projection["file"]
+            edges = self._located(projection["file"], file)
             if not isinstance(edges, EdgeArrays) and os.path.realpath(edges) == os.path.realpath(file):
                 raise InputError(f"cannot write {file}: it is an edge file of the model; choose another name")
 
@@ -184,9 +202,17 @@ def save_temporary(model: Model, folder: Path) -> Path:
     return model._write(folder / "model.toml", is_durable=False)
 
 
+def _without_dots(path: Path) -> Path:
+    """Behind a link, `..` leads elsewhere than its letters say. Later links keep their names."""
+    if ".." not in path.parts:
+        return path
+    end = len(path.parts) - path.parts[::-1].index("..")
+    return Path(*path.parts[:end]).resolve().joinpath(*path.parts[end:])
+
+
 def _find_edges(file: Path, name: str) -> Path:
     """Beside the given name, as for the program, or else beside the file that it is a link to."""
-    places = [folder / name for folder in (file.parent.resolve(), file.resolve().parent)]
+    places = [_without_dots(folder / name) for folder in (file.parent.resolve(), file.resolve().parent)]
     return next(filter(os.path.exists, places), places[0])
 
 
@@ -199,7 +225,7 @@ def _edge_names_in(file: Path) -> set[str]:
         document = tomllib.loads(file.read_text(encoding="utf-8-sig"))
     except (OSError, ValueError, RecursionError):
         return set()
-    return {os.path.normpath(str(projection["file"])) for projection in _projections_with_files(document)}
+    return {str(Path(str(projection["file"]))) for projection in _projections_with_files(document)}
 
 
 def _refuse_namesake(edges: PathLike, namesake: Path) -> None:

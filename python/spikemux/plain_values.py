@@ -25,10 +25,16 @@ def _has_unit(value: Any) -> bool:
     return any(getattr(value, name, None) is not None for name in ("dimensionality", "units", "unit"))
 
 
+def digits_of(values: Any) -> Any:
+    """The fewest that tell each value from all others of its type, whatever NumPy's print options say."""
+    with np.printoptions(legacy=False):
+        return values.astype(str)
+
+
 def as_printed(value: Any) -> Any:
     """Widens a float32 by its digits: a delay of 0.35 must not become 0.3499999940."""
     if isinstance(value, np.ndarray | np.generic) and value.dtype.kind == "f" and value.itemsize < 8:
-        return value.astype(str).astype(float)
+        return digits_of(value).astype(float)
     return value
 
 

@@ -23,6 +23,7 @@ from .cores import on_all_cores
 from .errors import SpikemuxError, error_for
 from .exit_statuses import keeping_exit_statuses
 from .forks import no_fork
+from .plain_values import digits_of
 from .sigterm import is_main_thread, sigterm_passed_on_to
 
 PathLike = str | os.PathLike[str]
@@ -54,10 +55,14 @@ def as_options(options: Mapping[str, object]) -> list[str]:
         if value is True:
             arguments.append(flag)
         elif isinstance(value, list | tuple):
-            arguments += [flag, ",".join(map(str, value))]
+            arguments += [flag, ",".join(map(_word, value))]
         elif value is not None and value is not False:
-            arguments += [flag, str(value)]
+            arguments += [flag, _word(value)]
     return arguments
+
+
+def _word(value: object) -> str:
+    return str(digits_of(value) if isinstance(value, np.floating) else value)
 
 
 def file_for_messages() -> IO[bytes]:

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import spikemux
+from spikemux.program import as_options
 
 
 def pair(weight, delay=1.0):
@@ -181,3 +182,37 @@ def test_a_file_that_is_nested_too_deeply_is_bad_input(tmp_path):
     (file := tmp_path / "model.toml").write_text("a = " + "[" * 5000 + "]" * 5000)
     with pytest.raises(spikemux.InputError, match="model.toml"):
         spikemux.Model.load(file)
+
+
+@pytest.mark.parametrize("kind", [np.float32, np.float64])
+def test_numpys_print_options_change_no_digit(kind, tmp_path):
+    def texts(folder):
+        model = pair(kind(1 / 3))
+        model.add_edges(1, 2, np.full(300, 1 / 3, kind), 1.0)
+        model.add_stimulus("dc_generator", "E", amplitude=kind(1 / 3))
+        model.save(folder / "model.toml")
+        return [each.read_text() for each in sorted(folder.iterdir())], as_options({"rate": kind(1 / 3)})
+
+    with np.printoptions(legacy="1.13", precision=2):
+        with_options = texts(tmp_path / "legacy")
+    assert with_options == texts(tmp_path / "plain")
+
+
+def test_two_dots_behind_a_linked_folder_lead_where_they_do_for_the_program(tmp_path):
+    pair(5).save(tmp_path / "store/model.toml")
+    file = pair(1).save(tmp_path / "project/model.toml")
+    (tmp_path / "store/v2").mkdir()
+    file.with_name("data").symlink_to("../store/v2")
+    file.write_text(file.read_text().replace("model_edges", "data/../model_edges"))
+    assert edges_in(spikemux.Model.load(file).save(tmp_path / "copy.toml"))[0, 2] == 5
+
+
+def test_a_relative_name_in_the_document_must_mean_one_file(tmp_path, monkeypatch):
+    model = spikemux.Model.load(pair(5).save(tmp_path / "rat/intact.toml"))
+    pair(0).save(tmp_path / "rat/lesion.toml")
+    monkeypatch.chdir(pair(4).save(tmp_path / "mouse/lesion.toml").parent)
+    model.document["projection"][0]["file"] = "lesion_edges_0.csv"
+    with pytest.raises(spikemux.InputError, match="may be .*rat.* or .*mouse"):
+        model.save("../rat/new.toml")
+    monkeypatch.chdir(tmp_path)
+    assert edges_in(model.save("new.toml"))[0, 2] == 0

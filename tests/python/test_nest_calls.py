@@ -114,6 +114,13 @@ def test_an_error_after_which_nest_has_done_a_part_cannot_be_swallowed(call):
     assert list(refusals) == [str(caught.value)]
 
 
+@pytest.mark.parametrize("call", ["a.set(C_m='x')", "a[7]", "a + 'x'"])
+def test_a_handler_of_value_errors_takes_no_error_of_another_class(call):
+    with pytest.raises(Mistake) as caught:
+        result_of(call, spikemux.nest)
+    assert not isinstance(caught.value, ValueError)
+
+
 def test_connect_takes_a_sorted_tables_columns_by_position():
     pandas, nest = pytest.importorskip("pandas"), spikemux.nest
     table = pandas.DataFrame({"ids": [1, 2, 3], "w": [3.0, 1.0, 2.0]}).sort_values("w")

@@ -1,5 +1,7 @@
 """A script runs as it does under plain Python."""
 
+import os
+
 import pytest
 from test_nest_scripts import python, run_text
 
@@ -54,3 +56,15 @@ print(__file__, __name__, sys.argv, sys.path[0], vars(sys.modules["__main__"]) i
 """
     result = run_text(text, folder=tmp_path)
     assert (result.returncode, result.stdout) == (0, python("script.py", folder=tmp_path).stdout)
+
+
+@pytest.mark.parametrize("working_folder", [".", "project"])
+def test_a_script_gets_its_own_modules_whatever_their_names(working_folder, tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", os.environ.get("PYTHONPATH") or os.devnull)  # An empty one means ".".
+    names = ("statistics", "resource", "filecmp", "tomllib")
+    (project := tmp_path / "project").mkdir()
+    for name in names:
+        (project / f"{name}.py").write_text("print(__name__)")
+    (project / "run.py").write_text(f"import {', '.join(names)}\n{NETWORK}\nprint(count())")
+    result = python("-m", "spikemux.nest", project / "run.py", folder=tmp_path / working_folder)
+    assert (result.stdout.split(), result.stderr) == ([*names, "6"], "")

@@ -16,7 +16,7 @@ from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from ..program import call
 from .boundary import noting_refusals
 from .crew import Crew, machines_of_tasks, serve_first_machine
-from .errors import PACKAGE, ResultsNeeded, say
+from .errors import PACKAGE, Mistake, ResultsNeeded, say
 from .kernel import current, start
 from .main_module import run_as_main
 from .options import Options
@@ -145,7 +145,7 @@ def simulate(command: list[str]) -> None:
 
 
 def status_for(error: SpikemuxError) -> int:
-    return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1
+    return 2 if isinstance(error, InputError | Mistake) else 3 if isinstance(error, RunStopped) else 1
 
 
 def carry_out(options: Options, command: list[str]) -> tuple[int, str]:

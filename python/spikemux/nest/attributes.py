@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 from ..nest_rules.names import KERNEL_ATTRIBUTES
 from .backends import BACKENDS
 from .delays import LONGEST
-from .errors import Mistake, NESTError, WrongType, missing_name, partly_done_if
+from .errors import NESTError, WrongType, WrongValue, missing_name, partly_done_if
 from .kernel import Kernel
 from .other_names import is_in_nest
 from .pairs import RULES
@@ -88,7 +88,7 @@ def set_attributes(kernel: Kernel, values: Mapping[str, Any]) -> None:
         if key not in KERNEL_ATTRIBUTES:
             raise missing_name(f"setting the kernel attribute {key}", is_in_nest=False)
         if key in _DERIVED and key not in _SETTABLE:
-            raise Mistake(f"the kernel attribute {key} can only be read")
+            raise WrongValue(f"the kernel attribute {key} can only be read")
     if values.keys() & {"min_delay", "max_delay"} and kernel.connector.links:
         raise NESTError("min_delay and max_delay cannot be set once there are connections")
     with partly_done_if(lambda: len(values.keys() - {"max_delay", "total_num_virtual_procs"}) > 1):

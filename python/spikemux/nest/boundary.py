@@ -53,6 +53,9 @@ def entry(function: Callable[Arguments, Result]) -> Callable[Arguments, Result]:
             refusal = unsupported("a Parameter, or another value, that is nested so deeply")
             _note(refusal)
             raise refusal from None
+        except PartlyDone as error:
+            _note(error)
+            raise
         except RAW_ERRORS as error:
             is_own_call = sys._getframe(1).f_code.co_filename.startswith(PACKAGE)
             # The signatures are NEST's, so arguments that do not fit one are a TypeError there too.

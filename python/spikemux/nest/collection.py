@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from .boundary import entries
 from .conversion import key_list, require_plain, to_json
-from .errors import Mistake, NESTError, WrongIndex, WrongType, missing_name, unsupported
+from .errors import Mistake, NESTError, WrongIndex, WrongType, WrongValue, missing_name, unsupported
 from .kernel import Kernel, current
 from .layers import Layer
 from .node_status import get_values, keys_of, set_each, set_values, status_of
@@ -56,7 +56,9 @@ class NodeCollection:
         if len(chosen) != size if is_mask else not -size <= chosen.min() <= chosen.max() < size:
             raise WrongIndex(f"the index does not fit a NodeCollection of {size} nodes")
         if not is_mask and len(chosen) > 1 and len(np.unique(chosen)) < len(chosen):
-            raise Mistake("All node IDs in a NodeCollection have to be unique")  # PyNN looks for these words.
+            raise WrongValue(
+                "All node IDs in a NodeCollection have to be unique"
+            )  # PyNN looks for these words.
         return self._of(self._ids[chosen]) if isinstance(key, Integral) else NodeCollection(self._ids[chosen])
 
     def _sliced(self, key: slice) -> NodeCollection:
@@ -120,13 +122,13 @@ class NodeCollection:
 
     def index(self, node: int) -> int:
         if node not in self:
-            raise Mistake(f"{node} is not in the NodeCollection")
+            raise WrongValue(f"{node} is not in the NodeCollection")
         return int(self._ids.searchsorted(node))
 
     def get(self, *path: Any, output: str = "") -> Any:
         """Takes nothing, one or more keys, or a key such as `events` and then one or more within it."""
         if len(self) == 0:
-            raise Mistake("an empty NodeCollection has no values")
+            raise WrongValue("an empty NodeCollection has no values")
         ids, kernel = ids_of(self), self._kernel
         if len(path) > 2:
             raise unsupported(f"get with {len(path)} levels of keys")

@@ -9,7 +9,7 @@ import numpy as np
 from ..model import Table
 from ..nest_rules.names import CONNECTION_RULES
 from .conversion import is_sequence, single
-from .errors import Mistake, NESTError, WrongType, unaccessed, unsupported
+from .errors import NESTError, WrongType, WrongValue, unaccessed, unsupported
 from .masks import mask_keys
 from .nodes import Ids
 from .pairs import FLAGS, RULES, expected_count, shape_of
@@ -37,7 +37,7 @@ def uses_positions(conn_spec: Any, syn_specs: Sequence[Any]) -> bool:
 def check_spatial_synapse(syn_spec: Any) -> None:
     for key, value in syn_spec.items() if isinstance(syn_spec, Mapping) else ():
         if key not in SPATIAL_SYNAPSE_KEYS and not key.endswith("_delay"):
-            raise Mistake(f"a Connect that uses positions takes no {key}; give it to CopyModel")
+            raise WrongValue(f"a Connect that uses positions takes no {key}; give it to CopyModel")
         if is_sequence(value):
             raise NESTError(f"a Connect that uses positions takes no array as its {key}")
 
@@ -73,7 +73,9 @@ def read_rule(conn_spec: Any, is_spatial: bool) -> Table:
 
 def _read_spatial_keys(name: str, given: Table) -> Table:
     if name not in KERNELS:
-        raise Mistake(f"masks, kernels and positions need one of the rules {', '.join(KERNELS)}, not {name}")
+        raise WrongValue(
+            f"masks, kernels and positions need one of the rules {', '.join(KERNELS)}, not {name}"
+        )
     flags = ["allow_oversized_mask", *(["use_on_source"] if name == "pairwise_bernoulli" else [])]
     keys: Table = {key: single(key, given.pop(key), False) for key in flags if key in given}
     if "mask" in given:
@@ -94,6 +96,8 @@ def _read_amount(key: str, value: Any) -> float | Parameter:
         return value
     is_count = key in ("indegree", "outdegree", "N")
     number = single(key, value, 0.0)
+    if key == "p" and isinstance(value, Parameter):  # NEST checks only a number.
+        number = min(max(number, 0.0), 1.0)
     if not 0 <= number <= (1 if key == "p" else 1 << 48):
         raise NESTError(f"{key} must be from 0 to {1 if key == 'p' else '2^48'}, not {number}")
     if is_count and not number.is_integer():

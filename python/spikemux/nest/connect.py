@@ -233,7 +233,9 @@ class Connector:
                 values[key] = law or value.draw_at(
                     rng, sketch.places(sources, targets) if sketch else Places(len(sources))
                 )
-                if key == "receptor_type":
+                if key in ("weight", "delay"):
+                    values[key] = _nan_as(link.synapse.defaults[key], values[key])
+                elif key == "receptor_type":
                     values[key] = converted(key, whole_as_integers(values[key]), 0)
             elif isinstance(value, np.ndarray):
                 if value.shape != shape_of(rule, *sizes):

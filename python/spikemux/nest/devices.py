@@ -205,7 +205,8 @@ def _spike_times(values: Table, settings: Settings, cuts: Sequence[int] = ()) ->
     steps = _steps(values["spike_times"], "spike_times", values, settings)
     if values["shift_now_spikes"] and math.isfinite(values["origin"]):
         steps[steps + settings.steps_in(values["origin"], "origin") == settings.step] += 1
-    if (steps <= 0).any() or set((np.flatnonzero(steps[1:] < steps[:-1]) + 1).tolist()).difference(cuts):
+    is_early = (steps <= 0) & (values["spike_times"] <= 0)  # NEST takes one that only rounds to 0.
+    if is_early.any() or set((np.flatnonzero(steps[1:] < steps[:-1]) + 1).tolist()).difference(cuts):
         raise NESTError("spike_times must be above 0 and must not decrease")
     return np.asarray(settings.nest_ms(steps))
 

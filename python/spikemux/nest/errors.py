@@ -8,15 +8,19 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from ..errors import InputError, UnsupportedError
+from ..errors import InputError, SpikemuxError, UnsupportedError
 
 PACKAGE = str(Path(__file__).parent.parent)
 
 
-class Mistake(InputError):
-    """NEST raises here too, so a script that catches it goes on as it does there. This is its ValueError."""
+class Mistake(SpikemuxError):
+    """NEST raises here too, so a script that catches it goes on as it does there."""
 
     __str__ = BaseException.__str__  # Also for a KeyError, which would quote its message.
+
+
+class WrongValue(Mistake, InputError):
+    pass
 
 
 class WrongType(Mistake, TypeError):

@@ -18,14 +18,14 @@ from .backends import default_options, foreign_keys
 from .catalog import NestModel
 from .collection import NodeCollection, collection_of, existing_ids, ids_of, layer_of
 from .conn_spec import read_rule, uses_positions
-from .conversion import as_reported, is_sequence, key_list, single, to_json
+from .conversion import as_reported, by_position, is_sequence, key_list, single, to_json
 from .devices import Devices, changed
 from .errors import (
     DynamicModuleManagementError,
-    Mistake,
     NESTError,
     ResultsNeeded,
     WrongType,
+    WrongValue,
     missing_name,
     partly_done_if,
     unaccessed,
@@ -35,6 +35,7 @@ from .kernel import current, start
 from .layer_spec import read_layer
 from .node_status import facts_of, get_values
 from .nodes import Ids
+from .pairs import shape_of
 from .parameters import Parameter, as_parameter
 from .ports import checked_lists
 from .receptors import whole_as_integers
@@ -164,7 +165,7 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
 def Models(mtype: str = "all", sel: str | None = None) -> tuple[str, ...]:
     kinds = {"all": (False, True), "nodes": (False,), "synapses": (True,)}
     if mtype not in kinds:
-        raise Mistake(f"mtype must be one of {', '.join(kinds)}, not {mtype!r}")
+        raise WrongValue(f"mtype must be one of {', '.join(kinds)}, not {mtype!r}")
     names = (name for kind in kinds[mtype] for name in current().catalog.names(kind))
     return tuple(sorted(name for name in names if (sel or "") in name))
 
@@ -176,7 +177,7 @@ def ConnectionRules() -> tuple[str, ...]:
 def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) -> NodeCollection:
     if isinstance(n, Mapping):
         if params is not None or positions is not None:
-            raise Mistake("with further arguments, Create takes its params only by that name or after n")
+            raise WrongValue("with further arguments, Create takes its params only by that name or after n")
         n, params = 1, n
     if int(n) != n:
         raise WrongType(f"n must be a whole number, not {n}")
@@ -282,17 +283,31 @@ def Connect(
 
     sources, targets = ids(pre), ids(post)
     if are_arrays and return_synapsecollection:
-        raise Mistake("Connect cannot return the connections of arrays of ids")
+        raise WrongValue("Connect cannot return the connections of arrays of ids")
     if are_arrays and not rule["allow_autapses"] and np.any(sources == targets):
         raise unsupported("allow_autapses=False for arrays of ids, which NEST ignores; leave those pairs out")
     if are_arrays and isinstance(syn_spec, Mapping) and "receptor_type" in syn_spec:
         syn_spec = {**syn_spec, "receptor_type": whole_as_integers(syn_spec["receptor_type"])}
     syn_specs = _syn_specs(syn_spec)
+    if isinstance(syn_spec, CollocatedSynapses) and not is_spatial:
+        syn_specs = [_shaped(each, rule, len(sources), len(targets)) for each in syn_specs]
     if len(syn_specs) > 1 and not is_spatial and rule["rule"] not in ("all_to_all", "one_to_one"):
         raise unsupported(f"CollocatedSynapses with the rule {rule['rule']}")
     current().note_addition("Connect")
     current().connector.connect(sources, targets, rule, syn_specs, layers)
     return find_connections(current(), sources, targets, None, None) if return_synapsecollection else None
+
+
+def _shaped(syn_spec: Any, rule: Table, sources: int, targets: int) -> Any:
+    """NEST flattens the arrays of a plain syn_spec. Those of CollocatedSynapses must be flat already."""
+    if not isinstance(syn_spec, Mapping):
+        return syn_spec
+    shaped = dict(syn_spec)
+    for key, value in syn_spec.items():
+        shape = shape_of(rule, sources, targets) if is_sequence(value) else None
+        if shape and np.shape(by_position(value)) == (int(np.prod(shape)),):
+            shaped[key] = np.reshape(value, shape)
+    return shaped
 
 
 def _syn_specs(syn_spec: Any) -> Sequence[Any]:

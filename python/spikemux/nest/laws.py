@@ -6,7 +6,6 @@ import json
 import math
 from dataclasses import dataclass, replace
 from functools import lru_cache
-from statistics import NormalDist
 
 import numpy as np
 
@@ -73,8 +72,8 @@ class Law:
             ends = [math.log(end) if end > 0 else -math.inf for end in ends]
         if self.kind == "uniform" or self.std == 0:
             return float(self.kind == "uniform" or ends[0] <= self.mean <= ends[1])
-        normal = NormalDist(self.mean, self.std)
-        return normal.cdf(ends[1]) - normal.cdf(ends[0])
+        low, high = (0.5 * (1 + math.erf((end - self.mean) / (self.std * math.sqrt(2)))) for end in ends)
+        return high - low
 
     def extremes(self) -> tuple[float, float]:
         """No draw lies outside them."""

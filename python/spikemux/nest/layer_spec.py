@@ -8,7 +8,7 @@ import numpy as np
 
 from ..model import Table
 from .conversion import by_position, converted, single
-from .errors import Mistake, NESTError, WrongType
+from .errors import NESTError, WrongType, WrongValue
 from .laws import expression_law
 from .layers import Layer
 from .parameters import Parameter
@@ -26,7 +26,7 @@ def read_layer(positions: Any, n: int, first_node: int, settings: Settings) -> L
     }
     if isinstance(positions, grid):
         if n > 1:
-            raise Mistake("a grid's shape gives the number of nodes, so Create takes no n")
+            raise WrongValue("a grid's shape gives the number of nodes, so Create takes no n")
         shape = np.ravel(converted("shape", by_position(positions.shape), 0)).tolist()
         keys |= {"shape": shape, "center": vector("center", positions.center)}
         return Layer(first_node, math.prod(shape), keys)

@@ -48,6 +48,8 @@ class LinkLaws:
         law = sketch.delay_law(value.text)
         if not (law and self._allows_delays(law)):  # NEST fails only if it meets a delay outside its limits.
             tried = value.draw_at(np.random.default_rng(0), sketch.sample(MOST_TRIED))
+            if np.isnan(tried).any():  # Those connections get the default, which takes a list.
+                return None
             if len(tried) > 0:
                 self.check_delays(tried.min(), tried.max())
             low, high = map(self._settings.file_ms, self._delay_limits())

@@ -26,7 +26,7 @@ from ..sigterm import sigterm_passed_on_to
 from .arrivals import NO_SAMPLES, Arrivals
 from .boundary import turn
 from .edits import edit_between
-from .errors import say, unsupported
+from .errors import Mistake, say, unsupported
 from .messages import EDIT, Request, advance, read_state
 from .model_files import ModelFiles, refusals_at_script_lines
 from .options import Options
@@ -155,7 +155,7 @@ class LiveRun:
         try:
             with ExitStack() as pending:
                 self._edit(*self._script.present_model(pending), [])
-        except InputError as refusal:
+        except (InputError, Mistake) as refusal:
             self._retrying(self._finish)
             raise UnsupportedError(
                 f"{self._folder} lacks changes that the script made after its last Simulate: {refusal}"

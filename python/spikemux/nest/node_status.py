@@ -17,7 +17,7 @@ from .backends import ALL_KEYS, foreign_keys
 from .catalog import NestModel
 from .conversion import by_position, is_sequence
 from .devices import Devices, recordables
-from .errors import NESTError, script_line, unaccessed, unsupported
+from .errors import Mistake, NESTError, script_line, unaccessed, unsupported
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
@@ -192,7 +192,7 @@ def set_each(kernel: Kernel, ids: Ids, tables: list[Any]) -> None:
 
 def _set_together(kernel: Kernel, devices: Devices, ids: Ids, own: Table, lists: Table) -> bool:
     """False if they must be set one by one. As in NEST, those before a mistake then get their values."""
-    with suppress(InputError):
+    with suppress(InputError, Mistake):
         if devices.takes_levels(own | lists) and _are_numbers(own, lists.values()):
             _set_devices(kernel, devices, ids, own | lists)
             return True

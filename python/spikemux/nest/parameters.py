@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .boundary import entries
-from .errors import Mistake, NESTError, WrongType, missing_name, unsupported
+from .errors import NESTError, WrongType, WrongValue, missing_name, unsupported
 from .laws import Law
 from .layers import Layer
 from .places import Places
@@ -169,7 +169,7 @@ class Parameter:
         if positions is None:
             return tuple(self.draw_at(rng, layer.at(ids) if layer else Places(len(ids))).tolist())
         if len(ids) != 1:
-            raise Mistake("with positions, apply takes only one node")
+            raise WrongValue("with positions, apply takes only one node")
         if not (isinstance(positions, list | tuple) and all(np.ndim(each) == 1 for each in positions)):
             raise WrongType("apply takes a list of positions, each of which is a list of numbers")
         if layer is None or any(len(each) != len(layer.frame["extent"]) for each in positions):

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .collection import NodeCollection
-from .errors import Mistake
+from .errors import WrongValue
 from .recording import read_files
 
 __all__ = ["extract_events", "from_data", "from_device", "from_file", "from_file_numpy", "from_file_pandas"]
@@ -48,7 +48,7 @@ def from_data(
     import matplotlib.pyplot as plt
 
     if len(data) == 0:
-        raise Mistake("there are no spikes to plot")
+        raise WrongValue("there are no spikes to plot")
     colour = "black" if grayscale else "tab:blue"
     heights = [3, 1] if hist else [1]
     _, panels = plt.subplots(len(heights), sharex=True, squeeze=False, gridspec_kw={"height_ratios": heights})

@@ -5,7 +5,7 @@ from typing import Any
 
 from .boundary import entries
 from .conversion import is_sequence
-from .errors import Mistake, NESTError, WrongType
+from .errors import NESTError, WrongType, WrongValue
 from .parameters import Parameter
 from .places import AXES
 
@@ -34,7 +34,7 @@ class free:
         if isinstance(pos, Parameter):
             pos = [pos] * (num_dimensions or len(extent))
         if all(isinstance(each, Parameter) for each in pos) and len(pos) not in (2, 3):
-            raise Mistake(f"positions have 2 or 3 dimensions, not {len(pos)}")
+            raise WrongValue(f"positions have 2 or 3 dimensions, not {len(pos)}")
         self.pos = pos
         self.extent = extent
         self.edge_wrap = edge_wrap

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from ..program import PathLike
 from .collection import NodeCollection, ids_of, layer_of
 from .conversion import is_sequence
-from .errors import Mistake, WrongType
+from .errors import WrongType, WrongValue
 from .functions import GetConnections
 from .layers import Points
 from .masks import Mask, layer_at, new_mask
@@ -51,7 +51,7 @@ def _displacements(starts: Any, ends: NodeCollection) -> Points:
     ):
         raise WrongType("this takes nodes or a list of positions, and then a NodeCollection")
     if 1 < len(starts) != len(ends) > 1:
-        raise Mistake("both arguments must have the same length, unless one has the length 1")
+        raise WrongValue("both arguments must have the same length, unless one has the length 1")
     if isinstance(starts, NodeCollection):
         return layer_of(starts).displacements(points_of(ends), ids_of(starts))
     return layer_of(ends).displacements(np.array(starts[: len(ends)], float), ids_of(ends))

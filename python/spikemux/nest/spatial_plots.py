@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .collection import NodeCollection, layer_of
-from .errors import Mistake, WrongType
+from .errors import WrongType, WrongValue
 from .parameters import Parameter
 from .spatial_functions import GetSourcePositions, GetTargetPositions, points_of
 
@@ -77,7 +77,7 @@ def PlotProbabilityParameter(
     import matplotlib.pyplot as plt
 
     if parameter is None and mask is None:
-        raise Mistake("there is nothing to plot without a parameter or a mask")
+        raise WrongValue("there is nothing to plot without a parameter or a mask")
     axes = plt.subplots()[1] if ax is None else ax
     left, right, bottom, top = edges
     axes.set(xlim=(left, right), ylim=(bottom, top))
@@ -167,6 +167,6 @@ def _outlines(mask: Any) -> list[NDArray[Any]]:
         middle, corner = (low + high) / 2, (high - low) / 2
         outlines = [np.array([corner, -corner.conjugate(), -corner, corner.conjugate(), corner])]
     else:
-        raise Mistake(f"a {shape} mask cannot be plotted")
+        raise WrongValue(f"a {shape} mask cannot be plotted")
     turn = np.exp(1j * np.radians(keys.get("azimuth_angle", 0)))
     return [middle + turn * each for each in outlines]

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .collection import NodeCollection
-from .errors import Mistake
+from .errors import WrongValue
 from .functions import GetKernelStatus
 from .recording import read_files
 
@@ -21,7 +21,7 @@ def from_device(
     timeunit: str = "ms",
 ) -> list[Any]:
     if len(detec) != 1 or "V_m" not in detec.record_from:
-        raise Mistake("voltage_trace needs one voltmeter, or one multimeter that records V_m")
+        raise WrongValue("voltage_trace needs one voltmeter, or one multimeter that records V_m")
     if detec.record_to == "ascii":
         rows = read_files(detec.filenames)
         senders, times, potentials = (
@@ -48,7 +48,7 @@ def _plot(rows: NDArray[Any], neurons: Any, title: str | None, grayscale: bool, 
     import matplotlib.pyplot as plt
 
     if len(rows) == 0:
-        raise Mistake("there are no samples to plot")
+        raise WrongValue("there are no samples to plot")
     lines = []
     for neuron in np.unique(rows[:, 0] if neurons is None else neurons).astype(int):
         own = rows[rows[:, 0] == neuron]

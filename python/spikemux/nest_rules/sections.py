@@ -72,8 +72,9 @@ def stimulus_keys(model: str, values: Mapping[str, Any]) -> Table:
         weights, repeats = keys["spike_weights"], keys["spike_multiplicities"]
         if len(weights) not in (0, len(times)):
             raise UnsupportedError("spike_weights that were set for another number of spike_times")
-        keys = {"model": model, "spike_times": _repeated(times, repeats)}
-        keys |= {"spike_weights": _repeated(weights, repeats)} if len(weights) > 0 else {}
+        is_sent = _repeated(keys["spike_times"] > 0, repeats)  # No window includes its origin.
+        keys = {"model": model, "spike_times": _repeated(times, repeats)[is_sent]}
+        keys |= {"spike_weights": _repeated(weights, repeats)[is_sent]} if len(weights) > 0 else {}
     keys |= window(values)
     return keys
 

@@ -54,7 +54,8 @@ class ValueRules:
         return self.reported.union(self.defaults())
 
     def knows(self, key: str) -> bool:
-        return key in self.keys_in_nest
+        """Whether NEST has the key for this model."""
+        return key in self.carried or key in self.harmless or key in self.fixed or key in self.reported
 
     def obstacles(self, values: Mapping[str, Any]) -> Iterator[str]:
         """The keys whose values a model cannot express."""
