@@ -185,10 +185,12 @@ bool Connector::refuse(const Attempt& attempt, Mismatch mismatch, TimePoint now)
   if (attempt.dialled) {
     const Endpoint& endpoint = options_.endpoints[*attempt.dialled];
     options_.on_refusal(fmt::format("rank {} cannot use the process at {}:{} as rank {}: {}", options_.rank,
-                                    endpoint.host, endpoint.port, *attempt.dialled, describe(mismatch)));
+                                    endpoint.host, endpoint.port, *attempt.dialled,
+                                    describe(mismatch, attempt.hellos.theirs)));
   } else {
     options_.on_refusal(fmt::format("rank {} turned away a process on {}: {}", options_.rank,
-                                    remote_name(attempt.socket.get()), describe(mismatch)));
+                                    remote_name(attempt.socket.get()),
+                                    describe(mismatch, attempt.hellos.theirs)));
   }
   return false;
 }

@@ -20,12 +20,12 @@ std::uint32_t digest_of(const std::vector<Endpoint>& endpoints) {
 
 }  // namespace
 
-const char* describe(Mismatch mismatch) {
+std::string describe(Mismatch mismatch, const LinkHello& theirs) {
   switch (mismatch) {
     case Mismatch::protocol:
       return "it does not speak the spikemux protocol";
     case Mismatch::version:
-      return "it speaks another version of the protocol";
+      return describe_other_release(theirs.version);
     case Mismatch::run:
       return "it belongs to another run, or has another model, layout or version";
     case Mismatch::generation:

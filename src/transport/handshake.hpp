@@ -10,18 +10,16 @@
 #include <array>
 #include <optional>
 
+#include "base/release.hpp"
 #include "spikemux/tcp_transport.hpp"
 #include "transport/authenticator.hpp"
 
 namespace spikemux {
 
-/// Raise it with any change to the handshake, the framing or the rings.
-inline constexpr std::uint32_t transport_version = 6;
-
 /// The size, `magic` and `version` stay in all versions, so that a mismatch can be named.
 struct LinkHello {
   std::array<char, 8> magic = {'s', 'p', 'i', 'k', 'e', 'm', 'u', 'x'};
-  std::uint32_t version = transport_version;
+  ReleaseTag version = own_release_tag();
   Rank processes = 0;
   Rank from = 0;
   Rank to = 0;
@@ -57,7 +55,7 @@ struct LinkKeys {
 };
 
 /// Ends a sentence about the peer.
-const char* describe(Mismatch mismatch);
+std::string describe(Mismatch mismatch, const LinkHello& theirs);
 
 class Credentials {
  public:

@@ -51,7 +51,7 @@ CrewLink::CrewLink(const Request& request) : list_(request.host_options.hosts) {
                                    .machines = list_.machines(list_.count()),
                                    .endpoints = list_.launcher_endpoints(),
                                    .secret = read_secret(request.host_options.secret_file),
-                                   .run = checksum(text_bytes("crew " SPIKEMUX_VERSION)),
+                                   .run = checksum(text_bytes("crew")),
                                    .shared_memory = false,
                                    .spin = false,
                                    .on_refusal = mention,

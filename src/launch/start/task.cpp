@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/reading.hpp"
+#include "base/release.hpp"
 #include "launch/start/members/machine_list.hpp"
 #include "launch/start/members/muster.hpp"
 #include "launch/start/members/rendezvous.hpp"
@@ -157,7 +158,13 @@ class StartedRank {
     task_.rank = mpi_->rank();
     task_.size = mpi_->size();
     bindings_ = mpi_->gather(own_binding());
-    task_.job = mpi_->gather(random_id()).at(0);
+    // One gather serves both, since every release must make the same calls up to here.
+    const std::vector<Digest> words = mpi_->gather(Digest{own_release_tag()} << 32 | random_id() >> 32);
+    for (Rank rank = 0; rank < task_.size; ++rank) {
+      if (const auto theirs = static_cast<ReleaseTag>(words.at(rank) >> 32); theirs != own_release_tag())
+        throw InputError(fmt::format("rank {} cannot take part: {}", rank, describe_other_release(theirs)));
+    }
+    task_.job = words.at(0);
     for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
     muster_.emplace(*mpi_transports_.back(), timeouts);
     has_met_ = true;
