@@ -9,3 +9,5 @@
 **Fix.** They have room for `Wmax`, and for what a branch has inherited or multiplied. [The range of the sums](../range-of-the-sums.md) has the design and its limit.
 
 **Test.** `tests/cli/test_input_limits.py`: `the_sums_have_room_for_weights_that_learn_up_to_their_bound`.
+
+**Still open** for `stdp_pl_synapse_hom`, which has no bound from which the range could follow. The expected failure is `the_sums_have_room_for_weights_that_learn_without_a_bound`.

@@ -4,6 +4,7 @@ import shutil
 from array import array
 
 import pytest
+from known_bugs import demand, open_bug
 from lab import ROOT
 
 MODEL = """
@@ -81,6 +82,16 @@ def test_the_sums_have_room_for_weights_that_learn_up_to_their_bound(lab, neuron
         for name, end in (("E", 39), ("Q", 40))
     )
     assert sent.count("\n") == relayed.count("\n") > 0
+
+
+@open_bug(626, "weights that a power law lets grow far stop a run below the stated limit of input")
+def test_the_sums_have_room_for_weights_that_learn_without_a_bound(lab):
+    (lab.path / "m.toml").write_text(GROWING.format(neuron="iaf_psc_exp", bound=1))
+    rule = ("model=stdp_pl_synapse_hom", "params={ lambda = 100, alpha = 0 }")
+    options = [word for each in rule for word in ("--set", f"synapse_type.L.{each}")]
+    done = lab.call("run", "m.toml", "--out", "run", *options, expect=None)
+    demand("summed exactly" not in done.stderr, done.stderr)
+    assert done.returncode == 0, done.stderr
 
 
 def test_sums_that_were_saved_without_that_room_go_on_alike(lab):
