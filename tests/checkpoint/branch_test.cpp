@@ -45,9 +45,9 @@ TEST_F(Branch, OutlastsOneDamagedFileAfterAnotherOfItsFirstCheckpointOnOneDisk) 
   branch_off();
   finish(2, 1, 40);
   std::filesystem::remove_all(origins_folder(0));
-  for (const char* name : {"part1.state", "copy1.state", "part1.state"}) {
-    spoil(checkpoints().at(0) / name);
-    ASSERT_EQ(run_all(2, 1, 40)[0].error, "") << name;
+  for (const Path& file : files_in(folder(), ".state")) {
+    spoil(file);
+    ASSERT_EQ(run_all(2, 1, 40)[0].error, "") << file;
   }
   EXPECT_EQ(finish(2, 1, 60).result.first_step, 40U);
 }

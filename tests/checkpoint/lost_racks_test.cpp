@@ -94,6 +94,25 @@ TEST_P(SavedSteps, OutlastADiskAfterAnyFileWasHarmedInTheRun) {
   harm_each_file(2, [&] { expect_to_outlast(racks(2), 2, 90); });
 }
 
+TEST_P(SavedSteps, OnOneDiskOutlastAnyLostOrBrokenFolderOfEarlierState) {
+  store(2, 1);
+  finish(2, 1, 90);
+  back_up();
+  std::vector<Path> folders;
+  for (const auto& entry : fs::recursive_directory_iterator(folder() / "checkpoints")) {
+    if (entry.is_directory() && entry.path().native().find("checkpoints/step0000000090") == std::string::npos)
+      folders.push_back(entry.path());
+  }
+  for (const Path& each : folders) {
+    expect_to_outlast({{each}}, 1, 90);
+    if (!each.filename().native().starts_with("step")) continue;  // The next save must write into the others.
+    disk.is_broken = [&](const Path& path) { return path.native().starts_with(each.native()); };
+    EXPECT_EQ(finish(2, 1, 100).result.first_step, 90U) << each;
+    disk.is_broken = [](const Path&) { return false; };
+    put_back();
+  }
+}
+
 TEST_P(SavedSteps, OnOneDiskHaveTheirCopiesAgainAfterAnyFileWasHarmedInTheRun) {
   store(1, 1);
   harm_each_file(1, [&] {

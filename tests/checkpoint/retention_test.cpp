@@ -288,8 +288,10 @@ TEST_F(Retention, OnOneDiskNoDamagedPartCostsBothCheckpoints) {
 
 TEST_F(Retention, OnOneDiskOneFileOfAnAnchorAfterTheOtherMayBeDamaged) {
   run_on_an_anchor(2, 1, 100);
-  for (const char* name : {"part1.state", "copy1.state", "part1.state"}) {
-    spoil(checkpoints().front() / name);
+  const Path part = checkpoints().front() / "part1.state";
+  const Path copy = folder() / "checkpoints/copies" / checkpoints().front().filename() / "copy1.state";
+  for (const Path& file : {part, copy, part}) {
+    spoil(file);
     EXPECT_EQ(finish(2, 1, 100).result.first_step, 100U);
   }
   policy.replayable = Replayable::copied;

@@ -63,7 +63,7 @@ def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
     damaged = shutil.copytree(run, lab.path / "damaged")
     next(damaged.glob("checkpoints/step0000000602*/part1.state")).unlink()
     assert weights(lab, "damaged") == weights(lab, "new")
-    next(damaged.glob("checkpoints/step0000000602*/copy1.state")).unlink()
+    next(damaged.glob("checkpoints/copies/step0000000602*/copy1.state")).unlink()
     assert "missing or damaged" in lab.call("weights", damaged, "--synapse-type", "learning", expect=2).stderr
     assert "builds on that of step 602" in lab.call("resume", damaged, "--duration", 300).stderr
     lab.check("damaged", earlier_model(lab))
@@ -158,7 +158,7 @@ def test_with_slices_neither_the_replay_nor_the_folder_grows(lab):
     lab.call("run", MODEL, "--out", "whole", "--duration", 600)
     assert weights(lab, "run") == weights(lab, "whole")
 
-    for file in lab.path.glob("run/checkpoints/slices/step0000005400*/*1.state"):
+    for file in lab.path.glob("run/checkpoints/*slices/step0000005400*/*1.state"):
         file.unlink()
     assert "missing or damaged" in lab.call("weights", "run", "--synapse-type", "learning", expect=2).stderr
     assert "builds on that of step 5400" in lab.call("resume", "run", "--duration", 630).stderr

@@ -27,6 +27,16 @@ std::map<std::pair<Step, Epoch>, checkpoint::Chain> chains_on(const Volume& volu
   return chains;
 }
 
+/// The folder of the state that a file is a part or a copy of.
+Path state_of(const Path& file) {
+  const Path folder = file.parent_path();
+  for (const auto kind : {checkpoint::StateKind::checkpoint, checkpoint::StateKind::slices}) {
+    if (folder.parent_path() == checkpoint::copies_in(run_folder, kind))
+      return checkpoint::states_in(run_folder, kind) / folder.filename();
+  }
+  return file.parent_path();
+}
+
 bool is_intact(Disk& disk, const Path& part) try {
   checkpoint::PartReader(disk, part).verify();
   return true;
@@ -149,7 +159,7 @@ void Checker::check_links(const std::set<const Volume*>& all, const Volume& own,
     for (const Path& file : synced->files_in(checkpoint::checkpoints_in(run_folder))) {
       if (const auto name = checkpoint::PartName::parse(file.filename().string());
           name && is_intact(*disk, file))
-        places[{file.parent_path(), name->part}].emplace(volume, all.size() == 1 && name->copy);
+        places[{state_of(file), name->part}].emplace(volume, all.size() == 1 && name->copy);
     }
   }
   for (const checkpoint::Link& link : chain.links) {
@@ -176,7 +186,7 @@ void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
   std::set<Path> checkpoints;
   std::set<Path> bases;
   for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints")) {
-    const Path folder = file.parent_path();
+    const Path folder = state_of(file);
     (folder.parent_path().filename() == "bases" ? bases : checkpoints).insert(folder);
   }
   if (model_.has_slices) {

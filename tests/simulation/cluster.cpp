@@ -417,8 +417,12 @@ bool Cluster::follows_a_due_timeout(const Process& process) const {
 void Cluster::judge_exit(const Process& process) {
   if (process.failure.empty()) return;
   has_failed_ = true;
+  // Once files were lost on all disks, a read that fails later makes the run ask its user.
+  const bool asks_about_a_true_loss =
+      !around_.checker.trusts_marks() &&
+      process.failure.find("resume once the disk works again") != std::string::npos;
   const bool is_excused = (process.failure.ends_with("a simulated failure") && has_seen_disk_error()) ||
-                          follows_a_due_timeout(process) || is_stranded(process);
+                          follows_a_due_timeout(process) || is_stranded(process) || asks_about_a_true_loss;
   if (process.exit_status != 3) {
     timeline_.fail(fmt::format("resume: exit status {}: {}", *process.exit_status, process.failure));
   } else if (!is_excused) {

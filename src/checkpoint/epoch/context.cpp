@@ -48,8 +48,10 @@ Machines group_by_sightings(const Machines& machines, const std::vector<Sighting
 
 /// What lies behind a link may be another run's, or be shared by machines that do not share the rest.
 void require_one_unit(Disk& disk, const Path& run_folder) {
-  for (const Path& each : {checkpoints_in(run_folder), states_in(run_folder, StateKind::base),
-                           states_in(run_folder, StateKind::slices), record_in(run_folder)}) {
+  for (const Path& each :
+       {checkpoints_in(run_folder), states_in(run_folder, StateKind::base),
+        states_in(run_folder, StateKind::slices), copies_in(run_folder, StateKind::checkpoint),
+        copies_in(run_folder, StateKind::slices), record_in(run_folder)}) {
     if (!disk.leads_elsewhere(each)) continue;
     throw InputError(fmt::format(
         "{} is a link or a mount, through which a run does not write; put a copy of its files in its place",

@@ -26,6 +26,17 @@ inline Path states_in(const Path& run_folder, StateKind kind) {
   return checkpoints_in(run_folder) / (kind == StateKind::base ? "bases" : "slices");
 }
 
+/// On one disk, the copies have folders of their own, so that one damaged folder does not take both files.
+inline Path copies_in(const Path& run_folder, StateKind kind) {
+  return checkpoints_in(run_folder) / (kind == StateKind::slices ? "copied-slices" : "copies");
+}
+
+/// Both, but bases have no copies.
+inline std::vector<Path> states_and_copies_in(const Path& run_folder, StateKind kind) {
+  if (kind == StateKind::base) return {states_in(run_folder, kind)};
+  return {states_in(run_folder, kind), copies_in(run_folder, kind)};
+}
+
 /// A checkpoint's folder, with one part for each process that wrote it.
 struct CheckpointId {
   Step step = 0;

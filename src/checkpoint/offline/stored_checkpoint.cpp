@@ -49,10 +49,12 @@ class AllItems final : public ItemReader {
   AllItems(const RunFiles& run, const CheckpointId& id, StateKind kind,
            std::optional<std::uint64_t> most_open = {})
       : disk_(run.disk), model_(run.model), most_open_(most_open), parts_(id.parts) {
-    const Path folder = states_in(run.folder, kind) / id.name();
     // By number, up to the first that is missing. A run that goes on may remove them while they are listed.
     for (Rank number = 0; number < id.parts; ++number) {
-      for (const bool copy : {false, true}) add_file(id, number, folder / PartName{number, copy}.name());
+      for (const Path& states : states_and_copies_in(run.folder, kind)) {
+        for (const bool copy : {false, true})
+          add_file(id, number, states / id.name() / PartName{number, copy}.name());
+      }
       if (parts_[number].files.empty()) break;
     }
     std::sort(items_.begin(), items_.end(),
@@ -139,7 +141,11 @@ class AllItems final : public ItemReader {
 
 std::vector<CheckpointId> candidates(Disk& disk, const Path& folder, Interval steps,
                                      StateKind kind = StateKind::checkpoint) {
-  std::vector<CheckpointId> ids = parse_all<CheckpointId>(list_unless_broken(disk, states_in(folder, kind)));
+  std::vector<CheckpointId> ids;
+  std::vector<Path> folders = states_and_copies_in(folder, kind);
+  std::ranges::reverse(folders);  // The copies first, since the other listing is the first to be out of date.
+  for (const Path& states : folders)
+    std::ranges::copy(parse_all<CheckpointId>(list_unless_broken(disk, states)), std::back_inserter(ids));
   std::erase_if(ids, [&](const CheckpointId& id) { return id.step < steps.first || id.step > steps.last; });
   sort_newest_first(ids);
   return ids;

@@ -37,9 +37,10 @@ class Intake {
     }
   }
 
-  void take_states(StateKind kind) {
-    for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk_, states_in(other_, kind)))) {
-      const Path parts = states_in({}, kind) / id.name();
+  /// `states` is relative to both folders.
+  void take_states(const Path& states) {
+    for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk_, other_ / states))) {
+      const Path parts = states / id.name();
       for (const PartName& name : parse_all<PartName>(list_unless_broken(disk_, other_ / parts))) {
         take(parts / name.name(), [&](const Path& file) {
           const PartReader part(disk_, file);
@@ -142,7 +143,9 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
   if (own && theirs) require_own_run(*own, *theirs, other);
   Intake intake(noting, folder, other, own ? own : theirs);
   intake.take_segments();
-  for (const StateKind kind : all_state_kinds) intake.take_states(kind);
+  for (const StateKind kind : all_state_kinds) {
+    for (const Path& states : states_and_copies_in({}, kind)) intake.take_states(states);
+  }
   if (kinship == Kinship::same_run) intake.take_progress();
   noting.require_no_failure(is_of_other);
   return std::move(intake).result();

@@ -1,7 +1,6 @@
 #include "checkpoint/recovery/base_survey.hpp"
 
 #include "checkpoint/epoch/collectives.hpp"
-#include "checkpoint/files/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -42,8 +41,6 @@ std::optional<ReplayStart> find_replay_start(const Context& context, const Searc
 
 std::optional<ReplayStart> find_links(const Context& context, const SearchPath& folders, const Chain& chain,
                                       const std::set<Path>& distrusted, RunObserver& observer, Step& lost) {
-  const Path slices = states_in(context.folder, StateKind::slices);
-  if (context.leads() && !list_unless_broken(context.disk, slices).empty()) context.disk.sync_folder(slices);
   // Reading all links takes as long as a good part of the replay, so at the first try it goes on beside that.
   const bool has_met_damage = holds_anywhere(context.communicator, Channel::main, !distrusted.empty());
   ReplayStart start;

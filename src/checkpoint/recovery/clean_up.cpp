@@ -66,8 +66,10 @@ void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mar
   const std::vector<CheckpointId> all = may_be_brief_ ? list_checkpoints(context_, folders_) : unsaved;
   if (!context_.leads()) return;
   // A link is written before its checkpoint.
-  auto links = parse_all<CheckpointId>(
-      list_unless_broken(context_.disk, states_in(context_.folder, StateKind::slices)));
+  std::vector<CheckpointId> links;
+  for (const Path& states : states_and_copies_in(context_.folder, StateKind::slices))
+    std::ranges::copy(parse_all<CheckpointId>(list_unless_broken(context_.disk, states)),
+                      std::back_inserter(links));
   std::erase_if(links, [&](const CheckpointId& id) {
     return id.epoch != mark.epoch || id.step <= choice.step() ||
            std::ranges::count(all, id) > std::ranges::count(unsaved, id);
@@ -77,7 +79,9 @@ void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mar
     throw_if_overtaken(context_);
     remove_earlier_checkpoints(
         context_, [&](const CheckpointId& id) { return std::ranges::count(ids, id) > 0; }, kind);
-    context_.disk.sync_folder(states_in(context_.folder, kind));
+    for (const Path& states : states_and_copies_in(context_.folder, kind)) {
+      if (context_.disk.is_folder(states)) context_.disk.sync_folder(states);
+    }
   };
   remove(unsaved, StateKind::checkpoint);
   remove(links, StateKind::slices);

@@ -25,13 +25,16 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
   std::map<Rank, Bytes> lists;
   for (const SearchedFolder& folder : folders) {
     if (folder.of_origin && id.step > context.origin_step()) continue;
-    for (const auto& name : parse_all<PartName>(
-             list_unless_broken(context.disk, states_in(folder.path(context), kind) / id.name()))) {
-      if (name.part >= id.parts) continue;
-      ByteWriter output(lists[examiner_of(folder.readers, name.part)]);
-      output.put(name.part);
-      output.varint(folder.of_origin ? 1 : 0);
-      output.array(name.name());
+    const Path& top = folder.path(context);
+    for (const Path& states : states_and_copies_in({}, kind)) {
+      for (const auto& name :
+           parse_all<PartName>(list_unless_broken(context.disk, top / states / id.name()))) {
+        if (name.part >= id.parts) continue;
+        ByteWriter output(lists[examiner_of(folder.readers, name.part)]);
+        output.put(name.part);
+        output.varint(folder.of_origin ? 1 : 0);
+        output.array((states / id.name() / name.name()).native());
+      }
     }
   }
   std::vector<Parcel> parcels;
@@ -48,7 +51,7 @@ std::vector<PartFile> files_to_examine(const Context& context, const SearchPath&
   for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {
       PartFile file{input.get<Rank>(), {input.varint() != 0}};
-      file.path = states_in(file.folder.path(context), kind) / id.name() / input.text();
+      file.path = file.folder.path(context) / input.text();
       files.push_back(std::move(file));
     }
   }
@@ -162,12 +165,14 @@ std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchP
                                            StateKind kind) {
   std::vector<CheckpointId> ids;
   for (const SearchedFolder& folder : folders) {
-    // What is not among the checkpoints gets removed, while a base that is missed only costs time.
-    const Path states = states_in(folder.path(context), kind);
-    for (const auto& id :
-         parse_all<CheckpointId>(kind == StateKind::checkpoint ? context.disk.list(states)
-                                                               : list_unless_broken(context.disk, states))) {
-      if (folder.of_origin ? id.step <= context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
+    for (const Path& states : states_and_copies_in(folder.path(context), kind)) {
+      // What is not among the checkpoints gets removed, while the run can do without a base or a copy.
+      const bool is_needed = states == checkpoints_in(folder.path(context));
+      const std::vector<std::string> names =
+          is_needed ? context.disk.list(states) : list_unless_broken(context.disk, states);
+      for (const auto& id : parse_all<CheckpointId>(names)) {
+        if (folder.of_origin ? id.step <= context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
+      }
     }
   }
   sort_newest_first(ids);

@@ -87,6 +87,15 @@ void doubt_single_witness(const Context& context, const Mark& stored, const Mark
       "may hold a later step");
 }
 
+/// For a site's leader. Whoever made or moved those folders need not have synced them.
+void sync_names_of_states(const Context& context) {
+  for (const Path& states :
+       {states_in(context.folder, StateKind::slices), copies_in(context.folder, StateKind::slices),
+        copies_in(context.folder, StateKind::checkpoint)}) {
+    if (!list_unless_broken(context.disk, states).empty()) context.disk.sync_folder(states);
+  }
+}
+
 std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_finished) {
   return fmt::format("the checkpoint of step {} is lost: {}; {} from {}", saved, choice.loss,
                      has_finished ? "a longer run would recompute" : "recomputing",
@@ -270,7 +279,10 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
   const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});
-  if (context.leads()) reinstate_intact_segments(context);
+  if (context.leads()) {
+    reinstate_intact_segments(context);
+    sync_names_of_states(context);
+  }
   auto [start, first, links] = find_start(context, simulation, options, newest, mark.held, observer);
   // A link's file is mended under its old name.
   for (const Link& link : start.checkpoint ? start.checkpoint->chain.links : std::vector<Link>()) {

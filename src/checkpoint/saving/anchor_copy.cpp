@@ -16,6 +16,8 @@ std::optional<Damage> damage_of(Disk& disk, const Path& part) try {
 
 void copy_file(const Context& context, const Path& from, const Path& to) {
   const SealedFile source(context.disk, from, FileKind::part);
+  const Path folder = to.parent_path();
+  context.disk.make_folder(folder);
   NewFile copy(context.disk, to, writer_tag(context.epoch));
   Bytes chunk;
   for (std::uint64_t offset = 0; offset < source.size(); offset += chunk.size()) {
@@ -25,20 +27,39 @@ void copy_file(const Context& context, const Path& from, const Path& to) {
   }
   PartReader(context.disk, copy.unfinished_path()).verify();
   copy.replace();
-  context.disk.sync_folder(to.parent_path());
+  for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
+    context.disk.sync_folder(each);
+}
+
+bool is_broken(Disk& disk, const Path& folder) try {
+  disk.list(folder);
+  return false;
+} catch (const BrokenFile&) {
+  return true;
 }
 
 }  // namespace
 
 void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number, StateKind kind) {
   if (context.sites.count() > 1) return;
-  const Path part = context.folder_of(anchor, kind) / PartName{number}.name();
-  const Path copy = context.folder_of(anchor, kind) / PartName{number, true}.name();
-  const std::optional<Damage> of_part = damage_of(context.disk, part);
-  const bool lacks_copy = damage_of(context.disk, copy).has_value();
-  if (of_part && lacks_copy) throw Damage(*of_part);
-  if (of_part) copy_file(context, copy, part);
-  if (lacks_copy) copy_file(context, part, copy);
+  const Path own = context.folder_of(anchor, kind);
+  const Path twin = copies_in(context.folder, kind) / anchor.name();
+  const std::string part = PartName{number}.name();
+  const std::string copy = PartName{number, true}.name();
+  std::vector<Path> intact;
+  std::vector<Damage> lacking;
+  // The last two stand in for a folder that is broken. Releases up to 0.7.1 used the third.
+  for (const Path& file : {own / part, twin / copy, own / copy, twin / part}) {
+    const std::optional<Damage> damage = damage_of(context.disk, file);
+    damage ? lacking.push_back(*damage) : intact.push_back(file);
+    if (intact.size() == 2) return;
+  }
+  if (intact.empty()) throw Damage(lacking.front());
+  for (const Damage& each : lacking) {
+    if (!each.is_unread || !is_broken(context.disk, each.file.parent_path()))
+      return copy_file(context, intact[0], each.file);
+  }
+  lacking.front().throw_if_unread();
 }
 
 }  // namespace spikemux::checkpoint

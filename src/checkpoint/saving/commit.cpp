@@ -57,6 +57,15 @@ std::vector<Name> of_earlier_epochs(const Context& context, const Path& folder) 
   return names;
 }
 
+std::vector<std::pair<CheckpointId, Path>> earlier_folders(const Context& context, StateKind kind) {
+  std::vector<std::pair<CheckpointId, Path>> folders;
+  for (const Path& states : states_and_copies_in(context.folder, kind)) {
+    for (const auto& id : of_earlier_epochs<CheckpointId>(context, states))
+      folders.emplace_back(id, states / id.name());
+  }
+  return folders;
+}
+
 }  // namespace
 
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor,
@@ -140,19 +149,23 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind, bool may_be_anchor) {
   const Path folder = context.folder_of(id, kind);
   discard(context.disk, folder / PartName{context.rank()}.name());
-  const auto remove_copy = [&](Rank rank) { discard(context.disk, folder / PartName{rank, true}.name()); };
-  for (const Spacing spacing : context.ring.spacings())
-    std::ranges::for_each(context.ring.copied_to(context.rank(), spacing), remove_copy);
-  if (context.sites.count() == 1 && may_be_anchor) remove_copy(context.rank());
+  for (const Spacing spacing : context.ring.spacings()) {
+    for (const Rank rank : context.ring.copied_to(context.rank(), spacing))
+      discard(context.disk, folder / PartName{rank, true}.name());
+  }
   discard(context.disk, folder);  // the last process to get here succeeds
+  if (context.sites.count() > 1 || !may_be_anchor) return;
+  for (const Path& each : {folder, copies_in(context.folder, kind) / id.name()}) {
+    for (const bool copy : {false, true}) discard(context.disk, each / PartName{context.rank(), copy}.name());
+    discard(context.disk, each);
+  }
 }
 
 void remove_earlier_checkpoints(const Context& context,
                                 const std::function<bool(const CheckpointId&)>& outdated, StateKind kind) {
   if (!context.leads()) return;
-  for (const auto& id : of_earlier_epochs<CheckpointId>(context, states_in(context.folder, kind))) {
+  for (const auto& [id, folder] : earlier_folders(context, kind)) {
     if (!outdated(id)) continue;
-    const Path folder = context.folder_of(id, kind);
     discard(context.disk, folder);  // If it is a link, what that leads to may be another run's.
     for (const std::string& name : list_unless_broken(context.disk, folder)) {
       if (PartName::parse(name) || writer_of_unfinished(name, id)) discard(context.disk, folder / name);
@@ -170,8 +183,9 @@ void remove_unfinished_files(const Context& context) {
       discard(disk, folder / probe.name());
   }
   for (const StateKind kind : all_state_kinds) {
-    for (const auto& id : of_earlier_epochs<CheckpointId>(context, states_in(context.folder, kind))) {
-      const Path folder = context.folder_of(id, kind);
+    for (const auto& each : earlier_folders(context, kind)) {
+      const CheckpointId& id = each.first;
+      const Path& folder = each.second;
       std::vector<std::string> names = list_unless_broken(disk, folder);
       std::erase_if(names, [&](const std::string& name) {
         const bool is_left_over = writer_of_unfinished(name, id).value_or(context.epoch) < context.epoch;
