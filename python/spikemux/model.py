@@ -213,7 +213,7 @@ def _without_dots(path: Path) -> Path:
 def _find_edges(file: Path, name: str) -> Path:
     """Beside the given name, as for the program, or else beside the file that it is a link to."""
     places = [_without_dots(folder / name) for folder in (file.parent.resolve(), file.resolve().parent)]
-    return next(filter(os.path.exists, places), places[0])
+    return next(filter(Path.exists, places), places[0])
 
 
 def _is_same(one: PathLike, other: PathLike) -> bool:
@@ -230,7 +230,7 @@ def _edge_names_in(file: Path) -> set[str]:
 
 def _refuse_namesake(edges: PathLike, namesake: Path) -> None:
     """A model that was loaded through the link has the one, where the real file means the other."""
-    if os.path.isfile(edges) and namesake.is_file() and not filecmp.cmp(edges, namesake, shallow=False):
+    if Path(edges).is_file() and namesake.is_file() and not filecmp.cmp(edges, namesake, shallow=False):
         raise InputError(f"through a link, {edges} and {namesake} have one name; save under the real one")
 
 

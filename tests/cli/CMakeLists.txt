@@ -29,7 +29,7 @@ endmacro()
 # These mostly wait, or start the program hundreds of times. The threads and messages that they use are also those of
 # test_hosts.py, test_members.py and test_evictions.py.
 if(SPIKEMUX_SANITIZE)
-  leave_out(changed_lists cut_copies cut_off_witness evicted_machines identity job_script leftover_folders majorities
+  leave_out(changed_lists cut_copies cut_off_witness evicted_machines failed_calls identity job_script leftover_folders majorities
             old_disks one_disk rejoining restarted_leader rivals starved_ranks upgraded_clusters)
 endif()
 # These are about input and folders, which one thread reads.

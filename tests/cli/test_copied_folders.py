@@ -113,3 +113,19 @@ def test_a_waiting_host_whose_folder_was_moved_leaves_the_next_one_alone(lab):
     probe, seen = lab.path / "moved/lock-probe", set()
     until(lambda: seen.add(probe.read_bytes()) or len(seen) > 2 or (lab.path / "run/lock-probe").exists())
     assert not (lab.path / "run/lock-probe").exists()
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("lost", [False, True])
+def test_an_older_backup_that_is_put_back_shortens_no_run(lab, machines, lost):
+    cluster = Cluster(lab, machines).run_until(30)
+    for folder in cluster.folders:
+        shutil.copytree(lab.path / folder, lab.path / "backup" / folder)
+    cluster.resume_until(90)
+    for folder in cluster.folders:
+        if lost:
+            shutil.rmtree(lab.path / folder / "checkpoints")
+        shutil.copytree(lab.path / "backup" / folder, lab.path / folder, dirs_exist_ok=True)
+    commands = [cluster.resume(each) for each in cluster.all]
+    assert [each.end() for each in commands] == [0] * machines and lab.report()["last_step"] == 900
+    lab.check()

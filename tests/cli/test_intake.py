@@ -1,6 +1,7 @@
 """Other machines' folders inside a run's are taken in once, and stay as they are."""
 
 import errno
+import os
 import shutil
 
 import pytest
@@ -10,7 +11,7 @@ from gates import Gates, needs_gates
 from lab import MODEL
 from seeds import seeds
 from test_identity import ends, spikes, warm_up
-from trees import snapshot
+from trees import plant, snapshot
 
 ALONE = ("--hosts", "localhost")
 
@@ -97,8 +98,8 @@ def test_an_old_disk_that_was_resumed_by_itself_hides_no_later_subfolder(lab):
     weights = ("weights", "run", "--synapse-type", "learning")
     for words in (weights, ("branch", "run", "--out", "next", "--duration", 90)):
         assert "has gone on in run/good" in lab.call(*words, expect=2).stderr
-    assert "less than the 80 ms" in lab.call("resume", "run", expect=2).stderr
-    lab.call("resume", "run", "--duration", 80)
+    assert "less than the 80 ms" in lab.call("resume", "run", "--duration", 40, expect=2).stderr
+    lab.call("resume", "run")
     assert lab.report()["first_step"] == 800
     assert lab.call(*weights).stdout == lab.call("weights", "run/good", *weights[2:]).stdout
     lab.check()
@@ -189,3 +190,36 @@ def test_of_two_files_with_one_name_the_intact_one_counts(lab, draw):
     before = snapshot(backup)
     goes_on_from_the_saved_step(lab)
     assert snapshot(backup) == before
+
+
+def test_subfolders_make_up_for_later_damage_to_their_step(lab):
+    gather(lab)
+    lab.call("resume", "run", *ALONE, "--processes", 1)
+    [part] = lab.path.glob("run/checkpoints/step0000000500-parts1-*/part0.state")
+    part.write_bytes(part.read_bytes()[:200] + b"damage" + part.read_bytes()[206:])
+    goes_on_from_the_saved_step(lab)
+
+
+@pytest.mark.parametrize("name", ["export/run.json", "export/run.json.spare", "report.json"])
+@pytest.mark.parametrize("kind", ["deep", "pipe"])
+def test_an_odd_file_with_the_name_of_a_runs_is_passed_over(lab, name, kind):
+    lab.call("run", MODEL, "--out", "run", "--duration", 10)
+    file = lab.path / "run" / name
+    file.parent.mkdir(exist_ok=True)
+    file.unlink(missing_ok=True)
+    if kind == "pipe":
+        os.mkfifo(file)
+    else:
+        file.write_text('{"format":1,"tree":' + "[" * 400_000 + "]" * 400_000 + "}")
+    assert lab.start("status", "run").process.wait(60) == 0
+    lab.call("resume", "run", "--duration", 20)
+    lab.check()
+
+
+def test_a_users_large_run_json_in_a_subfolder_is_not_read(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 10)
+    [file] = plant(lab.path / "run", "export/run.json")
+    os.truncate(file, size := 1 << 30)
+    command = lab.start("status", "run")
+    _, status, usage = os.wait4(command.pid, 0)
+    assert status == 0 and usage.ru_maxrss * 1024 < size / 2

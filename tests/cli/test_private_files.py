@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster
+from earlier import ACCEPT, stored
+from gates import Gates, needs_gates
 from lab import MODEL
 from test_members import outcome_of_resuming_the_first
 from test_old_disks import notes_of
@@ -61,3 +63,16 @@ def test_a_weak_secret_is_refused(lab, text, mode, cause):
     options = (*Cluster(lab, 2).host_options(0)[:-1], secret, "--timeout", 1)
     assert cause in lab.call("run", MODEL, "--out", "run", *options, expect=2).stderr
     assert not (lab.path / "run").exists()
+
+
+@needs_gates
+@pytest.mark.parametrize("origin", ["0.7.0/script", "0.5.1/edges"])
+def test_a_branch_shows_its_origins_model_to_no_other_user(lab, monkeypatch, origin):
+    lab.callback(os.umask, os.umask(0))
+    stored(lab, origin)
+    monkeypatch.setenv("TMPDIR", str(lab.path))
+    with Gates(lab, monkeypatch).closed("read", f"{lab.path}/spikemux-") as reached:
+        command = lab.start("branch", "run", "--out", "branch", "--duration", 150, ACCEPT)
+        reached()
+        assert [each.stat().st_mode & 0o077 for each in lab.path.glob("spikemux-*")] == [0]
+    assert command.end() == 0

@@ -1,6 +1,7 @@
 // Who may enter a run's folder, and what `status` makes of it.
 #include "launch/folder.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
@@ -149,13 +150,17 @@ TEST_F(Status, ASlowDiskMakesNoRankLookPaused) {
   using namespace std::chrono_literals;
   auto rank = process({.index = 0, .state = State::running, .epoch = 1});
   const Path slow_file = folder_.path() / "report.json";
-  ASSERT_EQ(mkfifo(slow_file.c_str(), 0600), 0);  // opening it waits for a writer
+  // Opening it waits until this lease ends. The signal that asks for that is one that is ignored.
+  Descriptor leased(open(slow_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  ASSERT_EQ(fcntl(leased.get(), F_SETSIG, SIGURG), 0);
+  if (fcntl(leased.get(), F_SETLEASE, F_WRLCK) != 0) GTEST_SKIP() << "this file system has no leases";
   auto status = std::async(std::launch::async, [&] { return read(); });
   for (int tick = 0; tick < 25; ++tick) {
     rank->publish();
     std::this_thread::sleep_for(100ms);
   }
-  std::ofstream(slow_file).close();
+  EXPECT_EQ(status.wait_for(0s), std::future_status::timeout);
+  leased = {};
   EXPECT_THAT(status.get().waiting_for, IsEmpty());
 }
 

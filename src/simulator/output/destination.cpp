@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "base/reading.hpp"
+#include "base/renaming.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {
@@ -32,12 +33,13 @@ Path target_of(Path file) {
 Destination::Destination(const std::filesystem::path& file) try : file_(target_of(file)), draft_(file_) {
   if (is_a_folder(file)) throw InputError(fmt::format("cannot write {}: it is a folder", file.string()));
   const auto status = link_status_of(file_);
-  if (exists(status) && !is_regular_file(status)) return;
+  const bool is_new = status.type() == std::filesystem::file_type::not_found;
+  if (!is_new && status.type() != std::filesystem::file_type::regular) return;
   draft_ += fmt::format(".{}.part", getpid());
   if (!std::ofstream(draft_)) {
     throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
   }
-  if (exists(status)) {  // a private file stays so
+  if (!is_new) {  // a private file stays so
     std::error_code unsupported;
     permissions(
         draft_,
@@ -58,9 +60,8 @@ void Destination::commit() {
   if (draft_ == file_) return;
   // Or a power loss could leave the name on a part of the content.
   if (const auto draft = make_system_disk()->open(draft_)) draft->sync();
-  std::error_code error;
-  rename(draft_, file_, error);
-  if (error) throw Error(fmt::format("cannot write {}: {}", file_.string(), error.message()));
+  if (const int error = rename_or_error(draft_, file_); error != 0)
+    throw Error(fmt::format("cannot write {}: {}", file_.string(), std::strerror(error)));
 }
 
 OutputStream::OutputStream(const std::filesystem::path& file)

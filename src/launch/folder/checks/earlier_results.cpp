@@ -33,6 +33,8 @@ std::string mention_earlier_results(const Path& folder) {
     if (!found) found = read_manifest(folder);  // to tell the damage
     if (found) manifest.earlier_results = conversion::earlier_results(folder, *found);
   } catch (const LaterFormat&) {  // for the reader to refuse
+  } catch (const DiskError&) {
+    throw;
   } catch (const Error& error) {  // Most readers can do without the file at fault.
     std::string doubt = fmt::format("nothing shows that they are right, since {}", error.what());
     say(fmt::format("the results in {} may be an earlier release's, and {}", folder.string(), doubt));

@@ -10,6 +10,7 @@
 #include <map>
 
 #include "base/descriptor.hpp"
+#include "base/reading.hpp"
 #include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
@@ -36,7 +37,8 @@ Path own_file(const std::string& name) { return fmt::format("{}/{}{}", shared_me
 /// Differs for any copy of the folder.
 Digest identity_of(const Path& folder, std::uint64_t run) {
   struct statx status {};
-  statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 && shows_broken_file(errno))
+    throw ReadFailure("examine", folder, errno);
   if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
   const std::array<std::uint64_t, 3> words{
       status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};

@@ -37,11 +37,7 @@ std::string describe_side(std::span<const Course> courses, const Course& leader,
 
 Course Course::of(const Path& folder, const std::optional<Manifest>& manifest, Step reached) {
   const Path copy = model_folder(folder);
-  sim::LogPlace end;
-  try {
-    end = sim::end_of_log(sim::best_log_in(copy));
-  } catch (const DiskError&) {  // The ranks judge whether the other machines' logs can stand in.
-  }
+  const sim::LogPlace end = sim::FoundLog(copy).end;  // The ranks judge a file that cannot be read.
   const bool is_released = end.goal.is_release();
   return {folder,      copy / sim::change_log_name,
           reached,     {end.entries - (is_released ? 1 : 0), end.last_step},

@@ -102,7 +102,7 @@ Path new_scratch_folder() {
 Path model_folder(const Path& folder) { return folder / "model"; }
 
 bool can_add_to_model_folder(const Path& folder) {
-  return ::eaccess(model_folder(folder).c_str(), W_OK) == 0;
+  return ::eaccess(model_folder(folder).c_str(), W_OK) == 0 || shows_broken_file(errno);
 }
 
 void remove_tree(const Path& path) {

@@ -105,7 +105,12 @@ void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& fil
     const Path spare = copy / spare_of(file).name;
     try_to_keep(spare, [&] {
       disk->remove(spare);
-      if (!has_room_for_spare(folder, copy / file.name)) return;
+      if (!has_room_for_spare(folder, copy / file.name)) {
+        return say(
+            fmt::format("the disk has too little room for {}; the run goes on without that spare, so keep a "
+                        "copy of {} elsewhere",
+                        spare.string(), (copy / file.name).string()));
+      }
       earlier.keep(spare);
       try {
         write_spare(*disk, copy, file);

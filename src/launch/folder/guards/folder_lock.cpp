@@ -51,18 +51,31 @@ bool keep_trying(Duration limit, const std::function<bool()>& attempt) {
   return true;
 }
 
+/// Unless the disk has failed, the user has named a place that can hold no run.
+[[noreturn]] void refuse_place(std::string_view action, const Path& path, int error) {
+  if (shows_broken_file(error) && error != ELOOP && error != EISDIR && error != ENXIO)
+    throw ReadFailure(action, path, error);
+  throw InputError(ReadFailure(action, path, error).what());
+}
+
 Descriptor open_lock_file(const Path& folder) try {
   const auto disk = make_system_disk();
-  if (!disk->is_folder(folder)) {
-    disk->make_folder(folder);
+  if (!is_a_folder(folder)) {
+    try {
+      create_directories(folder);
+    } catch (const std::filesystem::filesystem_error& error) {
+      if (!is_a_folder(folder)) refuse_place("create", folder, error.code().value());
+    }
     disk->sync_folder(folder / "..");
   }
-  const bool is_new = Inode(lock_file(folder)).number == 0;
-  Descriptor file = open_or_create(lock_file(folder));
+  const bool is_new = !is_there(lock_file(folder));
+  Descriptor file(open(lock_file(folder).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+  if (const int error = errno; !file) refuse_place("open", lock_file(folder), error);
   if (is_new) disk->sync_folder(folder);  // it shows whose the names are that follow
   return file;
-} catch (const DiskError& error) {
-  throw InputError(error.what());
+} catch (const ReadFailure& failure) {
+  if (!failure.is_denied()) throw;
+  throw InputError(failure.what());
 }
 
 DiskError overtaken(const Path& folder) {

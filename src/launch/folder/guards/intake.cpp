@@ -77,7 +77,7 @@ Digest digest_of_tree(const Path& path, int levels) {
 /// An empty file that says that the subfolder, as it is now, has been taken in. Without it the work is only
 /// repeated.
 Path note_of(const Path& folder, const Subfolder& subfolder) {
-  Digest digest = 1;  // Up to 0.7.1 it was 0, and a note was also made after a failed read.
+  Digest digest = 0;
   for (const char* name : {"run.json", "checkpoints", "record"})
     digest = mix(digest + digest_of_tree(subfolder.path / name, 3));
   return folder / "checkpoints" / fmt::format("subfolder-{}.taken", hex(digest));
@@ -111,9 +111,22 @@ void refuse_other_history(const Path& folder, const Subfolder& subfolder) {
                         Course::of(subfolder.path, subfolder.manifest, steps_in(subfolder.path).first)});
 }
 
+bool holds_saved_state(const Path& folder) try {
+  open_checkpoint(*make_system_disk(), folder);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+/// Until then, the subfolder can make up for what the run has lost since it was taken in.
+bool has_left_behind(const Path& folder, const Subfolder& subfolder) {
+  return steps_in(folder).second > steps_in(subfolder.path).second && holds_saved_state(folder);
+}
+
 void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try {
   const Path note = note_of(folder, subfolder);
-  if (disk.open(note)) return;
+  const bool is_noted = is_there(note);
+  if (is_noted && has_left_behind(folder, subfolder)) return;
   refuse_other_history(folder, subfolder);
   const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
                                                    progress_in(folder, read_manifest(folder).value());
@@ -133,7 +146,7 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try
   if (was_ahead && steps_in(folder) == steps_in(subfolder.path) && read_ending(subfolder.path))
     replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""), disk);
   disk.make_folder(note.parent_path());
-  disk.create(note);
+  if (!is_noted) disk.create(note);
 } catch (const Error& error) {
   const std::string text = fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}",
                                        subfolder.path.string(), error.what(), folder.string());
@@ -159,13 +172,6 @@ std::optional<Path> later_subfolder(const Path& folder, const std::vector<Subfol
     }
   }
   return later;
-}
-
-bool holds_saved_state(const Path& folder) try {
-  open_checkpoint(*make_system_disk(), folder);
-  return true;
-} catch (const Error&) {
-  return false;
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "launch/folder/checks/finish.hpp"
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/checks/machine_note.hpp"
+#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/room.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/intake.hpp"
@@ -296,6 +297,16 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   has_model_ = true;
+  const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});
+  if (saved > job_.model.last_step && !request_.is_served() && !request_.options.contains("duration")) {
+    // As when a backup has brought an older run.json back.
+    lengthen(agreed, saved, job_.model.step_ms);
+    if (speaks())
+      say(fmt::format("run.json is older than the saved steps, so its duration becomes {} ms",
+                      agreed.options.at("duration")));
+    job_.settings = settings_from(agreed.options);
+    job_.model = load_model_copy(job_.folder, agreed);
+  }
   if (speaks()) mention_earlier_results(job_.folder, agreed);
   job_.manifest = agreed;
   job_.is_served = request_.is_served();
@@ -303,7 +314,6 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
       std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_, job_.folder);
-  const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});
   if (saved > job_.model.last_step && !job_.is_served) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/renaming.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/edges/edge_file.hpp"
@@ -70,7 +71,9 @@ std::vector<std::string> store_edge_files(toml::table& document, const Path& fro
     const std::string name = fmt::format("edges_{}{}.rows", names.size(), sharers.is_set ? "_set" : "");
     const Path draft = to / (name + ".tmp");  // The original may have that very name.
     write_tables(sharers, from / sharers.file, draft, read_text);
-    rename(draft, to / name);
+    if (const int error = rename_or_error(draft, to / name); error != 0)
+      throw DiskError(
+          fmt::format("cannot rename {}: {}", draft.string(), std::generic_category().message(error)));
     for (toml::table* projection : sharers.projections) projection->insert_or_assign("file", name);
     names.push_back(name);
   }

@@ -1,0 +1,85 @@
+"""Damage to a copy of a script's log is mended, and never gives other results."""
+
+import os
+import shutil
+import signal
+
+import pytest
+import spikemux
+import spikemux.nest as nest
+from script_machines import NETWORK, SERVED, Machines, alone, wait_until
+from spikemux.program import attempt
+from test_nest_live import assert_equals_reference, driven_neuron, no_program_is_left, ranks  # noqa: F401
+from test_nest_machines import resume
+
+SCRIPT = NETWORK + "trial()\ntrial()\ntrial()\nrest()\ntrial()\ntrial()\n"
+
+
+def damage(log, text):
+    """In place, like a disk."""
+    with log.open("r+b") as file:
+        file.seek(file.read().index(text) + 1)
+        file.write(b"9")
+
+
+def changed_neuron(out, current=700.0):
+    neuron, recorder = driven_neuron(out, checkpoint_every=10_000)
+    nest.Simulate(100)
+    neuron.I_e = current
+    nest.Simulate(100)
+    return recorder
+
+
+@pytest.mark.parametrize("every", ["40", "1000"], ids=["saved", "unsaved"])
+def test_damage_to_the_first_machines_log_reaches_no_other_copy(tmp_path, every):
+    with Machines(tmp_path, SCRIPT, 3, "--out", "kept", "--checkpoint-every", every) as machines:
+        with machines.resting():
+            damage(machines.folders[0] / "kept/run-1/model/changes.log", b"-56.0")
+        assert machines.ends() == [alone(SCRIPT, tmp_path), SERVED, SERVED]
+    logs = [log.read_bytes() for log in tmp_path.glob("*/kept/run-1/model/changes.log*")]
+    assert logs == logs[:1] * 4
+    assert_equals_reference(machines.folders[0] / "kept/run-1")
+
+
+@pytest.mark.parametrize("fault", ["lost", "damaged"])
+def test_another_machines_copy_is_restored_by_the_scripts_end(tmp_path, fault):
+    with Machines(tmp_path, SCRIPT, 2, "--out", "kept", "--checkpoint-every", "40") as machines:
+        first, second = (own / "kept/run-1" for own in machines.folders)
+        with machines.resting():
+            wait_until(lambda: spikemux.Run(second).status().last_saved_step == 800)
+            log = second / "model/changes.log"
+            log.unlink() if fault == "lost" else damage(log, b"-56.0")
+        assert [status for status, _ in machines.ends()] == [0, 0]
+        assert log.read_bytes() == (first / "model/changes.log").read_bytes()
+        shutil.rmtree(first)
+        assert [each.returncode for each in resume(machines, [0, 1], 200)] == [0, 0]
+    assert_equals_reference(first, "--duration", "200")
+
+
+@pytest.mark.parametrize("files", ["changes.log", "changes.log*"])
+def test_a_rank_that_restarts_on_a_damaged_log_forgets_no_change(tmp_path, files):
+    recorder = changed_neuron(None)
+    nest.Simulate(100)
+    expected = recorder.n_events
+    recorder = changed_neuron(tmp_path)
+    for log in tmp_path.glob(f"run-1/model/{files}"):
+        damage(log, b"700.0")
+    os.kill(ranks()[0], signal.SIGKILL)
+    if files == "changes.log":
+        nest.Simulate(100)
+        assert recorder.n_events == expected
+    else:
+        with pytest.raises(spikemux.SpikemuxError, match="both damaged"):
+            nest.Simulate(100)
+
+
+def test_a_checkpoint_is_refused_with_the_log_of_another_script(tmp_path):
+    for name, current in ("own", 700.0), ("other", 800.0):
+        changed_neuron(tmp_path / name, current)
+        nest.ResetKernel()
+    for log in tmp_path.glob("other/run-1/model/changes.log*"):
+        shutil.copy(log, tmp_path / "own/run-1/model")
+    parts = sorted(tmp_path.glob("own/run-1/checkpoints/*/*"))
+    done = attempt("resume", tmp_path / "own/run-1", "--duration", "300")
+    assert done.returncode == 2 and "was saved with other changes" in done.stderr
+    assert sorted(tmp_path.glob("own/run-1/checkpoints/*/*")) == parts
