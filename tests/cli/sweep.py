@@ -79,7 +79,8 @@ class Sweep:
         assert answer == self.right, what
         if self.folders and self.statuses[0] == 0:
             assert self.lab.report(self.folders[0])["first_step"] >= self.saved, what
-        assert statuses == self.statuses or (3 in statuses and os.strerror(error) in log), what
+        status = 1 if "cannot write disk/output" in log else 3  # An export is no file of a run.
+        assert statuses == self.statuses or (status in statuses and os.strerror(error) in log), what
         self._put_back()
         return (self.settings / "failed").exists()
 
