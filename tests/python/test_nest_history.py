@@ -105,3 +105,15 @@ def test_a_kill_between_two_calls_changes_no_result(seed, victim, tmp_path):
     run = max(tmp_path.glob("run-*"))
     assert spikemux.Run(run).status().state == "finished"
     assert_equals_reference(run)
+
+
+def test_a_program_whose_log_has_lost_a_change_is_replaced(tmp_path):
+    neuron, recorder = driven_neuron(tmp_path, checkpoint_every="never")
+    nest.Simulate(50)
+    size = (log := tmp_path / "run-1/model/changes.log").stat().st_size
+    neuron.I_e = 0.0
+    nest.Simulate(50)
+    os.truncate(log, size)
+    os.kill(*ranks(), signal.SIGKILL)
+    nest.Simulate(50)
+    assert recorder.n_events == 4
