@@ -13,10 +13,15 @@ DOUBT = "results of an earlier release that may be wrong"
 ALL = sorted(
     str(file.parent.relative_to(DATA)).removeprefix("release-") for file in DATA.glob("release-*/**/run.json")
 )
+MISREAD = [f"0.5.1/{name}" for name in ("edges", "edges-branch", "host0", "host1")]  # It dropped a row.
 SAFE = [
     *(f"0.4.0/{name}" for name in ("static", "clipped", "unused")),
     *(f"0.5.0/{name}" for name in ("static", "brief", "branch", "overfull")),
-    *(name for name in ALL if name.startswith(("0.5.1/", "0.6", "0.7")) and name != "0.5.1/from-doubtful"),
+    *(
+        name
+        for name in ALL
+        if name.startswith(("0.5.1/", "0.6", "0.7")) and name not in ["0.5.1/from-doubtful", *MISREAD]
+    ),
 ]
 DOUBTFUL = [name for name in ALL if name not in SAFE]
 CONTINUED = json.loads((DATA / "release-0.5.1/continued.json").read_text())

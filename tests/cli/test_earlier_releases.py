@@ -14,6 +14,7 @@ from earlier import (
     CONTINUED,
     CONTINUED_BY_OWN_RELEASE,
     DOUBT,
+    MISREAD,
     SAFE,
     earlier_model,
     files_of,
@@ -51,20 +52,21 @@ def test_readers_open_it_whole_and_leave_no_file_anywhere(lab, name):
     assert snapshot(lab.path) == before
 
 
-@pytest.mark.parametrize("name", [name for name in SAFE if name in CONTINUED])
+@pytest.mark.parametrize("name", [name for name in SAFE + MISREAD if name in CONTINUED])
 def test_a_safe_run_and_its_branch_go_on_to_the_record_of_0_5_1(lab, name):
     run = stored(lab, name)
     before, saved = files_of(run), lab.report()["last_step"]
-    logs = [lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1).stderr]
+    accept = [ACCEPT] * (is_misread := name in MISREAD)
+    logs = [lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1, *accept).stderr]
     assert files_of(run) == before
-    logs.append(lab.call("resume", "run", "--duration", 200, "--processes", 3).stderr)
+    logs.append(lab.call("resume", "run", "--duration", 200, "--processes", 3, *accept).stderr)
     assert lab.report()["first_step"] == saved
     logs.append(lab.call("resume", "run", "--duration", 450).stderr)
     for folder in "run", "branch":
         assert_equals_0_5_1(lab, folder, name)
-        assert "earlier_results" not in lab.report(folder) | lab.status(folder)
-        assert not lab.call("spikes", folder).stderr
-    assert not any(DOUBT in log for log in logs)
+        assert ("earlier_results" in lab.report(folder) | lab.status(folder)) == is_misread
+        assert bool(lab.call("spikes", folder).stderr) == is_misread
+    assert all((DOUBT in log) == is_misread for log in logs)
 
     assert manifest_of(run)["format"] == 5  # which earlier releases refuse
     after = files_of(run)
@@ -102,8 +104,9 @@ def test_a_run_that_is_about_to_meet_a_flaw_goes_on_in_todays_arithmetic(lab, na
 def test_a_run_of_format_5_and_its_branch_go_on_to_its_releases_record_also_in_slices(lab, name):
     stored(lab, name)
     saved = lab.report()["last_step"]
-    lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1)
-    lab.call("resume", "run", "--duration", 200, "--weights-every", "8checkpoints")
+    accept = [ACCEPT] * (name == "0.7.0/script-branch")  # Only its origin could show that it is right.
+    lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1, *accept)
+    lab.call("resume", "run", "--duration", 200, "--weights-every", "8checkpoints", *accept)
     assert lab.report()["first_step"] == saved
     lab.call("resume", "run", "--duration", 450, "--processes", 3)
     assert lab.report()["first_step"] == 2000
@@ -168,7 +171,7 @@ def test_the_command_that_began_a_branch_goes_on_with_it(lab):
     stored(lab, "0.5.1/edges", "edges")
     stored(lab, "0.5.1/edges-branch")
     for duration in 50, 450:
-        command = ("branch", "edges", "--out", "run", "--resume", "--duration", duration)
+        command = ("branch", "edges", "--out", "run", "--resume", "--duration", duration, ACCEPT)
         lab.call(*command, expect=2)
         lab.call(*command, "--set", "projection.1.gain=2")
     assert lab.report()["first_step"] == 500
@@ -193,7 +196,7 @@ def test_a_backup_from_before_the_conversion_may_be_copied_over_it(lab):
 
 def test_a_converted_run_needs_none_of_its_texts_and_mends_its_rows_from_a_spare(lab):
     run = stored(lab, "0.5.1/edges")
-    lab.call("resume", "run", "--duration", 50)
+    lab.call("resume", "run", "--duration", 50, ACCEPT)
     for file in run.glob("model/*.csv*"):
         file.unlink()
     (run / "model/edges_1.rows").write_text("")
@@ -214,13 +217,13 @@ def test_a_conversion_that_is_cut_short_is_made_again(lab, monkeypatch, file, en
     stored(lab, "0.5.1/edges-branch")
     spikes = lab.call("spikes", "run").stdout
     with gates.closed("sync", file, **({} if ending == "crash" else {"error": errno.ENOSPC})) as reached:
-        command = lab.start("resume", "run", "--duration", 450)
+        command = lab.start("resume", "run", "--duration", 450, ACCEPT)
         if ending == "crash":
             reached()
             command.process.kill()
         assert command.end() != 0
     assert lab.call("spikes", "run").stdout == spikes
-    lab.call("resume", "run", "--duration", 450)
+    lab.call("resume", "run", "--duration", 450, ACCEPT)
     assert lab.report()["first_step"] == 300
     assert_equals_0_5_1(lab, "run", "0.5.1/edges-branch")
 

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from earlier import ACCEPT
 from lab import ROOT
 
 MODEL = """
@@ -111,7 +112,7 @@ def test_only_a_branch_that_has_learned_weights_takes_a_rescale(lab, at):
 def test_a_rescale_that_an_earlier_releases_run_has_stopped_at_acts_once_in_its_branch(lab):
     shutil.copytree(ROOT / "tests/data/branches-0.7.1/rescale-ahead", lab.path / "warm")
     frozen = ("--set", "synapse_type.learning.params.lambda=0")
-    assert "rescale" in lab.call("branch", "warm", "--out", "stepless", *frozen).stderr
+    assert "rescale" in lab.call("branch", "warm", "--out", "stepless", *frozen, ACCEPT).stderr
     for origin in "warm", "stepless":
-        lab.call("branch", origin, "--out", f"{origin}2", "--duration", 51, *frozen)
+        lab.call("branch", origin, "--out", f"{origin}2", "--duration", 51, *frozen, ACCEPT)
         assert learned(lab, f"{origin}2") == [2 * weight for weight in learned(lab, "warm")]

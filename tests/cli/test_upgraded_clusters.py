@@ -25,7 +25,7 @@ def test_machines_convert_a_run_alike_and_go_on_to_the_record_of_0_5_1(lab, shar
     cluster = Cluster(lab, 3 if shared_folder else 2, shared_folder)
     for each in [0] if shared_folder else cluster.all:
         stored(lab, f"0.5.1/host{each}", cluster.folders[each])
-    assert set(ends([cluster.resume(each, "--duration", 450) for each in cluster.all])) == {0}
+    assert set(ends([cluster.resume(each, "--duration", 450, ACCEPT) for each in cluster.all])) == {0}
     for folder in cluster.folders:
         assert lab.report(folder)["first_step"] == 200
         assert CONTINUED["0.5.1/host0"].items() <= lab.report(folder).items()
@@ -49,7 +49,9 @@ def test_another_list_loses_no_earlier_releases_save_unasked(lab, release):
         copy.unlink()
     cluster = Cluster(lab, 4)
     for options, status in ([], 2), (["--accept-lost-steps"], 0):
-        runs = [cluster.resume(each, "--duration", 30, "--processes", 4, *options) for each in cluster.all]
+        runs = [
+            cluster.resume(each, "--duration", 30, "--processes", 4, ACCEPT, *options) for each in cluster.all
+        ]
         assert set(ends(runs)) == {status}
     assert lab.report()["first_step"] == 0
 
@@ -57,7 +59,7 @@ def test_another_list_loses_no_earlier_releases_save_unasked(lab, release):
 def test_a_refusal_leaves_a_shared_folder_as_it_was(lab):
     cluster = Cluster(lab, 3, shared_folder=True)
     before = files_of(stored(lab, "0.5.1/edges"))
-    assert ends([cluster.resume(each, "--duration", 1) for each in cluster.all]) == [2, 2, 2]
+    assert ends([cluster.resume(each, "--duration", 1, ACCEPT) for each in cluster.all]) == [2, 2, 2]
     assert files_of(lab.path / "run") == before
 
 

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/reading.hpp"
-#include "launch/conversion/biased_redraws.hpp"
 #include "launch/conversion/earlier_edges.hpp"
 #include "launch/conversion/earlier_origins.hpp"
 #include "launch/conversion/earlier_sums.hpp"
+#include "launch/conversion/judgement.hpp"
 #include "launch/conversion/safe_runs.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/files/checked_json.hpp"
@@ -46,7 +46,7 @@ struct Meaning {
   bool needs_files;  ///< False if today's release takes the folder's own copy the same way.
 };
 
-Meaning judge(const Path& copy, Manifest& manifest) {
+Meaning meaning_of(const Path& copy, Manifest& manifest) {
   const EarlierManifest earlier(std::exchange(manifest.earlier_text, {}));
   manifest.names = sim::names_digest(copy / launch::model_name);
   if (manifest.origin) manifest.recordings_unknown_until = last_untold_step(copy, manifest, earlier);
@@ -61,9 +61,16 @@ Meaning judge(const Path& copy, Manifest& manifest) {
   EarlierModel read(copy, manifest, earlier.edition);
   if (read.model.digest != manifest.model) manifest.copy_digest = read.model.digest;
   manifest.earlier_results = doubt_about(read, manifest, earlier);
+  manifest.awaits_acceptance = !manifest.earlier_results.empty();
   add_sum_keys(read, manifest);
   return {std::move(read.document), read.edition,
           has_edges || read.edition == Release::v0_2 || !read.has_todays_defaults};
+}
+
+Meaning judge(const Path& folder, Manifest& manifest) {
+  Meaning meaning = meaning_of(model_folder(folder), manifest);
+  add_mistakes(folder, {meaning.document, model_folder(folder), edge_reader_of(meaning.edition)}, manifest);
+  return meaning;
 }
 
 /// A branch has its origin's rows, so origin.toml needs no files of its own.
@@ -102,10 +109,11 @@ std::optional<Manifest> staged_manifest(const Path& folder, const Manifest& earl
   const auto is_listed = [&](const StoredFile& file) {
     return is_edge_file(file) || std::ranges::count(staged.files, file) > 0;
   };
-  if (staged.run != earlier.run || staged.model != earlier.model || staged.origin != earlier.origin ||
-      !std::ranges::all_of(earlier.files, is_listed) ||
+  if (!staged.is_judged() || staged.run != earlier.run || staged.model != earlier.model ||
+      staged.origin != earlier.origin || !std::ranges::all_of(earlier.files, is_listed) ||
       !launch::find_damage(model_folder(folder), staged.files).empty())
     return {};
+  staged.awaits_acceptance = !staged.earlier_results.empty();
   staged.revision = earlier.revision;
   staged.options = earlier.options;
   return staged;
@@ -150,20 +158,12 @@ std::string text_of_earlier(const Manifest& manifest) {
 Manifest judged(const Path& folder, Manifest manifest) {
   const Path copy = model_folder(folder);
   if (manifest.is_earlier()) {
-    judge(copy, manifest);
-  } else if (has_biased_redraws(copy, manifest)) {
-    manifest.copy_digest = sim::load_model(copy / launch::model_name).digest;
+    judge(folder, manifest);
+  } else if (!manifest.is_judged()) {
+    add_mistakes(folder, {sim::load_document(copy / manifest.name_of(launch::model_name), {}), copy},
+                 manifest);
   }
   return manifest;
-}
-
-std::string earlier_results(const Path& folder, const Manifest& manifest) {
-  if (!manifest.is_earlier())
-    return has_biased_redraws(model_folder(folder), manifest) ? doubt_about_redraws
-                                                              : manifest.earlier_results;
-  const EarlierManifest earlier(manifest.earlier_text);
-  if (earlier.edition == Release::v0_5_1) return {};
-  return doubt_about(EarlierModel(model_folder(folder), manifest, earlier.edition), manifest, earlier);
 }
 
 Step recordings_unknown_until(const Path& folder, const Manifest& manifest) {
@@ -173,7 +173,7 @@ Step recordings_unknown_until(const Path& folder, const Manifest& manifest) {
 
 std::pair<Manifest, sim::Model> read_in_memory(const Path& folder, Manifest manifest,
                                                sim::ModelOverrides overrides) {
-  const Meaning meaning = judge(model_folder(folder), manifest);
+  const Meaning meaning = judge(folder, manifest);
   return {manifest, model_of(meaning.document, model_folder(folder) / launch::model_name, meaning.edition,
                              std::move(overrides))};
 }
@@ -182,7 +182,7 @@ std::pair<Manifest, Path> convert_into(const std::function<Path()>& make_scratch
                                        const Manifest& manifest) try {
   const Path copy = model_folder(folder);
   Manifest converted = manifest;
-  Meaning meaning = judge(copy, converted);
+  Meaning meaning = judge(folder, converted);
   if (!meaning.needs_files) return {converted, copy};
   const Path scratch = make_scratch();
   write_files(copy, std::move(meaning), scratch, converted);
@@ -206,7 +206,7 @@ Manifest convert_in_place(const Path& folder, const Manifest& manifest, Rank mem
     return *staged;
   }
   Manifest converted = manifest;
-  Meaning meaning = judge(model_folder(folder), converted);
+  Meaning meaning = judge(folder, converted);
   if (!is_accepted) launch::refuse_earlier_results(folder, converted);
   if (!meaning.needs_files) return converted;
   const launch::ModelCopyDraft draft(folder, member);

@@ -1,4 +1,5 @@
-// Turns a folder of formats 1 to 4 into today's form. Nothing outside this folder knows the earlier releases.
+// Judges an earlier release's folder, and turns one of formats 1 to 4 into today's form. Nothing outside this
+// folder knows the earlier releases.
 //
 // A conversion only adds files to the model's copy, under names that no earlier release used. The folder
 // stays that release's until run.json is replaced, which a run does once it has passed all its checks.
@@ -20,8 +21,7 @@ std::string text_of_earlier(const launch::Manifest& manifest);
 /// copy is damaged.
 launch::Manifest judged(const Path& folder, launch::Manifest manifest);
 
-/// Single values of it, which take less work and fewer intact files. The second is for a branch.
-std::string earlier_results(const Path& folder, const launch::Manifest& manifest);
+/// One value of it, for a branch. That takes less work and fewer intact files.
 Step recordings_unknown_until(const Path& folder, const launch::Manifest& manifest);
 
 /// For a reader: judged(), and the model, whose edges are read from the earlier release's text.

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "launch/conversion/earlier_edges.hpp"
+#include "launch/conversion/stored_quirks.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
@@ -45,6 +46,7 @@ sim::Model model_of(const toml::table& document, const Path& file, Release editi
                     sim::ModelOverrides overrides) {
   std::ostringstream text;
   text << document;
+  overrides.quirks = quirks_up_to_0_7_1;
   overrides.read_edge_text = edge_reader_of(edition);
   return sim::parse_model(text.str(), file, overrides);
 }

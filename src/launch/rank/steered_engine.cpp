@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "launch/conversion/biased_redraws.hpp"
 #include "launch/folder/checks/label.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/serving/items_in_memory.hpp"
@@ -78,8 +77,7 @@ SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, Workers
       monitor_(monitor),
       balanced_(job_, communicator, workers, monitor),
       outbound_(communicator, workers.size()),
-      log_copies_(communicator, job.folder, job.check_folder, monitor.disk_watch()),
-      has_biased_redraws_(conversion::has_biased_redraws(model_folder(job.folder), job.manifest)) {
+      log_copies_(communicator, job.folder, job.check_folder, monitor.disk_watch()) {
   model() = changeable(first_, job.manifest.slice_steps);
 }
 
@@ -150,7 +148,7 @@ void SteeredEngine::go_to(Step step) {
     if (order.verb == Verb::advance) aim_at(order);
     if (order.verb == Verb::set_weights && make_room(order.body, edited)) ++builds;
     if (order.verb != Verb::edit) continue;
-    sim::Edit edit(edited, text_bytes(as_meant(order.body)));
+    sim::Edit edit(edited, order.body);
     edit.apply(edited);
     if (edit.needs_build()) ++builds;
   }
@@ -165,11 +163,6 @@ void SteeredEngine::go_to(Step step) {
     engine().change(take_it, {.synapse_types = true, .tau_minus = true, .stimuli = true, .recorders = true});
   }
   has_begun_ = true;
-}
-
-std::string SteeredEngine::as_meant(ByteView text) const {
-  const std::string_view given(reinterpret_cast<const char*>(text.data()), text.size());
-  return has_biased_redraws_ ? conversion::with_biased_redraws(given) : std::string(given);
 }
 
 Order SteeredEngine::next_order() {
@@ -224,7 +217,7 @@ bool SteeredEngine::is_valid(const std::function<void()>& check) try {
 
 void SteeredEngine::edit(ByteView text) {
   std::optional<sim::Edit> read;
-  if (!is_valid([&] { read.emplace(model(), text_bytes(as_meant(text))); })) return;
+  if (!is_valid([&] { read.emplace(model(), text); })) return;
   if (director_) director_->accept();
   sim::Edit& edit = read.value();
   if (edit.needs_build()) return rebuild_for(edit);

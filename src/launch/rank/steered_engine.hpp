@@ -49,8 +49,6 @@ class SteeredEngine final : public Simulation {
   void carry_out(const Order& order);
   /// False if the script was told of an InputError.
   bool is_valid(const std::function<void()>& check);
-  /// An edit's text, as the release that began the run meant it.
-  std::string as_meant(ByteView text) const;
   void edit(ByteView text);
   void set_weights(ByteView body);
   sim::OriginModel as_origin();
@@ -78,7 +76,6 @@ class SteeredEngine final : public Simulation {
   std::optional<Director> director_;  // on the first rank
   Outbound outbound_;
   LogCopies log_copies_;
-  bool has_biased_redraws_;
 
   Step step_ = 0;    // of the neurons
   Step passed_ = 0;  // of the synapses

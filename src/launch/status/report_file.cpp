@@ -97,6 +97,8 @@ Ending ending_of(const Report& report) {
   const bool finished = report.at("state") == name_of(State::finished);
   Ending ending{
       finished ? State::finished : State::stopped, report.at("last_step"), report.at("last_saved_step"), {}};
+  ending.first_step = report.value("first_step", Step());
+  ending.release = report.value("version", "");
   ending.summary = fmt::format(
       "{} at {:.10g} ms with {} spikes; built in {:.3g} s, simulated in {:.3g} s, real-time factor {:.3g}",
       finished ? "finished" : "stopped on request", ending.last_step * report.at("step_ms").get<double>(),

@@ -30,7 +30,9 @@ struct Ending {
   State state = State::finished;
   Step last_step = 0;
   Step last_saved_step = 0;
-  std::string summary;  ///< A line for the user.
+  std::string summary;       ///< A line for the user.
+  Step first_step = 0;       ///< Of that command ...
+  std::string release = {};  ///< ... and whose it was.
 };
 
 Ending ending_of(const Report& report);

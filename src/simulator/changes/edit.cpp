@@ -108,13 +108,14 @@ std::vector<Stimulus> read_variants(const Table& edit, const Model& model) {
 struct Edit::Sections {
   Sections(const Model& model, ByteView text)
       : root(parse_document({reinterpret_cast<const char*>(text.data()), text.size()}, edit_name, {})),
+        table(root, edit_name, model.quirks),
         variants(read_variants(table, model)),
         stimuli(table, "stimulus", model.stimuli.size() + variants.size()),
         recorders(table, "recorder", model.recorders.size()),
         devices(draft_for_devices(model)) {}
 
   toml::table root;
-  Table table{root, edit_name};
+  Table table;
   std::vector<std::pair<std::size_t, Step>> endings;
   std::vector<Stimulus> variants;
   SectionOrder stimuli;

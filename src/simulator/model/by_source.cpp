@@ -60,10 +60,11 @@ bool can_be_drawn(const Model& model, const Projection& projection) {
 
 }  // namespace
 
-void wire_by_source(Model& model, Quirks quirks) {
+void wire_by_source(Model& model) {
   for (Projection& projection : model.projections) {
     const bool fits = fits_float32(projection.weight_before_gain) && fits_float32(projection.delay_ms);
-    projection.by_source = can_be_drawn(model, projection) && (fits || quirks.has(Quirk::clamped_lognormals));
+    projection.by_source =
+        can_be_drawn(model, projection) && (fits || model.quirks.has(Quirk::clamped_lognormals));
     if (projection.by_source) note_set_weights(model, projection);  // which refuses any
   }
 }

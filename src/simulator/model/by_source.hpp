@@ -2,12 +2,11 @@
 #pragma once
 
 #include "simulator/model/model.hpp"
-#include "simulator/model/values/quirks.hpp"
 
 namespace spikemux::sim {
 
 /// Sets Projection::by_source where that is possible. It goes by nothing that a branch may change.
-void wire_by_source(Model& model, Quirks quirks = {});
+void wire_by_source(Model& model);
 
 /// Whether one pair may have several of the projection's synapses.
 inline bool may_repeat_pairs(const Projection& projection) {

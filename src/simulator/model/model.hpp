@@ -21,6 +21,7 @@
 #include "simulator/model/recorder.hpp"
 #include "simulator/model/set_weights.hpp"
 #include "simulator/model/sum_keys.hpp"
+#include "simulator/model/values/quirks.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
 #include "simulator/stimuli/stimulus_model.hpp"
@@ -216,6 +217,7 @@ struct Model {
   std::filesystem::path file;  ///< That it was read from.
   std::uint64_t seed = 0;
   double step_ms = 0.1;
+  Quirks quirks;
   Step last_step = 0;
   Step interval_steps = 1;
   Step held_steps = 0;          ///< For so many, a run may hold spikes back: see Engine::hold().

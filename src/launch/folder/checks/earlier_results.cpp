@@ -15,14 +15,10 @@ std::string describe(const Path& folder, const Manifest& manifest) {
                      manifest.earlier_results);
 }
 
-void mention(const Path& folder, const Manifest& manifest) {
-  if (!manifest.earlier_results.empty()) say(describe(folder, manifest));
-}
-
 }  // namespace
 
 void mention_earlier_results(const Path& folder, const Manifest& manifest) {
-  mention(folder, {.earlier_results = conversion::earlier_results(folder, manifest)});
+  if (!manifest.earlier_results.empty()) say(describe(folder, manifest));
 }
 
 std::string mention_earlier_results(const Path& folder) {
@@ -31,7 +27,7 @@ std::string mention_earlier_results(const Path& folder) {
     std::optional<Manifest> found = readable_manifest(folder);
     if (!found) found = spare_manifest(folder);
     if (!found) found = read_manifest(folder);  // to tell the damage
-    if (found) manifest.earlier_results = conversion::earlier_results(folder, *found);
+    if (found) manifest = conversion::judged(folder, *found);
   } catch (const LaterFormat&) {  // for the reader to refuse
   } catch (const DiskError&) {
     throw;
@@ -40,12 +36,12 @@ std::string mention_earlier_results(const Path& folder) {
     say(fmt::format("the results in {} may be an earlier release's, and {}", folder.string(), doubt));
     return doubt;
   }
-  mention(folder, manifest);
+  mention_earlier_results(folder, manifest);
   return manifest.earlier_results;
 }
 
 void refuse_earlier_results(const Path& folder, const Manifest& manifest) {
-  if (manifest.earlier_results.empty()) return;
+  if (!manifest.awaits_acceptance) return;
   throw InputError(fmt::format("{}; run its model anew in another folder, or give {} to build on them",
                                describe(folder, manifest), accept_earlier_flag));
 }

@@ -12,7 +12,7 @@ void mention_earlier_results(const Path& folder, const Manifest& manifest);
 /// The same for a reader that has no converted manifest. Returns the reason.
 std::string mention_earlier_results(const Path& folder);
 
-/// Throws InputError if there is such a reason.
+/// Throws InputError if there is such a reason that the user has yet to accept.
 void refuse_earlier_results(const Path& folder, const Manifest& manifest);
 
 }  // namespace spikemux::launch

@@ -48,6 +48,10 @@ Json json_of(const Manifest& manifest) {
   if (!manifest.origins_place.empty()) json["origins_place"] = json_of_path(manifest.origins_place);
   if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
   if (manifest.origins_log) json["origins_log"] = hex(*manifest.origins_log);
+  if (manifest.judged_for > 0) json["judged_for"] = manifest.judged_for;
+  for (const sim::QuirkText& each : sim::quirk_texts) {
+    if (manifest.quirks.has(each.quirk)) json["quirks"].push_back(each.name);
+  }
   if (!manifest.earlier_results.empty()) json["earlier_results"] = manifest.earlier_results;
   if (manifest.recordings_unknown_until > 0)
     json["recordings_unknown_until"] = manifest.recordings_unknown_until;
@@ -104,6 +108,11 @@ Manifest manifest_from(std::string_view text) try {
   manifest.origins_run = digest_under("origins_run", json).value_or(0);
   manifest.origins_log = digest_under("origins_log", json);
   manifest.origins_gains = digest_under("origins_gains", json);
+  manifest.judged_for = json.value("judged_for", 0U);
+  const auto quirks = json.value("quirks", std::vector<std::string>());
+  for (const sim::QuirkText& each : sim::quirk_texts) {
+    if (std::ranges::count(quirks, each.name) > 0) manifest.quirks.add(each.quirk);
+  }
   if (json.at("format") < manifest_format) return conversion::earlier_manifest(std::move(manifest), text);
   manifest.names = from_hex(json.at("names"));
   manifest.salt = json.at("salt");

@@ -7,13 +7,16 @@
 
 #include "launch/folder/files/options.hpp"
 #include "simulator/model/sum_keys.hpp"
+#include "simulator/model/values/quirks.hpp"
 #include "spikemux/origin.hpp"
 
 namespace spikemux::launch {
 
 inline constexpr int manifest_format = 5;
 /// Of a run that this release begins.
-inline constexpr std::uint64_t own_salt = 60;
+inline constexpr std::uint64_t own_salt = 80;
+/// Counts the releases that have mended wrong results since 0.7.1: see conversion/judgement.hpp.
+inline constexpr std::uint32_t known_mistakes = 1;
 
 inline constexpr const char* model_name = "model.toml";
 /// In the copy of a converted run's model, a file of this name takes the place of the earlier release's.
@@ -56,13 +59,16 @@ struct Manifest {
   bool knows_origins_path = true;          ///< False if that came with another machine's run.json.
   Path origins_place = {};  ///< The path from the branch, which holds if both move. Empty if it is not known.
 
-  // What a conversion has found out. A branch inherits the first three.
+  // What a conversion has found out. A branch inherits the first four.
+  sim::Quirks quirks = {};  ///< With which its models and its log are read.
   std::string earlier_results =
       {};  ///< Why the results may be wrong. In run.json, the user has accepted that.
   Step recordings_unknown_until = 0;  ///< No file tells what the origins recorded up to this step.
   sim::SumKeys sum_keys = {};
   std::optional<Digest> copy_digest = {};    ///< What the model's digest is today, if that is not `model`.
   std::optional<Digest> origins_gains = {};  ///< If the machines of a branch have not compared their origins.
+  std::uint32_t judged_for = known_mistakes;  ///< Those that it is free of, or has in `earlier_results`.
+  bool awaits_acceptance = false;  ///< Not stored: the judgement has found a reason that run.json lacks.
 
   std::string earlier_text = {};  ///< The run.json of an earlier format, until it is converted.
   bool has_checksum = true;       ///< False in format 1.
@@ -70,6 +76,7 @@ struct Manifest {
 
   bool has_changes() const { return slice_steps > 0; }
   bool is_earlier() const { return !earlier_text.empty(); }
+  bool is_judged() const { return judged_for >= known_mistakes; }
   bool has_file(std::string_view name) const;
   /// The name under which the model's copy has that file in today's form.
   std::string name_of(std::string_view name) const;

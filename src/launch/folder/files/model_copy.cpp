@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/reading.hpp"
-#include "launch/conversion/biased_redraws.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/own_names.hpp"
@@ -30,55 +29,13 @@ void sync_files(const Path& folder) {
   disk->sync_folder(folder);
 }
 
-sim::ModelOverrides duration_of(const Manifest& manifest) {
-  return {.duration_ms = settings_from(manifest.options).duration_ms};
-}
-
-/// Adds what the converted `manifest` says of the model that was loaded from `copy`.
-sim::Model as_stored(sim::Model model, const Path& copy, const Manifest& manifest,
-                     const std::optional<std::string>& saved_with = {}) {
-  if (model.digest != manifest.copy_digest.value_or(manifest.model))
-    throw InputError(fmt::format("{} is not the model that this run started with", model.file.string()));
-  model.digest = manifest.model;  // The checkpoints and the record go by it.
-  model.sum_keys = manifest.sum_keys;
-  model.is_branch = manifest.origin.has_value();
-  if (manifest.origin) model.origin = sim::load_origin_model(copy, model, manifest.origin->step, saved_with);
-  if (model.origin) sim::inherit_learned_ranges(model);
-  return model;
-}
-
-std::string biased_text_of(const Path& file) {
-  return conversion::with_biased_redraws(read_file(file).value_or(""));
+sim::ModelOverrides overrides_of(const Manifest& manifest) {
+  return {.duration_ms = settings_from(manifest.options).duration_ms, .quirks = manifest.quirks};
 }
 
 sim::Model load_from(const Path& copy, const Manifest& manifest, std::span<const sim::Projection> surveyed) {
-  if (conversion::has_biased_redraws(copy, manifest)) {
-    return as_stored(
-        sim::parse_model(biased_text_of(copy / model_name), copy / model_name, duration_of(manifest)), copy,
-        manifest, biased_text_of(copy / sim::saved_with_name));
-  }
-  return as_stored(sim::load_model(copy / manifest.name_of(model_name), duration_of(manifest), surveyed),
+  return as_stored(sim::load_model(copy / manifest.name_of(model_name), overrides_of(manifest), surveyed),
                    copy, manifest);
-}
-
-sim::ChangedModel changed_until(Step step, const Path& copy, const Manifest& manifest) {
-  sim::ChangedModel changed = sim::changed_model(copy, step);
-  if (conversion::has_biased_redraws(copy, manifest))
-    changed.text = conversion::with_biased_redraws(changed.text);
-  return changed;
-}
-
-/// A branch of this copy has the biased draws in its own model's text.
-void copy_with_biased_redraws(const Path& copy, const Manifest& manifest, const Path& to) try {
-  for (const StoredFile& file : manifest.files) {
-    if (file.name == model_name || file.name == sim::origin_name || file.name == sim::saved_with_name) {
-      replace_file(to / file.name, biased_text_of(copy / file.name));
-    } else {
-      create_symlink(absolute(copy / file.name), to / file.name);
-    }
-  }
-} catch (const std::filesystem::filesystem_error& error) {
-  throw DiskError(error.what());
 }
 
 /// Of the sums that were saved under those gains.
@@ -153,6 +110,17 @@ std::string find_unusable(const Path& copy, const std::vector<StoredFile>& files
   return error.what();
 }
 
+sim::Model as_stored(sim::Model model, const Path& copy, const Manifest& manifest) {
+  if (model.digest != manifest.copy_digest.value_or(manifest.model))
+    throw InputError(fmt::format("{} is not the model that this run started with", model.file.string()));
+  model.digest = manifest.model;  // The checkpoints and the record go by it.
+  model.sum_keys = manifest.sum_keys;
+  model.is_branch = manifest.origin.has_value();
+  if (manifest.origin) model.origin = sim::load_origin_model(copy, model, manifest.origin->step);
+  if (model.origin) sim::inherit_learned_ranges(model);
+  return model;
+}
+
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed) {
   sim::Model model = load_from(model_folder(folder), manifest, surveyed);
@@ -164,14 +132,15 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
 }
 
 ReadModel read_model_copy(const Path& folder, const Manifest& manifest) {
-  if (manifest.has_changes()) {
-    const Path copy = model_folder(folder);
-    const sim::ChangedModel changed = changed_until(require_change_log(folder, manifest), copy, manifest);
-    return {manifest, sim::parse_model(changed.text, copy / model_name, duration_of(manifest))};
+  const Path copy = model_folder(folder);
+  if (manifest.is_earlier()) {
+    auto [converted, model] = conversion::read_in_memory(folder, manifest, overrides_of(manifest));
+    return {converted, as_stored(std::move(model), copy, converted)};
   }
-  if (!manifest.is_earlier()) return {manifest, load_from(model_folder(folder), manifest, {})};
-  auto [converted, model] = conversion::read_in_memory(folder, manifest, duration_of(manifest));
-  return {converted, as_stored(std::move(model), model_folder(folder), converted)};
+  const Manifest judged = conversion::judged(folder, manifest);
+  if (!judged.has_changes()) return {judged, load_from(copy, judged, {})};
+  const sim::ChangedModel changed = sim::changed_model(copy, require_change_log(folder, judged));
+  return {judged, sim::parse_model(changed.text, copy / model_name, overrides_of(judged))};
 }
 
 StoredModel::Scratch::~Scratch() {
@@ -180,8 +149,7 @@ StoredModel::Scratch::~Scratch() {
 
 StoredModel::StoredModel(const Path& folder, const Manifest& manifest, std::optional<Step> step)
     : manifest_(manifest), copy_(model_folder(folder)) {
-  const bool is_biased = conversion::has_biased_redraws(copy_, manifest);
-  if (is_biased) manifest_.earlier_results = conversion::doubt_about_redraws;
+  if (!manifest.is_earlier()) manifest_ = conversion::judged(folder, manifest);
   if (manifest.has_changes()) {
     copy_with_changes(folder, step ? *step : last_saved_step(*make_system_disk(), folder));
     return;
@@ -189,16 +157,13 @@ StoredModel::StoredModel(const Path& folder, const Manifest& manifest, std::opti
   if (manifest.is_earlier()) {
     const auto make_scratch = [this] { return scratch_.path = new_scratch_folder(); };
     std::tie(manifest_, copy_) = conversion::convert_into(make_scratch, folder, manifest);
-  } else if (is_biased) {
-    copy_ = scratch_.path = new_scratch_folder();
-    copy_with_biased_redraws(model_folder(folder), manifest, copy_);
   }
   model_ = load_from(copy_, manifest_, {});
 }
 
 void StoredModel::copy_with_changes(const Path& folder, Step step) try {
   require_changes_until(step, folder, manifest_);
-  const sim::ChangedModel changed = changed_until(step, model_folder(folder), manifest_);
+  const sim::ChangedModel changed = sim::changed_model(model_folder(folder), step);
   copy_ = scratch_.path = new_scratch_folder();
   for (const StoredFile& file : manifest_.files) {
     if (file.name.ends_with(".toml")) {
@@ -208,7 +173,7 @@ void StoredModel::copy_with_changes(const Path& folder, Step step) try {
     }
   }
   if (!changed.past.empty()) sim::write_recordings(changed.past, copy_ / sim::recorded_before_name);
-  model_ = sim::load_model(copy_ / model_name, duration_of(manifest_));
+  model_ = sim::load_model(copy_ / model_name, overrides_of(manifest_));
   for (sim::Projection& each : model_.projections) {
     if (changed.learned_ranges.contains(each.type)) each.past_range = changed.learned_ranges.at(each.type);
   }

@@ -28,6 +28,10 @@ struct DamagedModelCopy : Fault {
   using Fault::Fault;
 };
 
+/// Adds what the converted `manifest` says of the model that was loaded from `copy`. Throws InputError if it
+/// is another.
+sim::Model as_stored(sim::Model model, const Path& copy, const Manifest& manifest);
+
 /// The model of the run in `folder`, with the duration in the manifest. Throws InputError if it is another.
 /// The manifest must be converted.
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,

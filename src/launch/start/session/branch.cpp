@@ -66,8 +66,9 @@ bool sets_duration(const Request& request) {
   return request.model_file || std::ranges::any_of(request.overrides.assignments, is_of_duration);
 }
 
-void inherit(Request& request, const sim::Inheritance& inheritance) {
+void inherit(Request& request, const sim::Inheritance& inheritance, const StoredModel& stored) {
   sim::ModelOverrides& overrides = request.overrides;
+  overrides.quirks = stored.manifest().quirks;
   overrides.inheritance = inheritance;
   overrides.duration_ms = settings_from(request.options).duration_ms;
   if (!request.model_file) request.model_file = inheritance.model;
@@ -193,7 +194,7 @@ Options BranchPoint::complete(Request& request, Rank members) const {
   if (settings_from(inherited).processes < members)
     inherited = changed(inherited, {{"processes", std::to_string(members)}});
   const Step first_step = manifest_.origin.value_or(Origin()).step;
-  inherit(request, sim::inheritance_from(stored_.copy(), stored_.model(), first_step));
+  inherit(request, sim::inheritance_from(stored_.copy(), stored_.model(), first_step), stored_);
   return inherited;
 }
 
@@ -240,7 +241,8 @@ bool BranchPoint::is_behind(const sim::Model& model) const {
 
 void BranchPoint::pass_on(Manifest& branch, bool accepts_earlier_results) const {
   const Manifest& converted = stored_.manifest();
-  if (manifest_.is_earlier() && !accepts_earlier_results) refuse_earlier_results(folder_, converted);
+  if (!accepts_earlier_results) refuse_earlier_results(folder_, converted);
+  branch.quirks = converted.quirks;
   branch.earlier_results = converted.earlier_results;
   branch.origin = origin_;
   branch.origins_run = manifest_.run;
@@ -300,7 +302,7 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     inheritance = sim::inheritance_from(other->copy(), other->model(), 0);
   }
   const bool has_duration = sets_duration(request);
-  inherit(request, *inheritance);
+  inherit(request, *inheritance, stored);
   const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
   Manifest wanted = stored.manifest();
   if (model.digest != wanted.copy_digest) wanted.model = model.digest;

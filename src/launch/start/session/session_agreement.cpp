@@ -45,7 +45,13 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
 }
 
 void Session::convert_folder() {
-  if (!damage_.empty() || !stored_->is_earlier()) return;
+  if (!damage_.empty()) return;
+  if (!stored_->is_earlier()) {
+    if (request_.origin && stored_->origin) stored_->origin->folder = absolute(*request_.origin);
+    stored_ = conversion::judged(job_.folder, *stored_);
+    if (!request_.accepts_earlier_results) refuse_earlier_results(job_.folder, *stored_);
+    return;
+  }
   lock_->exclusively([&] {
     stored_ =
         conversion::convert_in_place(job_.folder, *stored_, group_.member, request_.accepts_earlier_results);

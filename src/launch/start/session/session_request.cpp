@@ -115,6 +115,7 @@ std::optional<std::string> Session::check_request(const Manifest& held) {
   Request request = std::exchange(unchecked_, {}).value();
   if (request.origin) return check_stored_branch(std::move(request), held);
   const Manifest converted = conversion::judged(job_.folder, held);
+  request.overrides.quirks = converted.quirks;
   Manifest wanted{.model = load_requested_model(request, {}).digest,
                   .names = sim::names_digest(*request.model_file, request.overrides)};
   if (wanted.model == converted.copy_digest) wanted.model = held.model;

@@ -165,17 +165,16 @@ std::vector<std::string> copy_lineage(const Path& file, const ModelOverrides& ov
   throw DiskError(error.what());
 }
 
-std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Model& branch, Step step,
-                                                     const std::optional<std::string>& text) {
+std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Model& branch, Step step) {
   const Path file = copy / saved_with_name;
   if (!if_there(file)) return nullptr;
-  const toml::table values =
-      saved_values(text ? parse_document(*text, file, {}) : load_document(file, {}), step);
-  const Table document(values, "the model");
+  const toml::table values = saved_values(load_document(file, {}), step);
+  const Table document(values, "the model", branch.quirks);
   ModelDraft draft;
   Model& model = draft.model;
   model.file = file;
   model.read_edge_text = branch.read_edge_text;
+  model.quirks = branch.quirks;
   model.seed = branch.seed;
   model.step_ms = branch.step_ms;
   model.last_step = step;

@@ -50,9 +50,8 @@ std::vector<std::string> copy_lineage(const std::filesystem::path& file, const M
                                       const std::filesystem::path& folder);
 
 /// For a branch that began after `step`, and whose copy is in that folder. Null without saved-with.toml.
-/// `text` takes the place of that file's.
 std::shared_ptr<const OriginModel> load_origin_model(const std::filesystem::path& copy, const Model& branch,
-                                                     Step step, const std::optional<std::string>& text = {});
+                                                     Step step);
 
 /// The model with the gains that held in `step`, and with the last step in which they did. Empty for one of
 /// its own steps.

@@ -10,6 +10,9 @@ toml::table load_document(const std::filesystem::path& file, const ModelOverride
 /// `file` names the text in messages.
 toml::table parse_document(std::string_view text, const std::filesystem::path& file,
                            const ModelOverrides& overrides);
+/// Of `overrides`, only those count that change no document.
+Model read_model(const toml::table& root, const std::filesystem::path& file, const ModelOverrides& overrides,
+                 std::span<const Projection> surveyed = {});
 /// Throws DiskError. Nothing is synced.
 void write_document(const toml::table& document, const std::filesystem::path& file);
 

@@ -59,28 +59,6 @@ bool asks_for_wiring_by_source(const Table& document) {
   return wiring && wiring->choice("wiring", ways);
 }
 
-Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
-                 std::span<const Projection> surveyed = {}) {
-  const Table document(root, "the model", read_quirks(root));
-  document.allow_only(
-      {"simulation", "synapse_type", "population", "projection", "stimulus", "recorder", copy_mark_key});
-  ModelDraft draft;
-  draft.folder = file.parent_path();
-  draft.model.read_edge_text = overrides.read_edge_text;
-  read_simulation(document, draft.model);
-  const bool by_source = asks_for_wiring_by_source(document);
-  read_synapse_types(document, draft);
-  read_populations(document, draft);
-  read_recorders(document, draft);
-  read_stimuli(document, draft);
-  read_projections(document, surveyed, draft);
-  match_twins(document, draft.model);
-  if (by_source) wire_by_source(draft.model, document.quirks());
-  draft.model.file = file;
-  draft.model.digest = model_digest(draft.model);
-  return std::move(draft.model);
-}
-
 Model read_outline(const toml::table& root) {
   const Table document(root, "the model", read_quirks(root));
   ModelDraft draft;
@@ -92,6 +70,29 @@ Model read_outline(const toml::table& root) {
 }
 
 }  // namespace
+
+Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
+                 std::span<const Projection> surveyed) {
+  const Table document(root, "the model", read_quirks(root).with(overrides.quirks));
+  document.allow_only(
+      {"simulation", "synapse_type", "population", "projection", "stimulus", "recorder", copy_mark_key});
+  ModelDraft draft;
+  draft.folder = file.parent_path();
+  draft.model.quirks = document.quirks();
+  draft.model.read_edge_text = overrides.read_edge_text;
+  read_simulation(document, draft.model);
+  const bool by_source = asks_for_wiring_by_source(document);
+  read_synapse_types(document, draft);
+  read_populations(document, draft);
+  read_recorders(document, draft);
+  read_stimuli(document, draft);
+  read_projections(document, surveyed, draft);
+  match_twins(document, draft.model);
+  if (by_source) wire_by_source(draft.model);
+  draft.model.file = file;
+  draft.model.digest = model_digest(draft.model);
+  return std::move(draft.model);
+}
 
 Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
   return read_model(load_document(file, overrides), file, overrides, surveyed);

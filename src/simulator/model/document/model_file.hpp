@@ -37,6 +37,7 @@ struct ModelOverrides {
   std::vector<std::string> restart_keys = {};   ///< For a branch: initial values that set the state again.
   /// If set, it takes the place of today's grammar for edge files that are text, as an earlier release's are.
   EdgeRowReader read_edge_text = {};
+  Quirks quirks = {};  ///< Of the stored run that the text belongs to, beside those that the text names.
 };
 
 /// `surveyed` may be the projections of an equal model, such as the original of a copy. The edge files are

@@ -51,6 +51,16 @@ class Quirks {
 
   constexpr void add(Quirk quirk) { bits_ |= bit_of(quirk); }
   constexpr bool has(Quirk quirk) const { return (bits_ & bit_of(quirk)) != 0; }
+  constexpr bool has_all(Quirks others) const { return with(others) == *this; }
+  constexpr Quirks with(Quirks others) const {
+    others.bits_ |= bits_;
+    return others;
+  }
+  constexpr Quirks without(Quirks others) const {
+    others.bits_ = bits_ & ~others.bits_;
+    return others;
+  }
+  constexpr bool operator==(const Quirks&) const = default;
 
  private:
   static constexpr std::uint32_t bit_of(Quirk quirk) { return 1U << static_cast<unsigned>(quirk); }

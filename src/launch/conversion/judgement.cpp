@@ -1,0 +1,172 @@
+#include "launch/conversion/judgement.hpp"
+
+#include <fmt/format.h>
+
+#include "base/reading.hpp"
+#include "launch/conversion/conversion.hpp"
+#include "launch/conversion/earlier_weights.hpp"
+#include "launch/folder/files/model_copy.hpp"
+#include "launch/status/report_file.hpp"
+#include "simulator/changes/changed_model.hpp"
+#include "simulator/model/branches/lineage.hpp"
+
+namespace spikemux::conversion {
+namespace {
+
+using launch::Manifest;
+using sim::Quirk;
+
+struct StoredRun {
+  const Path& folder;
+  const Manifest& manifest;
+  const StoredText& text;
+  sim::Model model;                ///< As its release read it.
+  std::optional<Manifest> origin;  ///< Judged, if the very run that it branched from is still in its place.
+
+  bool has_scripts_origin() const { return manifest.origins_log || (origin && origin->has_changes()); }
+};
+
+sim::Model model_as_run(const StoredText& text, const Manifest& manifest) {
+  sim::Model model = text.model(quirks_up_to_0_7_1);
+  if (model.digest != manifest.copy_digest.value_or(manifest.model))
+    model = text.model(quirks_up_to_0_7_1.with({Quirk::biased_redraws}), model.projections);
+  return launch::as_stored(std::move(model), text.copy, manifest);
+}
+
+std::optional<Manifest> judged_origin(const Manifest& branch) try {
+  if (!branch.origin || branch.origins_run == 0) return {};
+  const Path& folder = branch.origin->folder;
+  return unless_denied([&]() -> std::optional<Manifest> {
+    const std::optional<Manifest> found = launch::readable_manifest(folder);
+    if (!found || found->run != branch.origins_run) return {};
+    return judged(folder, *found);
+  });
+} catch (const InputError&) {  // A branch needs no intact origin.
+  return {};
+}
+
+/// Releases up to 0.5.1 kept the text of their edge files, and model.toml names it even after a conversion.
+bool has_misread_edges(const StoredRun& run) try {
+  const toml::table document = sim::load_document(run.text.copy / launch::model_name, {});
+  const toml::array* projections = document["projection"].as_array();
+  const auto has_text = [&](const toml::node& projection) {
+    const auto name = projection.at_path("file").value_or(std::string_view());
+    return name.ends_with(".csv") && is_there(run.text.copy / name);
+  };
+  if (!run.manifest.earlier_results.empty() || projections == nullptr ||
+      std::none_of(projections->begin(), projections->end(), has_text))
+    return false;
+  const auto rows_of = [](const sim::Projection& each) { return each.file.digest; };
+  const sim::Model today = StoredText{document, run.text.copy}.model(run.model.quirks);
+  return !std::ranges::equal(today.projections, run.model.projections, {}, rows_of, rows_of);
+} catch (const InputError&) {
+  return true;
+}
+
+/// Release 0.7.0 stored no `origins_log`, and took the model that the script had at the end of its record.
+bool may_have_model_of_another_step(const StoredRun& run) {
+  const Manifest& manifest = run.manifest;
+  if (!manifest.origin || manifest.origins_log || !manifest.has_file(sim::origin_given_name)) return false;
+  toml::table taken = sim::load_document(run.text.copy / sim::origin_name, {});
+  if (!run.origin) {  // A script names populations for their models, and its branch has one text for both
+                      // files.
+    const sim::Population& first = run.model.populations.front();
+    return first.name.starts_with(fmt::format("{}_", first.model->name)) &&
+           read_file(run.text.copy / sim::origin_name) == read_file(run.text.copy / sim::origin_given_name);
+  }
+  if (!run.origin->has_changes()) return false;
+  const Path copy = launch::model_folder(manifest.origin->folder);
+  const sim::ChangedModel right = sim::changed_model(copy, manifest.origin->step);
+  toml::table wanted = sim::parse_document(right.text, copy, {});
+  for (const auto& idle : right.idle_gains) {  // which another row judges
+    for (toml::table* each : {&taken, &wanted}) (*each)["projection"][idle.first].as_table()->erase("gain");
+  }
+  return taken != wanted;
+}
+
+struct Mistake {
+  std::string_view reason;
+  bool (*has_touched)(const StoredRun&);
+};
+
+constexpr Mistake mistakes[] = {
+    {"releases up to 0.5.1 may have misread its edge file", has_misread_edges},
+    {"release 0.7.0 may have given this branch the model that its origin's script had at another step",
+     may_have_model_of_another_step},
+    {"in releases up to 0.7.1, a branch of a script's run divided learned weights by a gain that they never "
+     "had",
+     [](const StoredRun& run) { return run.has_scripts_origin() && divided_by_an_idle_gain(run.model); }},
+    {"in releases up to 0.7.1, a rescale was ignored unless a branch began at its time",
+     [](const StoredRun& run) { return ignores_a_rescale(run.model); }},
+    {"in releases up to 0.7.1, two of its populations got the same random numbers",
+     [](const StoredRun& run) { return shares_random_numbers(run.model); }},
+    {"in releases up to 0.7.1, a gain that lists a pair set only one of its connections",
+     [](const StoredRun& run) { return !run.manifest.has_changes() && missed_multapses(run.model); }},
+    {"in releases up to 0.7.1, the smallest of its static weights may have lost digits",
+     [](const StoredRun& run) { return rounded_small_weights(run.model); }},
+};
+
+enum class Bias : std::uint8_t { none, unknown, sure };
+
+/// The digest tells only of the run's own first model. For the log and the origins, the report may.
+Bias bias_of_redraws(const StoredRun& run) {
+  const Manifest& manifest = run.manifest;
+  if (run.model.quirks.has(Quirk::biased_redraws)) return Bias::sure;
+  if (!quirks_of_origins(run.text.copy, manifest, run.model.quirks.with({Quirk::biased_redraws}))
+           .has(Quirk::biased_redraws) &&
+      !(manifest.has_changes() && has_nested_redraw_in_log(run.text.copy)))
+    return Bias::none;
+  const sim::Model biased =
+      run.text.model(run.model.quirks.with({Quirk::biased_redraws}), run.model.projections);
+  if (biased.digest != manifest.copy_digest.value_or(manifest.model)) return Bias::none;
+  const std::optional<launch::Ending> ending = launch::read_ending(run.folder);
+  if (ending && ending->release == "0.7.0") return Bias::sure;
+  const bool is_first_command = ending && ending->first_step == manifest.origin.value_or(Origin()).step;
+  return is_first_command ? Bias::none : Bias::unknown;
+}
+
+void add_reason(std::string_view reason, bool needs_acceptance, Manifest& manifest) {
+  if (manifest.earlier_results.find(reason) != std::string::npos) return;
+  manifest.earlier_results.append(manifest.earlier_results.empty() ? "" : "; ").append(reason);
+  manifest.awaits_acceptance |= needs_acceptance;
+}
+
+std::string reason_of(const sim::QuirkText& quirk) {
+  return fmt::format("in releases up to 0.7.1, {}", quirk.effect);
+}
+
+}  // namespace
+
+void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest) {
+  constexpr std::string_view of_redraws = "0.7.0 drew biased values from a redraw inside a redraw";
+  const Manifest stored = manifest;
+  const StoredRun run = {folder, stored, text, model_as_run(text, stored), judged_origin(stored)};
+  const auto is_origins = [&](std::string_view reason) {
+    return run.origin && run.origin->earlier_results.find(reason) != std::string::npos;
+  };
+
+  const bool is_of_script = stored.has_changes() || run.has_scripts_origin() ||
+                            (run.origin && run.origin->quirks.has_all(sim::script_quirks));
+  const sim::Quirks meant = is_of_script ? sim::script_quirks : sim::Quirks();
+  const sim::Quirks wrong = quirks_that_matter(text, run.model, stored.copy_digest.value_or(stored.model))
+                                .with(quirks_of_origins(text.copy, stored, quirks_up_to_0_7_1))
+                                .without(meant.with({Quirk::biased_redraws}));
+  manifest.quirks = wrong.with(meant);
+  for (const sim::QuirkText& each : sim::quirk_texts) {
+    if (wrong.has(each.quirk) || is_origins(reason_of(each))) add_reason(reason_of(each), true, manifest);
+  }
+
+  // Release 0.7.1 has promised that runs with biased redraws go on unasked.
+  const Bias bias = bias_of_redraws(run);
+  if (bias == Bias::sure) manifest.quirks.add(Quirk::biased_redraws);
+  if (bias == Bias::sure || is_origins(of_redraws)) add_reason(of_redraws, false, manifest);
+  if (bias == Bias::unknown)
+    add_reason(fmt::format("{}, and nothing shows whether it began this run", of_redraws), true, manifest);
+
+  for (const Mistake& mistake : mistakes) {
+    if (is_origins(mistake.reason) || mistake.has_touched(run)) add_reason(mistake.reason, true, manifest);
+  }
+  manifest.judged_for = launch::known_mistakes;
+}
+
+}  // namespace spikemux::conversion

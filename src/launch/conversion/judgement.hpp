@@ -1,0 +1,15 @@
+// The one place that says which known mistakes of the releases up to 0.7.1 have touched a stored run.
+//
+// A further mistake is a sim::Quirk if it lies in what a model's text means, and otherwise a row of the table
+// in judgement.cpp. With either, launch::known_mistakes goes up. See journal/one-judgement.md.
+#pragma once
+
+#include "launch/conversion/stored_quirks.hpp"
+
+namespace spikemux::conversion {
+
+/// Gives the manifest its `quirks`, and adds to its `earlier_results`. It only reads `folder`. Throws
+/// InputError if `text` is not the run's model.
+void add_mistakes(const Path& folder, const StoredText& text, launch::Manifest& manifest);
+
+}  // namespace spikemux::conversion

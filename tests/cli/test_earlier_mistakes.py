@@ -1,0 +1,114 @@
+"""Runs that a mended mistake has touched open as they were stored, and go on only once they are accepted."""
+
+import json
+import shutil
+
+import pytest
+from earlier import ACCEPT, DATA, DOUBT, files_of
+
+FOLDERS = DATA / "earlier-mistakes"
+CONTINUED = json.loads((FOLDERS / "continued.json").read_text())
+LONGER = ("--duration", 60)
+
+# These go on to their release's own record ...
+KEPT = {
+    "powers": "2**x",
+    "ports": "all ports",
+    "mask": "missed neurons",
+    "twins": "their delays differ",
+    "twins-branch": "their delays differ",
+    "streams": "another one's draws",
+    "signs": "Wmax",
+    "rescale": "rescale",
+    "populations": "two of its populations",
+    "edges": "misread its edge file",
+    "script-gain-branch": "divided learned weights",
+}
+# ... and these in today's arithmetic.
+WRONG = KEPT | {"lesion": "only one of its connections", "digits": "lost digits"}
+
+
+def stored(lab, name):
+    return shutil.copytree(FOLDERS / name, lab.path / "run")
+
+
+@pytest.mark.parametrize("name", WRONG)
+def test_a_wrong_run_is_read_with_its_reason_and_does_not_go_on_unasked(lab, name):
+    before = files_of(folder := stored(lab, name))
+    reason = lab.status()["earlier_results"]
+    assert WRONG[name] in reason
+    assert ";" not in reason
+    for reader in ["spikes"], ["weights", "--synapse-type", "static_synapse"]:
+        assert reason in lab.call(*reader, "run").stderr
+    for command in ["resume", "run"], ["branch", "run", "--out", "child"]:
+        refusal = lab.call(*command, *LONGER, expect=2).stderr
+        assert reason in refusal
+        assert ACCEPT in refusal
+    assert files_of(folder) == before
+
+
+@pytest.mark.parametrize("name", WRONG)
+def test_an_accepted_run_and_its_branches_keep_their_network_and_the_reason(lab, name):
+    stored(lab, name)
+    lab.call("branch", "run", "--out", "child", "--duration", 40, ACCEPT)
+    lab.call("branch", "child", "--out", "grandchild", *LONGER)
+    lab.call("resume", "run", "--duration", 40, ACCEPT)
+    lab.call("resume", "run", *LONGER, "--processes", 2)
+    for folder in "run", "grandchild":
+        assert WRONG[name] in lab.report(folder)["earlier_results"]
+        assert lab.report(folder)["record_digest"] == (
+            CONTINUED[name] if name in KEPT else lab.report()["record_digest"]
+        )
+
+
+@pytest.mark.parametrize("name", ["powers", "signs"])
+def test_the_first_command_of_a_wrong_run_needs_acceptance_too(lab, name):
+    shutil.copy(stored(lab, name) / "model/given.toml", lab.path)
+    command = ("run", "given.toml", "--out", "run", "--resume", *LONGER)
+    assert ACCEPT in lab.call(*command, expect=2).stderr
+    lab.call(*command, ACCEPT)
+    assert lab.report()["record_digest"] == CONTINUED[name]
+
+
+@pytest.mark.parametrize("name", ["plain", "script-mask", "script-mask-branch", "script-gain"])
+def test_a_right_run_goes_on_unasked_to_its_releases_record(lab, name):
+    stored(lab, name)
+    for command in ["branch", "run", "--out", "child"], ["resume", "run"]:
+        assert DOUBT not in lab.call(*command, *LONGER).stderr
+    assert lab.report()["record_digest"] == lab.report("child")["record_digest"] == CONTINUED[name]
+
+
+@pytest.mark.parametrize("name", ["redraw", "redraw-branch", "script-redraw"])
+def test_biased_redraws_are_found_in_the_model_the_origin_and_the_log(lab, name):
+    stored(lab, name)
+    assert "inside a redraw" in lab.status()["earlier_results"]
+    lab.call("resume", "run", "--duration", 40)
+    lab.call("branch", "run", "--out", "child", *LONGER)
+    lab.call("resume", "run", *LONGER)
+    for folder in "run", "child":
+        assert "inside a redraw" in lab.report(folder)["earlier_results"]
+        assert lab.report(folder)["record_digest"] == CONTINUED[name]
+
+
+def test_a_nested_redraw_in_a_log_is_doubted_if_no_report_names_the_release(lab):
+    (stored(lab, "script-redraw") / "report.json").unlink()
+    assert "nothing shows whether" in lab.call("resume", "run", *LONGER, expect=2).stderr
+
+
+def test_an_unedited_copy_of_a_biased_model_changes_nothing(lab):
+    shutil.copy(stored(lab, "redraw-set") / "model/model.toml", lab.path)
+    lab.call("branch", "run", "--out", "child", "--model", "model.toml", *LONGER)
+    assert lab.report("child")["record_digest"] == CONTINUED["redraw-set"]
+
+
+def test_a_branch_with_a_biased_set_takes_its_own_command(lab):
+    stored(lab, "redraw")
+    shutil.copytree(FOLDERS / "redraw-set", lab.path / "child")
+    change = "population.E.params.V_m=-70 + redraw(redraw(normal(), min=0) + normal(), min=1)"
+    lab.call("branch", "run", "--out", "child", "--resume", "--set", change, *LONGER)
+    assert lab.report("child")["record_digest"] == CONTINUED["redraw-set"]
+
+
+def test_a_branch_that_070_made_of_a_lost_script_is_doubted(lab):
+    stored(lab, "script-070-branch")
+    assert "at another step" in lab.call("resume", "run", *LONGER, expect=2).stderr

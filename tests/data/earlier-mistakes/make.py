@@ -1,0 +1,146 @@
+"""Makes the folders beside it: runs that 0.7.1 and earlier releases got wrong, and like ones that are right.
+
+Usage: make.py RELEASES, a folder that has 071/bin/spikemux and src071/python, and the same for 070 and 051.
+continued.json gets the digests of each record after its own release has gone on to 60 ms.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+RELEASES = Path(sys.argv[1]).resolve()
+
+NEURONS = """[simulation]
+duration_ms = 20
+[[population]]
+name = "E"
+size = 36
+model = "iaf_psc_exp"
+positions = { shape = [6, 6], edge_wrap = true }
+params = { I_e = "uniform(400, 900)" }
+"""
+WIRE = '[[projection]]\nsource = "E"\ntarget = "E"\n'
+FEW = WIRE + 'rule = "fixed_indegree"\nindegree = 3\n'
+LEARNING = '[[synapse_type]]\nname = "L"\nmodel = "stdp_synapse"\n' + FEW + 'synapse_type = "L"\n'
+POISSON = '[[stimulus]]\nmodel = "poisson_generator"\ntarget = "E"\nrate = 500\nweight = 100\n'
+TWINS = POISSON + "draws.stream = 7\n" + POISSON + "draws.stream = 7\n"
+NESTED = "300 + 200 * redraw(redraw(normal(), min=0, max=9) + normal(), min=1, max=9)"
+
+
+def population(name, keys, model="iaf_psc_exp"):
+    return f'[[population]]\nname = "{name}"\nsize = 4\nmodel = "{model}"\n{keys}\n'
+
+
+MODELS = {
+    "plain": LEARNING + "weight = 50\n" + TWINS,
+    "powers": WIRE + 'rule = "pairwise_bernoulli"\np = "target_index == 2**source_index"\nweight = 500\n',
+    "ports": population(
+        "M",
+        'positions.shape = [2, 2]\nparams.tau_syn = ["uniform(1, 2) + x", "uniform(3, 4) + x"]',
+        "iaf_psc_exp_multisynapse",
+    ),
+    "mask": WIRE
+    + 'rule = "pairwise_bernoulli"\nmask.circular.radius = 3\nallow_oversized_mask = true\nweight = 9\n',
+    "twins": TWINS + "delay = 3\n",
+    "streams": POISSON + "draws.stream = 1\n" + POISSON,
+    "signs": LEARNING + 'weight = "normal(10, 40)"\n',
+    "rescale": LEARNING + "weight = 20\nrescale = { at = 10, from = 1, to = 2 }\n",
+    "populations": population("A", "stream = 2")
+    + population("B", 'stream = 1\nparams.I_e = { distribution = "uniform", min = 400, max = 900 }'),
+    "lesion": '[[projection]]\nsource = [1]\ntarget = [2]\nrule = "fixed_indegree"\nindegree = 3\n'
+    "weight = 900\ngain.set = [{ source = [1], target = [2], weight = [0] }]\n",
+    "digits": FEW + 'weight = "1000 * uniform() ** 9"\n',
+}
+SCRIPT = """import nest
+from nest.math import redraw
+from nest.random import normal
+neurons = nest.Create("iaf_psc_exp", {}, params={{"I_e": 700.0}})
+nest.Connect(neurons[:9], nest.Create("spike_recorder"))
+{}
+nest.Simulate(10)
+{}
+nest.Simulate(10)
+"""
+SCRIPTS = {
+    "script-mask": (
+        "positions=nest.spatial.grid([4, 4], edge_wrap=True)",
+        "nest.Connect(neurons, neurons, {'rule': 'pairwise_bernoulli', 'p': 1.0, "
+        "'mask': {'circular': {'radius': 3.0}}, 'allow_oversized_mask': True}, {'weight': 30.0})",
+        "neurons.I_e = 800.0",
+    ),
+    "script-gain": (
+        9,
+        "nest.Connect(neurons, neurons, syn_spec={'synapse_model': 'stdp_synapse', 'weight': 2.0})",
+        "nest.GetConnections(neurons[0], neurons[1]).weight = 80.0",
+    ),
+}
+LEFT_OUT = {"script-redraw": ["checkpoints"]}  # They take megabytes.
+made_by = {}
+
+
+def call(release, command, *words, out):
+    subprocess.run([RELEASES / release / "bin/spikemux", command, *words, "--out", out], check=True)
+    made_by[out] = release
+
+
+def run(release, name, text):
+    Path("model.toml").write_text(text)
+    call(release, "run", "model.toml", "--threads", "1", out=name)
+
+
+def script(release, name, text):
+    Path("script.py").write_text(text)
+    places = {"PATH": f"{RELEASES}/{release}/bin:/usr/bin", "PYTHONPATH": f"{RELEASES}/src{release}/python"}
+    words = ["-m", "spikemux.nest", "--out", "kept", "--threads", "1", "script.py"]
+    subprocess.run([sys.executable, *words], env=places, check=True)
+    shutil.move("kept/run-1", name)
+    shutil.rmtree("kept")
+    made_by[name] = release
+
+
+def make_all():
+    for name, text in MODELS.items():
+        run("070" if name == "populations" else "071", name, NEURONS + text)
+    for name, parts in SCRIPTS.items():
+        script("071", name, SCRIPT.format(*parts))
+    Path("edges.csv").write_text("a,1,2,900,1\nlabel,source,target,weight,delay\nz,1,3,900,1\n")
+    run(
+        "051",
+        "edges",
+        NEURONS.replace("positions", "#").replace('"uniform(400, 900)"', "700")
+        + '[[projection]]\nrule = "from_file"\nfile = "edges.csv"\n',
+    )
+    run("070", "redraw", NEURONS.replace("uniform(400, 900)", NESTED))
+    # Only for many neurons does a script log an expression, and not its values.
+    script("070", "script-redraw", SCRIPT.format(30000, "", f"neurons.I_e = {NESTED}"))
+    for release, origin, change in [
+        ("071", "twins", "stimulus.1.delay=0.1"),
+        ("071", "script-gain", "projection.0.gain=0.5"),
+        ("071", "script-mask", "projection.0.gain=0.5"),
+        ("070", "redraw", "population.E.params.I_e=700"),
+    ]:
+        call(release, "branch", origin, "--duration", "30", "--set", change, out=f"{origin}-branch")
+    change = "population.E.params.V_m=-70 + redraw(redraw(normal(), min=0) + normal(), min=1)"
+    call("070", "branch", "redraw", "--duration", "30", "--set", change, out="redraw-set")
+    script("070", "script-070", SCRIPT.format(9, "", "neurons.I_e = 800.0"))
+    call("070", "branch", "script-070", "--duration", "30", out="script-070-branch")
+    del made_by["script-070"]
+
+
+with tempfile.TemporaryDirectory() as scratch:
+    os.chdir(scratch)
+    make_all()
+    continued = {}
+    for name, release in made_by.items():
+        shutil.rmtree(HERE / name, ignore_errors=True)
+        shutil.copytree(
+            name, HERE / name, ignore=shutil.ignore_patterns("lock", "status", *LEFT_OUT.get(name, []))
+        )
+        subprocess.run([RELEASES / release / "bin/spikemux", "resume", name, "--duration", "60"], check=True)
+        continued[name] = json.loads(Path(name, "report.json").read_text())["record_digest"]
+    (HERE / "continued.json").write_text(json.dumps(continued, indent=1) + "\n")
