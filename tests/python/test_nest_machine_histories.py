@@ -17,8 +17,8 @@ def stored_files(runs):
     return {file: file.read_bytes() for file in files if file.is_file()}
 
 
-def part(machines, duration, is_script_killed):
-    """The last machine is evicted, and later goes on alone. Gives all three folders."""
+def evict_the_last(machines, is_script_killed):
+    """Gives all three folders."""
     runs = [own / "kept/run-1" for own in machines.folders]
     with machines.resting():
         wait_until(lambda: spikemux.Run(runs[2]).status().last_saved_step == 200)
@@ -28,6 +28,12 @@ def part(machines, duration, is_script_killed):
         for index in [1, 0] * is_script_killed:
             machines.lose(index)
     machines.ends()
+    return runs
+
+
+def part(machines, duration, is_script_killed):
+    """The evicted machine goes on alone."""
+    runs = evict_the_last(machines, is_script_killed)
     spikemux.resume(runs[2], hosts="localhost", processes=1, duration=duration, accept_lost_steps=True)
     return runs
 
@@ -60,3 +66,34 @@ def test_a_copied_folder_of_the_other_history_is_not_taken_in(tmp_path):
     with pytest.raises(spikemux.InputError, match=REFUSAL):
         spikemux.resume(first, hosts="localhost", duration=140)
     assert stored_files([first]) == before
+
+
+@pytest.mark.parametrize("command", ["resume", "branch"])
+def test_an_evicted_machine_takes_the_changes_from_the_folders_that_it_is_told_to_copy(command, tmp_path):
+    with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
+        *others, last = evict_the_last(machines, False)
+    with pytest.raises(spikemux.InputError, match="copy their folders"):
+        spikemux.resume(last, hosts="localhost", duration=140)
+    for number, other in enumerate(others):
+        shutil.copytree(other, last / f"cn{number}")
+    if command == "branch":
+        spikemux.branch(last, tmp_path / "branch", hosts="localhost", duration=140)
+    else:
+        spikemux.resume(last, hosts="localhost", duration=140)
+        assert_equals_reference(last, "--duration", "140")
+    assert (last / "model/changes.log").read_bytes() == (others[0] / "model/changes.log").read_bytes()
+
+
+def test_a_refused_resume_does_not_end_the_log(tmp_path):
+    text = NETWORK + "nest.Simulate(25)\nrest()\nneurons.I_e = 900.0\nnest.Simulate(5)\nrest()"
+    with Machines(tmp_path, text, 3, "--out", "kept", "--checkpoint-every", "20") as machines:
+        runs = [own / "kept/run-1" for own in machines.folders]
+        with machines.resting():
+            wait_until(lambda: all(spikemux.Run(run).status().last_saved_step == 200 for run in runs))
+        with machines.resting():
+            for index in (2, 1, 0):
+                machines.lose(index)
+        with pytest.raises(spikemux.InputError, match="needs machines that have left"):
+            spikemux.resume(runs[1], hosts="localhost", duration=60)
+        assert [each.returncode for each in resume(machines, [0, 1, 2], 60)] == [0] * 3
+    assert_equals_reference(runs[0], "--duration", "60")

@@ -6,7 +6,9 @@
 
 #include "base/reading.hpp"
 #include "launch/folder/checks/parting.hpp"
+#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/checked_json.hpp"
+#include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
@@ -97,7 +99,11 @@ auto progress_in(const Path& folder, const Manifest& manifest) {
 /// Before the files, whose steps may lie beyond the earlier duration.
 void take_options(const Path& folder, const Manifest& theirs, Disk& disk) {
   Manifest own = read_manifest(folder).value();
-  if (theirs.revision <= own.revision) return;
+  // A script lengthens its run without a new revision.
+  const auto age = [](const Manifest& each) {
+    return std::pair(each.revision, each.has_changes() ? settings_from(each.options).duration_ms : 0);
+  };
+  if (age(theirs) <= age(own)) return;
   own.revision = theirs.revision;
   own.options = changed(own.options, common_part(theirs.options));
   write_manifest(folder, own, disk);
@@ -123,6 +129,16 @@ bool has_left_behind(const Path& folder, const Subfolder& subfolder) {
   return steps_in(folder).second > steps_in(subfolder.path).second && holds_saved_state(folder);
 }
 
+/// Of one history, the longer log begins with the shorter.
+void take_log(const Path& folder, const Path& subfolder, Disk& disk) {
+  if (!read_manifest(folder).value().has_changes()) return;
+  const sim::FoundLog own(model_folder(folder)), theirs(model_folder(subfolder));
+  for (const sim::FoundLog* each : {&own, &theirs})
+    each->require_no_more_than(std::max(own.end.bytes, theirs.end.bytes));
+  if (theirs.end.bytes <= own.end.bytes) return;
+  for (const Path& file : own.files) copy_log(disk, {theirs.files, theirs.end}, file);
+}
+
 void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try {
   const Path note = note_of(folder, subfolder);
   const bool is_noted = is_there(note);
@@ -131,6 +147,7 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try
   const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
                                                    progress_in(folder, read_manifest(folder).value());
   if (was_ahead) take_options(folder, *subfolder.manifest, disk);
+  if (subfolder.manifest) take_log(folder, subfolder.path, disk);  // before the steps that rest on it
   const TakenIn taken =
       take_in(disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
   for (const std::string& damage : taken.damage) say(damage);
@@ -143,6 +160,7 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try
                     subfolder.path.string(), folder.string()));
   }
   if (!subfolder.manifest && taken.files == 0) return;
+  if (!subfolder.manifest) take_log(folder, subfolder.path, disk);  // Only its files have shown it to be kin.
   if (was_ahead && steps_in(folder) == steps_in(subfolder.path) && read_ending(subfolder.path))
     replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""), disk);
   disk.make_folder(note.parent_path());
