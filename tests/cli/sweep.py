@@ -28,6 +28,8 @@ class Sweep:
 
     def __init__(self, lab, *words, folder=None, cluster=None, faulty=0):
         self.lab, self.faulty = lab, faulty
+        self.spell_of = "*"  # The calls that fail in a spell.
+        self.unclear_stops = []
         self.disk, self.settings = lab.path / "disk", lab.path / "fault"
         self.commands = [
             [
@@ -58,12 +60,14 @@ class Sweep:
         patterns = [f"{call} *{file}" for call in calls for file in files]
         sites = [site for site in self.sites if any(fnmatch(site[0], each) for each in patterns)]
         assert sum(self.fail(*site, error, spell, may_stop) for site in sites) > 0
+        assert not self.unclear_stops, "\n".join(self.unclear_stops)
 
     def fail_drawn(self, draw, count):
         """With SPIKEMUX_ALL_CALLS set, it takes all calls."""
         count = len(self.sites) if os.environ.get("SPIKEMUX_ALL_CALLS") else min(count, len(self.sites))
         faults = [(errno.EIO, 1), (errno.ESTALE, 1), (errno.EIO, 3), (errno.ESTALE, 8), (errno.EIO, 40)]
         assert sum(self.fail(*site, *draw.choice(faults)) for site in draw.sample(self.sites, count)) > 0
+        assert not self.unclear_stops, "\n".join(self.unclear_stops)
 
     def fail(self, site, nth, error, spell, may_stop=True):
         """False if the command did not come to that call this time."""
@@ -76,17 +80,19 @@ class Sweep:
             again, later_answer, later_log = self._give({})
             answer = self.right if 2 in again else later_answer  # Only a refusal takes its options back.
             assert again == self.statuses, f"{what}; and then {again}: {later_log}"
-        assert answer == self.right, what
+        wrong = [key for key in answer | self.right if answer.get(key) != self.right.get(key)]
+        assert not wrong, f"{wrong} differ after {what}"
         if self.folders and self.statuses[0] == 0:
             assert self.lab.report(self.folders[0])["first_step"] >= self.saved, what
         status = 1 if "cannot write disk/output" in log else 3  # An export is no file of a run.
-        assert statuses == self.statuses or (status in statuses and os.strerror(error) in log), what
+        if statuses != self.statuses and not (status in statuses and os.strerror(error) in log):
+            self.unclear_stops.append(what)  # They are told last, so that they hide no worse outcome.
         self._put_back()
         return (self.settings / "failed").exists()
 
     def _arm(self, site, nth, error, spell):
         shutil.rmtree(self.settings, ignore_errors=True)
-        return arm(self.settings, self.disk, site, nth, error, spell)
+        return arm(self.settings, self.disk, site, nth, error, spell, self.spell_of)
 
     def _put_back(self):
         if self.folders:
@@ -136,7 +142,7 @@ class Sweep:
         return results
 
 
-def arm(settings, under, site, nth=1, error=errno.EIO, spell=1):
+def arm(settings, under, site, nth=1, error=errno.EIO, spell=1, spell_of="*"):
     """Describes a fault of mocks/failing_calls.cpp in a new folder, and gives the variables for it."""
     settings.mkdir()
     (settings / "counts").write_bytes(bytes(8))
@@ -146,6 +152,7 @@ def arm(settings, under, site, nth=1, error=errno.EIO, spell=1):
         "nth": nth,
         "error": error,
         "spell": spell,
+        "spell-of": spell_of,
     }.items():
         (settings / name).symlink_to(str(value))
     return {"LD_PRELOAD": str(MOCKS / "libfailing_calls.so"), "MOCK_FAILING_CALLS": str(settings)}

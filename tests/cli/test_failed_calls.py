@@ -151,7 +151,9 @@ def test_three_machines_outlast_any_failed_call(lab, command, make, draw):
 
 
 def test_a_spell_of_failed_reads_cuts_no_log(lab):
-    resuming(lab, kept(lab)).fail_each(*LOG, calls=["read"], spell=12)
+    sweep = resuming(lab, kept(lab))
+    sweep.spell_of = "read */changes.log*"
+    sweep.fail_each(*LOG, calls=["read"], spell=3)
 
 
 @pytest.mark.parametrize("command", [resuming, branching])
@@ -178,8 +180,9 @@ def test_a_failed_read_of_an_origins_model_crashes_no_branch(lab):
     branching(lab, plain(lab), "--model", GIVEN).fail_each("plain/model/model.toml", calls=["read"])
 
 
-def test_a_failed_read_gives_a_branch_with_biased_redraws_no_other_values(lab, disk):
+def test_a_failed_read_hides_no_biased_redraws(lab, disk):
     shutil.copytree(DATA / "biased-redraws/run", disk / "biased")
+    Sweep(lab, "status", "disk/biased", "--json").fail_each("model.toml", calls=["open"])
     branching(lab, "disk/biased").fail_each("biased/model/model.toml", calls=["open"])
 
 

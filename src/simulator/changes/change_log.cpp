@@ -106,7 +106,7 @@ std::optional<LogEntry> KnownLog::next() {
       failure = std::current_exception();
     }
     reader_.reset();
-    std::ranges::rotate(files_, files_.begin() + 1);
+    std::rotate(files_.begin(), files_.begin() + 1, files_.end());
   }
   if (failure) std::rethrow_exception(failure);
   throw Fault(files_.front().string() + " was damaged while the run went on");

@@ -3,7 +3,8 @@
 //   under        the folder whose files it concerns
 //   site         a pattern of the shell for "CALL PATH", with the path from that folder on
 //   nth, error   which of those calls fails, counted from 1 over all processes, and its errno
-//   spell        how many calls of any kind fail, from that one on
+//   spell        how many calls fail, from that one on
+//   spell-of     a pattern like `site` for the later ones
 //
 // With ENOENT, a rename is done though it fails, as on NFS when its answer was lost. The file `counts` must
 // have 8 bytes of 0. Each call is listed in `calls`, and each failure in `failed`.
@@ -52,6 +53,7 @@ struct Fault {
   std::string folder;
   std::string under = setting("under") + "/";
   std::string site = setting("site");
+  std::string spell_of = setting("spell-of");
   int nth = std::atoi(setting("nth").c_str());
   int error = std::atoi(setting("error").c_str());
   int spell = std::atoi(setting("spell").c_str());
@@ -68,7 +70,8 @@ bool fails(const char* verb, const std::string& path) {
   const bool is_at_site = fnmatch(fault.site.c_str(), call.c_str(), 0) == 0;
   const int seen = is_at_site ? ++fault.counts->at_site : fault.counts->at_site.load();
   const bool is_first = is_at_site && seen == fault.nth;
-  if (!is_first && (seen < fault.nth || ++fault.counts->in_spell >= fault.spell)) return false;
+  const bool follows = seen >= fault.nth && fnmatch(fault.spell_of.c_str(), call.c_str(), 0) == 0;
+  if (!is_first && (!follows || ++fault.counts->in_spell >= fault.spell)) return false;
   fault.note("failed", call);
   errno = fault.error;
   return true;
