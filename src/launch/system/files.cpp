@@ -57,7 +57,7 @@ void forget_missing_names(const Path& folder) {
 
 std::string shell_word(const Path& path) {
   // A program would take the name for an option.
-  const std::string text = path.native().starts_with('-') ? "./" + path.native() : path.native();
+  std::string text = path.native().starts_with('-') ? "./" + path.native() : path.native();
   const auto is_plain = [](unsigned char letter) {
     return std::isalnum(letter) != 0 || std::string_view("/._-+=:,@").find(letter) != std::string_view::npos;
   };

@@ -35,13 +35,23 @@ std::string describe_side(std::span<const Course> courses, const Course& leader,
 
 }  // namespace
 
-Course Course::of(const Path& folder, const std::optional<Manifest>& manifest, Step reached) {
+Course Course::of(const Path& folder, const std::optional<Manifest>& manifest, Step reached,
+                  bool others_have_copies) {
   const Path copy = model_folder(folder);
-  const sim::LogPlace end = sim::FoundLog(copy).end;  // The ranks judge a file that cannot be read.
+  const sim::FoundLog found(copy);
+  const sim::LogPlace& end = found.end;
+  std::string failure;
+  try {
+    found.require_no_more_than(end.bytes);
+  } catch (const DiskError& error) {  // The ranks judge whether those can stand in.
+    if (!others_have_copies) throw;
+    failure = error.what();
+  }
   const bool is_released = end.goal.is_release();
   return {folder,      copy / sim::change_log_name,
           reached,     {end.entries - (is_released ? 1 : 0), end.last_step},
-          is_released, manifest ? manifest->script_end : std::nullopt};
+          is_released, manifest ? manifest->script_end : std::nullopt,
+          failure};
 }
 
 void Course::put(ByteWriter& writer) const {
@@ -54,6 +64,7 @@ void Course::put(ByteWriter& writer) const {
   }
   writer.varint(is_released ? 1 : 0);
   writer.varint(stored ? 1 : 0);
+  writer.array(failure);
 }
 
 Course Course::get(ByteReader& reader) {
@@ -61,6 +72,7 @@ Course Course::get(ByteReader& reader) {
   const ScriptEnd stored{reader.varint(), reader.get<Step>()};
   course.is_released = reader.varint() != 0;
   if (reader.varint() != 0) course.stored = stored;
+  course.failure = reader.text();
   return course;
 }
 
@@ -68,8 +80,13 @@ std::optional<ScriptEnd> common_end(std::span<const Course> courses) {
   const Course& leader = *std::ranges::max_element(courses, {}, [](const Course& each) {
     return std::tuple(each.is_bound(), each.is_bound() ? each.end() : each.logged, each.stored.has_value());
   });
+  const auto unread = std::ranges::find_if(courses, [](const Course& each) { return !each.failure.empty(); });
+  const auto refuse = [&](const std::string& why) {
+    if (unread != courses.end()) throw DiskError(unread->failure);
+    throw InputError(why);
+  };
   if (!std::ranges::all_of(courses, [&](const Course& each) { return fits(each, leader); })) {
-    throw InputError(
+    refuse(
         fmt::format("the run has gone on in two ways, which cannot be joined: {}; but {}. Choose one, and "
                     "leave the other's "
                     "machines out of the list, or move their whole run folders away",
@@ -78,12 +95,13 @@ std::optional<ScriptEnd> common_end(std::span<const Course> courses) {
   const ScriptEnd end = leader.is_bound() ? leader.end() : leader.logged;
   for (const Course& course : courses) {
     if (course.is_released ? course.logged == end : course.logged <= end) continue;
-    throw InputError(
+    refuse(
         fmt::format("{} differs from the log with which the run has gone on, and nothing that is saved in {} "
                     "rests on the "
                     "difference; remove that file and its spare in that folder only",
                     course.log, course.folder));
   }
+  if (unread != courses.end() && !leader.is_bound()) return {};
   const auto is_beyond = [&](const Course& each) { return each.reached > end.step; };
   return leader.is_bound() || std::ranges::none_of(courses, is_beyond) ? std::optional(end) : std::nullopt;
 }

@@ -18,9 +18,12 @@ struct Course {
   ScriptEnd logged = {};
   bool is_released = false;
   std::optional<ScriptEnd> stored = {};  ///< In run.json, which tells it if the log is gone.
+  std::string failure = {};              ///< Of a read, so the log may be longer than `logged`.
 
-  /// `manifest` may be missing or damaged.
-  static Course of(const Path& folder, const std::optional<Manifest>& manifest, Step reached);
+  /// `manifest` may be missing or damaged. Unless `others_have_copies`, a log that cannot be read is a
+  /// DiskError.
+  static Course of(const Path& folder, const std::optional<Manifest>& manifest, Step reached,
+                   bool others_have_copies = false);
   ScriptEnd end() const { return is_released ? logged : stored.value_or(logged); }
   /// Whether it has saved a step that depends on where the script has ended.
   bool is_bound() const { return (is_released || stored) && reached > 0 && reached >= end().step; }
@@ -30,7 +33,7 @@ struct Course {
 };
 
 /// The end that the folders' common history has from now on. Empty if damage hides it. Throws InputError if
-/// they have parted.
+/// they have parted, or DiskError if a failed read may only make it seem so.
 std::optional<ScriptEnd> common_end(std::span<const Course> courses);
 
 }  // namespace spikemux::launch

@@ -180,7 +180,7 @@ void Session::inspect_folder() {
   }
   const Step reached = std::max(found_steps_.saved, found_steps_.recorded);
   saved_here_ = std::max(saved_here_, reached);
-  if (!stored_ || stored_->has_changes()) course_ = Course::of(folder, stored_, reached);
+  if (!stored_ || stored_->has_changes()) course_ = Course::of(folder, stored_, reached, group_.members > 1);
   if (!damage_.empty()) return;
   if (stored_->has_changes()) extend_to_end_of_log(folder, *stored_, group_.members > 1);
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
