@@ -90,6 +90,8 @@ class Replayer {
 
   /// Alike on all processes. Without slices, a run keeps its replay short with whole checkpoints.
   virtual bool has_slices() const { return false; }
+  /// Roughly the size of each slice on this process, if they may differ much. It is asked once in an epoch.
+  virtual std::vector<std::uint64_t> slice_bytes() { return {}; }
   /// One item for each source, with these slices and whatever else replay() needs. Only that gets them.
   virtual void save_slices(Slices /*slices*/, ItemWriter& /*items*/) {}
 };

@@ -121,9 +121,12 @@ struct CheckpointPolicy {
   /// Unless it is 0, the first brief checkpoint after each multiple of it comes with a base, and none has
   /// slices. With `replayed`, a replay after a lost disk is then as long as the log.
   Step base_period = 0;
-  /// For an application with slices: so many go into each checkpoint. With 0, enough go in to keep a recovery
-  /// within two minutes, as far as the disks allow.
+  /// For an application with slices: so many go into each checkpoint, as far as the disks allow. With 0,
+  /// enough go in to keep a recovery within two minutes.
   int slices_at_once = 0;
+  /// Unless it is 0, it takes the place of that: all slices are stored once in so many checkpoints, in shares
+  /// of about equal size.
+  int checkpoints_per_cycle = 0;
 };
 
 /// Told of a run's course. Calls come from the thread that called run(), and must be quick.

@@ -9,4 +9,4 @@ So saves that take T each leave up to 2 T unsaved. With the target's load on rea
 And waiting saves no step sooner: after a fault, the run that waited and the one that went on load the same checkpoint. The first has only lost its time before the fault, and loses it without a fault too.
 So this would meet the target's figure and make every such run slower. The mend is a save that takes less time, as by sending the slices apart from the checkpoint, which then need not wait for them. That was not tried.
 
-**Tests.** `tests/cli/test_slow_disks.py` has the expected failure. `Running.GoesOnLearningBesideASaveThatTakesMinutes` pins today's choice.
+**Tests.** `tests/cli/test_slow_disks.py` has the expected failure, which is strict, and counts only this symptom. `Running.GoesOnLearningBesideASaveThatTakesMinutes` pins today's choice.

@@ -37,6 +37,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"policies for replayable state", static_cast<std::uint64_t>(policy.replayable)},
           {"periods of bases", policy.base_period},
           {"slices at once", static_cast<std::uint64_t>(policy.slices_at_once)},
+          {"checkpoints per cycle", static_cast<std::uint64_t>(policy.checkpoints_per_cycle)},
           {"needs for the final state", options.needs_final_state ? 1U : 0U},
           {"witnesses", options.witness != nullptr ? 1U : 0U},
           {"ids", options.id},

@@ -32,6 +32,9 @@ if(SPIKEMUX_SANITIZE)
   leave_out(changed_lists cut_copies cut_off_witness evicted_machines failed_calls identity job_script leftover_folders majorities
             old_disks one_disk rejoining restarted_leader rivals starved_ranks upgraded_clusters)
 endif()
+if(SPIKEMUX_SANITIZE)
+  leave_out(room_for_slices)  # millions of synapses
+endif()
 # These are about input and folders, which one thread reads.
 if(SPIKEMUX_SANITIZE MATCHES thread)
   leave_out(bad_input branch_keys copied_folders draws earlier_releases edge_rows doubtful_runs

@@ -7,6 +7,7 @@ import time
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
 from lab import ENDLESS, send
 
 
@@ -102,13 +103,32 @@ def test_a_hung_disk_is_evicted_with_automatic_saves(lab, monkeypatch):
         runs[0].when_logged("going on without")
 
 
+def gets_beyond(run, step, seconds):
+    end = time.monotonic() + seconds
+    while run.status()["done_step"] <= step and time.monotonic() < end:
+        time.sleep(0.2)
+    return run.status()["done_step"] > step
+
+
 @needs_gates
-@pytest.mark.xfail(reason="bug 477: beside a slow save, more is unsaved than a recovery's plan allows")
+@open_bug(477, "beside a slow save, more is unsaved than a recovery's plan allows")
 def test_a_learning_run_leaves_at_most_half_a_minute_unsaved(lab, monkeypatch):
     with Gates(lab, monkeypatch).closed("sync", "/slices/") as reached:
         run = lab.start_endless(1, "--weights-every", "8checkpoints", every="auto")
         reached()
         time.sleep(35)
         before = run.status()
-        time.sleep(2)
-        assert run.status()["done_step"] == before["done_step"]
+        demand(not gets_beyond(run, before["done_step"], 30))
+
+
+@needs_gates
+@open_bug(614, "a lost disk's recovery waits for twice its weights, however slow the network is")
+def test_a_lost_disk_costs_no_wait_for_its_copy_of_another_machines_weights(lab, monkeypatch):
+    cluster = Cluster(lab, 3).run_until(150, "--checkpoint-every", 30, "--weights-every", "8checkpoints")
+    shutil.rmtree(lab.path / cluster.folders[2])
+    with Gates(lab, monkeypatch).closed(
+        "sync", f"/{cluster.folders[2]}/checkpoints/slices/*/copy"
+    ) as reached:
+        runs = [cluster.resume(each, *ENDLESS) for each in cluster.all]
+        reached()
+        demand(gets_beyond(runs[0], 1500, 5))

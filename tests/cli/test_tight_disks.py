@@ -59,6 +59,7 @@ def test_a_spare_never_takes_the_room_of_the_next_checkpoint(lab, edges):
     assert done.returncode == 0, done.stderr
     assert not edges.with_suffix(".rows.spare").exists()
     assert (lab.path / "run/model/model.toml.spare").exists()
+    assert f"keep a copy of run/model/{edges.name}" in done.stderr
 
 
 def test_an_earlier_release_keeps_a_folder_without_room_for_the_records_copy(lab):

@@ -25,10 +25,13 @@ Past Chain::stage(std::size_t nth, Step step) const {
           .needed = needed_from(nth)};
 }
 
-void Chain::extend(const CheckpointId& id, int width) {
+int Chain::next_slice() const {
   const Slices last = links.back().slices;
-  const int first = std::countr_zero(std::rotl(last, 1) & ~last);
-  links.push_back({id, std::rotl((Slices{1} << width) - 1, first)});
+  return std::countr_zero(std::rotl(last, 1) & ~last) % slice_count;
+}
+
+void Chain::extend(const CheckpointId& id, int count) {
+  links.push_back({id, slices_from(next_slice(), count)});
   while (needed_from(0) == 0) links.erase(links.begin());
 }
 

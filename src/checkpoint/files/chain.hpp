@@ -4,6 +4,8 @@
 // slice where it was last stored. journal/weights-in-slices.md says why.
 #pragma once
 
+#include <bit>
+
 #include "checkpoint/files/names.hpp"
 #include "spikemux/replay.hpp"
 
@@ -19,6 +21,9 @@ struct Link {
   friend bool operator==(const Link&, const Link&) = default;
 };
 
+/// So many from `first` on, round the end. Not all.
+inline Slices slices_from(int first, int count) { return std::rotl((Slices{1} << count) - 1, first); }
+
 struct Chain {
   std::vector<Link> links =
       {};  ///< Oldest first. The last is the anchor, and may be of the checkpoint's step.
@@ -31,9 +36,11 @@ struct Chain {
   /// The stage of a replay that begins at the `nth` link, for a checkpoint of `step`, without its readers.
   Past stage(std::size_t nth, Step step) const;
 
-  /// Appends a link with the `width` slices that are next in turn, which must be some and not all. Drops
+  /// The slice that is next in turn.
+  int next_slice() const;
+  /// Appends a link with the `count` slices that are next in turn, which must be some and not all. Drops
   /// those that are then needless.
-  void extend(const CheckpointId& id, int width);
+  void extend(const CheckpointId& id, int count);
 
   /// Throws FormatError unless it has all slices, in steps that ascend to `anchor`.
   void check(std::optional<Step> anchor) const;

@@ -1,6 +1,5 @@
 #include "checkpoint/saving/form_choice.hpp"
 
-#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -23,8 +22,8 @@ constexpr Duration time_to_notice = std::chrono::seconds(10);
 constexpr Duration least_replay = std::chrono::seconds(30);
 /// Fewer would make the chain long, and each link costs a recovery its rounds.
 constexpr int least_width = 4;
-/// Beside all slices, room for so many more lets a chain go on although its size was only estimated.
-constexpr int ample_spare = 4 * least_width;
+/// Beside what it needs, room for so many slices lets a chain go on although its size was only estimated.
+constexpr int spare_margin = 2 * least_width;
 /// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
 constexpr int most_owed_width = 12;
 /// Every brief checkpoint repeats the log. A whole one begins it anew once it has this part of what it stands
@@ -47,11 +46,11 @@ Duration longest_replay_on(Machine machines, Duration build) {
 }
 
 /// In steps, over all slices.
-double mean_age(const Chain& chain, Step step) {
+double mean_age(const Chain& chain, const SliceSizes& sizes, Step step) {
   double sum = 0;
   for (std::size_t nth = 0; nth < chain.links.size(); ++nth) {
     const Past stage = chain.stage(nth, step);
-    sum += std::popcount(stage.needed) * static_cast<double>(stage.step - stage.base_step);
+    sum += sizes.width_of(stage.needed) * static_cast<double>(stage.step - stage.base_step);
   }
   return sum / slice_count;
 }
@@ -63,11 +62,18 @@ Chain chain_after(const std::optional<SavedCheckpoint>& checkpoint) {
 }
 
 /// A whole checkpoint does not count, since it frees no room until all slices are stored again.
-int slices_in(const Chain& chain) {
-  int count = 0;
+double slices_in(const Chain& chain, const SliceSizes& sizes) {
+  double width = 0;
   for (const Link& link : chain.links)
-    count += link.kind() == StateKind::slices ? std::popcount(link.slices) : 0;
-  return count;
+    width += link.kind() == StateKind::slices ? sizes.width_of(link.slices) : 0;
+  return width;
+}
+
+/// Collective.
+SliceSizes sizes_of_slices(const Context& context, Replayer& host) {
+  std::vector<std::uint64_t> bytes = host.slice_bytes();
+  bytes.resize(slice_count);
+  return SliceSizes(all_reduce(context.communicator, Channel::main, bytes, Reduction::sum));
 }
 
 /// How many processes like this one its disk stores, with the copies.
@@ -94,12 +100,14 @@ bool bounds_recovery(const CheckpointPolicy& policy) {
   return policy.replayable == Replayable::automatic || policy.base_period == 0;
 }
 
-FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
+FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, Replayer& host,
                        const StartingPoint& start, Duration build)
     : context_(context),
       policy_(policy),
       replayable_bytes_(host.replayable_bytes()),
       takes_slices_(host.has_slices() && policy.base_period == 0),
+      sizes_(takes_slices_ ? sizes_of_slices(context, host) : SliceSizes({})),
+      least_width_(std::clamp(static_cast<int>(std::lround(sizes_.widest())), least_width, slice_count / 2)),
       longest_replay_(longest_replay_on(context.communicator.machines().count(), build)),
       whole_cost_(replayable_bytes_ * cost_per_byte),
       timed_replay_time_(host.replay_time().value_or(Duration())),
@@ -108,7 +116,7 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, c
       chain_(start.checkpoint ? start.checkpoint->chain : Chain()),
       kept_checkpoints_(start.checkpoint ? 2 : 0),
       kept_wholes_(is_whole(start.checkpoint) ? 2 : 0),
-      kept_slices_(slices_in(stored_)),
+      kept_slices_(slices_in(stored_, sizes_)),
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
 
@@ -119,25 +127,26 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   // know.
   const bool has_own_anchor = !context_.origin || log.anchor() > context_.origin_step();
   const bool leaves_chain = !takes_slices_ && !chain_.empty();
-  width_ = has_own_anchor && !leaves_chain ? width_for(votes, ends_run) : slice_count;
+  count_ = has_own_anchor && !leaves_chain ? count_for(votes, ends_run) : slice_count;
+  width_ = count_ == slice_count ? slice_count : sizes_.width_of(slices_from(stored_.next_slice(), count_));
   kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
-  kept_wholes_ = width_ == slice_count ? std::min(kept_wholes_ + 1, 2) : 0;
-  kept_slices_ = slices_in(stored_) + width_ % slice_count;
-  if (width_ == slice_count) {
+  kept_wholes_ = count_ == slice_count ? std::min(kept_wholes_ + 1, 2) : 0;
+  kept_slices_ = slices_in(stored_, sizes_) + (count_ == slice_count ? 0 : width_);
+  if (count_ == slice_count) {
     chain_ = {};
     stored_ = {{Link{context_.id_at(step)}}};
   } else if (takes_slices_) {
-    if (width_ > 0) stored_.extend(context_.id_at(step), width_);
+    if (count_ > 0) stored_.extend(context_.id_at(step), count_);
     chain_ = stored_;
   }
-  expected_replay_ = std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, step), step));
-  if (width_ > 0) {
+  expected_replay_ = std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, sizes_, step), step));
+  if (count_ > 0) {
     simulated_ = {};
     timed_replay_time_ = replay_time_.value_or(Duration());
     timed_step_ = step;
   }
   if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
-  return width_ == slice_count ? Form::whole : Form::brief;
+  return count_ == slice_count ? Form::whole : Form::brief;
 }
 
 std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) const {
@@ -149,7 +158,8 @@ std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) cons
 /// Beside all slices, a disk holds the link that only the older checkpoint needs, and the new one. So a cycle
 /// that could not be completed is not begun, and leaves the room to the record.
 FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
-  if (!chooses_width() || !context_.leads() || replayable_bytes_ == 0) return {};
+  if (!takes_slices_ || given_count(0) == slice_count || !context_.leads() || replayable_bytes_ == 0)
+    return {};
   const double shares = shares_on_disk(context_);
   const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
   // One slice is held back, since a link also has spikes, and its slices may be larger than the mean.
@@ -162,20 +172,40 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   const double beside_chain = free / slice_bytes + kept_slices_ - slice_count;
   const double beside_chain_and_whole = beside_chain + kept_wholes_ * whole - std::max(whole, slice_count);
   const double spare = kept_wholes_ > 0 ? beside_chain_and_whole : beside_chain;
+  if (given_count(0) > 0) return room_for_given_counts(free / slice_bytes + 1, spare + 1, slice_bytes);
   // Each link also holds the neurons' own state, so the least room by this count may not last for a cycle.
-  lacking_bytes_ =
-      spare < 2 * least_width ? static_cast<std::uint64_t>((ample_spare - spare) * slice_bytes) : 0;
+  lacking_bytes_ = spare < 2 * least_width_
+                       ? static_cast<std::uint64_t>((2 * least_width_ + spare_margin - spare) * slice_bytes)
+                       : 0;
   // Wider links leave half of the spare room to a recovery on fewer machines.
-  const double width = std::min({spare / 2, std::max<double>(least_width, spare / 4), free / slice_bytes});
+  const double width = std::min({spare / 2, std::max<double>(least_width_, spare / 4), free / slice_bytes});
   // Unless they are owed, they leave all that it takes to go on without one disk.
   const double growth = sites > 2 ? 1 + 2.0 / sites : 1;
-  const double unowed = std::max<double>(least_width, ((spare + slice_count) / growth - slice_count) / 2);
+  const double unowed = std::max<double>(least_width_, ((spare + slice_count) / growth - slice_count) / 2);
   const auto in_slices = [](double count) {
     return static_cast<int>(std::clamp<double>(count, 0, slice_count));
   };
   // Whole checkpoints may become dear, or the record may take their room. So they end while slices still fit.
   return {in_slices(width), in_slices(std::min(width, unowed)),
-          free >= (3 - kept_wholes_) * whole * slice_bytes && beside_chain_and_whole >= ample_spare};
+          free >= (3 - kept_wholes_) * whole * slice_bytes &&
+              beside_chain_and_whole >= 2 * least_width_ + spare_margin};
+}
+
+/// Narrower links would break what the policy says, so it is all or nothing.
+FormChoice::Room FormChoice::room_for_given_counts(double free, double spare, double slice_bytes) {
+  const int first = stored_.next_slice();
+  const int second = (first + given_count(first)) % slice_count;
+  const double next = sizes_.width_of(slices_from(first, given_count(first)));
+  const double both = next + sizes_.width_of(slices_from(second, given_count(second)));
+  const double lack = std::max(next - free, both - spare);
+  lacking_bytes_ = lack > 0 ? static_cast<std::uint64_t>((lack + spare_margin) * slice_bytes) : 0;
+  return {.width = lack > 0 ? 0 : slice_count};
+}
+
+int FormChoice::given_count(int first) const {
+  const int links = std::min(policy_.checkpoints_per_cycle, slice_count);
+  if (links <= 0) return std::min(policy_.slices_at_once, slice_count);
+  return links == 1 ? slice_count : sizes_.count_in_cycle(first, links);
 }
 
 FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const {
@@ -205,8 +235,9 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
                       })[0];
 }
 
-int FormChoice::width_for(const Votes& votes, bool ends_run) const {
-  if (takes_slices_ && policy_.slices_at_once > 0) return std::min(policy_.slices_at_once, slice_count);
+int FormChoice::count_for(const Votes& votes, bool ends_run) const {
+  if (const int given = given_count(stored_.next_slice()); takes_slices_ && given > 0)
+    return votes.fitting_width > 0 ? given : 0;
   const bool is_free = policy_.replayable == Replayable::automatic;
   if (is_free && votes.cheap_width == slice_count) return slice_count;
   if (!takes_slices_) {
@@ -218,15 +249,16 @@ int FormChoice::width_for(const Votes& votes, bool ends_run) const {
   // All wait for the last save, so it takes slices only where short commands would otherwise never store any.
   if (ends_run && std::min(votes.owed_width, votes.fitting_width) <= most_owed_width) return 0;
   int width = votes.owed_width;
-  if (policy_.when == CheckpointPolicy::When::automatic) width = std::min(width, most_owed_width);
+  if (policy_.when == CheckpointPolicy::When::automatic)
+    width = std::min(width, std::max(most_owed_width, least_width_));
   if (is_free && !ends_run) width = std::max(width, votes.cheap_width);
   width = std::min(width, votes.fitting_width);
-  return width < least_width ? 0 : width;
+  return width < least_width_ ? 0 : sizes_.count_for_width(stored_.next_slice(), width);
 }
 
 /// True if one is to be written at this step.
 bool FormChoice::renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base) {
-  const bool is_whole = width_ == slice_count;
+  const bool is_whole = count_ == slice_count;
   // Even a base that is no longer of use is named once, since Retention removes only those that it knows.
   if (unfinished_base_ && !is_storing_base) {
     base_ = std::exchange(unfinished_base_, {});

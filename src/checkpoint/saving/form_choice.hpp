@@ -3,6 +3,7 @@
 #pragma once
 
 #include "checkpoint/saving/cadence.hpp"
+#include "checkpoint/saving/slice_sizes.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
 namespace spikemux::checkpoint {
@@ -23,8 +24,8 @@ class FormChoice {
   /// For a bounded recovery, checkpoints are due at least so often.
   static constexpr Duration longest_period = std::chrono::seconds(30);
 
-  /// `build` is what a new process takes until it can replay.
-  FormChoice(const Context& context, const CheckpointPolicy& policy, const Replayer& host,
+  /// Collective. `build` is what a new process takes until it can replay.
+  FormChoice(const Context& context, const CheckpointPolicy& policy, Replayer& host,
              const StartingPoint& start, Duration build = {});
 
   /// What an interval took.
@@ -36,24 +37,26 @@ class FormChoice {
   /// Of the checkpoint that was chosen last.
   const Chain& chain() const { return chain_; }
   /// Those of its new link, if it has one.
-  Slices chosen_slices() const { return width_ == 0 || chain_.empty() ? 0 : chain_.links.back().slices; }
+  Slices chosen_slices() const { return count_ == 0 || chain_.empty() ? 0 : chain_.links.back().slices; }
   /// For a site's leader: the room that its disk lacked for any slices to be chosen.
   std::uint64_t lacking_bytes() const { return lacking_bytes_; }
   /// Of its chain.
   Duration expected_replay() const { return expected_replay_; }
   /// The replayable state in it.
-  std::uint64_t chosen_bytes() const { return replayable_bytes_ / slice_count * width_; }
+  std::uint64_t chosen_bytes() const {
+    return static_cast<std::uint64_t>(static_cast<double>(replayable_bytes_) * width_ / slice_count);
+  }
   /// The newest that all processes have stored, as far as the last choose() knew.
   const std::optional<CheckpointId>& base() const { return base_; }
 
   /// `cost` is the time that the simulation lost: to a base, or to chosen_bytes().
   void on_base(Duration cost) { whole_cost_.add(cost); }
   void on_saved(Duration cost) {
-    if (width_ > 0) whole_cost_.add(cost * slice_count / width_);
+    if (width_ >= 1) whole_cost_.add(std::chrono::duration_cast<Duration>(cost * (slice_count / width_)));
   }
 
  private:
-  /// What the processes have found together. A *width* is a number of slices.
+  /// What the processes have found together. See SliceSizes for widths.
   struct Votes {
     std::uint64_t log_bytes;
     std::uint64_t replayable_bytes;
@@ -74,14 +77,18 @@ class FormChoice {
   /// For so many steps, at the latest pace.
   std::chrono::duration<double> replay_of(double steps, Step now) const;
   Room find_room(std::uint64_t brief_bytes);
-  bool chooses_width() const { return takes_slices_ && policy_.slices_at_once == 0; }
-  int width_for(const Votes& votes, bool ends_run) const;
+  Room room_for_given_counts(double free, double spare, double slice_bytes);
+  /// How many slices the policy puts into a link that begins with that one. 0 if it leaves the choice.
+  int given_count(int first) const;
+  int count_for(const Votes& votes, bool ends_run) const;
   bool renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base);
 
   const Context& context_;
   const CheckpointPolicy& policy_;
   const std::uint64_t replayable_bytes_;
   const bool takes_slices_;
+  const SliceSizes sizes_;
+  const int least_width_;
   const Duration longest_replay_;
   UsualCost whole_cost_;
   std::optional<Duration> replay_time_;
@@ -92,11 +99,12 @@ class FormChoice {
   Chain stored_;          // what the next checkpoint would build on
   Chain chain_;
   int kept_checkpoints_;
-  int kept_wholes_;  // of those, since the last brief one
-  int kept_slices_;  // in their links
+  int kept_wholes_;     // of those, since the last brief one
+  double kept_slices_;  // in their links
   std::uint64_t lacking_bytes_ = 0;
-  int width_ = 0;
-  Step whole_step_;  // of the latest whole items
+  int count_ = 0;     // of the chosen slices
+  double width_ = 0;  // likewise
+  Step whole_step_;   // of the latest whole items
   std::optional<CheckpointId> base_;
   std::optional<CheckpointId> unfinished_base_;
 };

@@ -116,6 +116,7 @@ class Engine::Impl final : public Replayer {
   /// journal/slices-on-a-slow-network.md has the measured ratios.
   std::optional<Duration> replay_time() const override { return stats().deliver * 3 / 4; }
   bool has_slices() const override { return true; }
+  std::vector<std::uint64_t> slice_bytes() override { return learned_bytes_by_slice(network_); }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices); }
   void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
   void replay(const Past& past) override {

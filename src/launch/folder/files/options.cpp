@@ -135,7 +135,7 @@ Settings settings_from(const Options& options) {
     settings.weights = CheckpointPolicy::Replayable::copied;
   } else if (const auto checkpoints = every.count_of("checkpoints", slice_count)) {
     settings.weights = CheckpointPolicy::Replayable::replayed;
-    settings.slices_at_once = (slice_count + *checkpoints - 1) / *checkpoints;
+    settings.checkpoints_per_cycle = *checkpoints;
   } else if (!every.is("auto")) {
     settings.weights = CheckpointPolicy::Replayable::replayed;
     settings.weights_every_ms =
@@ -227,8 +227,12 @@ CheckpointPolicy checkpoint_policy(const Settings& settings, double step_ms) {
   const auto steps = [&](double ms) {
     return static_cast<Step>(std::clamp<double>(std::ceil(ms / step_ms - 1e-6), 1, max_step));
   };
-  return {settings.checkpoint_when, steps(settings.checkpoint_every_ms), settings.weights,
-          settings.weights_every_ms > 0 ? steps(settings.weights_every_ms) : 0, settings.slices_at_once};
+  return {settings.checkpoint_when,
+          steps(settings.checkpoint_every_ms),
+          settings.weights,
+          settings.weights_every_ms > 0 ? steps(settings.weights_every_ms) : 0,
+          0,
+          settings.checkpoints_per_cycle};
 }
 
 }  // namespace spikemux::launch

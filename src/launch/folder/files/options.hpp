@@ -36,7 +36,7 @@ struct Settings {
   double checkpoint_every_ms = 0;
   CheckpointPolicy::Replayable weights = CheckpointPolicy::Replayable::automatic;
   double weights_every_ms = 0;  ///< 0 if the run chooses.
-  int slices_at_once = 0;
+  int checkpoints_per_cycle = 0;
   Worker workers = 0;  ///< 0 if the user left it open.
   std::optional<Duration> evict_after;
   Duration timeout{};

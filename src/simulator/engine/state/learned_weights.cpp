@@ -217,6 +217,14 @@ std::uint64_t learned_weight_bytes(const Network& network) {
   return synapses * sizeof(double);
 }
 
+std::vector<std::uint64_t> learned_bytes_by_slice(Network& network) {
+  const std::uint64_t synapses = learned_weight_bytes(network) / sizeof(double);
+  if (synapses == 0) return {};
+  std::vector<std::uint64_t> bytes = LearningRuns(network, synapses, all_slices).count_by_slice();
+  for (std::uint64_t& each : bytes) each *= sizeof(double);
+  return bytes;
+}
+
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill, Slices slices,
                            LargeArray<double>* kept_room) {
   LargeArray<double> room;

@@ -26,6 +26,7 @@ void skip_learned_weights(Network& network, Workers& workers, const WeightList& 
 
 /// The bytes of all lists together.
 std::uint64_t learned_weight_bytes(const Network& network);
+std::vector<std::uint64_t> learned_bytes_by_slice(Network& network);
 
 /// The most memory that those take for each worker with so many learning synapses.
 double weight_list_bytes(double synapses);

@@ -55,6 +55,30 @@ void LearningRuns::list_runs(Worker reader, std::uint32_t first, std::uint32_t w
   }
 }
 
+std::vector<std::uint64_t> LearningRuns::count_by_slice() const {
+  std::vector<std::uint64_t> counts(slice_count);
+  for (const std::vector<FeedPart>& parts : feed_parts_) {
+    for (const FeedPart& part : parts) {
+      // Two stretches of every second slice never touch, so each has just one.
+      constexpr Slices even = all_slices / 3;
+      for (const Slices half : {even, ~even}) {
+        for_each_stretch(half, part.sources, [&](SourceRange sources) {
+          const auto [first, end] = part.index->slots_of(sources);
+          counts[slice_of(sources.first)] += end - first;
+        });
+      }
+    }
+  }
+  if (!feed_parts_.empty()) return counts;
+  for (SynapseType type = 0; type < network_.stores().size(); ++type) {
+    if (!learns(network_.stores()[type].type())) continue;
+    for (Worker reader = 0; reader < (are_shared_ ? 1 : readers()); ++reader)
+      network_.exchange().for_each_row(reader, type,
+                                       [&](const Row& row) { counts[slice_of(row.source)] += row.count; });
+  }
+  return counts;
+}
+
 void LearningRuns::find_runs(Worker reader, const std::function<void(const SlotRun&)>& take) const {
   if (!feed_parts_.empty()) {
     for (const FeedPart& part : feed_parts_[reader]) {

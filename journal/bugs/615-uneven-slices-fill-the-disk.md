@@ -1,0 +1,12 @@
+# Bug 615: uneven slices fill a disk that has the stated room
+
+**Found** by a model that had not written the code, testing saving and resuming.
+
+**How it showed.** All learning synapses came from 500 neurons that stood after 4,096 others. With `8checkpoints`, the run filled a disk of 3.14 times its weights, where the manual asked for 2.5.
+
+**Cause.** Eight slices held all weights, and one link took those eight. Links and room were reckoned in slices, as if each were a 64th of the weights.
+
+**Fix.** The processes count each slice's synapses once in an epoch, which is one pass over their learning rows. Links, room and the replay's length are reckoned in bytes. `slice_of` is part of the format, and stays.
+So a slice cannot be split: if fewer slices than checkpoints hold most weights, the factor is still higher, up to 4. The run then [says what it lacks](616-a-count-ignores-the-room.md).
+
+**Test.** `test_weights_that_lie_in_few_slices_take_the_stated_room`. Its factor was 3.99.

@@ -1,0 +1,80 @@
+"""Slices take the room that the manual states, and a run goes on without them if that is lacking."""
+
+import errno
+
+import pytest
+from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
+from lab import MOCKS
+
+LAYERS = """
+simulation = {{ seed = 7, duration_ms = 300 }}
+synapse_type = [{{ name = "learning", model = "stdp_pl_synapse_hom" }}]
+population = [
+  {{ name = "others", size = {others}, model = "parrot_neuron" }},
+  {{ name = "input", size = {sources}, model = "parrot_neuron" }},
+  {{ name = "E", size = 100, model = "iaf_psc_exp", params = {{ I_e = 400.0 }} }},
+]
+stimulus = [{{ model = "poisson_generator", target = "input", rate = 5 }}]
+
+[[projection]]
+source = "input"
+target = "E"
+rule = "fixed_indegree"
+indegree = 20000
+synapse_type = "learning"
+weight = 0.001
+delay = 1.5
+"""
+WEIGHT_BYTES = 8 * 100 * 20000
+
+
+def run_layers(lab, every, *options, others=64, sources=64, expect=0):
+    (lab.path / "m.toml").write_text(LAYERS.format(others=others, sources=sources))
+    options += ("--checkpoint-every", 15, "--weights-every", every)
+    return lab.call("run", "m.toml", "--out", "run", *options, expect=expect)
+
+
+def peak_factor(lab):
+    """The kept links and one more, with their copies, but without the neurons' state."""
+    neurons = sum(file.stat().st_size for file in lab.path.glob("run/checkpoints/step0000003000*/*"))
+    folders = sorted(lab.path.glob("run/checkpoints/slices/*"))
+    links = [sum(file.stat().st_size for file in folder.glob("part*")) - neurons for folder in folders]
+    return 2 * (sum(links[1:]) + max(map(sum, zip(links, links[1:], strict=False)))) / WEIGHT_BYTES
+
+
+@pytest.mark.parametrize("count", [7, 10])
+def test_a_count_that_does_not_divide_the_slices_takes_the_stated_room(lab, count):
+    run_layers(lab, f"{count}checkpoints")
+    assert peak_factor(lab) <= 2 + 4 / count + 2 / 64  # A link has whole slices.
+
+
+@pytest.mark.parametrize("sharing", ["by-target", "by-source", "by-block"])
+def test_weights_that_lie_in_few_slices_take_the_stated_room(lab, sharing):
+    layout = ("--processes", 2, "--threads", 2, "--workers", 2, "--sharing", sharing)
+    run_layers(lab, "8checkpoints", *layout, others=4096, sources=512)
+    assert peak_factor(lab) <= 2 + 4 / 8 + 2 / 64
+    lab.call("resume", "run", "--duration", 330, "--processes", 3)
+    lab.call("run", "m.toml", "--out", "whole", "--duration", 330, "--weights-every", "checkpoint")
+    assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
+
+
+@needs_gates
+def test_with_a_count_and_no_room_a_run_says_so_and_stores_no_slices(lab, monkeypatch):
+    (lab.path / "free").symlink_to(str(WEIGHT_BYTES))
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libbad_disk.so"))
+    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
+    assert "lacks about" in run_layers(lab, "8checkpoints").stderr
+    assert not list(lab.path.glob("run/checkpoints/slices/*"))
+    (lab.path / "free").unlink()
+    lab.call("resume", "run", "--duration", 330)
+    assert list(lab.path.glob("run/checkpoints/slices/*"))
+
+
+@needs_gates
+@open_bug(618, "a quota that is too small for the slices stops the run")
+def test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for(lab, monkeypatch):
+    with Gates(lab, monkeypatch).closed("write", "/slices/", error=errno.EDQUOT):
+        done = run_layers(lab, "8checkpoints", expect=None)
+    assert done.returncode == 0 or "quota exceeded" in done.stderr
+    demand(done.returncode == 0, done.stderr)
