@@ -24,5 +24,4 @@ These were rejected by reasoning, and not built.
 | Let a call count if only a file fails | That file's events would be lost. |
 | Send the whole model ahead of each new learned weight | A rate that is set twice would take two streams, so scripts that are right today would get other noise. A loop that sets both kinds of weights would rebuild the synapses in each turn. The program checks learned weights only against their type, so only the types go ahead. |
 
-The transcript is the one history. Each request says how many entries the log must have. If it has fewer, as when a restarted rank finds it cut, the program answers `behind`.
-Then, as after a kill of its launcher, another is started and gets the whole transcript.
+The program does not compare its log with the transcript beyond the number of each request. If its launcher has ended, another is started and gets the whole transcript.

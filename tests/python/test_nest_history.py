@@ -107,7 +107,7 @@ def test_a_kill_between_two_calls_changes_no_result(seed, victim, tmp_path):
     assert_equals_reference(run)
 
 
-def test_a_program_whose_log_has_lost_a_change_is_replaced(tmp_path):
+def test_a_rank_that_finds_the_log_cut_loses_no_change(tmp_path):
     neuron, recorder = driven_neuron(tmp_path, checkpoint_every="never")
     nest.Simulate(50)
     size = (log := tmp_path / "run-1/model/changes.log").stat().st_size

@@ -196,7 +196,7 @@ class LiveRun:
                     raise
                 if not self._is_kept:
                     error.args = (RESUME_ADVICE.sub("", str(error)),)
-                may_pass = server.is_lost or (crew and not (has_ended and crew.was_stopped))
+                may_pass = server.was_killed or (crew and not (has_ended and crew.was_stopped))
                 if not may_pass or failures.count(machines := crew.machines if crew else 1) == MOST_RETRIES:
                     raise
                 failures.append(machines)

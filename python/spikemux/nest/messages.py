@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 ADVANCE, EDIT, SET_WEIGHTS, READ_STATE, READ_WEIGHTS = range(1, 6)
-EVENTS, REFUSED, BEHIND = 1, 2, 3
+EVENTS, REFUSED = 1, 2
 
 # In these, neurons count from 0.
 SPIKE = np.dtype([("step", "<u4"), ("neuron", "<u4")])

@@ -13,7 +13,7 @@ from ..errors import InputError, RunStopped, error_for
 from ..forks import no_fork
 from ..program import KEPT_LINES, POLL_S, PathLike, file_for_messages
 from .detached import exit_status_in, has_news, start_detached
-from .messages import ADVANCE, BEHIND, EVENTS, REFUSED, Request, last_step_in
+from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in
 
 REQUEST_HEAD, REPLY_HEAD = struct.Struct("<IIQQ"), struct.Struct("<QQ")
 STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1)
@@ -28,7 +28,7 @@ class Server:
         """`check_start` is called again and again until its ranks have met."""
         self.step = 0  # Up to which its events have come.
         self.echoes = False
-        self.is_lost = False  # It was killed, or has lost changes. Another may well succeed.
+        self.was_killed = False  # Whether `finish` has found that, by a signal that asks for no stop.
         self._entries = 0
         self._status: int | None = None
         self._stream: socket.socket | None = None
@@ -68,9 +68,6 @@ class Server:
             body = self._receive(self._stream, size)
             if kind == REFUSED:
                 raise InputError(body.decode(errors="replace"))
-            if kind == BEHIND:
-                self.is_lost = True
-                raise RunStopped("the run's log has lost some of the script's changes")
             if kind == EVENTS:
                 self.step = last_step_in(body)
             is_whole = request.verb != ADVANCE or self.step == last_step_in(request.body)
@@ -129,7 +126,7 @@ class Server:
         """Between two requests its run ends there. Otherwise it saves and stops, which raises RunStopped."""
         last_lines = self._wait()
         if self._status:
-            self.is_lost = self._status < 0 and -self._status not in STOP_SIGNALS
+            self.was_killed = self._status < 0 and -self._status not in STOP_SIGNALS
             raise error_for(self._status, last_lines)
 
     def _signal(self, number: signal.Signals) -> None:

@@ -14,8 +14,7 @@ namespace spikemux::launch {
 
 /// The first three are those of sim::EntryKind. python/spikemux/nest/messages.py has the bodies.
 enum class Verb : std::uint32_t { idle, advance, edit, set_weights, read_state, read_weights };
-/// `behind`: the log lacks entries that the script has sent, so this run is of no use to it.
-enum class Reply : std::uint64_t { done, events, refused, behind };
+enum class Reply : std::uint64_t { done, events, refused };
 
 struct Order {
   Verb verb = Verb::idle;

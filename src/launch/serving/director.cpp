@@ -67,10 +67,6 @@ Order Director::take(Order order) {
     if (order.verb != Verb::advance) answer(Reply::done, {});
     return {};
   }
-  if (order.number > file_.end().entries) {
-    answer(Reply::behind, {});
-    return {};
-  }
   if (order.verb != Verb::advance) return open_.emplace(std::move(order));
   const auto last = ByteReader(order.body).get<Step>();
   if (last <= file_.end().last_step || last >= max_step) {
