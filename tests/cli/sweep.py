@@ -46,7 +46,7 @@ class Sweep:
         self.statuses, self.right, _ = self._give(self._arm("none", 1, 0, 0))
         # Drafts and epochs have other names each time.
         calls = re.sub(
-            r"(?<=epoch)\d+|[0-9a-f]{12,}|\d+(?=\.part)", "*", (self.settings / "calls").read_text()
+            r"(?<=epoch)\d+|[0-9a-f]{12,}|\w+(?=\.part)", "*", (self.settings / "calls").read_text()
         )
         self.sites = [
             (site, nth + 1)

@@ -129,10 +129,15 @@ class SystemDisk final : public Disk {
     return std::make_unique<SystemFile>(descriptor, file);
   }
 
+  // Not by create_directories(), which takes a parent that it fails to examine for one that is there.
   void make_folder(const Path& folder) override {
-    std::error_code error;
-    std::filesystem::create_directories(folder, error);
-    if (error && !is_folder(folder)) fail("create", folder, error.value());
+    const auto make = [&] { return ::mkdir(folder.c_str(), 0777) == 0 ? 0 : errno; };
+    int error = make();
+    if (error == ENOENT && folder.has_parent_path() && folder.has_relative_path()) {
+      make_folder(folder.parent_path());
+      error = make();
+    }
+    if (error != 0 && !is_folder(folder)) fail("create", folder, error);
   }
 
   std::vector<std::string> list(const Path& folder) override {
