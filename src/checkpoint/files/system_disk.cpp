@@ -9,6 +9,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/renaming.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux {
@@ -188,11 +189,7 @@ class SystemDisk final : public Disk {
   }
 
   void rename(const Path& from, const Path& to) override {
-    if (::rename(from.c_str(), to.c_str()) == 0) return;
-    const int error = errno;
-    // An NFS server that repeats a rename whose answer was lost reports that the file is missing.
-    const bool done = error == ENOENT && ::access(to.c_str(), F_OK) == 0;
-    if (!done) fail_on_stored("rename", from, error);
+    if (const int error = rename_or_error(from, to); error != 0) fail_on_stored("rename", from, error);
   }
 
   void remove(const Path& path) override {
