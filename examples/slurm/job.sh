@@ -34,14 +34,16 @@ if [[ -d $start || (! -e $start && -e $folder/model/origin.toml) ]]; then comman
 plugin=${SLURM_MPI_TYPE:-pmix}
 if [[ $plugin != none ]]; then set -- --transport mpi "$@"; fi
 
-# A silent node costs this long. The last of a repeated option counts, so yours wins.
-set -- --timeout 30 "$@"
+# A silent node costs the timeout. The last of a repeated option counts, so yours wins.
+cores=${SLURM_CPUS_PER_TASK:-1} most_threads=1024
+set -- --timeout 30 --threads "$((cores < most_threads ? cores : most_threads))" "$@"
 warning_s=300 # as in --signal above
 # Enough to outlast the five minutes for which a file server may keep a lost node's locks.
 most_fruitless_attempts=10
+# A rank that waits says so every second.
+heard_within_s=4
 
 status_of() { spikemux status "$folder" --json 2>/dev/null | grep -Po "\"$1\":\"?\K\w+"; }
-saved_step() { status_of last_saved_step || echo 0; }
 
 # The number of an array's last element names the whole array, and SLURM_ARRAY_* may be the submitter's.
 own_row_of_queue() (
@@ -60,12 +62,12 @@ is_live() { [[ $1 =~ ^(RUNNING|SIGNALING|RESIZING|SUSPENDED|STOPPED)$ && -z $ter
 
 requeue_if_worthwhile() {
   # A job that saved nothing new, as on a full disk, would only fail again.
-  (($(saved_step) > saved_before)) || return
+  [[ $has_saved && -z $is_requeued ]] || return
   local job state reason
   read -r _ job state reason < <(own_row_of_queue)
   # Slurm would requeue a cancelled job too.
   if [[ $reason == TimeLimit ]] || is_live "$state"; then
-    scontrol requeue "$job" && saved_before=$(saved_step)
+    scontrol requeue "$job" && is_requeued=yes
   fi
 }
 
@@ -121,16 +123,72 @@ leave_out_lost_nodes() {
   done
 }
 
-# Takes ranks as the program names them, such as "2 on a, 5-7 on c and 9 more", and sets `silent_ranks`.
-note_silence() {
-  local rest=", $1" ranks=() rank more=0 range=', ([0-9]+)(-([0-9]+))?([ ,].*|$)' others=' and ([0-9]+) more'
-  if [[ $rest =~ $others ]]; then more=${BASH_REMATCH[1]}; fi
-  while [[ $rest =~ $range ]]; do
-    rest=${BASH_REMATCH[4]}
-    for ((rank = BASH_REMATCH[1]; rank <= ${BASH_REMATCH[3]:-BASH_REMATCH[1]}; rank++)); do ranks+=("$rank"); done
+note_failure_of() {
+  if [[ ${failed_in[$1]:-$attempts} != "$attempts" ]]; then leave_out "$1" "has failed twice"; fi
+  failed_in[$1]=$attempts
+}
+
+# Takes what a rank waits for, such as "2 5-7", and fills `ranks`.
+expand_ranks() {
+  ranks=()
+  local range rank
+  for range in ${1/any/0-$((${#node_of_rank[@]} - 1))}; do
+    for ((rank = ${range%-*}; rank <= ${range#*-}; rank++)); do ranks+=("$rank"); done
   done
-  # Whoever misses most of the others is cut off itself, and they name it.
-  if ((2 * (${#ranks[@]} + more) <= ${#node_of_rank[@]})); then silent_ranks=${ranks[*]}; fi
+}
+
+# Finds the ranks that others waited for, and that this script did not hear from either. Fails if there are none.
+blame_silent_ranks() {
+  local list rank silent=()
+  local -A lists=()
+  for list in "${awaited_by[@]}"; do lists[" $list"]=yes; done
+  for list in "${!lists[@]}"; do
+    expand_ranks "$list"
+    for rank in "${ranks[@]}"; do [[ -v awaited_by[rank] ]] || silent[rank]=yes; done
+  done
+  for rank in "${!silent[@]}"; do
+    if [[ ${failed_early[rank]} ]]; then
+      note_failure_of "${node_of_rank[rank]}"
+    else
+      leave_out "${node_of_rank[rank]}" "does not answer"
+    fi
+  done
+  ((${#silent[@]} > 0))
+}
+
+# All ranks live, so those on either side of a cut miss each other. The node that most others miss goes first, and
+# its own word then counts no more. Of equals the last goes, since at the start only rank 0 looks for all.
+blame_cut_off_nodes() {
+  local rank other node worst
+  local -A misses=() missed_by=()
+  for rank in "${!awaited_by[@]}"; do
+    node=${node_of_rank[rank]}
+    expand_ranks "${awaited_by[rank]#any}"
+    for other in "${ranks[@]}"; do
+      [[ ${awaited_by[other]#any} ]] || continue # It waits for something else.
+      other=${node_of_rank[other]}
+      [[ " $node ${misses[$node]}" != *" $other "* ]] || continue
+      misses[$node]+="$other " missed_by[$other]=$((${missed_by[$other]:-0} + 1))
+    done
+  done
+  while :; do
+    worst=${chosen[0]}
+    for node in "${chosen[@]}"; do
+      if ((${missed_by[$node]:-0} >= ${missed_by[$worst]:-0})); then worst=$node; fi
+    done
+    ((${missed_by[$worst]:-0} > 0)) || return
+    leave_out "$worst" "the other ranks cannot reach"
+    missed_by[$worst]=0
+    for other in ${misses[$worst]}; do missed_by[$other]=$((${missed_by[$other]} - 1)); done
+  done
+}
+
+# A node is left out only on evidence against it. An error that any node could have met, as on a full disk, is none.
+blame_nodes() {
+  case $cause in
+    timed-out) blame_silent_ranks || blame_cut_off_nodes ;;
+    crashed) note_failure_of "$node_of_cause" ;;
+  esac
 }
 
 # Fills `chosen` and `node_of_rank`, and fails if no node is left.
@@ -148,13 +206,26 @@ choose_nodes() {
 become_step() {
   # As in a requeued job, the ranks of a later attempt wait for the last one's locks.
   export SLURM_RESTART_COUNT=$((${SLURM_RESTART_COUNT:-0} + attempts))
+  export SPIKEMUX_FACTS=1
+  unset SLURM_STDERRMODE SLURM_STDOUTMODE SRUN_ERROR SRUN_OUTPUT # They would send the facts elsewhere.
+  local tasks=${#node_of_rank[@]} word previous shares
+  for word; do
+    if [[ $previous == --shares || $word == --shares=* ]]; then shares=$word; fi
+    previous=$word
+  done
+  set -- --processes "$tasks" "$@"
+  # Your options were for the tasks of the first attempt.
+  if ((tasks != first_tasks)); then
+    set -- "$@" --processes "$tasks"
+    if [[ $shares == *[0-9]* ]]; then set -- "$@" --shares equal; fi
+  fi
   local IFS=,
   # Some versions of srun do not inherit the cores per task. Its own way to end a failed step is SIGTERM, which the
   # ranks would take for a request to stop.
   # A step keeps its cores until Slurm notices its lost node, so the next one overlaps it.
-  exec srun --mpi="$plugin" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
+  exec srun --mpi="$plugin" --export=ALL --cpus-per-task="$cores" \
     --threads-per-core="${SLURM_THREADS_PER_CORE:-1}" --kill-on-bad-exit=0 --no-kill=off --overlap \
-    --nodelist="${chosen[*]}" --nodes="${#chosen[@]}" --ntasks="${#node_of_rank[@]}" --distribution=block \
+    --nodelist="${chosen[*]}" --nodes="${#chosen[@]}" --ntasks="$tasks" --distribution=block \
     spikemux "$command" "$start" --out "$folder" --resume "$@"
 }
 
@@ -168,39 +239,106 @@ end_step() {
   done
 }
 
-note_failure() {
-  [[ -z $first_failed ]] || return
-  first_failed=$1 first_failure=$2
-  end_step &
+end_step_soon() {
+  if [[ -z $is_ending ]]; then end_step & fi
+  is_ending=yes
 }
 
-# Sets `status`, the `silent_ranks` for which the others gave up, and the node that failed first, with its words.
+# Takes how the attempt has ended, and on which node. Only the first counts, since all else may follow from it.
+note_cause() {
+  [[ -z $cause ]] || return
+  cause=$1 node_of_cause=$2
+  local rank
+  for rank in "${!heard_at[@]}"; do
+    ((SECONDS - heard_at[rank] <= heard_within_s)) || unset 'awaited_by[rank]'
+  done
+}
+
+note_end() {
+  local rank=$1 how=$2
+  end_of[rank]=$how
+  # srun's word of an exit can overtake the task's own.
+  if [[ $cause == crashed && $rank == "$first_exited" ]]; then cause=''; fi
+  case $how in
+    finished)
+      # No rank is left to miss a node that is lost now.
+      if [[ -z $has_finished ]]; then step_ends_within 30 || end_step & fi
+      has_finished=yes
+      ;;
+    stopped) stop_wanted=yes ;;
+    timed-out) end_step_soon ;;
+    *)
+      # The fault is this node's only if others get further. They then give up on it.
+      if [[ -z $have_met ]]; then
+        failed_early[rank]=$how
+        [[ $cause ]] || unset 'awaited_by[rank]'
+        ((${#failed_early[@]} == ${#node_of_rank[@]})) || return
+        end_step_soon
+      fi
+      ;;
+  esac
+  note_cause "$how" "${node_of_rank[rank]}"
+}
+
+# Takes a rank, what it states, and the details. docs/slurm.md lists them.
+note_fact() {
+  case $2 in
+    began) has_begun[$1]=yes ;;
+    met) have_met=yes ;;
+    saved) has_saved=yes fruitless=0 ;;
+    asked-to-stop) stop_wanted=yes ;;
+    waits) [[ $cause ]] || awaited_by[$1]=$3 heard_at[$1]=$SECONDS ;;
+    ended) note_end "$1" "$3" ;;
+  esac
+}
+
+# A starter may end the step for the first task that fails, before the others can give up on it.
+note_early_failure_as_cause() {
+  local rank
+  for rank in "${!failed_early[@]}"; do note_cause "${failed_early[rank]}" "${node_of_rank[rank]}"; done
+}
+
+# Takes a node, the first of its tasks that have failed, and srun's words for it.
+note_exit() {
+  if [[ -z ${has_begun[$2]} && $3 != Killed ]]; then
+    never_began[$2]=yes
+  elif [[ -z ${end_of[$2]} ]]; then
+    note_early_failure_as_cause
+    [[ $cause ]] || first_exited=$2
+    note_cause crashed "$1"
+    end_step_soon
+  elif [[ $cause || $have_met ]]; then
+    end_step_soon
+  fi
+}
+
+# Runs one step. Sets its `status`, the `cause` of its end, and what blame_nodes needs.
 attempt() {
-  silent_ranks='' first_failed='' first_failure='' was_locked_out=''
-  local line messages has_finished
-  local gave_up='^spikemux: .*(no answer from|no progress for .* waiting for|waited .* for) ranks? ([0-9].*)'
-  local task_failed='^srun: error: ([^ :]+): tasks? [-0-9,]+: (.*)'
+  cause='' first_exited='' have_met='' has_finished='' is_ending=''
+  has_begun=() never_began=() failed_early=() end_of=() awaited_by=() heard_at=() # by rank
+  ((fruitless++))
+  local messages rank
+  local fact='spikemux-fact ([0-9]+) ([-a-z]+) ?([-a-z0-9 ]*)$'
+  local task_failed='^srun: error: ([^ :]+): tasks? ([0-9]+)[-0-9,]*: (.*)'
   local node_lost='^srun: error: (Node failure on|Task launch .* failed on node) ([^] :[]+)(:|$)'
   { exec {messages}< <(become_step "$@" 2>&1 >&3); } 3>&1
   step=$!
   while read -r -u "$messages"; do
-    line=$REPLY
-    printf '%s\n' "$line" >&2
-    if [[ -z $silent_ranks && $line =~ $gave_up ]]; then
-      note_silence "${BASH_REMATCH[2]}"
-      end_step &
-    elif [[ $line =~ $node_lost ]]; then
-      leave_out "${BASH_REMATCH[2]}" "srun cannot use"
-      note_failure "${BASH_REMATCH[2]}"
-    elif [[ $line == "spikemux: waited "*" for an earlier command "* ]]; then
-      was_locked_out=yes
-    elif [[ $line == "spikemux: asked to stop, "* ]]; then
-      stop_wanted=yes
-    elif [[ $line == "spikemux: finished at "* ]]; then
-      has_finished=yes
-      step_ends_within 30 || end_step & # No rank is left to miss a node that is lost now.
-    elif [[ $line =~ $task_failed ]]; then
-      note_failure "${BASH_REMATCH[@]:1}"
+    if [[ $REPLY =~ $fact ]]; then
+      note_fact "${BASH_REMATCH[@]:1}"
+    else
+      printf '%s\n' "$REPLY" >&2
+      if [[ $REPLY =~ $task_failed ]]; then
+        note_exit "${BASH_REMATCH[@]:1}"
+      elif [[ $REPLY =~ $node_lost ]]; then
+        leave_out "${BASH_REMATCH[2]}" "srun cannot use"
+        note_cause lost
+        end_step_soon
+      fi
+    fi
+    if ((${#never_began[@]} > 0 && ${#has_begun[@]} > 0)); then
+      note_cause lost
+      end_step_soon
     fi
   done
   exec {messages}<&-
@@ -208,38 +346,31 @@ attempt() {
   while kill -0 "$step" 2>/dev/null; do wait "$step"; done
   wait "$step"
   status=$?
+  note_early_failure_as_cause
+  for rank in "${!never_began[@]}"; do
+    [[ ${has_begun[rank]} || ${#has_begun[@]} == 0 ]] || leave_out "${node_of_rank[rank]}" "cannot start spikemux"
+  done
   # The tasks that srun has killed hide a refusal, or the run's end.
-  if [[ $first_failure == *"exit code 2" ]]; then status=2; fi
+  if [[ $cause == refused ]]; then status=2; fi
   if [[ $has_finished ]]; then status=0; fi
+  # Only the folder knows whether the run has finished: a starter may exit with 0 all the same.
+  if ((status == 0)) && [[ $(status_of state) != finished ]]; then status=3; fi
 }
 
-# Only the folder knows whether the run has finished or was stopped: a starter may exit with 0 all the same.
-has_ended() {
-  local state
-  state=$(status_of state)
-  if ((status == 0)) && [[ $state != finished ]]; then status=3; fi
-  ((status == 0 || status == 2)) ||
-    [[ $state == stopped && -z $silent_ranks$was_locked_out && ($status == 3 || $first_failure == *"exit code 3") ]]
-}
+has_ended() { [[ $status == 0 || $cause == refused || $stop_wanted ]]; }
 
 prepare_next_attempt() {
-  local state saved rank
+  local state
   read -r _ _ state _ < <(own_row_of_queue)
-  saved=$(saved_step)
-  ((attempts++, fruitless = saved > last_saved ? 0 : fruitless + 1, last_saved = saved))
-  [[ -z $stop_wanted ]] || return
   is_live "$state" && ((fruitless < most_fruitless_attempts)) && ! is_past_warning || return
   leave_out_lost_nodes
-  if [[ $silent_ranks ]]; then
-    for rank in $silent_ranks; do leave_out "${node_of_rank[rank]}" "the other ranks cannot reach"; done
-  elif [[ $first_failed && -z $was_locked_out ]]; then
-    if [[ ${has_failed[$first_failed]} ]]; then leave_out "$first_failed" "has failed twice"; fi
-    has_failed[$first_failed]=yes
-  fi
-  choose_nodes && echo "job.sh: going on from step $saved on ${#chosen[@]} of ${#nodes[@]} nodes" >&2
+  blame_nodes
+  ((attempts++))
+  choose_nodes &&
+    echo "job.sh: going on from step $(status_of last_saved_step || echo 0) on ${#chosen[@]} of ${#nodes[@]} nodes" >&2
 }
 
-declare -A tasks_on left_out has_failed
+declare -A tasks_on left_out failed_in
 list_nodes
 spares=${SPIKEMUX_SPARE_NODES:-0}
 if [[ ! $spares =~ ^(0|[1-9][0-9]*)$ ]] || ((spares >= ${#nodes[@]})); then
@@ -247,8 +378,8 @@ if [[ ! $spares =~ ^(0|[1-9][0-9]*)$ ]] || ((spares >= ${#nodes[@]})); then
   exit 2
 fi
 choose_nodes
-saved_before=$(saved_step) terminated='' stop_wanted=''
-last_saved=$saved_before attempts=0 fruitless=0
+has_saved='' is_requeued='' terminated='' stop_wanted=''
+first_tasks=${#node_of_rank[@]} attempts=0 fruitless=0
 trap on_sigterm TERM
 trap on_sigusr1 USR1
 attempt "$@"

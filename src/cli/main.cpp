@@ -4,6 +4,7 @@
 #include "cli/command_line.hpp"
 #include "cli/questions.hpp"
 #include "launch/status/console.hpp"
+#include "launch/status/facts.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/signals.hpp"
 #include "simulator/numerics/vector_targets.hpp"
@@ -16,14 +17,17 @@ int run_program(int count, char** words) try {
     answer_questions(words[0], whole_number<int>(words[1], words[2]), run_program);
     return launch::exit_finished;
   }
+  launch::state_beginning();
   launch::stop_with_parent();
   sim::use_vector_target_from_environment();
   const int exit_status = run_command_line(count, words);
   if (std::fflush(stdout) != 0) throw Error("cannot write to standard output");
+  launch::state_end({exit_status, launch::State::failed, {}});
   return exit_status;
 } catch (const std::exception& error) {
   const launch::Outcome outcome = launch::outcome_of(error);
   launch::say(outcome.message);
+  launch::state_end(outcome);
   return outcome.exit_status;
 }
 

@@ -139,19 +139,34 @@ def fail_steps(lab, *messages):
         (lab.path / f"failure-{number}").write_text(message + "\n")
 
 
+def facts(*lines):
+    """Of a step whose seven ranks have begun."""
+    return "".join(f"spikemux-fact {line}\n" for line in (*(f"{rank} began" for rank in range(7)), *lines))
+
+
+def gave_up(awaited_by):
+    waits = [f"{rank} waits {awaited}" for rank, awaited in awaited_by.items()]
+    first = next(iter(awaited_by))
+    exited = f"srun: error: {'aabbccd'[first]}: task {first}: Exited with exit code 3"
+    return facts(*waits, f"{first} ended timed-out") + exited
+
+
 CRASH = "srun: error: c: task 5: Segmentation fault\nsrun: error: a: tasks 0-1: Killed"
-LONELY = "spikemux: no answer from ranks 0-1 on a and 3 more for 30 s, in the interval after step 3\n"
-GAVE_UP = "\nsrun: error: a: task 0: Exited with exit code 3"
+B_IS_CUT_OFF = dict.fromkeys((2, 3), "0-1 4-6") | dict.fromkeys((0, 1, 4, 5, 6), "2-3")
+OVERTAKEN = "srun: error: a: task 0: Exited with exit code 3\nspikemux-fact 0 ended timed-out"
 
 
 @pytest.mark.parametrize(
     "failures, later_steps",
     [
-        (["spikemux: no progress for 60 s, waiting for ranks 1 on a, 2-3 on b" + GAVE_UP], ["c,d 3"]),
-        ([LONELY + "spikemux: no answer from ranks 2-3 on b for 30 s" + GAVE_UP], ["a,c,d 5"]),
-        (["spikemux: waited 30 s for ranks 0, 6 to start and to write into run" + GAVE_UP], ["b,c 4"]),
-        (["spikemux: waited 30 s for an earlier command to leave run" + GAVE_UP] * 3, ["a,b,c,d 7"] * 3),
-        (["spikemux: waiting for rank 6 on d, 1 s so far\n" + CRASH, CRASH], ["a,b,c,d 7", "a,b,d 5"]),
+        ([gave_up({0: "1-3"})], ["c,d 3"]),
+        ([gave_up(B_IS_CUT_OFF)], ["a,c,d 5"]),
+        ([gave_up({1: "0 6"})], ["b,c 4"]),
+        ([gave_up({0: ""})] * 3, ["a,b,c,d 7"] * 3),
+        ([gave_up({0: "6", 6: ""})] * 3, ["a,b,c,d 7"] * 3),
+        ([gave_up(dict.fromkeys(range(7), "any"))] * 3, ["a,b,c,d 7"] * 3),
+        ([facts("0 waits 6") + OVERTAKEN], ["a,b,c 6"]),
+        ([facts("0 waits 6") + CRASH, facts() + CRASH], ["a,b,c,d 7", "a,b,d 5"]),
         (["srun: error: Task launch for StepId=7.0 failed on node a: Socket timed out"], ["b,c,d 5"]),
     ],
 )
@@ -163,7 +178,7 @@ def test_a_failed_step_is_followed_by_one_without_the_node_to_blame(lab, failure
 
 def test_a_spare_replaces_the_node_that_real_ranks_name(lab):
     words = ("run", MODEL, "--out", "first", *ENDLESS, "--threads", 1, "--timeout", 5)
-    ranks = [start_task(lab, task, 3, *words) for task in range(3)]
+    ranks = [start_task(lab, task, 3, *words, SPIKEMUX_FACTS=1) for task in range(3)]
     until(lambda: (lab.status("first") or {}).get("done_step"))
     ranks[2].process.send_signal(signal.SIGSTOP)
     assert ranks[0].end() == ranks[1].end() == 3
@@ -173,14 +188,14 @@ def test_a_spare_replaces_the_node_that_real_ranks_name(lab):
 
 def test_a_stop_that_real_ranks_could_not_make_for_a_silent_node_ends_the_job(lab):
     words = ("run", MODEL, "--out", "first", *ENDLESS, "--threads", 1)
-    ranks = [start_task(lab, task, 3, *words) for task in range(3)]
+    ranks = [start_task(lab, task, 3, *words, SPIKEMUX_FACTS=1) for task in range(3)]
     until(lambda: (lab.status("first") or {}).get("done_step"))
     ranks[2].process.send_signal(signal.SIGSTOP)
     ranks[0].when_logged("waiting for")
     ranks[0].process.send_signal(signal.SIGUSR1)
     ranks[0].when_logged("asked to stop")
     job = Job(lab)
-    fail_steps(lab, "", ranks[0].log + "spikemux: no answer from rank 2 on b for 30 s" + GAVE_UP)
+    fail_steps(lab, "", ranks[0].log + gave_up({0: "2"}))
     job.signal_step(signal.SIGKILL)
     assert job.end() == 137 and len(job.steps()) == 2 and job.requeues() == ["requeue 7"]
 
@@ -204,7 +219,7 @@ def test_a_node_that_slurm_has_taken_is_left_out_although_the_starter_exits_with
 
 def test_a_run_that_is_refused_on_fewer_nodes_goes_back_into_the_queue(lab):
     job = Job(lab)
-    fail_steps(lab, "", "srun: error: a: task 0: Exited with exit code 2")
+    fail_steps(lab, "", facts("0 met", "0 ended refused") + "srun: error: a: task 0: Exited with exit code 2")
     job.signal_step(signal.SIGKILL)
     assert job.end() == 2 and len(job.steps()) == 2 and job.requeues() == ["requeue 7"]
 

@@ -12,6 +12,7 @@
 #include "launch/start/members/muster.hpp"
 #include "launch/start/members/rendezvous.hpp"
 #include "launch/start/session/session.hpp"
+#include "launch/status/facts.hpp"
 #include "launch/status/limited_wait.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"
@@ -57,8 +58,10 @@ class StartedRank {
     try {
       prepare();
     } catch (const std::exception& error) {
+      const Outcome outcome = outcome_of(error);
+      state_end(outcome);
       if (task_.rank != 0) let_others_speak();  // most likely, all have the same to say
-      return fail(outcome_of(error));
+      return fail(outcome);
     }
     const Outcome outcome = simulate();
     if (!outcome.in_order) return fail(outcome);
@@ -103,6 +106,8 @@ class StartedRank {
       session_->close_folder();
       has_met_ = true;
     }
+    have_all_entered_ = true;
+    state_meeting();
     session_->agree([this] { return connect(Rendezvous::agreeing, 0, false); });
   }
 
@@ -123,6 +128,7 @@ class StartedRank {
   Deputy deputy_in_mpi(const char* verb, Duration timeout, Duration patience) const {
     const auto look = [wait = LimitedWait(std::max(timeout, time_for_mpi), task_.rank < 2),
                        awaited = fmt::format("all {} ranks to {} MPI", task_.size, verb)]() mutable {
+      state_wait_for_any_rank();
       wait.go_on(awaited);
     };
     const auto end_now = [rank = task_.rank](const Outcome& outcome) {
@@ -147,6 +153,7 @@ class StartedRank {
 
   void join_mpi() {
     const Settings timeouts = early_timeouts(request_);
+    mpi_timeout_ = std::max(timeouts.timeout, time_for_mpi);
     const Deputy deputy = deputy_in_mpi("start", timeouts.timeout, Deputy::Duties().patience);
     mpi_.emplace();
     if (task_.size > 1 && mpi_->size() != task_.size) {
@@ -261,7 +268,16 @@ class StartedRank {
     return end_job(outcome);
   }
 
+  /// A job script must learn whether the others fail too, or miss only this rank. It ends the job if all
+  /// fail.
+  void let_others_try() const {
+    const TimePoint end = std::chrono::steady_clock::now() + 2 * mpi_timeout_;
+    while (std::chrono::steady_clock::now() < end && !is_stop_pending()) let_others_speak();
+  }
+
   int end_job(const Outcome& outcome) {
+    if (mpi_ && states_facts() && !have_all_entered_ && outcome.state == State::failed && !outcome.timed_out)
+      let_others_try();
     if (!has_met_) StopWord(request_.folder, task_).leave(outcome.state == State::stopped);
     if (mpi_) mpi_->abort(outcome.exit_status);  // an orderly end would wait for a paused rank without limit
     return outcome.exit_status;
@@ -273,6 +289,8 @@ class StartedRank {
   std::vector<Digest> bindings_;  ///< By rank.
   std::atomic<bool> has_met_ = false;
   std::atomic<bool> is_loading_ = true;
+  std::atomic<bool> have_all_entered_ = false;
+  Duration mpi_timeout_{};
   unsigned looks_ = 0;
   std::optional<Mpi> mpi_;
   /// One for each stage, and the muster's.

@@ -50,14 +50,18 @@ void show_in_place(std::string_view text) {
   print(fmt::format("{}{}", clear_line, text));
 }
 
-std::string name_ranks(std::span<const Rank> ranks) {
+std::vector<std::string> ranges_of(std::span<const Rank> ranks) {
   std::vector<std::string> runs;
   for (std::size_t first = 0, last = 0; first < ranks.size(); first = ++last) {
     while (last + 1 < ranks.size() && ranks[last + 1] == ranks[last] + 1) ++last;
     runs.push_back(first == last ? fmt::to_string(ranks[first])
                                  : fmt::format("{}-{}", ranks[first], ranks[last]));
   }
-  return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks", name_some(runs));
+  return runs;
+}
+
+std::string name_ranks(std::span<const Rank> ranks) {
+  return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks", name_some(ranges_of(ranks)));
 }
 
 std::string name_machines(std::span<const Rank> ranks, const Machines& machines) {

@@ -22,6 +22,9 @@ bool console_is_terminal();
 /// On a terminal: a line that the next one replaces. Like mention(), it never waits.
 void show_in_place(std::string_view text);
 
+/// Such as "0-7" and "12". They must ascend.
+std::vector<std::string> ranges_of(std::span<const Rank> ranks);
+
 /// Such as "rank 3" or "ranks 0-7, 12". They must ascend.
 std::string name_ranks(std::span<const Rank> ranks);
 

@@ -2,14 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "spikemux/errors.hpp"
-
 namespace spikemux::launch {
 
 void LimitedWait::go_on(std::string_view awaited) {
   const TimePoint now = std::chrono::steady_clock::now();
   waited_ += std::min<Duration>(now - std::exchange(last_look_, now), std::chrono::seconds(1));
-  if (waited_ > limit_) throw Fault(fmt::format("waited {} for {}", time_text(waited_), awaited));
+  if (waited_ > limit_) throw WaitedInVain(fmt::format("waited {} for {}", time_text(waited_), awaited));
   if (speaks_ && next_complaint_.due(waited_))
     mention(fmt::format("waiting for {}, {} so far", awaited, time_text(waited_)));
 }

@@ -2,15 +2,20 @@
 #pragma once
 
 #include "launch/status/console.hpp"
+#include "spikemux/errors.hpp"
 
 namespace spikemux::launch {
+
+struct WaitedInVain : Fault {
+  using Fault::Fault;
+};
 
 class LimitedWait {
  public:
   /// Of the many ranks that wait for the same, few need to speak.
   LimitedWait(Duration limit, bool speaks) : limit_(limit), speaks_(speaks) {}
 
-  /// Call it several times a second. Throws Fault once the limit has passed.
+  /// Call it several times a second. Throws WaitedInVain once the limit has passed.
   void go_on(std::string_view awaited);
   /// After news.
   void start_anew();

@@ -2,6 +2,9 @@
 
 #include <new>
 
+#include "launch/status/facts.hpp"
+#include "launch/status/limited_wait.hpp"
+
 namespace spikemux::launch {
 namespace {
 
@@ -15,6 +18,7 @@ GaveUpSaving::GaveUpSaving(const std::string& missing_ranks)
     : Fault("asked to stop, and gave up without saving while waiting for " + missing_ranks) {}
 
 void publish(const Outcome& outcome, StatusFile& status) {
+  state_end(outcome);
   status.status().was_refused = outcome.exit_status == exit_bad_input;
   status.publish(outcome.state);
 }
@@ -27,9 +31,14 @@ Outcome outcome_of(const std::exception& error) {
   // Of another process's error, only the words arrive.
   const bool on_request = exit_status == exit_resumable && message.find(interrupted) != std::string::npos;
   const auto* missing = dynamic_cast<const MachinesMissing*>(&error);
-  return {exit_status, on_request ? State::stopped : State::failed,
-          message,     dynamic_cast<const PeerAborted*>(&error) == nullptr,
-          false,       missing != nullptr ? missing->machines : std::vector<Machine>()};
+  return {exit_status,
+          on_request ? State::stopped : State::failed,
+          message,
+          dynamic_cast<const PeerAborted*>(&error) == nullptr,
+          false,
+          missing != nullptr ? missing->machines : std::vector<Machine>(),
+          missing != nullptr || dynamic_cast<const PeerTimeout*>(&error) != nullptr ||
+              dynamic_cast<const WaitedInVain*>(&error) != nullptr};
 }
 
 Outcome outcome_of(const Ending& ending) {

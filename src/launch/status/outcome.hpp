@@ -20,6 +20,7 @@ struct Outcome {
   bool first_hand = true;             ///< False if this process only heard of another one's failure.
   bool in_order = false;              ///< All ranks ended together, with a report.
   std::vector<Machine> missing = {};  ///< See MachinesMissing.
+  bool timed_out = false;             ///< It has waited in vain for another process.
 };
 
 /// The user asked for a stop, and there was no way to save first.
@@ -40,7 +41,7 @@ struct MachinesMissing : Fault {
   std::vector<Machine> machines;
 };
 
-/// Shows in `status` how its process has ended.
+/// Shows in `status`, and states, how its process has ended.
 void publish(const Outcome& outcome, StatusFile& status);
 
 Outcome outcome_of(const std::exception& error);

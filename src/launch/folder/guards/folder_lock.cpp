@@ -12,6 +12,7 @@
 #include "base/reading.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/guards/links.hpp"
+#include "launch/status/facts.hpp"
 #include "launch/status/limited_wait.hpp"
 #include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
@@ -136,6 +137,7 @@ FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
   keep_trying(wait_for_dying, enter);
   for (LimitedWait wait(patience.with_silent, patience.speaks); patience.outwaits_commands && !entered;
        enter()) {
+    state_wait({});
     wait.go_on(fmt::format("an earlier command to leave {}", folder.string()));
     std::this_thread::sleep_for(250ms);
   }
@@ -197,6 +199,8 @@ void FolderLock::await_change_lock() {
     const std::string holder = sign < first_sign ? "another process"
                                                  : fmt::format("{} {}", patience_.member_word,
                                                                (sign - first_sign) / signs_of_a_member);
+    // The holder may be of an earlier command, whose ranks lay on other nodes.
+    if (silent.waited() > 500ms) state_wait_for_any_rank();
     silent.go_on(fmt::format("{}, which holds the lock of {} and gives no sign", holder, folder_.string()));
     if (silent.waited() < 500ms)
       busy.go_on(fmt::format("{}, which is still setting up {}", holder, folder_.string()));

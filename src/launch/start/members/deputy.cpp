@@ -1,5 +1,6 @@
 #include "launch/start/members/deputy.hpp"
 
+#include "launch/status/facts.hpp"
 #include "launch/system/signals.hpp"
 
 namespace spikemux::launch {
@@ -30,6 +31,7 @@ void Deputy::turn() {
     if (status_ != nullptr) status_->refresh_sparingly();
   } catch (const std::exception& error) {
     const Outcome outcome = outcome_of(error);
+    state_end(outcome);
     if (status_ != nullptr) publish(outcome, *status_);
     duties_.end_now(outcome);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "launch/status/facts.hpp"
+
 namespace spikemux::launch {
 namespace {
 
@@ -38,6 +40,8 @@ void Muster::turn() {
   for (Rank peer = 0; peer < peers_.size() && (is_due || is_news); ++peer) tell(peer, is_news);
   if (is_over_) return;
 
+  if (!silent_.empty() || (rank_ == 0 && busy.size() < peers_.size()))
+    state_wait(silent_.empty() ? busy : silent_);
   if (silent_.empty()) {
     for_silent_.start_anew();
   } else {

@@ -11,6 +11,7 @@
 #include "base/reading.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/status/console.hpp"
+#include "launch/status/facts.hpp"
 #include "launch/status/limited_wait.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
@@ -108,6 +109,7 @@ std::string await_table(const Path& folder, const TaskEnvironment& task, const S
       wait.start_anew();
     }
     const bool is_loading = sign_seen && now - *sign_seen < 1s;
+    state_wait(missing);
     if (is_loading)
       for_loading.go_on((missing.empty() ? "other ranks" : name_ranks(missing)) + " to load the model");
     wait.go_on(missing.empty() ? "rank 0 to find all ranks in " + folder.string()

@@ -11,6 +11,7 @@
 #include "launch/folder/guards/folder_lock.hpp"
 #include "launch/rank/rank_notes.hpp"
 #include "launch/start/session/terms.hpp"
+#include "launch/status/facts.hpp"
 #include "launch/status/progress.hpp"
 
 namespace spikemux::launch {
@@ -248,6 +249,7 @@ void Startup::show_waiting(const MachineSet& awaited) {
   const bool shows_wait = waits && waited > tick;
   status_.status().state = shows_wait ? State::waiting : State::building;
   status_.status().waiting_for = ranks_of_(shows_wait ? awaited : MachineSet());
+  if (shows_wait) state_wait(status_.status().waiting_for);
   status_.refresh_sparingly();
 }
 

@@ -1,0 +1,55 @@
+"""Stands in for srun. It starts real tasks with the variables of their "nodes", and tells of their exits.
+
+A task first runs the file `on-NODE`, if there is one, in its shell. For MPI, mpirun starts them.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+from itertools import takewhile
+from pathlib import Path
+
+TASK = """
+export SLURM_PROCID=${SLURM_PROCID:-${OMPI_COMM_WORLD_RANK:-$PMI_RANK}}
+nodes=($NODES); node=${nodes[SLURM_PROCID]}
+echo $$ > pid-$node
+if [[ $SLURM_LABELIO ]]; then exec 2> >(sed -u "s/^/$SLURM_PROCID: /" | grep --line-buffered '' >&2); fi
+if [[ -e on-$node ]]; then source on-$node; fi
+exec "$@"
+"""
+
+
+def main():
+    given = list(takewhile(lambda word: word.startswith("--"), sys.argv[1:]))
+    options = {name: value for name, _, value in (word.partition("=") for word in given)}
+    nodes = options["--nodelist"].split(",")
+    with Path("steps").open("a") as steps:
+        print(*sys.argv[1:], file=steps)
+    os.environ.update(
+        NODES=" ".join(nodes),
+        SLURM_STEP_ID=str(os.getpid()),
+        SLURM_STEP_NUM_TASKS=str(len(nodes)),
+        SLURM_STEP_NUM_NODES="1",
+    )
+    task = ["setpriv", "--pdeathsig=KILL", "bash", "-c", TASK, "bash", *sys.argv[1 + len(given) :]]
+    if options["--mpi"] != "none":
+        mpirun = os.environ["SPIKEMUX_MPIEXEC"]
+        os.execvp(mpirun, [mpirun, "-n", str(len(nodes)), *task])
+    tasks = [
+        subprocess.Popen(task, env=os.environ | {"SLURM_PROCID": str(rank)}) for rank in range(len(nodes))
+    ]
+    ranks = {each.pid: rank for rank, each in enumerate(tasks)}
+    signal.signal(signal.SIGUSR1, lambda number, _: [os.kill(pid, number) for pid in ranks])
+    worst = 0
+    while ranks:
+        pid, how = os.wait()
+        rank, status = ranks.pop(pid), os.waitstatus_to_exitcode(how)
+        if status != 0:
+            words = f"Exited with exit code {status}" if status > 0 else signal.strsignal(-status)
+            os.write(2, f"srun: error: {nodes[rank]}: task {rank}: {words}\n".encode())
+        worst = max(worst, status if status >= 0 else 128 - status)
+    return worst
+
+
+sys.exit(main())

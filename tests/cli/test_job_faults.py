@@ -1,0 +1,157 @@
+"""Which node examples/slurm/job.sh leaves out, if any, by what real ranks state. srun.py starts them."""
+
+import os
+import re
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from gates import Gates
+from lab import ENDLESS, MODEL, PROGRAM, ROOT, Command, send, until
+from test_job_script import COMMANDS
+from test_tasks import OPEN_MPI, needs_mpi
+
+SRUN = f'exec "{sys.executable}" "{Path(__file__).with_name("srun.py")}" "$@"'
+PLUGINS = ["none", pytest.param("pmix", marks=needs_mpi)]
+HANG = "kill -STOP $$"
+
+
+class Job(Command):
+    def __init__(self, lab, *options, start=MODEL, nodes="abc", plugin="none", **variables):
+        if not (lab.path / "srun").exists():
+            for name, text in (COMMANDS | {"srun": SRUN}).items():
+                (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
+                (lab.path / name).chmod(0o755)
+            (lab.path / "queue").write_text("7 7\n")
+            (lab.path / "state").write_text("RUNNING None\n")
+        slurm = {
+            "PATH": f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}",
+            "SLURM_JOB_ID": "7",
+            "SLURM_MPI_TYPE": plugin,
+            "SLURM_JOB_NODELIST": ",".join(nodes),
+            "SLURM_TASKS_PER_NODE": f"1(x{len(nodes)})",
+        }
+        words = ("bash", ROOT / "examples/slurm/job.sh", start, "run", *ENDLESS, "--checkpoint-every", 30)
+        words += ("--timeout", 6, *options)
+        super().__init__(lab, [*map(str, words)], "run", env=os.environ | OPEN_MPI | slurm | variables)
+        lab.commands.append(self)
+        lab.callback(send, [-self.pid], signal.SIGKILL)
+
+    def signal_task(self, node, number):
+        send([int((self.lab.path / f"pid-{node}").read_text())], number)
+
+    def left_out(self):
+        return re.findall(r"job\.sh: leaving out (\w+)", self.log)
+
+    def when_gone_on(self, times=1):
+        until(lambda: self.log.count("job.sh: going on") >= times or self.process.poll() is not None)
+        assert self.log.count("job.sh: going on") >= times
+
+    def goes_on_without(self, *nodes, attempts=1):
+        self.when_gone_on(attempts)
+        assert self.left_out() == list(nodes)
+        self.when_saved_again()
+        assert self.left_out() == list(nodes)
+
+
+@pytest.mark.parametrize("plugin", PLUGINS)
+@pytest.mark.parametrize("node", "ac")
+def test_only_the_node_that_is_silent_at_the_start_is_left_out(lab, plugin, node):
+    (lab.path / f"on-{node}").write_text(HANG)
+    Job(lab, plugin=plugin).goes_on_without(node)
+
+
+@needs_mpi
+def test_the_last_jobs_stop_is_not_taken_for_this_ones(lab):
+    first = lab.start_endless(1)
+    first.when_saved_again()
+    first.stop()
+    (lab.path / "on-b").write_text(f"rm on-b; {HANG}")
+    job = Job(lab, plugin="pmix")
+    job.when_gone_on()
+    job.when_saved_again()
+
+
+def test_labels_on_the_tasks_lines_change_nothing(lab):
+    job = Job(lab, SLURM_LABELIO="1")
+    job.when_saved_again()
+    job.signal_task("c", signal.SIGSTOP)
+    job.goes_on_without("c")
+
+
+def test_a_healthy_node_stays_although_most_are_silent(lab):
+    job = Job(lab)
+    job.when_saved_again()
+    for node in "ac":
+        job.signal_task(node, signal.SIGSTOP)
+    job.goes_on_without("a", "c")
+
+
+@pytest.mark.parametrize("node", "ac")
+def test_only_the_node_that_is_cut_off_at_the_start_is_left_out(lab, node):
+    (lab.path / f"on-{node}").write_text('exec unshare --map-root-user --net "$@"')
+    Job(lab, nodes="abcd").goes_on_without(node)
+
+
+def test_a_spare_replaces_the_node_that_cannot_execute_the_program(lab):
+    (lab.path / "on-b").write_text("exit 2")  # Slurm gives the errno.
+    job = Job(lab, SPIKEMUX_SPARE_NODES="1")
+    job.goes_on_without("b")
+    assert len(lab.status()["pids"]) == 2
+
+
+@pytest.mark.parametrize("plugin", PLUGINS)
+def test_a_node_that_alone_cannot_read_the_model_is_left_out(lab, plugin):
+    (lab.path / "on-a").write_text('set -- "$1" "$2" missing.toml "${@:4}"')
+    Job(lab, plugin=plugin).goes_on_without("a", attempts=2)
+
+
+@pytest.mark.parametrize("plugin", PLUGINS)
+@pytest.mark.parametrize("start, options", [("missing.toml", ()), (MODEL, ("--unknown",))])
+def test_what_all_nodes_refuse_is_not_tried_again(lab, plugin, start, options):
+    job = Job(lab, "--timeout", 300, *options, start=start, plugin=plugin)
+    assert job.end() == 2 and "job.sh:" not in job.log
+
+
+def test_a_full_disk_is_no_nodes_fault(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    job = Job(lab)
+    job.when_saved_again()
+    with gates.closed("sync", "run/checkpoints", error=28):
+        job.when_gone_on(4)
+    job.goes_on_without()
+
+
+def test_a_node_is_left_out_at_its_second_crash(lab):
+    job = Job(lab)
+    job.when_saved_again()
+    job.signal_task("b", signal.SIGKILL)
+    job.goes_on_without()
+    job.signal_task("b", signal.SIGKILL)
+    job.goes_on_without("b", attempts=2)
+
+
+def test_a_second_job_does_not_count_the_first_ones_saves(lab):
+    lab.start_endless(1).when_saved_again()
+    assert Job(lab).end() == 2 and not (lab.path / "requeued").exists()
+    requeued = Job(lab, "--timeout", 0.1, nodes="a", SLURM_RESTART_COUNT="1")
+    assert requeued.end() == 3 and not (lab.path / "requeued").exists()
+    assert requeued.log.count("job.sh: going on") == 9
+
+
+@pytest.mark.parametrize("options", [("--shares", "1,1,2"), ("--shares=1,1,2", "--processes", 3)])
+def test_options_for_all_tasks_do_not_keep_fewer_from_going_on(lab, options):
+    job = Job(lab, *options)
+    job.when_saved_again()
+    job.signal_task("c", signal.SIGSTOP)
+    job.goes_on_without("c")
+
+
+@pytest.mark.parametrize(
+    "start, options, threads", [("origin", (), 3), (MODEL, (), 3), (MODEL, ("--threads", 2), 2)]
+)
+def test_a_branch_and_a_continued_run_get_a_thread_for_each_core(lab, start, options, threads):
+    lab.call("run", MODEL, "--out", "run" if start == MODEL else start, "--duration", 30, "--threads", 1)
+    assert Job(lab, "--duration", 60, *options, start=start, SLURM_CPUS_PER_TASK="3").end() == 0
+    assert lab.report()["layout"]["threads"] == threads
