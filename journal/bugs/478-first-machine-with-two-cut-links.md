@@ -6,4 +6,4 @@
 
 **Likely cause,** from reading the code. The first machine leads, and takes those that it cannot reach for silent. It has a majority without them, so it never asks which machine is an end of the most cut links.
 
-**Tests.** `tests/cli/test_failing_machines.py` has the expected failure. `tests/promises/cases.py --only evicting_an_end_of_a_cut_link --seed 46`, which needs root, fails too.
+**Tests.** `tests/cli/test_cut_links.py` has the expected failure. `tests/promises/cases.py --only evicting_an_end_of_a_cut_link --seed 46`, which needs root, fails too.

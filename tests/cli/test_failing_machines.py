@@ -120,16 +120,3 @@ def test_one_end_of_a_cut_link_is_evicted(lab, ends):
     cluster.stop(runs)
     cable.works.set()
     cluster.finish()
-
-
-@pytest.mark.xfail(reason="bug 478: the first machine takes both far ends for silent", strict=False)
-def test_a_first_machine_with_two_cut_links_is_evicted(lab):
-    cluster = Cluster(lab, 5)
-    cables = [CableBetween(cluster, 0, far) for far in (1, 3)]
-    runs = cluster.start_endless(5, "--evict-after", 2)
-    for cable in cables:
-        cable.works.clear()
-    until(lambda: any(run.process.poll() for run in runs), "the end of a machine")
-    assert "was evicted" in runs[0].log
-    runs[1].when_saved_again()
-    cluster.stop(runs[1:])

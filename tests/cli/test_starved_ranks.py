@@ -9,7 +9,9 @@ import time
 import pytest
 from cluster import Cluster, signal_all
 from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
 from lab import ENDLESS, MODEL, send
+from test_cut_links import happens_within
 from test_slurm import start_task
 
 
@@ -136,14 +138,14 @@ def test_a_rank_that_keeps_losing_its_core_names_the_missing_one(lab):
     assert any(names_it() for _ in range(30))
 
 
-@pytest.mark.xfail(reason="bug 147: a starved rank is named, although its launcher runs and knows why")
+@open_bug(147, "a starved rank is named, although its launcher runs and knows why")
 def test_a_rank_that_gets_no_core_is_not_named_beside_a_paused_one(lab):
     (paused, first, starved), rank = on_three_machines(lab)
     first.when_saved_again()
     signal_all(paused, signal.SIGSTOP)
     first.when_waiting_for([1])
     with without_a_core(lab, starved, rank):
-        assert first.status()["waiting_for"] == [1]
+        demand(not happens_within(25, lambda: 2 in first.status()["waiting_for"]), first.log)
 
 
 def test_a_stop_gives_up_a_paused_rank_that_has_the_same_pid_in_another_container(lab):

@@ -1,0 +1,124 @@
+"""Several cut links, or cuts that come and go: whom they cost, and when."""
+
+import threading
+import time
+
+from cluster import Cluster
+from known_bugs import demand, open_bug
+from lab import ENDLESS, until
+from test_cut_copies import CableBetween
+
+
+def happens_within(seconds, condition):
+    end = time.monotonic() + seconds
+    while not (has_happened := condition()) and time.monotonic() < end:
+        time.sleep(0.2)
+    return has_happened
+
+
+def evicts(run):
+    return "trying to go on without" in run.log
+
+
+def first_evicted(run):
+    return until(lambda: run.status().get("evicted"), "an eviction")
+
+
+def start_unsaved(cluster, *options):
+    layout = ("--threads", 1, "--workers", 1, "--shares", "equal")
+    runs = [cluster.run(each, *ENDLESS, *layout, *options) for each in cluster.all]
+    runs[0].when(lambda status: status["done_step"] > 0, "a step")
+    return runs
+
+
+@open_bug(589, "nobody is evicted while the simulation advances beside a save that cannot end")
+def test_an_end_of_a_cut_link_that_only_copies_take_is_evicted(lab):
+    cluster = Cluster(lab, 6)
+    cable = CableBetween(cluster, 1, 4)
+    cable.works.clear()
+    runs = start_unsaved(cluster, "--evict-after", 5)
+    demand(happens_within(30, lambda: evicts(runs[0])), runs[0].status())
+    assert first_evicted(runs[0]) == [4]
+    runs[0].when_saved_again()
+
+
+@open_bug(596, "a cut link counts only once the ranks wait on it")
+def test_a_machine_with_two_cut_links_goes_although_the_run_uses_only_one(lab):
+    cluster = Cluster(lab, 6)
+    cables = [CableBetween(cluster, 1, far) for far in (2, 5)]
+    runs = cluster.start_endless(6, "--evict-after", 5, "--shares", "equal")
+    for cable in cables:
+        cable.works.clear()
+    evicted = first_evicted(runs[0])
+    assert evicted in ([1], [2], [5])
+    demand(evicted == [1], evicted)
+    runs[0].when_saved_again()
+    assert runs[0].status()["evicted"] == [1]
+
+
+@open_bug(478, "the first machine takes both far ends for silent")
+def test_a_first_machine_with_two_cut_links_is_evicted(lab):
+    cluster = Cluster(lab, 5)
+    cables = [CableBetween(cluster, 0, far) for far in (1, 3)]
+    runs = cluster.start_endless(5, "--evict-after", 5)
+    for cable in cables:
+        cable.works.clear()
+    evicted = first_evicted(runs[2])
+    assert {*evicted} <= {0, 1, 3}
+    demand(evicted == [0], evicted)
+    assert runs[0].end() == 3 and "was evicted" in runs[0].log
+    runs[1].when_saved_again()
+    cluster.stop(runs[1:])
+
+
+@open_bug(597, "all cuts share one clock")
+def test_short_cuts_of_different_links_do_not_add_up_to_an_eviction(lab):
+    """Machine 3 waits for one end of the early cut when it loses both, so the wait has no break."""
+    cluster = Cluster(lab, 4)
+    early, *late = (CableBetween(cluster, *ends) for ends in ((1, 2), (1, 3), (2, 3)))
+    runs = start_unsaved(cluster, "--evict-after", 18, "--checkpoint-every", "never")
+    for cut, seconds in (([early], 11), ([early, *late], 3), (late, 11), ([], 0)):
+        for cable in (early, *late):
+            cable.works.clear() if cable in cut else cable.works.set()
+        time.sleep(seconds)
+    demand(not evicts(runs[0]), runs[0].log)
+    done = runs[0].status()["done_step"]
+    runs[0].when(lambda status: status["done_step"] > done + 300, "further steps")
+    assert not evicts(runs[0])
+
+
+class FlappingCable(CableBetween):
+    """TCP hardly retransmits after seconds of a cut, so only a new connection can notice a short return."""
+
+    def __init__(self, *arguments):
+        self._dialled = threading.Event()
+        super().__init__(*arguments)
+
+    def _carry(self, *arguments):
+        self._dialled.set()
+        super()._carry(*arguments)
+
+    def come_back_for(self, seconds):
+        """At the worst moment: a gap between two dials, in which there is nothing to carry, if one comes."""
+        end = time.monotonic() + 2
+        while time.monotonic() < end:
+            self._dialled.clear()
+            if not self._dialled.wait(seconds):
+                return
+        self.works.set()
+        time.sleep(seconds)
+        self.works.clear()
+
+
+@open_bug(598, "a link that comes back between two dials is not noticed")
+def test_two_cuts_with_a_short_return_between_them_are_not_one_timeout(lab):
+    cluster = Cluster(lab, 2)
+    cable = FlappingCable(cluster, 0, 1)
+    runs = cluster.start_endless(2, "--timeout", 16)
+    cable.works.clear()
+    time.sleep(12)
+    cable.come_back_for(0.15)
+    gives_up = happens_within(14, lambda: any("no answer" in run.log for run in runs))
+    cable.works.set()
+    demand(not gives_up, runs[0].log)
+    runs[0].when_saved_again()

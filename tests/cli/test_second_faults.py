@@ -1,0 +1,69 @@
+"""A machine is lost or paused while something else is amiss with the others."""
+
+import re
+import signal
+import time
+
+from cluster import Cluster, kill_all, signal_all
+from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
+from lab import until
+from test_cut_links import evicts, first_evicted, happens_within
+from test_starved_ranks import starve
+
+
+@needs_gates
+@open_bug(595, "between two generations a launcher answers nobody while it waits for its disk")
+def test_a_machine_whose_disk_stalls_during_an_eviction_stays(lab, monkeypatch):
+    gates, cluster = Gates(lab, monkeypatch), Cluster(lab, 5)
+    first, dead, *_ = cluster.start_endless(5, "--evict-after", 3)
+    with gates.closed("write", "/disk3/status/") as reached:
+        reached()
+        dead.crash()
+        assert 1 in first_evicted(first)
+        demand(not happens_within(20, lambda: 3 in first.status()["evicted"]), first.log)
+    assert first.when_saved_again()["evicted"] == [1]
+
+
+@open_bug(599, "a restarted machine has no vote, although its disk and its memory are intact")
+def test_five_machines_evict_the_sixth_although_two_were_restarted(lab):
+    cluster = Cluster(lab, 6)
+    runs = cluster.start_endless(6, "--evict-after", 3, "--timeout", 20)
+    kill_all(runs[3:])  # together, so that the three that are left cannot evict meanwhile
+    for machine in (3, 4):
+        runs[machine].end()
+        cluster.resume(machine)
+    cluster.when_listening((3, 4))
+    until(lambda: evicts(runs[0]) or runs[0].process.poll(), "an eviction or an end")
+    assert evicts(runs[0]) or (runs[0].end() == 3 and "no answer" in runs[0].log)
+    demand(evicts(runs[0]), runs[0].log)
+    assert runs[0].when_saved_again()["evicted"] == [5]
+
+
+@open_bug(601, "a process begins its alarm anew after a pause of its own")
+def test_a_short_pause_of_those_that_wait_does_not_put_the_naming_off(lab):
+    """The missing rank is no neighbour of the first, which therefore does not probe it."""
+    *waiting, missing = Cluster(lab, 8).start_endless(8, "--routing", "routed")
+    ranks = [pid for run in waiting for pid in run.status()["pids"]]
+    for _ in range(5):  # On a busy machine, the short pause may come after the naming.
+        signal_all(missing, signal.SIGSTOP)
+        due = time.monotonic() + 2
+        time.sleep(1)
+        starve(ranks, 0.75)
+        time.sleep(max(0, due - time.monotonic()))
+        named = waiting[0].status()["waiting_for"]
+        waiting[0].when_waiting_for([7])
+        demand(7 in named, named)
+        signal_all(missing, signal.SIGCONT)
+        waiting[0].when_saved_again()
+
+
+@open_bug(602, "the log blames every refusal on the lack of a majority")
+def test_the_log_names_a_shared_folder_as_the_reason_for_not_evicting(lab):
+    cluster = Cluster(lab, 5, shared_folder=True)
+    cluster.folders[4] = "disk4"
+    *rest, lost = cluster.start_endless(5, "--evict-after", 3, "--timeout", 15)
+    lost.crash()
+    assert [run.end() for run in rest] == [3] * 4 and not evicts(rest[0])
+    reason = re.findall("cannot give up on .*", rest[0].log)[-1]
+    demand("folder" in reason and "no majority" not in rest[0].log, rest[0].log)
