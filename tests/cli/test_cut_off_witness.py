@@ -10,7 +10,7 @@ import pytest
 from cluster import Cluster, kill_all, signal_all
 from gates import Gates, needs_gates
 from lab import until
-from test_old_disks import notes_of, put_back, reboot, take_snapshot
+from test_old_disks import put_back, reboot, take_snapshot
 
 NOTICED_PAUSE = 0.4
 LONG_PAUSE = 5.1
@@ -218,23 +218,3 @@ def test_a_machine_that_has_lost_only_its_disk_knows_that_two_others_are_behind(
     until(lambda: any(run.process.poll() for run in cut_off) or "getting the" in again.log, "an outcome")
     assert "getting the" not in again.log
     assert any(run.process.poll() == 3 and "have gone on without this one" in run.log for run in cut_off)
-
-
-@pytest.mark.parametrize("limit", ["its resume waits", "two are replaced", "put back with its memory"])
-def test_the_limits_of_the_promises_cost_saved_steps_but_no_spike(lab, limit):
-    """To all that are up, each of these looks exactly like a history in which they must go on."""
-    cluster, runs = begin(lab, "abc" if "two" in limit else "ab")
-    if "resume" in limit:
-        cluster.stop(runs)
-        runs[1] = waiting_resume(cluster, 1)
-    kill_all(runs[:1])
-    take_snapshot(lab, "run")
-    memory = {note: note.read_bytes() for note in notes_of(lab, cluster, 0)}
-    _, saved = save_with_successors(lab, cluster)
-    put_back(lab, "run") if "memory" in limit else shutil.rmtree(lab.path / "run")
-    for note, content in memory.items():
-        note.write_bytes(content) if "memory" in limit else note.unlink()
-    runs[0] = cluster.resume(0)
-    assert 0 < first_step_of(runs[0]) < saved
-    cluster.stop(runs)
-    cluster.finish()

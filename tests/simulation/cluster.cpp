@@ -339,8 +339,10 @@ void Cluster::on_start(const Process& process) {
   if (sleeper != nullptr && !has_shared_disk_) {
     note_loss_of_files(machines().of(sleeper->rank));
     // With the successor, the saved step must be back.
-    if (unmended_.size() > 1 && process.started_after < process.resume_floor)
+    if (unmended_.size() > 1 && process.started_after < process.resume_floor) {
+      shows_open_bug_ = true;
       return check_loss_is_said(*sleeper, process.started_after);
+    }
   }
   around_.checker.check_start(process.started_after, process.resume_floor);
   if (!may_have_lost_state_ && !had_sleepers_)

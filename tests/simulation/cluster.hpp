@@ -33,6 +33,8 @@ class Cluster {
   bool is_ending() const;
   /// Whether a recovery has completed since the last change of disks or machines.
   bool has_recovered() const { return has_recovered_; }
+  /// Whether a replaced machine has taken saved steps back beside a lost disk.
+  bool shows_open_bug() const { return shows_open_bug_; }
 
   void crash(Rank rank, Duration downtime);
   void lose_power(Machine machine, Duration downtime);
@@ -99,6 +101,7 @@ class Cluster {
   Duration news_lost_until_{};
   bool has_lost_files_ = false;
   bool may_have_lost_state_ = false;
+  bool shows_open_bug_ = false;
   std::set<Machine> unmended_;  ///< Those whose disks have lost files since the last recovery.
   bool had_sleepers_ = false;   ///< That could write into the folder of those that went on.
   bool has_recovered_ = false;

@@ -1,6 +1,6 @@
 file(GLOB agreement CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/launch/agreement/*.cpp)
 add_executable(generation_simulation main.cpp story.cpp safety_stories.cpp timing_stories.cpp fleet.cpp launcher.cpp
-                                     ${agreement})
+                                     successions.cpp ${agreement})
 spikemux_set_flags(generation_simulation)
 target_link_libraries(generation_simulation PRIVATE simulated_world)
 
@@ -8,5 +8,6 @@ add_test(NAME simulation.AgreesOnGenerations COMMAND generation_simulation 1 300
 # Of 3,000 seeds, only the first and last of these catch a launcher that forgets an unfinished vote.
 add_test(NAME simulation.RemembersUnfinishedVotes COMMAND generation_simulation 1947 11)
 add_test(NAME simulation.EvictsAmongManyMachines COMMAND generation_simulation large 150)
+add_test(NAME simulation.ReplacedMachinesLoseStepsOnlyByOpenBugs COMMAND generation_simulation ways 600)
 set_tests_properties(simulation.AgreesOnGenerations simulation.RemembersUnfinishedVotes simulation.EvictsAmongManyMachines
-                     PROPERTIES LABELS simulation TIMEOUT 900 COST 200)
+                     simulation.ReplacedMachinesLoseStepsOnlyByOpenBugs PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

@@ -37,7 +37,7 @@ void Fleet::crash(Machine machine) {
 
 void Fleet::save_with_successors(const MachineSet& machines) {
   ++epoch_;
-  ++saved_step_;
+  reported_step_ = ++saved_step_;
   for (const Machine machine : machines) {
     begin_epoch(machine, epoch_);
     nodes_[machine].folder.saved_step = saved_step_;
@@ -120,6 +120,7 @@ void Fleet::wait_in(const Generation& generation, const MachineSet& awake) {
 }
 
 void Fleet::join(const Generation& generation) {
+  for (const Machine machine : generation.machines) epoch_ = std::max(epoch_, nodes_[machine].folder.epoch);
   ++epoch_;
   for (const Machine machine : generation.machines) {
     Process& process = *nodes_[machine].process;
@@ -142,7 +143,7 @@ void Fleet::begin_epoch(Machine machine, Epoch epoch) {
   Node& node = nodes_[machine];
   node.folder.epoch = epoch;
   node.snapshots.push_back(node.folder);
-  node.note = {epoch, epoch};
+  node.note = {epoch, epoch, node.note.value_or(Note()).probation};
   if (is_alive(machine)) node.process->notes->started = node.process->notes->joined = epoch;
 }
 
@@ -150,14 +151,34 @@ void Fleet::save(const Generation& generation) {
   std::uint64_t found = 0;
   for (const Machine machine : generation.machines)
     found = std::max(found, nodes_[machine].folder.saved_step);
-  if (found < saved_step_)
+  if (found < reported_step_ && on_loss) return on_loss();
+  if (found < reported_step_)
     timeline_.fail(
-        fmt::format("saved: {} goes back from step {} to {}", describe(generation), saved_step_, found));
+        fmt::format("saved: {} goes back from step {} to {}", describe(generation), reported_step_, found));
   saved_step_ = found + 1;
   for (const Machine machine : generation.machines) {
-    nodes_[machine].folder.saved_step = saved_step_;
-    ++nodes_[machine].process->notes->intervals;
+    Node& node = nodes_[machine];
+    node.folder.saved_step = saved_step_;
+    ++node.process->notes->intervals;
+    const bool was_broken =
+        timeline_.now() - std::exchange(node.process->lease_from, timeline_.now()) > rank_period;
+    if (Duration& left = node.note.value().probation; left > Duration())
+      left = was_broken ? node.limits.timeout + rank_period : left - rank_period;
   }
+  if (may_report(generation)) reported_step_ = saved_step_;
+}
+
+bool Fleet::may_report(const Generation& generation) const {
+  const auto is_past_probation = [&](Machine each) {
+    return nodes_[each].note.value().probation <= Duration();
+  };
+  return way_ != Way::leases || disks_of(those_of(generation.machines, is_past_probation)) > 1;
+}
+
+std::size_t Fleet::disks_of(const MachineSet& machines) const {
+  std::set<Machine> disks;
+  for (const Machine machine : machines) disks.insert(nodes_[machine].disk.value_or(machine));
+  return disks.size();
 }
 
 }  // namespace spikemux::simulation

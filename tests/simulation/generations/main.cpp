@@ -1,8 +1,11 @@
 // Runs seeds of the agreement on generations. A single seed is traced.
+#include <fmt/ranges.h>
+
 #include <cstdio>
 #include <cstdlib>
 
 #include "simulation/generations/story.hpp"
+#include "simulation/generations/successions.hpp"
 
 namespace {
 
@@ -24,17 +27,54 @@ Verdict tell_large_story(spikemux::Machine count, StackPool& stacks) {
   return large_story(timeline, count)->tell();
 }
 
+/// Prints what each way loses and costs. False unless the program's own loses steps by exactly its open bugs.
+bool compare_ways(std::uint64_t seeds, StackPool& stacks) {
+  constexpr std::array names{"0.7.1", "knocks", "leases", "new secret"};
+  const std::set<int> open_bugs{565, 566, 567};
+  std::set<int> shown;
+  for (const Way way : {Way::of_0_7_1, Way::knocks, Way::leases, Way::new_secret}) {
+    std::map<int, std::vector<std::uint64_t>> losses;
+    std::uint64_t words = 0;
+    spikemux::Duration longest{};
+    for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+      const Succession played = play_succession(seed, way, stacks, Detail::none);
+      if (played.loses_steps) losses[played.bug].push_back(seed);
+      words += played.needs_word ? 1 : 0;
+      longest = std::max(longest, played.unreported);
+    }
+    fmt::print("{}: {} of {} need the user's word, and up to {:.1f} s pass before a report\n",
+               names.at(static_cast<std::size_t>(way)), words, seeds, spikemux::to_seconds(longest));
+    for (const auto& [bug, its_seeds] : losses) {
+      fmt::print("  bug {}: {} lose steps, such as seeds {}\n", bug, its_seeds.size(),
+                 fmt::join(std::span(its_seeds).first(std::min<std::size_t>(its_seeds.size(), 9)), " "));
+      if (way == Way::knocks) shown.insert(bug);
+    }
+  }
+  return shown == open_bugs;
+}
+
+/// What killed launchers had allocated is never freed.
+[[noreturn]] void end(bool has_passed) {
+  std::fflush(stdout);
+  std::_Exit(has_passed ? 0 : 1);
+}
+
 }  // namespace
 
 int main(int count, char** words) {
   if (count != 3) {
-    fmt::print(stderr, "usage: generation_simulation FIRST_SEED SEEDS | large MACHINES\n");
+    fmt::print(
+        stderr,
+        "usage: generation_simulation FIRST_SEED SEEDS | large MACHINES | ways SEEDS | succession SEED\n");
     return 2;
   }
+  StackPool stacks;
+  if (words[1] == std::string_view("ways")) end(compare_ways(std::stoull(words[2]), stacks));
+  if (words[1] == std::string_view("succession"))
+    end(!play_succession(std::stoull(words[2]), Way::knocks, stacks, Detail::events).loses_steps);
   const bool is_large = words[1] == std::string_view("large");
   const std::uint64_t first = is_large ? 1 : std::stoull(words[1]);
   const std::uint64_t seeds = is_large ? 1 : std::stoull(words[2]);
-  StackPool stacks;
   std::uint64_t failures = 0;
   std::uint64_t generations = 0;
   for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
@@ -46,6 +86,5 @@ int main(int count, char** words) {
     fmt::print("seed {}: {}\n", seed, *verdict.violation);
   }
   fmt::print("{} of {} seeds failed; {} new generations ran\n", failures, seeds, generations);
-  std::fflush(stdout);
-  std::_Exit(failures == 0 ? 0 : 1);  // What killed launchers had allocated is never freed.
+  end(failures == 0);
 }

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <utility>
 
+#include "launch/start/members/knocker.hpp"
 #include "launch/start/session/model_transfer.hpp"
 #include "launch/status/console.hpp"
 #include "launch/system/signals.hpp"
@@ -25,6 +26,7 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
        .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
        .shares_disk = shares_disk,
+       .knock = make_knocker(launchers),
        .is_displaced = is_displaced},
       {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout, job.is_served});
   const MemberState& own = agreement.own();

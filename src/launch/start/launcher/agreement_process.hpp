@@ -9,6 +9,7 @@
 #include "launch/rank/job.hpp"
 #include "launch/start/launcher/launcher_memory.hpp"
 #include "launch/status/outcome.hpp"
+#include "spikemux/tcp_transport.hpp"
 
 namespace spikemux::launch {
 
@@ -21,6 +22,7 @@ struct AgreementProcess {
   pid_t launcher_pid = 0;
   std::function<bool()> is_displaced;
   Vouching::SharesDisk shares_disk;
+  std::vector<Endpoint> launchers;
 
   /// Returns why this machine must leave, or nothing once `memory` is in another generation.
   std::optional<Outcome> serve(Transport& transport) const;

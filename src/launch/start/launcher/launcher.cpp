@@ -134,6 +134,7 @@ class Launcher {
     group.resume_command = resume_command(request);
     group.is_displaced = [this] { return is_displaced_.load(); };
     group.time_slept = [this] { return sleep_watch_->time_slept(); };
+    group.launchers = list_.launcher_endpoints();
     group.end_now = [this](const Outcome& outcome) { _exit(end_with(outcome)); };
     if (!alone()) group.look_out = [this] { doorman_.turn(); };
     return group;
@@ -218,7 +219,8 @@ class Launcher {
                                              starter.starved_machines(),
                                              getpid(),
                                              [this] { return is_displaced_.load(); },
-                                             shares_disk_};
+                                             shares_disk_,
+                                             list_.launcher_endpoints()};
     if (!alone()) {
       children.agreement_process = [&] {
         session_.status().close();

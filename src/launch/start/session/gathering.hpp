@@ -18,6 +18,7 @@ class Gathering {
   void refuse_rivals(const Path& folder) const;
   /// See common_end().
   std::optional<ScriptEnd> script_end() const;
+  bool rests_on_one_disk() const { return absence().leaves_one_witness; }
 
  private:
   Absence absence() const;

@@ -7,9 +7,9 @@
 #include "launch/start/members/deputy.hpp"
 #include "launch/start/members/group.hpp"
 #include "launch/start/session/branch.hpp"
+#include "launch/start/session/gathering.hpp"
 #include "launch/start/session/request.hpp"
 #include "launch/start/session/startup.hpp"
-#include "launch/start/session/terms.hpp"
 #include "launch/status/report_file.hpp"
 #include "spikemux/record.hpp"
 
@@ -70,7 +70,7 @@ class Session {
   MemberState first_state() const;
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
-  Manifest decide(Manifest newest, std::vector<FolderState> folders, const Machines* machines) const;
+  Manifest decide(Manifest newest, const Gathering& gathering) const;
   bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);

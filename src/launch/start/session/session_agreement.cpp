@@ -24,6 +24,14 @@ namespace {
 
 Epoch own_epoch(const Path& folder) { return newest_epoch(*make_system_disk(), folder); }
 
+void mention_single_witness() {
+  mention(
+      "only one of the run's disks is here, so no other confirms how far it was saved. If that disk's "
+      "machine "
+      "was once replaced, stop, and resume its successor instead. If you have just replaced the others, end "
+      "their processes, or use a new secret");
+}
+
 }  // namespace
 
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
@@ -36,7 +44,9 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
     throw InputError(damage_ + "; a run goes on only with the model that it started with" +
                      how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
-  adopt(decide(*stored_, {folder_state()}, nullptr), 0);
+  const Gathering gathering({folder_state()}, nullptr, *stored_);
+  adopt(decide(*stored_, gathering), 0);
+  if (gathering.rests_on_one_disk()) mention_single_witness();
   deputy_.reset();
   return {};
 } catch (const InputError& error) {
@@ -131,7 +141,8 @@ MemberState Session::first_state() const {
       .begun = memory.begun,
       .begun_at = memory.age ? std::optional(std::chrono::steady_clock::now() - *memory.age) : std::nullopt,
       .serves_script = request_.is_served(),
-      .has_current_disk = memory.is_folder_current};
+      .has_current_disk = memory.is_folder_current,
+      .had_two_disks = found_steps_.disks == 2};
 }
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
@@ -146,7 +157,11 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (terms.manifest && is_converted_ && share_one_record(states))
       terms.refusal = RoomForCopy(job_.folder).shortage();
     try {
-      if (terms.manifest) terms.manifest = decide(*terms.manifest, folders_of(states), &machines);
+      if (terms.manifest) {
+        const Gathering gathering(folders_of(states), &machines, *terms.manifest);
+        terms.manifest = decide(*terms.manifest, gathering);
+        terms.rests_on_one_disk = gathering.rests_on_one_disk();
+      }
     } catch (const InputError& error) {
       terms.refusal = error.what();
     }
@@ -194,12 +209,17 @@ void Session::take_terms(Startup& startup) {
   }
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved); });
+  if (terms.rests_on_one_disk) {
+    if (speaks() && !has_come_late_) mention_single_witness();
+    startup.while_busy([drafted = startup.state().terms.value().drafted] {
+      std::this_thread::sleep_until(drafted + CutWatch::probation);
+    });
+  }
   startup.start_together();
 }
 
-Manifest Session::decide(Manifest newest, std::vector<FolderState> folders, const Machines* machines) const {
+Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
   if (newest.run != 0 && !request_.is_served()) {
-    const Gathering gathering(std::move(folders), machines, newest);
     gathering.refuse_rivals(job_.folder);
     if (newest.has_changes()) newest.script_end = gathering.script_end();
   }

@@ -123,13 +123,14 @@ Terms RunTerms::encode() const {
   writer.put(newest_epoch);
   writer.put(saved);
   writer.array(refusal);
+  writer.varint(rests_on_one_disk ? 1 : 0);
   return terms;
 }
 
 RunTerms RunTerms::of(const Terms& terms) {
   ByteReader reader(terms.body);
-  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(),
-          reader.get<Epoch>(),  reader.get<Step>(),    reader.text()};
+  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(), reader.get<Epoch>(),
+          reader.get<Step>(),   reader.text(),         reader.varint() != 0};
 }
 
 }  // namespace spikemux::launch

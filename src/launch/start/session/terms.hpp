@@ -40,6 +40,7 @@ struct RunTerms {
   Epoch newest_epoch = 0;            ///< On any disk.
   Step saved = 0;                    ///< Likewise.
   std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
+  bool rests_on_one_disk = false;    ///< Of the several that the run had.
 
   /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
   /// machines, the first counts.

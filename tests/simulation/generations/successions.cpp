@@ -1,0 +1,167 @@
+#include "simulation/generations/successions.hpp"
+
+#include <fmt/ranges.h>
+
+#include "launch/agreement/rivals.hpp"
+#include "simulation/generations/story.hpp"
+
+namespace spikemux::simulation {
+namespace {
+
+using namespace launch;
+
+constexpr Duration timeout = 60s;
+
+/// What the machines were doing when they were replaced.
+enum class Old : std::uint8_t { simulating, resuming, switched_off };
+/// What becomes of one of the disks that stay.
+enum class Fate : std::uint8_t { intact, lost, put_back, put_back_with_memory };
+
+/// The story's own fleet has the replaced machines. A second one has their successors, and the machines that
+/// stay move between the two.
+class SuccessionStory final : public Story {
+ public:
+  SuccessionStory(Timeline& timeline, Chance& plan, Way way)
+      : Story(timeline, plan.between(2, 5), 5s), plan_(plan), way_(way), later_(timeline, all_.size(), {}) {
+    const Machine disks = plan_.between(2, all_.size()), first = plan_.pick(all_);
+    const Machine replaced_disks = plan_.one_in(2) ? 1 : plan_.between(1, disks - 1);
+    bad_disk_ = plan_.between(replaced_disks, disks - 1);
+    for (const Machine nth : all_) {
+      const Machine disk = nth < disks ? nth : static_cast<Machine>(plan_.below(disks));
+      for (Fleet* fleet : {&fleet_, &later_}) {
+        Fleet::Node& node = (*fleet)[(first + nth) % all_.size()];
+        node.disk = disk;
+        node.limits = {evicts_ ? std::optional(evict_after_) : std::nullopt, timeout, timeout};
+        fleet->set_way(way);
+      }
+    }
+    replaced_ = those_of(all_, [&](Machine machine) { return fleet_[machine].disk < replaced_disks; });
+    staying_ = without(all_, replaced_);
+    fleet_.on_loss = [this] { result.loses_steps = true; };
+  }
+
+  Succession result;
+
+ private:
+  void plot() override {
+    start_all();
+    go_away();
+    run_with_successors();
+    come_back();
+    timeline_.sleep(timeout / 2);
+  }
+
+  void go_away() {
+    timeline_.trace(Detail::events, "hosts {} of {}, on {} of {} disks, are {}; old {}, fate {}, evicts {}",
+                    fmt::join(replaced_, ","), all_.size(), fleet_.disks_of(replaced_), fleet_.disks_of(all_),
+                    are_paused_ ? "paused" : "cut off", static_cast<int>(old_), static_cast<int>(fate_),
+                    evicts_);
+    fleet_.cut(routes_around(replaced_));
+    for (const Machine machine : old_ == Old::simulating ? staying_ : all_) fleet_.crash(machine);
+    if (old_ == Old::resuming) std::ranges::for_each(replaced_, std::bind_front(&Fleet::start, &fleet_));
+    timeline_.sleep(plan_.spread(1ms, 1s));
+    left_at_ = timeline_.now();
+    step_at_cut_ = fleet_.reported_step();
+    for (const Machine machine : replaced_) process(machine).pauses += are_paused_ ? 1 : 0;
+    timeline_.sleep(plan_.spread(1ms, timeout / 2));
+  }
+
+  Absence absence() {
+    std::vector<Standing> folders;
+    for (const Machine machine : staying_) {
+      const auto shares = [&](Machine other) { return fleet_[other].disk == fleet_[machine].disk; };
+      folders.push_back({.listed = static_cast<Machine>(all_.size()),
+                         .places = those_of(all_, shares),
+                         .epoch = fleet_[machine].folder.epoch,
+                         .disks = static_cast<Machine>(fleet_.disks_of(all_))});
+    }
+    return find_absence(folders);
+  }
+
+  void run_with_successors() {
+    const Absence absent = absence();
+    const bool are_rivals = evicts_ && absent.may_have_gone_on;
+    const bool is_refused = are_rivals && way_ != Way::of_0_7_1;
+    has_new_secret_ = way_ == Way::new_secret && absent.leaves_one_witness;
+    result = {.bug = bug_of(are_rivals), .needs_word = is_refused || has_new_secret_};
+    // The refusal tells the user to end them, and to accept the loss of what they have saved.
+    if (is_refused) std::ranges::for_each(replaced_, std::bind_front(&Fleet::crash, &fleet_));
+    if (absent.leaves_one_witness && way_ != Way::of_0_7_1) later_.rest_on_one_disk();
+    for (const Machine machine : staying_) move(fleet_[machine], later_[machine]);
+    std::ranges::for_each(all_, std::bind_front(&Fleet::start, &later_));
+    for (Duration left = plan_.spread(1s, 3 * timeout); left > Duration(); left -= 100ms) {
+      timeline_.sleep(100ms);
+      if (later_.reported_step() == 0) result.unreported += 100ms;
+    }
+    std::ranges::for_each(all_, std::bind_front(&Fleet::crash, &later_));
+    result.loses_steps |= !is_refused && later_.reported_step() > 0 && fleet_.reported_step() > step_at_cut_;
+    fleet_.expect_step(later_.reported_step());
+  }
+
+  void come_back() {
+    for (const Machine machine : staying_) {
+      Fleet::Node& node = fleet_[machine];
+      const Fate fate = node.disk == bad_disk_ ? fate_ : Fate::intact;
+      const bool is_rebooted = !plan_.one_in(4);
+      if (fate == Fate::put_back_with_memory) continue;
+      const Fleet::Folder earlier = node.folder;
+      move(later_[machine], node);
+      if (fate != Fate::intact) node.folder = fate == Fate::lost ? Fleet::Folder() : earlier;
+      if (is_rebooted) node.note.reset();
+    }
+    const Duration away = timeline_.now() - left_at_;
+    for (const Machine machine : replaced_) {
+      if (are_paused_) {
+        process(machine).slept = away;
+        timeline_.after(0s, [this, machine] { timeline_.unpause(process(machine)); });
+      } else if (!evicts_ && away > timeout) {
+        fleet_.crash(machine);  // Its ranks have given up.
+      }
+      if (old_ != Old::switched_off) continue;
+      fleet_[machine].note.reset();
+      fleet_.start(machine);
+    }
+    if (!has_new_secret_) fleet_.heal(routes_around(replaced_));
+    std::ranges::for_each(staying_, std::bind_front(&Fleet::start, &fleet_));
+  }
+
+  int bug_of(bool are_rivals) const {
+    if (are_rivals && old_ == Old::simulating) return 563;
+    if (fleet_.disks_of(staying_) > 1 || fate_ == Fate::intact) return 0;
+    if (old_ == Old::switched_off) return 567;
+    if (fleet_.disks_of(replaced_) > 1) return 565;
+    return fate_ == Fate::put_back_with_memory ? 566 : old_ == Old::resuming ? 564 : 0;
+  }
+
+  static void move(const Fleet::Node& from, Fleet::Node& to) {
+    to.folder = from.folder;
+    to.note = from.note;
+  }
+
+  Chance& plan_;
+  Way way_;
+  Fleet later_;
+  bool evicts_ = plan_.one_in(2);
+  Old old_ = plan_.pick({Old::simulating, Old::resuming, Old::switched_off});
+  bool are_paused_ = plan_.one_in(3) && old_ != Old::switched_off;
+  Fate fate_ = plan_.pick({Fate::intact, Fate::lost, Fate::put_back, Fate::put_back_with_memory});
+  Machine bad_disk_ = 0;
+  MachineSet replaced_;
+  MachineSet staying_;
+  bool has_new_secret_ = false;
+  Duration left_at_{};
+  std::uint64_t step_at_cut_ = 0;
+};
+
+}  // namespace
+
+Succession play_succession(std::uint64_t seed, Way way, StackPool& stacks, Detail detail) {
+  Timeline timeline(seed, stacks, detail);
+  Chance plan(~seed);
+  SuccessionStory story(timeline, plan, way);
+  if (const Verdict verdict = story.tell(); verdict.violation)
+    throw Error(fmt::format("seed {}: {}", seed, *verdict.violation));
+  return story.result;
+}
+
+}  // namespace spikemux::simulation
