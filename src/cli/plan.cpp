@@ -10,6 +10,7 @@
 #include "launch/rehearsal/assumed_layout.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 
 namespace spikemux::cli {
@@ -73,7 +74,7 @@ int plan(const Arguments& arguments) {
   const double rate_hz = arguments.rate_hz.value_or(5);
   const launch::Settings settings =
       launch::settings_from(launch::changed({{"processes", "1"}}, request.options));
-  const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
+  const sim::Model model = sim::checked(sim::load_model(request.model_file.value(), request.overrides));
   const launch::AssumedLayout layout(settings, arguments.machines);
   const sim::Plan plan = sim::plan(model, settings.processes, layout.workers, settings.engine, rate_hz);
   (arguments.json ? print_json : print_text)(model, layout, plan, rate_hz);

@@ -5,6 +5,7 @@
 #include "launch/rehearsal/rehearsal.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -59,8 +60,8 @@ int rehearse(const Arguments& arguments) {
   const launch::Options options = launch::completed(launch::normalised(request.options));
   const launch::AssumedLayout layout(launch::settings_from(options), arguments.machines);
   const Report report =
-      launch::rehearse({sim::load_model(request.model_file.value(), request.overrides), options, layout,
-                        arguments.rank, arguments.rate_hz, arguments.rates_from});
+      launch::rehearse({sim::checked(sim::load_model(request.model_file.value(), request.overrides)), options,
+                        layout, arguments.rank, arguments.rate_hz, arguments.rates_from});
   if (arguments.json) {
     fmt::print("{}\n", report.dump(2));
   } else {

@@ -1,6 +1,7 @@
 """`draws`, which names random numbers apart from the section that uses them."""
 
 import pytest
+from known_bugs import demand, open_bug
 
 TWINS = """
 [simulation]
@@ -163,3 +164,19 @@ def test_frozen_noise_copies_no_stimulus_that_has_not_asked_for_it(lab):
         assert "model.toml:13: these draws have stream 1" in refusal
         assert "stimulus at model.toml:18" in refusal
     lab.call("plan", write(lab, text + "stream = 1\n"))
+
+
+@open_bug(575, "a population's old position as its stream does not keep its values")
+def test_a_population_keeps_its_values_with_its_old_position_as_its_stream(lab):
+    first = '{ name = "A", size = 3, model = "iaf_psc_exp" },'
+    records = []
+    for others, keys in (first, ""), ("", "stream = 1,"):
+        (lab.path / "m.toml").write_text(f"""
+            simulation.duration_ms = 30
+            population = [{others}
+              {{ name = "B", size = 9, model = "iaf_psc_exp", {keys} params.I_e = "uniform(500, 900)" }}]
+            """)
+        lab.call("run", "m.toml", "--out", len(records))
+        records.append(lab.call("spikes", len(records), "--population", "B").stdout.split()[1::2])
+    assert records[0]
+    demand(records[0] == records[1])

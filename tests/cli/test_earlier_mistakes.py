@@ -10,8 +10,7 @@ FOLDERS = DATA / "earlier-mistakes"
 CONTINUED = json.loads((FOLDERS / "continued.json").read_text())
 LONGER = ("--duration", 60)
 
-# These go on to their release's own record ...
-KEPT = {
+WRONG = {
     "powers": "2**x",
     "ports": "all ports",
     "mask": "missed neurons",
@@ -23,9 +22,12 @@ KEPT = {
     "populations": "two of its populations",
     "edges": "misread its edge file",
     "script-gain-branch": "divided learned weights",
+    "lesion": "only one of its connections",
+    "digits": "lost digits",
+    "charge": "too much charge",
+    "series": "less than two steps",
+    "reset": "than its V_reset",
 }
-# ... and these in today's arithmetic.
-WRONG = KEPT | {"lesion": "only one of its connections", "digits": "lost digits"}
 
 
 def stored(lab, name):
@@ -56,9 +58,33 @@ def test_an_accepted_run_and_its_branches_keep_their_network_and_the_reason(lab,
     lab.call("resume", "run", *LONGER, "--processes", 2)
     for folder in "run", "grandchild":
         assert WRONG[name] in lab.report(folder)["earlier_results"]
-        assert lab.report(folder)["record_digest"] == (
-            CONTINUED[name] if name in KEPT else lab.report()["record_digest"]
+        assert lab.report(folder)["record_digest"] == CONTINUED[name]
+
+
+@pytest.mark.parametrize(
+    "name, quirk",
+    [
+        ("digits", "rounded_weights"),
+        ("charge", "nest_alpha_charge"),
+        ("series", "loose_series"),
+        ("reset", "lowered_reset"),
+    ],
+)
+def test_a_quirk_gives_the_last_digits_of_an_old_runs_samples(lab, name, quirk):
+    stored(lab, name)
+    lab.call("resume", "run", *LONGER, ACCEPT)
+    for quirks in [], [quirk]:
+        lab.call(
+            "reference",
+            "run/model/model.toml",
+            "--out",
+            len(quirks),
+            *LONGER,
+            "--set",
+            f"simulation.quirks={quirks}",
         )
+    today, then, own = (lab.report(folder)["sample_digest"] for folder in ("0", "1", "run"))
+    assert today != then == own
 
 
 @pytest.mark.parametrize("name", ["powers", "signs"])
@@ -70,7 +96,9 @@ def test_the_first_command_of_a_wrong_run_needs_acceptance_too(lab, name):
     assert lab.report()["record_digest"] == CONTINUED[name]
 
 
-@pytest.mark.parametrize("name", ["plain", "script-mask", "script-mask-branch", "script-gain"])
+@pytest.mark.parametrize(
+    "name", ["plain", "small-weights", "script-mask", "script-mask-branch", "script-gain"]
+)
 def test_a_right_run_goes_on_unasked_to_its_releases_record(lab, name):
     stored(lab, name)
     for command in ["branch", "run", "--out", "child"], ["resume", "run"]:

@@ -4,6 +4,7 @@
 
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
+#include "launch/conversion/earlier_neurons.hpp"
 #include "launch/conversion/earlier_weights.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/status/report_file.hpp"
@@ -100,11 +101,16 @@ constexpr Mistake mistakes[] = {
      [](const StoredRun& run) { return ignores_a_rescale(run.model); }},
     {"in releases up to 0.7.1, two of its populations got the same random numbers",
      [](const StoredRun& run) { return shares_random_numbers(run.model); }},
-    {"in releases up to 0.7.1, a gain that lists a pair set only one of its connections",
-     [](const StoredRun& run) { return !run.manifest.has_changes() && missed_multapses(run.model); }},
-    {"in releases up to 0.7.1, the smallest of its static weights may have lost digits",
-     [](const StoredRun& run) { return rounded_small_weights(run.model); }},
 };
+
+/// The quirks that matter to the run although its digest is the same without them.
+sim::Quirks quirks_of_drawn_values(const StoredRun& run) {
+  sim::Quirks found = quirks_of_neurons(run.model);
+  if (run.model.origin) found = found.with(quirks_of_neurons(run.model.origin->model));
+  if (!run.manifest.has_changes() && missed_multapses(run.model)) found.add(Quirk::missed_multapses);
+  if (rounded_small_weights(run.model)) found.add(Quirk::rounded_weights);
+  return found;
+}
 
 enum class Bias : std::uint8_t { none, unknown, sure };
 
@@ -150,6 +156,7 @@ void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest
   const sim::Quirks meant = is_of_script ? sim::script_quirks : sim::Quirks();
   const sim::Quirks wrong = quirks_that_matter(text, run.model, stored.copy_digest.value_or(stored.model))
                                 .with(quirks_of_origins(text.copy, stored, quirks_up_to_0_7_1))
+                                .with(quirks_of_drawn_values(run))
                                 .without(meant.with({Quirk::biased_redraws}));
   manifest.quirks = wrong.with(meant);
   for (const sim::QuirkText& each : sim::quirk_texts) {

@@ -175,7 +175,11 @@ std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& po
                                         std::span<const SourceId> neurons) {
   std::vector<NeuronSetup> setups(neurons.size(), {std::vector<double>(population.shape().coefficients()),
                                                    std::vector<double>(population.shape().variables())});
-  population.model->set_up(model.step_ms, checked_parameters(model, population, neurons), setups);
+  const Inexactness inexactness = {model.quirks.has(Quirk::nest_alpha_charge),
+                                   model.quirks.has(Quirk::loose_series),
+                                   model.quirks.has(Quirk::lowered_reset)};
+  population.model->set_up(model.step_ms, inexactness, checked_parameters(model, population, neurons),
+                           setups);
   return setups;
 }
 
@@ -237,6 +241,12 @@ void check_streams(const Model& model, const Model* origin) {
       }
     }
   }
+}
+
+Model checked(Model model) {
+  check_neurons(model);
+  check_streams(model);
+  return model;
 }
 
 }  // namespace spikemux::sim

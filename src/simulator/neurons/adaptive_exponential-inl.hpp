@@ -43,6 +43,7 @@ struct AdaptiveExponential : ConductanceNeuron {
     adaptation_rate,
     adaptation_slope,
     adaptation_jump,
+    adaptation_ceiling,  ///< On the potential that w follows. It is V_reset if that is above the ceiling.
     coefficients
   };
 
@@ -64,6 +65,8 @@ struct AdaptiveExponential : ConductanceNeuron {
     c[adaptation_rate] = 1 / p[tau_w];
     c[adaptation_slope] = p[coupling];
     c[adaptation_jump] = p[adaptation_after_spike];
+    c[adaptation_ceiling] =
+        p.inexactness().lowered_reset ? c[ceiling] : std::max(c[ceiling], c[reset_potential]);
     return c;
   }
 
@@ -71,7 +74,8 @@ struct AdaptiveExponential : ConductanceNeuron {
   class OwnCurrents {
    public:
     HWY_INLINE OwnCurrents(D d, const auto& c, const auto& x, V potential)
-        : below_onset_(c[onset] - potential) {
+        : below_onset_(c[onset] - potential),
+          adapted_to_(at_most(x[variable::potential], c[adaptation_ceiling])) {
       // The bound keeps the terms from being denormal numbers.
       upswing_.terms[0] =
           c[onset_current] * exp(d, at_least(hn::Neg(below_onset_ * c[sharpness]), hn::Set(d, -200)));
@@ -90,8 +94,9 @@ struct AdaptiveExponential : ConductanceNeuron {
         for (std::size_t j = 1; j < k; ++j) sum = sum + exponent_slope_.terms[j] * upswing_.terms[k - 1 - j];
         upswing_.terms[k] = sum * hn::Set(d, 1 / order);
       }
-      adaptation_.terms[k + 1] = (c[adaptation_slope] * potential.terms[k] - adaptation_.terms[k]) *
-                                 (c[adaptation_rate] * hn::Set(d, 1 / (order + 1)));
+      adaptation_.terms[k + 1] =
+          (c[adaptation_slope] * (k == 0 ? adapted_to_ : potential.terms[k]) - adaptation_.terms[k]) *
+          (c[adaptation_rate] * hn::Set(d, 1 / (order + 1)));
       return current - adaptation_.terms[k] + upswing_.terms[k];
     }
 
@@ -109,6 +114,7 @@ struct AdaptiveExponential : ConductanceNeuron {
 
    private:
     V below_onset_;
+    V adapted_to_;
     V speed_;  ///< In mV/ms, by the exponential current alone.
     Series<D> upswing_, exponent_slope_, adaptation_;
   };
@@ -125,7 +131,11 @@ struct AdaptiveExponential : ConductanceNeuron {
     const M now = hn::And(hn::AndNot(held, active), hn::Ge(x[variable::potential], c[peak]));
     if (HWY_LIKELY(hn::AllFalse(d, now))) return held;
     spike(d, c, x, now);
-    return hn::Or(held, hn::And(now, hn::Gt(c[refractory_steps], hn::Zero(d))));
+    const M rests = hn::Gt(c[refractory_steps], hn::Zero(d));
+    // Without a rest, a neuron that is reset beyond return would fire without end.
+    const M diverges = hn::And(hn::AndNot(rests, now), hn::Gt(c[adaptation_ceiling], c[ceiling]));
+    x[variable::potential] = hn::IfThenElse(diverges, hn::NaN(d), x[variable::potential]);
+    return hn::Or(held, hn::And(now, rests));
   }
 
   template <class Model, class D, class C, class X>

@@ -27,8 +27,9 @@ struct AlphaPort {
     coefficients
   };
 
-  static GivenCoefficients propagators(double h, double tau_m, double capacitance, double tau_syn) {
-    const SynapticPropagators synapse(h, tau_m, capacitance, tau_syn);
+  static GivenCoefficients propagators(double h, double tau_m, double capacitance, double tau_syn,
+                                       Inexactness inexactness) {
+    const SynapticPropagators synapse(h, tau_m, capacitance, tau_syn, inexactness.nest_alpha_charge);
     GivenCoefficients c;
     c[decay] = synapse.decay;
     c[current_gain] = synapse.current_gain;

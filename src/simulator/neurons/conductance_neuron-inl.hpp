@@ -24,18 +24,32 @@ struct ConductanceNeuron : IntegrateAndFire {
     leak,
     elastance,  ///< One over C_m.
     ceiling,
+    span_tolerance,  ///< In mV, for a span's last terms.
     ex_channel,
     in_channel = ex_channel + Channel::coefficients,
     own_coefficients = in_channel + Channel::coefficients
   };
 
+  /// What a series leaves out of a fast conductance has one sign in every step, and adds up until the leak
+  /// removes it. A conductance that lasts two steps or more leaves out too little for that.
   template <class P>
-  static GivenCoefficients conductance_coefficients(double h, const P& p) {
+  static double tolerance_for(double h, const P& p, double shortest_tau) {
+    constexpr double usual_mv = 1e-6, least_mv = 1e-11, lasting_mv = 2e-6;
+    const double steepness = h / shortest_tau;
+    if (steepness <= 0.5 || p.inexactness().loose_series) return usual_mv;
+    const double left_out = steepness * steepness / (10 * (steepness + 1));  // as a part of the last terms
+    return std::clamp(lasting_mv * h * p[g_L] / p[C_m] / left_out, least_mv, usual_mv);
+  }
+
+  /// `other_tau` is the shortest of any further channels.
+  template <class P>
+  static GivenCoefficients conductance_coefficients(double h, const P& p, double other_tau = infinity) {
     GivenCoefficients c = membrane_coefficients(p, 1);
     c[step_ms] = h;
     c[leak] = p[g_L];
     c[elastance] = 1 / p[C_m];
     c[ceiling] = c[threshold];
+    c[span_tolerance] = tolerance_for(h, p, std::min({p[tau_syn_ex], p[tau_syn_in], other_tau}));
     Channel{ex_channel, g_ex}.set(c, h, p[E_ex] - p[E_L], p[tau_syn_ex]);
     Channel{in_channel, g_in}.set(c, h, p[E_in] - p[E_L], p[tau_syn_in]);
     return c;

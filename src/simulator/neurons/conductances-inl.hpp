@@ -165,7 +165,9 @@ struct ConductanceSpan {
 
   /// Halves the span, again and again, until that no longer changes the `estimate` of its end.
   HWY_NOINLINE V refine(D d, V v, V estimate, M wanted, V allowed, int depth) const {
-    constexpr int deepest = 8;
+    // Under the strongest input, the potential lags its equilibrium by a part of a span, which must be this
+    // short.
+    constexpr int deepest_if_rough = 15, deepest = 8;
     const V half = hn::Set(d, 0.5);
     const std::array ex_halves = ex.halves(d), in_halves = in.halves(d);
     const ConductanceSpan first{ex_halves[0], in_halves[0], half * leak, half * bias, threshold};
@@ -175,8 +177,9 @@ struct ConductanceSpan {
     const auto differs = [&](V value)
                              HWY_ATTR { return hn::And(wanted, hn::Gt(hn::Abs(value - estimate), allowed)); };
     // Two estimates that are far off may agree by chance.
-    const M in_doubt = hn::Or(differs(end), hn::And(wanted, is_rough(d, 8)));
-    if (depth < deepest && !hn::AllFalse(d, in_doubt)) {
+    const M rough = hn::And(wanted, is_rough(d, 8));
+    const M in_doubt = depth < deepest ? hn::Or(differs(end), rough) : rough;
+    if (depth < deepest_if_rough && !hn::AllFalse(d, in_doubt)) {
       middle = first.refine(d, v, middle, in_doubt, half * allowed, depth + 1);
       end = hn::IfThenElse(
           in_doubt,

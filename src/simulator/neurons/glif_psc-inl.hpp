@@ -52,7 +52,7 @@ struct GlifPsc : IntegrateAndFire {
 
     static GivenCoefficients coefficients_for(double h, ParameterValues<GlifPsc::parameters> p,
                                               ParameterValues<parameters> own) {
-      return propagators(h, p[C_m] / p[conductance], p[C_m], own[tau_syn]);
+      return propagators(h, p[C_m] / p[conductance], p[C_m], own[tau_syn], p.inexactness());
     }
   };
 

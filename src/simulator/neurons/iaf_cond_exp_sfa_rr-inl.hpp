@@ -45,7 +45,7 @@ struct IafCondExpSfaRr : ConductanceNeuron {
       {{ex_channel, g_ex}, {in_channel, g_in}, {sfa_channel, g_sfa}, {rr_channel, g_rr}}};
 
   static GivenCoefficients coefficients_for(double h, ParameterValues<parameters> p) {
-    GivenCoefficients c = conductance_coefficients(h, p);
+    GivenCoefficients c = conductance_coefficients(h, p, std::min(p[tau_sfa], p[tau_rr]));
     c[sfa_jump] = p[q_sfa];
     c[rr_jump] = p[q_rr];
     channels[2].set(c, h, p[E_sfa] - p[E_L], p[tau_sfa]);

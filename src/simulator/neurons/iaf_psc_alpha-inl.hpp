@@ -43,8 +43,8 @@ struct IafPscAlpha : IntegrateAndFire {
 
   static GivenCoefficients coefficients_for(double h, ParameterValues<parameters> p) {
     const MembranePropagators leaky(h, p[tau_m], p[C_m]);
-    const SynapticPropagators ex(h, p[tau_m], p[C_m], p[tau_syn_ex]);
-    const SynapticPropagators in(h, p[tau_m], p[C_m], p[tau_syn_in]);
+    const SynapticPropagators ex(h, p[tau_m], p[C_m], p[tau_syn_ex], p.inexactness().nest_alpha_charge);
+    const SynapticPropagators in(h, p[tau_m], p[C_m], p[tau_syn_in], p.inexactness().nest_alpha_charge);
     GivenCoefficients c = membrane_coefficients(p, leaky.current_gain);
     c[leak] = leaky.leak;
     c[lowest] = p[V_min] - p[E_L];

@@ -24,7 +24,7 @@ struct IafPscAlphaMultisynapse : IntegrateAndFire {
     static GivenCoefficients coefficients_for(double h,
                                               ParameterValues<IafPscAlphaMultisynapse::parameters> p,
                                               ParameterValues<parameters> own) {
-      return propagators(h, p[tau_m], p[C_m], own[tau_syn]);
+      return propagators(h, p[tau_m], p[C_m], own[tau_syn], p.inexactness());
     }
   };
 

@@ -120,7 +120,6 @@ class MembraneSolver {
   }
 
  private:
-  static constexpr double tolerance_mv = 1e-6;  ///< For a span's last terms. What is left out is smaller.
   static constexpr int most_spans = 1 << 14;
 
   /// Moves the potential and the model's own variables and returns how far. `trusted` is the longest span to
@@ -132,7 +131,7 @@ class MembraneSolver {
     OwnCurrents own(d, c, x, seen);
     const Series<D> potential = expand(d, c, x, seen, hn::Or(above, held), own);
 
-    const V tolerance = own.widened(hn::Set(d, tolerance_mv));
+    const V tolerance = own.widened(c[Model::span_tolerance]);
     trusted = within_tolerance(d, potential, trusted, tolerance);
     const V room =
         hn::IfThenElse(held, hn::Inf(d), own.within_sight(c, hn::Abs(ceiling - start)) + tolerance);

@@ -55,8 +55,8 @@ constexpr auto numbered_recordables = [] {
 }();
 
 template <class Model>
-void set_coefficients(double step_ms, const double* values, std::span<double> c) {
-  const ParameterValues<Model::parameters> parameters(values);
+void set_coefficients(double step_ms, Inexactness inexactness, const double* values, std::span<double> c) {
+  const ParameterValues<Model::parameters> parameters(values, inexactness);
   GivenCoefficients given = Model::coefficients_for(step_ms, parameters);
   given[coefficient::bias] = 0;  // set_up() gives each neuron its own.
   copy_all_set(given, c.first(Model::coefficients), Model::name);
@@ -73,7 +73,8 @@ void set_coefficients(double step_ms, const double* values, std::span<double> c)
 }
 
 template <class Model>
-void set_up(double step_ms, std::span<const double> values, std::span<NeuronSetup> neurons) {
+void set_up(double step_ms, Inexactness inexactness, std::span<const double> values,
+            std::span<NeuronSetup> neurons) {
   if constexpr (Model::variables > 0) {
     constexpr std::size_t size = Model::parameters.size();
     constexpr std::size_t current =  // or `size`, if the model has none
@@ -93,7 +94,7 @@ void set_up(double step_ms, std::span<const double> values, std::span<NeuronSetu
       if (i > 0 && share_coefficients(own, own - stride)) {
         c = neurons[i - 1].coefficients;
       } else {
-        set_coefficients<Model>(step_ms, own, c);
+        set_coefficients<Model>(step_ms, inexactness, own, c);
       }
       if constexpr (current < size) c[coefficient::bias] = c[coefficient::current_gain] * own[current];
       for (std::size_t position = 0; position < size; ++position) {

@@ -94,7 +94,8 @@ struct NeuronModel {
   PortModel each_port;
   /// `values` has the first neuron's parameters, in their order, and those of each of its ports; then the
   /// second's, and so on. The setups come zeroed and in their full size.
-  void (*set_up)(double step_ms, std::span<const double> values, std::span<NeuronSetup> neurons);
+  void (*set_up)(double step_ms, Inexactness inexactness, std::span<const double> values,
+                 std::span<NeuronSetup> neurons);
 };
 
 /// A model with its number of ports, which together give the size of a neuron.

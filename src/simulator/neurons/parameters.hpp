@@ -12,6 +12,13 @@
 
 namespace spikemux::sim {
 
+/// The model's quirks that concern a neuron's coefficients.
+struct Inexactness {
+  bool nest_alpha_charge = false;
+  bool loose_series = false;
+  bool lowered_reset = false;
+};
+
 struct NeuronParameter {
   /// The values that it may take. A flag is 0 or 1. A duration is in ms for users, and reaches the neuron
   /// model rounded up to whole steps.
@@ -139,13 +146,16 @@ class ParameterValues {
     std::size_t value;
   };
 
-  explicit ParameterValues(const double* values) : values_(values) {}
+  explicit ParameterValues(const double* values, Inexactness inexactness = {})
+      : values_(values), inexactness_(inexactness) {}
+  Inexactness inexactness() const { return inexactness_; }
   double operator[](Position position) const { return values_[position.value]; }
   /// Of a short_list(), by its first entry.
   std::span<const double> list(Position first) const { return {values_ + first.value, most_entries}; }
 
  private:
   const double* values_;
+  Inexactness inexactness_;
 };
 
 }  // namespace spikemux::sim

@@ -12,7 +12,8 @@ struct MembranePropagators {
 
 /// For a synaptic current that decays with `tau_syn`, and for the slope of an alpha-shaped one.
 struct SynapticPropagators {
-  SynapticPropagators(double h, double tau_m, double capacitance, double tau_syn);
+  /// NEST takes a very long tau_m as nearly equal to any tau_syn.
+  SynapticPropagators(double h, double tau_m, double capacitance, double tau_syn, bool as_in_nest = false);
 
   double decay;
   double current_gain;  ///< From the current to the potential ...

@@ -50,6 +50,7 @@ const double* WeightSetter::find(const SetWeights& set, std::uint32_t source_id,
   if (rows == 0) return nullptr;
   const double* weights = &set.weights[first - set.sources.begin()];
   const std::size_t turn = turns_[weights]++;
+  if (turn >= rows && model_.quirks.has(Quirk::missed_multapses)) return nullptr;
   return weights + std::min(turn, rows - 1);
 }
 

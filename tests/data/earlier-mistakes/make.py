@@ -36,6 +36,13 @@ def population(name, keys, model="iaf_psc_exp"):
     return f'[[population]]\nname = "{name}"\nsize = 4\nmodel = "{model}"\n{keys}\n'
 
 
+def sampled(model, params, variable, keys="indegree = 9\nweight = 50"):
+    recorder = f'name = "R"\nmodel = "multimeter"\ntarget = "S"\nrecord_from = ["{variable}"]\ninterval = 5'
+    projection = f'source = "E"\ntarget = "S"\nrule = "fixed_indegree"\n{keys}'
+    neurons = population("S", f"params = {{ {params} }}", model)
+    return f"{neurons}[[recorder]]\n{recorder}\n[[projection]]\n{projection}\n"
+
+
 MODELS = {
     "plain": LEARNING + "weight = 50\n" + TWINS,
     "powers": WIRE + 'rule = "pairwise_bernoulli"\np = "target_index == 2**source_index"\nweight = 500\n',
@@ -54,7 +61,16 @@ MODELS = {
     + population("B", 'stream = 1\nparams.I_e = { distribution = "uniform", min = 400, max = 900 }'),
     "lesion": '[[projection]]\nsource = [1]\ntarget = [2]\nrule = "fixed_indegree"\nindegree = 3\n'
     "weight = 900\ngain.set = [{ source = [1], target = [2], weight = [0] }]\n",
-    "digits": FEW + 'weight = "1000 * uniform() ** 9"\n',
+    "small-weights": FEW + 'weight = "1000 * uniform() ** 9"\n',
+    "digits": sampled(
+        "iaf_psc_exp",
+        "",
+        "I_syn_ex",
+        'indegree = 10000\nweight = { distribution = "uniform", min = 0, max = 1000 }',
+    ),
+    "charge": sampled("iaf_psc_alpha", "tau_m = 1e6, tau_syn_ex = 0.2", "V_m"),
+    "series": sampled("iaf_cond_alpha", "tau_syn_ex = 0.02", "V_m"),
+    "reset": sampled("aeif_cond_exp", "Delta_T = 0.5, V_reset = -40, t_ref = 5, V_m = -10", "w"),
 }
 SCRIPT = """import nest
 from nest.math import redraw

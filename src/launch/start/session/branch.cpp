@@ -74,6 +74,15 @@ void inherit(Request& request, const sim::Inheritance& inheritance, const Stored
   if (!request.model_file) request.model_file = inheritance.model;
 }
 
+/// One that the origin had, and has passed without applying it. That is a matter of the origin's results.
+bool is_missed_rescale(const sim::Change& change, const sim::Model& origin, const sim::Model& branch,
+                       Step step) {
+  if (change.kind != "projection" || change.key != "rescale") return false;
+  const auto& before = origin.projections[change.before.value()].rescaling;
+  const auto& now = branch.projections[change.now.value()].rescaling;
+  return before && now && before->step < step && before->step == now->step && before->by == now->by;
+}
+
 std::set<sim::Restart> restarts_among(const std::vector<sim::Change>& changes) {
   std::set<sim::Restart> restarts;
   for (const sim::Change& change : changes) {
@@ -217,7 +226,9 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
         fmt::format("a duration of {:.10g} ms is less than the {:.10g} ms from which the branch begins",
                     model.last_step * model.step_ms, step * model.step_ms));
   }
-  const std::vector<sim::Change> changes = sim::list_changes(before, model, request.overrides);
+  std::vector<sim::Change> changes = sim::list_changes(before, model, request.overrides);
+  std::erase_if(changes,
+                [&](const sim::Change& each) { return is_missed_rescale(each, before, model, step); });
   try {
     if (step > 0) sim::check_changes(before, model, step, changes, request.allows_no_effect);
   } catch (const InputError& error) {

@@ -143,7 +143,7 @@ InputGrid::InputGrid(const Model& model, Extent extent) : has_doubles_(model.syn
   if (planes() == 1 && !adds_up_all()) unit_ = unit_for(model, float_quantum_);
   plain_ = sums_;
   if (extent == Extent::plain) return;
-  refine_to(demand.finest, model);
+  if (!model.quirks.has(Quirk::rounded_weights)) refine_to(demand.finest, model);
   widen_for(std::min(demand.learned_sum, std::ldexp(1.0, SumGrid::highest_limit - 1)));
 }
 

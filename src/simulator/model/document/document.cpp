@@ -8,6 +8,7 @@
 #include "base/reading.hpp"
 #include "simulator/model/branches/inheritance.hpp"
 #include "simulator/model/document/overrides.hpp"
+#include "simulator/model/document/toml_text.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {
@@ -27,7 +28,7 @@ FileReader open_model(const Path& file) try {
 toml::table parse_document(std::string_view text, const Path& file, const ModelOverrides& overrides) {
   toml::table document;
   try {
-    document = toml::parse(text, file.string());
+    document = parse_toml(text, file.string());
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{}: not valid TOML in UTF-8, at column {}: {}", origin_of(error.source()),
                                  error.source().begin.column, error.description()));

@@ -7,6 +7,7 @@
 
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/gain_parts.hpp"
+#include "simulator/model/document/toml_text.hpp"
 #include "simulator/model/edges/cells.hpp"
 #include "simulator/model/values/names.hpp"
 #include "spikemux/errors.hpp"
@@ -22,7 +23,9 @@ class Assignment {
 
   void apply(toml::table& document) {
     const bool is_of_projection = rest_.starts_with("projection.");
-    for (toml::table* table = &document;;) {
+    toml::table* table = &document;
+    for (std::size_t parts = 1;; ++parts) {
+      if (parts > most_parts_of_a_key) refuse("the key has too many parts");
       const std::string key(take(rest_.find('.')));
       if (key.empty()) refuse("the key has an empty part");
       if (key == "gain" && is_of_projection && (rest_.empty() || rest_ == "set"))
@@ -83,7 +86,7 @@ class Assignment {
   }
 
   toml::table parse(std::string_view value) const {
-    return toml::parse(fmt::format("value = {}", value), std::string(option_));
+    return parse_toml(fmt::format("value = {}", value), option_);
   }
 
   /// The shell removes quotes, so what is no TOML value is text.

@@ -272,6 +272,8 @@ void read_projections(const Table& document, std::span<const Projection> surveye
   // Last, so that a mistake in the model file does not wait for large edge files.
   for (std::size_t index = 0; index < model.projections.size(); ++index) {
     Projection& projection = model.projections[index];
+    // A refusal of the build must name the user's own file, since it removes the run's copy.
+    if (index < surveyed.size()) projection.origin = surveyed[index].origin;
     if (projection.rule != Rule::from_file) continue;
     index < surveyed.size() ? take_survey(surveyed[index], projection) : survey_edges(model, projection);
     check_receptors(tables[index], model, projection);

@@ -18,6 +18,12 @@ enum class Quirk : std::uint8_t {
   undelayed_twins,
   shared_streams,
   weights_of_either_sign,
+  // Not so these, since only drawn values show whether they matter. A stored run's judgement draws them.
+  missed_multapses,
+  rounded_weights,
+  nest_alpha_charge,
+  loose_series,
+  lowered_reset,
 };
 
 struct QuirkText {
@@ -40,6 +46,13 @@ inline constexpr QuirkText quirk_texts[] = {
     {Quirk::shared_streams, "shared_streams", "a section got the random numbers of another one's draws"},
     {Quirk::weights_of_either_sign, "weights_of_either_sign",
      "weights that learn may have begun with the other sign than their Wmax"},
+    {Quirk::missed_multapses, "missed_multapses", "a gain that lists a pair set only one of its connections"},
+    {Quirk::rounded_weights, "rounded_weights", "the smallest of its static weights may have lost digits"},
+    {Quirk::nest_alpha_charge, "nest_alpha_charge",
+     "an alpha-shaped current gave too much charge with a very long tau_m"},
+    {Quirk::loose_series, "loose_series",
+     "the errors of a conductance that lasts less than two steps may have passed their bound"},
+    {Quirk::lowered_reset, "lowered_reset", "an aeif neuron adapted to a lower potential than its V_reset"},
 };
 
 class Quirks {
@@ -68,8 +81,8 @@ class Quirks {
   std::uint32_t bits_ = 0;
 };
 
-/// A script gets NEST's connections, and numbers its streams and their steps itself.
+/// A script gets NEST's connections and charges, and numbers its streams and their steps itself.
 inline constexpr Quirks script_quirks = {Quirk::nest_masks, Quirk::undelayed_twins, Quirk::shared_streams,
-                                         Quirk::weights_of_either_sign};
+                                         Quirk::weights_of_either_sign, Quirk::nest_alpha_charge};
 
 }  // namespace spikemux::sim
