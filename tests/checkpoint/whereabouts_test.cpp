@@ -1,4 +1,7 @@
 // Which machines may be lost together, and what happens if others are.
+#include <map>
+#include <set>
+
 #include "checkpoint/toy_run.hpp"
 #include "spikemux/take_in.hpp"
 
@@ -102,6 +105,22 @@ TEST_F(Copies, OfAnAnchorMoveApartIfANewListMakesThemNeighbours) {
   finish(6, 6, 60);
   leave(6, [](Machine machine) { return machine >= 4; });
   EXPECT_EQ(finish(4, 4, 100).result.first_step, 60U);
+}
+
+TEST_F(Copies, OfSlicesLeaveNoFileWhereTheyMoveAway) {
+  model.replays = model.has_slices = true;
+  policy = {When::periodic, 20, CheckpointPolicy::Replayable::replayed, 0, 4};
+  finish(3, 1, 80);
+  finish(6, 6, 80);
+  std::map<Path, std::set<Machine>> holders;
+  for (Machine machine = 0; machine < 6; ++machine) {
+    for (const Path& file : files_in(folder(machine), ".state")) {
+      if (file.native().find("slices/") == std::string::npos) continue;
+      holders[file.parent_path().filename() / file.filename().native().substr(4)].insert(machine);
+    }
+  }
+  EXPECT_THAT(holders, testing::SizeIs(4 * 3));
+  for (const auto& [part, machines] : holders) EXPECT_EQ(machines.size(), 2U) << part;
 }
 
 TEST_F(Copies, OnEmptiedDisksOfTheSameListAreRecomputed) {

@@ -151,7 +151,7 @@ void Checker::check_links(const std::set<const Volume*>& all, const Volume& own,
   for (const auto& [key, each] : chains_on(own)) {
     if (key.first == step) chain = each;
   }
-  std::map<std::pair<Path, Rank>, std::set<std::pair<const Volume*, bool>>> places;
+  std::map<std::pair<Path, Rank>, std::set<std::pair<const Volume*, Path>>> places;
   for (const Volume* volume : all) {
     const auto synced = std::make_shared<Volume>(volume->clone());
     synced->lose_power(nullptr);
@@ -159,7 +159,7 @@ void Checker::check_links(const std::set<const Volume*>& all, const Volume& own,
     for (const Path& file : synced->files_in(checkpoint::checkpoints_in(run_folder))) {
       if (const auto name = checkpoint::PartName::parse(file.filename().string());
           name && is_intact(*disk, file))
-        places[{state_of(file), name->part}].emplace(volume, all.size() == 1 && name->copy);
+        places[{state_of(file), name->part}].emplace(volume, all.size() == 1 ? file : Path());
     }
   }
   for (const checkpoint::Link& link : chain.links) {

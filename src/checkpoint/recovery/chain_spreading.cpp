@@ -61,11 +61,13 @@ void move_link(const Context& context, const Link& link, PartSurvey& parts,
   context.communicator.barrier(Channel::main);  // all new files are durable
   if (context.leads() && !needless.empty()) {
     throw_if_overtaken(context);
-    const Path folder = context.folder_of(link.id, link.kind());
-    for (const Rank part : needless) {
-      for (const bool copy : {false, true}) discard(context.disk, folder / PartName{part, copy}.name());
+    for (const Path& states : states_and_copies_in(context.folder, link.kind())) {
+      const Path folder = states / link.id.name();
+      for (const Rank part : needless) {
+        for (const bool copy : {false, true}) discard(context.disk, folder / PartName{part, copy}.name());
+      }
+      discard(context.disk, folder);  // if it is empty
     }
-    discard(context.disk, folder);  // if it is empty
   }
   context.communicator.barrier(Channel::main);  // the next link needs that room
   for (Rank part = 0; part < pairs.size(); ++part) {
