@@ -132,7 +132,7 @@ def test_a_subfolder_that_nothing_ties_to_the_run_is_named_and_ignored(lab):
     lab.check()
 
 
-@pytest.mark.parametrize("release, options", [("0.2.1", [ACCEPT]), ("0.5.1", [])])
+@pytest.mark.parametrize("release, options", [("0.2.1", [ACCEPT]), ("0.5.1", [ACCEPT])])
 def test_the_folder_of_an_earlier_release_is_taken_in(lab, release, options):
     stored(lab, f"{release}/host0", "first")
     run = stored(lab, f"{release}/host1")
