@@ -105,9 +105,9 @@ def damaged_marks(client: Client) -> Claims:
     yield from client.is_right("run0", 300)
 
 
-def two_lost_disks(client: Client) -> Claims:
+def three_lost_disks(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}}", 4)
-    for folder in ("run0", "run2"):
+    for folder in ("run0", "run2", "run3"):
         shutil.rmtree(client.root / folder)
     commands = client.do_everywhere("resume run{} --duration 300 --audit", 4)
     yield Claim("the run says what is lost", "".join(command.words for command in commands), LOSS)
@@ -173,7 +173,7 @@ CASES = (
     later_format,
     damage_on_the_only_disk,
     damaged_marks,
-    two_lost_disks,
+    three_lost_disks,
     other_machines,
     fewer_machines,
     short_hops,
