@@ -136,6 +136,13 @@ Descriptor listen_at(const Endpoint& endpoint) {
   throw Fault(fmt::format("cannot listen on port {} of {}: {}", endpoint.port, endpoint.host, errno_text()));
 }
 
+std::uint16_t port_of(int socket) {
+  sockaddr_in6 address{};  // See set_port().
+  socklen_t size = sizeof address;
+  require(getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size), "read a socket's port");
+  return ntohs(address.sin6_port);
+}
+
 Descriptor start_connecting(const Address& address) {
   Descriptor opened = open_socket(address.family());
   if (!opened || (connect(opened.get(), address.get(), address.size) < 0 && errno != EINPROGRESS)) return {};

@@ -29,6 +29,7 @@ std::vector<Address> look_up_host(const std::string& host);
 
 /// On loopback if the endpoint names it, else on every interface. Throws Fault.
 Descriptor listen_at(const Endpoint& endpoint);
+std::uint16_t port_of(int socket);
 /// Each of these returns no descriptor if it fails, and leaves the cause in errno.
 Descriptor listen_at(const Address& address);
 Descriptor start_connecting(const Address& address);

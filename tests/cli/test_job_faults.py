@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -90,6 +91,8 @@ def test_a_healthy_node_stays_although_most_are_silent(lab):
 
 @pytest.mark.parametrize("node", "ac")
 def test_only_the_node_that_is_cut_off_at_the_start_is_left_out(lab, node):
+    if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
+        pytest.skip("needs a private network")
     (lab.path / f"on-{node}").write_text('exec unshare --map-root-user --net "$@"')
     Job(lab, nodes="abcd").goes_on_without(node)
 

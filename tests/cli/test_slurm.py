@@ -150,6 +150,19 @@ def test_the_interface_is_the_users_choice(lab: Lab) -> None:
     lab.check()
 
 
+@pytest.mark.parametrize("options", [(), ("--interface", "lo")], ids=["host name", "interface"])
+def test_tasks_meet_on_nodes_with_only_ipv6(lab: Lab, options: tuple[str, ...]) -> None:
+    name = f"{sys.executable} -c 'import socket; socket.sethostname(\"::1\")'"
+    node = f"ip link set lo up; ip -4 address flush dev lo; ip -6 address show dev lo | grep -q ::1; {name}"
+    private = ("unshare", "--map-root-user", "--net", "--uts", "sh", "-ec")
+    if subprocess.run([*private, node]).returncode != 0:
+        pytest.skip("needs a private network with IPv6")
+    both = f'{node}; SLURM_PROCID=1 "$@" & "$@"; wait $!'
+    words = (*RUN, "--timeout", 30, *options)
+    assert start_task(lab, 0, 2, *words, through=(*private, both, "sh"), SLURM_STEP_NUM_NODES=2).end() == 0
+    lab.check()
+
+
 def test_no_rank_opens_the_files_of_all(lab: Lab) -> None:
     tasks = 12
     runs = [start_task(lab, i, tasks, *RUN) for i in range(1, tasks)]

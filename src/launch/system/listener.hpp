@@ -15,7 +15,8 @@ inline constexpr const char* loopback_address = "127.0.0.1";
 
 ListeningSocket listen_on_free_port(ListenOn where);
 
-/// The IPv4 address of one of this machine's network interfaces. Throws InputError if it has none.
+/// The address of one of this machine's network interfaces: of IPv4, or else of IPv6. Throws InputError if it
+/// has none.
 std::string address_of_interface(const std::string& name);
 
 }  // namespace spikemux::launch
