@@ -2,6 +2,7 @@
 
 #include "launch/serving/client.hpp"
 #include "launch/start/launcher/launcher.hpp"
+#include "launch/start/members/status_keeper.hpp"
 #include "launch/start/task.hpp"
 #include "launch/system/signals.hpp"
 #include "spikemux/core_set.hpp"
@@ -31,7 +32,11 @@ int simulate(Request request) {
   const bool is_task = task.size > 1 || (task.by_mpirun && !wants_more);
   const bool is_rank =
       request.transport == TransportChoice::mpi || (is_task && request.host_options.hosts.empty());
-  return is_rank ? run_as_task(std::move(request), task) : run_as_launcher(std::move(request));
+  const StatusKeeper keeper(task);
+  const int exit_status =
+      is_rank ? run_as_task(std::move(request), task) : run_as_launcher(std::move(request));
+  if (exit_status == 0) keeper.dismiss();
+  return exit_status;
 }
 
 }  // namespace spikemux::launch

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, is_gone, send, until
 from test_slurm import RUN, start_task
 from test_tasks import MPIEXEC, OPEN_MPI, needs_mpi
@@ -193,10 +194,7 @@ def test_a_signal_at_the_rendezvous_stops_ranks_that_know_no_name_of_their_job(l
     assert [run.end() for run in runs] == [0, 0, 0]
 
 
-HIDDEN_PROXY = pytest.mark.xfail(
-    reason="bug 245: a rank that starts after the signal, and cannot see MPICH's proxy, misses it",
-    strict=True,
-)
+HIDDEN_PROXY = open_bug(245, "a rank that starts after the signal, and cannot see MPICH's proxy, misses it")
 
 
 @pytest.mark.parametrize(
@@ -211,7 +209,8 @@ def test_a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich(lab, 
     send(lab.status()["pids"][:1], signal.SIGTERM)
     assert all(run.end() == 3 and "stopped on request" in run.log for run in runs)
     late = start(1, 40001)
-    assert late.end() == 3 and "stopped on request" in late.log
+    assert late.end() == 3
+    demand("stopped on request" in late.log, late.log)
 
     runs = [start(rank, 40002) for rank in range(3)]
     assert [run.end() for run in runs] == [0, 0, 0]
@@ -263,11 +262,11 @@ def test_ranks_of_two_steps_never_meet(lab):
 
 
 @needs_mpi
-@pytest.mark.xfail(reason="bug 94: status knows of no job while MPI starts", strict=True)
+@open_bug(94, "status knows of no job while MPI starts")
 def test_status_shows_a_job_that_waits_for_mpi_to_start(lab):
     job, _ = mpirun_with(lab, 2, "kill -STOP $$", *RUN)
     job.when_logged("waiting for all 3 ranks to start MPI")
-    assert lab.status() is not None
+    demand(lab.status() is not None)
 
 
 def test_the_timeout_at_the_rendezvous_bounds_the_gaps_between_ranks(lab):

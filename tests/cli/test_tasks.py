@@ -3,10 +3,12 @@
 import fcntl
 import os
 import re
+import shutil
 import signal
 import subprocess
 
 import pytest
+from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, PROGRAM, SANITIZED, is_gone, send, until
 
 MPIEXEC = os.environ.get("SPIKEMUX_MPIEXEC")
@@ -179,6 +181,49 @@ def test_a_rank_that_is_stuck_in_setup_under_mpirun(lab):
     words = ("run", MODEL, "--timeout", 2, "--out")
     run = mpirun(lab, 2, *words, "run", ":", "-n", 1, PROGRAM, *words, "locked")
     assert run.end() == 3 and "which holds the lock of locked" in run.log
+
+
+MPICH = shutil.which("mpirun.mpich")
+HERE = ("-launcher", "fork", "-hosts", "127.0.0.1", "-localhost", "127.0.0.1")
+needs_mpich = pytest.mark.skipif(not MPICH, reason="needs MPICH")
+# The proxy loses the status of a task whose output closes before it has ended.
+CLOSES_EARLY = (
+    "sh",
+    "-c",
+    'trap : USR1 TERM; said=$("$@" 2>&1); status=$?; exec >&- 2>&-; sleep 0.5; exit $status',
+    "sh",
+)
+
+
+@needs_mpich
+@pytest.mark.parametrize("wrapper", [(), CLOSES_EARLY], ids=["plain", "script"])
+@pytest.mark.parametrize("ranks, number", [(1, signal.SIGTERM), (3, signal.SIGUSR1)])
+def test_the_mpirun_of_mpich_reports_a_stop_that_it_has_passed_on(lab, wrapper, ranks, number):
+    through = (MPICH, *HERE, "-n", ranks, *wrapper)
+    words = ("run", MODEL, "--out", "run", "--resume", "--threads", 1, "--transport", "tcp")
+    job = lab.start(*words, *ENDLESS, through=through)
+    job.when_running(ranks)
+    job.stop(number)
+    assert lab.start(*words, *lab.soon(), through=through).end() == 0
+    lab.check()
+
+
+@needs_mpich
+@open_bug(592, "MPICH 4.0 loses the status of a task in a container")
+def test_the_mpirun_of_mpich_reports_the_stop_of_a_contained_task(lab):
+    contained = ("unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child")
+    version = subprocess.run([MPICH, "--version"], capture_output=True, text=True).stdout
+    if subprocess.run([*contained, "true"]).returncode != 0 or not re.search(r"Version:\s+4\.0\b", version):
+        pytest.skip("needs MPICH 4.0, and process ids of its own")
+    through = (MPICH, *HERE, "-n", 1, *CLOSES_EARLY, "env", "--block-signal=USR1", *contained)
+    job = lab.start(
+        "run", MODEL, "--out", "run", *ENDLESS, "--threads", 1, "--transport", "tcp", through=through
+    )
+    job.when_running(0)
+    job.process.send_signal(signal.SIGUSR1)
+    status = job.end()
+    assert lab.status()["state"] == "stopped"
+    demand(status != 0)
 
 
 def test_ranks_with_the_variables_of_srun_and_no_mpi(lab):

@@ -51,11 +51,11 @@ std::string command_line_of(int pid) {
   return line;
 }
 
-std::string option_of_an_ancestor(std::string_view option) {
-  for (int pid = getppid(); pid > 0; pid = parent_of(pid)) {
+Ancestor ancestor_with(std::string_view option) {
+  for (int child = getpid(), pid = getppid(); pid > 0; child = pid, pid = parent_of(pid)) {
     std::ifstream words(fmt::format("/proc/{}/cmdline", pid));
     for (std::string word; std::getline(words, word, '\0');) {
-      if (word == option && std::getline(words, word, '\0')) return word;
+      if (word == option && std::getline(words, word, '\0')) return {word, child};
     }
   }
   return {};

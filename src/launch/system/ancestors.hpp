@@ -12,8 +12,12 @@ int parent_of(int pid);
 /// Its arguments, or the title that it has put in their place. Empty if the process cannot be seen.
 std::string command_line_of(int pid);
 
-/// The word after `option` for the nearest ancestor that was given it, or nothing.
-std::string option_of_an_ancestor(std::string_view option);
+struct Ancestor {
+  std::string value;  ///< The word after the option.
+  int child = 0;      ///< This process, or the one that it stems from.
+};
+/// The nearest that was given `option`, or an empty one.
+Ancestor ancestor_with(std::string_view option);
 
 bool reads_a_terminal(int pid);
 

@@ -44,10 +44,11 @@ void stop_with_parent() {
   const char* parent = std::getenv("SPIKEMUX_PARENT");
   if (parent == nullptr) return;
   prctl(PR_SET_PDEATHSIG, SIGTERM);
-  const int pid = std::atoi(parent);
-  const bool has_ended_already =
-      (kill(pid, 0) != 0 && errno == ESRCH) || state_of(fmt::format("/proc/{}", pid)) == 'Z';
-  if (has_ended_already) raise(SIGTERM);
+  if (has_exited(std::atoi(parent))) raise(SIGTERM);
+}
+
+bool has_exited(int pid) {
+  return (kill(pid, 0) != 0 && errno == ESRCH) || state_of(fmt::format("/proc/{}", pid)) == 'Z';
 }
 
 bool is_stop_pending() {

@@ -19,6 +19,9 @@ void stop_with_parent();
 /// Whether one of the signals that hold_signals() keeps is waiting to be taken.
 bool is_stop_pending();
 
+/// Also if its parent has yet to collect it.
+bool has_exited(int pid);
+
 /// By a signal or a debugger.
 bool is_stopped(int pid);
 

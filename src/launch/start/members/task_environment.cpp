@@ -87,7 +87,9 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
     task.offers_mpi = true;
     task.by_mpirun = true;
     if (by_open_mpi) task.job = digest_of({"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"});
-    if (by_hydra) task.control_port = option_of_an_ancestor("--control-port");
+    const Ancestor proxy = by_hydra ? ancestor_with("--control-port") : Ancestor();
+    task.control_port = proxy.value;
+    task.child_of_proxy = proxy.child;
     // Open MPI would otherwise give each rank of a small job a single core.
     task.starter = fmt::format("mpirun -n {} {}", task.size, by_open_mpi ? "--bind-to none " : "");
   } else if (!only_inherits && take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {

@@ -1,0 +1,64 @@
+#include "launch/start/members/status_keeper.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "launch/system/signals.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+constexpr Duration pause = std::chrono::milliseconds(20);
+constexpr int most_pauses_for_proxy = 500;
+
+/// The task's own pipe, since it may be a script that reads this process's output to its end.
+Descriptor open_output_of(pid_t task) {
+  for (const int stream : {STDERR_FILENO, STDOUT_FILENO}) {
+    Descriptor output(open(fmt::format("/proc/{}/fd/{}", task, stream).c_str(),
+                           O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+    struct stat status {};
+    if (fstat(output.get(), &status) == 0 && S_ISFIFO(status.st_mode)) return output;
+  }
+  return {};
+}
+
+[[noreturn]] void keep_status(pid_t task, const Descriptor& output) try {
+  prctl(PR_SET_NAME, "status-keeper");
+  for (const std::string& name : make_system_disk()->list("/proc/self/fd")) {
+    if (std::stoi(name) != output.get()) close(std::stoi(name));
+  }
+  while (!has_exited(task)) std::this_thread::sleep_for(pause);
+  const auto is_collected = [&] { return kill(task, 0) != 0; };
+  if (!is_collected() && write(output.get(), "\n", 1) == 1) {
+    for (int pauses = 0; pauses < most_pauses_for_proxy && !is_collected(); ++pauses)
+      std::this_thread::sleep_for(pause);
+  }
+  _exit(EXIT_SUCCESS);
+} catch (const std::exception&) {
+  _exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+StatusKeeper::StatusKeeper(const TaskEnvironment& task) {
+  if (task.rank != 0 || task.child_of_proxy == 0) return;
+  const Descriptor output = open_output_of(task.child_of_proxy);
+  if (!output) return;
+  child_ = checked(fork(), "start a process");
+  if (child_ == 0) keep_status(task.child_of_proxy, output);
+}
+
+void StatusKeeper::dismiss() const {
+  if (child_ == 0) return;
+  kill(child_, SIGKILL);
+  waitpid(child_, nullptr, 0);
+}
+
+}  // namespace spikemux::launch
