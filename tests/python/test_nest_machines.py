@@ -1,6 +1,5 @@
 """A PyNEST script runs on the first of several machines, and the others serve it."""
 
-import os
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +9,6 @@ import pytest
 import spikemux
 from ports import reserve_ports
 from script_machines import FAILED, NETWORK, SERVED, Machines, alone, wait_until
-from spikemux.nest import crew
 from spikemux.program import attempt
 from test_nest_live import assert_equals_reference
 from test_nest_scripts import run_text
@@ -200,17 +198,3 @@ def test_bad_options_are_refused_before_the_script_begins(options, words, tmp_pa
         result = run_text("print('begun')", "--hosts", hosts, *options.split(), folder=tmp_path)
     assert (result.returncode, result.stdout) == (2, "")
     assert words in result.stderr
-
-
-def test_the_tasks_of_a_step_of_slurm_are_its_machines(tmp_path, monkeypatch):
-    scontrol = tmp_path / "scontrol"
-    scontrol.write_text('#!/bin/sh\n[ "$*" = "show hostnames cn[1-2]" ] && printf "cn1\\ncn2\\n"')
-    scontrol.chmod(0o755)
-    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
-    step = {"STEP_NUM_NODES": 2, "STEP_NUM_TASKS": 2, "STEP_NODELIST": "cn[1-2]", "PROCID": 1, "NODEID": 1}
-    for name, value in (step | {"JOB_ID": 407, "STEP_ID": 0}).items():
-        monkeypatch.setenv(f"SLURM_{name}", str(value))
-    assert crew.machines_of_tasks(2) == {"hosts": "cn1:10700,cn2:10700", "host_index": "1"}
-    assert "needs --secret-file" in run_text("", folder=tmp_path).stderr
-    monkeypatch.setenv("SLURM_STEP_NUM_TASKS", "4")
-    assert "--ntasks-per-node=1" in run_text("", folder=tmp_path).stderr

@@ -15,12 +15,13 @@ from typing import NoReturn
 from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from ..program import call
 from .boundary import noting_refusals
-from .crew import Crew, machines_of_tasks, serve_first_machine
+from .crew import Crew, serve_first_machine
 from .errors import PACKAGE, Mistake, ResultsNeeded, say
 from .kernel import current, start
 from .main_module import run_as_main
 from .options import Options
 from .provision import provide
+from .slurm_step import machines_of_tasks
 
 RUN_OPTIONS = (
     "processes",
@@ -75,9 +76,11 @@ def parse_arguments() -> tuple[Options, list[str]]:
         if given["write_model"]:
             parser.error("start it once with --write-model, not by mpirun or srun")
         try:
-            given |= {} if given["hosts"] else machines_of_tasks(tasks)
+            given |= {} if given["hosts"] else machines_of_tasks(tasks, given)
         except InputError as error:
             parser.error(str(error))
+        except RunStopped as error:
+            parser.exit(status_for(error), f"RunStopped: {error}\n")
         if not given["secret_file"]:
             parser.error(
                 "a script on several machines needs --secret-file, with the same random text on each"

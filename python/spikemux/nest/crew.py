@@ -3,12 +3,11 @@
 import json
 import os
 import socket
-import subprocess
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-from ..errors import InputError, RunStopped, error_for
+from ..errors import RunStopped, error_for
 from ..model import Table
 from ..program import as_options, file_for_messages, program_path
 from .detached import start_detached
@@ -16,8 +15,6 @@ from .errors import unsupported
 from .scratch import Scratch
 
 MOST_PACKET_BYTES = 1 << 18
-# Two jobs on one node need different ports. These lie below those that Linux hands out.
-FIRST_SLURM_PORT, SLURM_PORTS_APART, SLURM_PORT_RANGES = 10_000, 100, 200
 
 
 class Crew:
@@ -92,18 +89,3 @@ def serve_first_machine(run_options: Table, out: Path | None, progress: bool) ->
         for descriptor in scratch.holders:
             os.set_inheritable(descriptor, True)
     os.execv(program_path(), [program_path(), "crew", *as_options(options)])
-
-
-def machines_of_tasks(tasks: int) -> Table:
-    """The options that make a machine of each task of this step of Slurm's."""
-    variable = os.environ.get
-    if not variable("SLURM_STEP_NUM_NODES") == variable("SLURM_STEP_NUM_TASKS") == str(tasks):
-        raise InputError(
-            "start a script once on each machine, with srun --ntasks-per-node=1 or with --hosts; "
-            "--processes gives it more processes"
-        )
-    expand = ["scontrol", "show", "hostnames", os.environ["SLURM_STEP_NODELIST"]]
-    nodes = subprocess.run(expand, stdout=subprocess.PIPE, text=True, check=True).stdout.split()
-    step = int(os.environ["SLURM_JOB_ID"]) + 101 * int(os.environ["SLURM_STEP_ID"])
-    port = FIRST_SLURM_PORT + SLURM_PORTS_APART * (step % SLURM_PORT_RANGES)
-    return {"hosts": ",".join(f"{node}:{port}" for node in nodes), "host_index": os.environ["SLURM_NODEID"]}
