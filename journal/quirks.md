@@ -27,7 +27,7 @@ predicate: read the model with and without the quirk. A place that forgets to ad
 Each fix is as narrow as its mistake, so that other models keep their bits. For example, the first port that draws keeps its numbers, and so does the first of two twins.
 Two fixes are wider than their mistakes. An oversized round mask gets another digest even if it happens to miss nobody, and a power of a number even if its exponent never is whole. Their records stay, but an old run of them is doubted.
 
-A script must get NEST's connections, also where NEST errs, and it numbers its streams itself. Its models say `from_script = true`, which stands for four of the quirks.
+A script must get NEST's connections, also where NEST errs, and it numbers its streams itself. Its models say `from_script = true`, which stands for five of the quirks.
 
 Five later quirks cannot keep the rule, since only drawn connections or parameters show whether they matter, and a digest must not draw those: bugs 543, 574, 576, 579 and 632. For them the judgement draws the values
 (`quirks_of_drawn_values`). It looks at a script's first model, and not at the edits in its log.

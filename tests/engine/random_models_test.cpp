@@ -89,6 +89,7 @@ class Generator {
     for (int left = between(0, 9); left > 0; --left) text += projection();
     for (int left = between(0, 3); left > 0; --left) text += recorder(left);
     for (int left = between(0, 5); left > 0; --left) text += varying_stimulus();
+    text.insert(0, "quirks = ['shared_streams']\n");  // A stimulus's draws may hit another one's position.
     return model_from((by_source_ ? "wiring = 'by-source'\n" : "") + text,
                       between(300, one_of({600, 2600})) / 10.0, seed_ >> 1);
   }
