@@ -1,7 +1,5 @@
 #include "launch/start/members/knocker.hpp"
 
-#include <poll.h>
-
 #include <algorithm>
 #include <deque>
 
@@ -14,13 +12,15 @@ constexpr std::size_t most_open_knocks = 32;
 /// A name server that is only slow must not pass for a cut.
 constexpr Duration patience_with_names = std::chrono::seconds(15);
 
-/// A refusal comes from the other machine's system too.
+/// A refusal comes from the other machine's system too, but a router's "unreachable" does not. An error is
+/// told only once, so the lack of one shows nothing.
 bool was_answered(const Descriptor& socket) {
-  pollfd polled{socket.get(), POLLOUT, 0};
+  Address peer{.size = sizeof peer.storage};
+  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) == 0) return true;
   int error = 0;
   socklen_t size = sizeof error;
-  return poll(&polled, 1, 0) == 1 && getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
-         (error == 0 || error == ECONNREFUSED || error == ECONNRESET);
+  return getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
+         (error == ECONNREFUSED || error == ECONNRESET);
 }
 
 class Knocker {
