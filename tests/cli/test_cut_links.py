@@ -31,13 +31,12 @@ def start_unsaved(cluster, *options):
     return runs
 
 
-@open_bug(589, "nobody is evicted while the simulation advances beside a save that cannot end")
 def test_an_end_of_a_cut_link_that_only_copies_take_is_evicted(lab):
     cluster = Cluster(lab, 6)
     cable = CableBetween(cluster, 1, 4)
     cable.works.clear()
     runs = start_unsaved(cluster, "--evict-after", 5)
-    demand(happens_within(30, lambda: evicts(runs[0])), runs[0].status())
+    assert happens_within(60, lambda: evicts(runs[0]))
     assert first_evicted(runs[0]) == [4]
     runs[0].when_saved_again()
 

@@ -203,6 +203,24 @@ TEST(Liveness, ABackgroundChannelTimesOutToo) {
   });
 }
 
+TEST(Liveness, StopsAllAndNamesBothEndsOfACutLinkThatNoSpikesTake) {
+  for (const Channel channel : {Channel::checkpoint, Channel::record}) {
+    LiveRun run({9, 9}, {.routing = Routing::routed});
+    ASSERT_TRUE(run.advances());
+    run.network.cut([](Rank from, Rank to) { return from == 7 && to == 0; });
+    ASSERT_TRUE(run.advances());
+    std::jthread copying([&] {
+      run[7].group.send(channel, 0, {});
+      run[0].group.receive(channel, 7);
+    });
+    EXPECT_TRUE(run.agree_on(run.all_but({}), {0, 7}));
+    run.network.heal();
+    copying.join();
+    EXPECT_TRUE(run.advances());
+    run.finish();
+  }
+}
+
 TEST(SteadyPath, SendsOnlyFrames) {
   FaultyNetwork network(make_machines(16, 16));
   const auto scheduler = make_system_scheduler();

@@ -178,6 +178,11 @@ void Member::send(StreamId stream, Rank to, ByteView message) {
     Pump::Lock lock = pump_.lock();  // for each fragment, so that a long message holds no other task up
     throw_if_over();
     if (channel_of(stream) != Channel::main) pump_.hasten();
+    if (watch_.holds_main_channel() && channel_of(stream) == Channel::main) {
+      begin_wait(stream, {});
+      block(lock, stream, [&] { return !watch_.holds_main_channel(); });
+      wait_of(stream).blocked = false;
+    }
     if (streams_.is_full(to, stream)) {
       const Transfer peer{to, {}};
       begin_wait(stream, {&peer, 1}, true);
@@ -362,7 +367,9 @@ void Member::on_tick(Duration elapsed) {
   }
   if (verdict_spreader_.verdict()) return;
   const std::vector<Rank> unresponsive = watch_.stall() ? streams_.unresponsive() : std::vector<Rank>{};
+  const bool was_held = watch_.holds_main_channel();
   if (const auto expiry = watch_.on_tick(elapsed, task_states(), unresponsive)) time_out(*expiry);
+  if (was_held && !watch_.holds_main_channel()) pump_.notify(Channel::main);
 }
 
 TaskStates Member::task_states() const {

@@ -20,6 +20,8 @@ constexpr Duration missing_after = 2 * spreads_within;
 constexpr Duration settles_within = 1s;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
 constexpr Duration deadlocked_after = 3s;
+/// A probe queues behind the copies on its link, so a shorter silence does not stop the simulation.
+constexpr Duration holds_after = 2s;
 /// A vacant rank counts as gone after longer than a launcher takes to start a rank again.
 constexpr Duration departed_after = 2s;
 
@@ -31,6 +33,14 @@ constexpr unsigned knock_turns = spreads_within / Pump::tick;
 constexpr unsigned finds_in_a_tick = 2;
 constexpr std::size_t max_finds = 8;
 constexpr unsigned datagram_tests = 40;
+
+bool lacks(const TaskState& task, Rank rank) { return std::ranges::count(task.missing, rank) > 0; }
+
+bool lacks_in_background(const TaskStates& tasks, Rank rank) {
+  const TaskState& main = tasks[index_of(Channel::main)];
+  return std::ranges::any_of(tasks,
+                             [&](const TaskState& task) { return &task != &main && lacks(task, rank); });
+}
 
 }  // namespace
 
@@ -65,7 +75,10 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& 
   find_stall(tasks);
   if (waited() < waited_before) alarmed_in_stall_ = {};
   if (stall_ && alarmed_since_) alarmed_in_stall_ += std::min(elapsed, stalled_after);
-  excuse_after_progress(tasks);
+  judge_progress(tasks);
+  std::erase_if(holding_, [&](Rank rank) {
+    return !lacks_in_background(tasks, rank) || unanswered_for(rank) < holds_after;
+  });
   choose_needed(tasks, unresponsive);
   test_datagrams();
   close_quiet_links();
@@ -111,8 +124,8 @@ bool Watch::stall_persists() const {
 }
 
 // A link may come back for long enough to end a wait, but not for a probe's round trip. That says nothing of
-// a link that only a background channel waits on.
-void Watch::excuse_after_progress(const TaskStates& tasks) {
+// a link that only a background channel waits on, for which the main channel is held instead.
+void Watch::judge_progress(const TaskStates& tasks) {
   const TaskState& main = tasks[index_of(Channel::main)];
   const TaskState before = std::exchange(main_at_tick_, main);
   const bool has_stepped = std::exchange(done_at_tick_, done_step_) < done_step_;
@@ -120,9 +133,9 @@ void Watch::excuse_after_progress(const TaskStates& tasks) {
   const bool is_same_epoch = std::exchange(joined_at_tick_, roster_.joined()) == roster_.epoch();
   if (!has_stepped && (!is_same_epoch || before.waits == main.waits)) return;
   for (const Rank rank : needed_) {
-    const auto lacks = [&](const TaskState& task) { return std::ranges::count(task.missing, rank) > 0; };
-    const auto lacks_in_background = [&](const TaskState& task) { return &task != &main && lacks(task); };
-    if (lacks(before) || std::ranges::none_of(tasks, lacks_in_background)) peers_[rank].excused = clock_;
+    if (lacks(before, rank) || !lacks_in_background(tasks, rank)) peers_[rank].excused = clock_;
+    if (std::min(unanswered_for(rank), clock_ - peers_[rank].excused) >= with_slack(holds_after))
+      holding_.insert(rank);
   }
 }
 

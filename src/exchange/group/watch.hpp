@@ -69,6 +69,9 @@ class Watch {
   const std::optional<Stall>& stall() const { return stall_; }
   /// Whether the stall outlasts its wait: a late message can end that while the silent ranks stay silent.
   bool stall_persists() const;
+  /// Whether the main channel must wait, since it has gone on while a background channel lacks a silent peer.
+  /// That makes a stall of a cut link that no spikes take, and spares work that could not be saved.
+  bool holds_main_channel() const { return !holding_.empty(); }
   Duration waited() const { return stall_ ? clock_ - stall_->since : Duration{}; }
   /// For how long this process has been slow for others, without coming to a further wait.
   Duration has_held_up() const;
@@ -101,7 +104,7 @@ class Watch {
   static constexpr Duration long_ago = -std::chrono::hours(1);
 
   void find_stall(const TaskStates& tasks);
-  void excuse_after_progress(const TaskStates& tasks);
+  void judge_progress(const TaskStates& tasks);
   void choose_needed(const TaskStates& tasks, const std::vector<Rank>& unresponsive);
   void measure_slack();
   void judge_links();
@@ -144,6 +147,7 @@ class Watch {
 
   std::map<Rank, Peer> peers_;
   std::set<Rank> needed_;   // the peers that the run itself needs
+  std::set<Rank> holding_;  // those of them for which the main channel is held
   std::set<Rank> found_;    // by a knock, and probed while the alarm lasts
   std::set<Rank> parting_;  // found ones whose links close once they are quiet
   Duration slack_{};        // added to the patience with each peer
