@@ -32,7 +32,7 @@ class Supervisor {
       : children_(children),
         ranks_(children.machines.ranks_on(children.machine)),
         outcomes_(ranks_.size() + 1),
-        crashes_(ranks_.size()) {}
+        crashes_(ranks_.size() + 1) {}
 
   Supervisor(const Supervisor&) = delete;
   ~Supervisor() {
@@ -148,8 +148,15 @@ class Supervisor {
     if (const auto outcome = outcomes_.take(ranks_.size())) return end_with(*outcome, 0s);
     if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) return start_agreement_process();
     generation_is_over_ = status == 0;
-    if (!generation_is_over_)
-      end_with(outcome_of(Fault("the process that answers the other machines has crashed")), 0s);
+    if (generation_is_over_) return;
+    const std::string crash = "the process that answers the other machines has crashed";
+    // An exit status is a sanitizer's verdict, which a new start must not hide.
+    if (!WIFSIGNALED(status)) return end_with(outcome_of(Fault(crash)), 0s);
+    CrashCount& crashes = crashes_.back();
+    if (!crashes.note(WTERMSIG(status), 0, highest_in(children_.notes, &RankNotes::saved_step)))
+      return give_up_after(crash, crashes);
+    mention(crash + "; starting it again");
+    start_agreement_process();
   }
 
   void on_exit(Rank position, int exit_status) {
@@ -169,16 +176,18 @@ class Supervisor {
     const Step saved = std::max(children_.notes[position].saved_step.load(),
                                 last_saved_step(*make_system_disk(), children_.folder));
     const std::string death = fmt::format("{} died ({})", name(position), strsignal(signal));
-    if (!crashes_[position].note(signal, done, saved)) {
-      return end_with(
-          outcome_of(Fault(fmt::format("{} after step {}; giving up after {} deaths with nothing new saved",
-                                       death, done, crashes_[position].deaths()))),
-          0s);
-    }
+    if (!crashes_[position].note(signal, done, saved))
+      return give_up_after(fmt::format("{} after step {}", death, done), crashes_[position]);
     mention(death + "; starting it again");
     start_rank(position);
     // The others may have left already, and then nobody would answer the new one.
     if (has_reported()) deadline_ = std::min(deadline_, Clock::now() + 10 * grace);
+  }
+
+  void give_up_after(const std::string& death, const CrashCount& crashes) {
+    const Fault fault(
+        fmt::format("{}; giving up after {} deaths with nothing new saved", death, crashes.deaths()));
+    end_with(outcome_of(fault), 0s);
   }
 
   void end_with(const Outcome& outcome, Duration wait) {
@@ -194,8 +203,8 @@ class Supervisor {
   const Children& children_;
   std::span<const Rank> ranks_;
   SignalQueue signals_{SignalQueue::ChildExits::reported};
-  SharedOutcomes outcomes_;  // by position, and then the agreement process's
-  std::vector<CrashCount> crashes_;
+  SharedOutcomes outcomes_;          // by position, and then the agreement process's
+  std::vector<CrashCount> crashes_;  // likewise
   std::map<pid_t, Rank> positions_;
   pid_t agreement_process_ = 0;
   bool generation_is_over_ = false;

@@ -223,10 +223,10 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
     gathering.refuse_rivals(job_.folder);
     if (newest.has_changes()) newest.script_end = gathering.script_end();
   }
-  Options options = changed(newest.options, request_.options);
-  if (!request_.options.contains("processes") && settings_from(options).processes < group_.members) {
-    options = changed(options, {{"processes", std::to_string(group_.members)}});
-  }
+  Options changes = request_.options;
+  if (settings_from(newest.options).processes < group_.members)
+    changes.emplace("processes", std::to_string(group_.members));
+  Options options = changed(newest.options, std::move(changes));
   if (common_part(options) != common_part(newest.options)) ++newest.revision;
   newest.options = std::move(options);
   if (newest.run == 0) newest.run = request_.script_run != 0 ? request_.script_run : random_id();
