@@ -58,12 +58,11 @@ def test_a_short_pause_of_those_that_wait_does_not_put_the_naming_off(lab):
         waiting[0].when_saved_again()
 
 
-@open_bug(602, "the log blames every refusal on the lack of a majority")
 def test_the_log_names_a_shared_folder_as_the_reason_for_not_evicting(lab):
     cluster = Cluster(lab, 5, shared_folder=True)
     cluster.folders[4] = "disk4"
     *rest, lost = cluster.start_endless(5, "--evict-after", 3, "--timeout", 15)
     lost.crash()
     assert [run.end() for run in rest] == [3] * 4 and not evicts(rest[0])
-    reason = re.findall("cannot give up on .*", rest[0].log)[-1]
-    demand("folder" in reason and "no majority" not in rest[0].log, rest[0].log)
+    reason = re.findall("cannot give up on .*", rest[0].log)[0]
+    assert "share one folder" in reason and all("share one folder" in run.log for run in rest)

@@ -317,11 +317,13 @@ void Agreement::lead_or_follow(bool is_tick) {
     if (limits_.evict_after && search_width_ == machine_count_) evict(roll);
   }
   own_.evicting_leader = eviction_ && eviction_->is_expected() ? led_by : std::nullopt;
+  if (eviction_) own_.obstacle = eviction_->obstacle();
   if (!led_by || led_by == self_) return;
   const MemberState& leaders = states_.at(*led_by);
   own_.missing = leaders.missing;
   own_.missing_are_reading = leaders.missing_are_reading;
   own_.evicting_leader = leaders.evicting_leader;
+  own_.obstacle = leaders.obstacle;
 }
 
 Eviction::Roll Agreement::call_roll() {

@@ -42,17 +42,18 @@ Eviction::Eviction(const MemberState& own, const Limits& limits, AreOnOwnDisk ar
 
 std::optional<History> Eviction::on_tick(const Roll& roll) {
   const Suspects suspects = find_suspects(roll);
-  is_expected_ = !suspects.all.empty() && propose_without(suspects.all, roll.present);
+  obstacle_ = suspects.all.empty() ? Obstacle::none : propose_without(suspects.all, roll.present).obstacle;
+  is_expected_ = !suspects.all.empty() && obstacle_ == Obstacle::none;
   in_majority_for_ = suspects.all.empty() || is_expected_ ? in_majority_for_ + tick : Duration();
   // The votes may have been split, or a voter restarted before its generation ran.
   divided_for_ = can_all_follow(own_.history, roll.present) ? Duration() : divided_for_ + tick;
   const Duration time_to_settle = std::min(evict_after_, links_return_within);
   if (suspects.due.empty())
-    return divided_for_ > time_to_settle ? propose_without({}, roll.present) : std::nullopt;
+    return divided_for_ > time_to_settle ? propose_without({}, roll.present).history : std::nullopt;
   // What a minority misses says nothing: it may be the one that is cut off.
   if (in_majority_for_ < time_to_settle) return {};
   // A machine that fell silent just after the others must not make a majority.
-  return roll.late.empty() ? propose_without(suspects.due, roll.present) : std::nullopt;
+  return roll.late.empty() ? propose_without(suspects.due, roll.present).history : std::nullopt;
 }
 
 Eviction::Suspects Eviction::find_suspects(const Roll& roll) {
@@ -100,8 +101,8 @@ Eviction::Suspects Eviction::among_silent(MachineSet silent) {
 }
 
 // A generation that has not yet run may have left out a machine that is back, and is needed now.
-std::optional<History> Eviction::propose_without(const MachineSet& left_out, const States& present) const {
-  if (needs_first_ && contains(left_out, 0)) return {};
+Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const States& present) const {
+  if (needs_first_ && contains(left_out, 0)) return {.obstacle = Obstacle::script};
   const History& history = own_.history;
   Generation next{.number = history.latest().number + 1, .machines = {}};
   bool had_other_disks = false;
@@ -114,13 +115,14 @@ std::optional<History> Eviction::propose_without(const MachineSet& left_out, con
     if (entry->second->history.votes) next.voters.push_back(machine);
     had_other_disks |= entry->second->had_other_disks;
   }
-  if (next.machines == history.ran.machines) {
-    next.voters.clear();  // It needs none, so no restart may keep a machine out of it.
-  } else if (had_other_disks && are_on_own_disk_(next.machines)) {
-    return {};  // They may all have been replaced together, and only those that are left out would know.
-  }
+  const bool keeps_all = next.machines == history.ran.machines;
+  if (keeps_all) next.voters.clear();  // It needs none, so no restart may keep a machine out of it.
   History proposal{history.ran, {std::move(next)}};
-  return can_all_follow(proposal, present) ? std::optional(std::move(proposal)) : std::nullopt;
+  if (!can_all_follow(proposal, present)) return {.obstacle = Obstacle::no_majority};
+  // They may all have been replaced together, and only those that are left out would know.
+  if (!keeps_all && had_other_disks && are_on_own_disk_(proposal.latest().machines))
+    return {.obstacle = Obstacle::one_folder};
+  return {std::move(proposal)};
 }
 
 }  // namespace spikemux::launch

@@ -35,6 +35,8 @@ class Eviction {
   std::optional<History> on_tick(const Roll& roll);
   /// Whether the last tick found machines in the way that a majority can do without.
   bool is_expected() const { return is_expected_; }
+  /// If it found machines in the way that must stay, why they must.
+  Obstacle obstacle() const { return obstacle_; }
 
  private:
   /// For how long a machine has been so.
@@ -49,9 +51,15 @@ class Eviction {
     MachineSet due;
   };
 
+  /// It has a history or an obstacle.
+  struct Proposal {
+    std::optional<History> history = {};
+    Obstacle obstacle = Obstacle::none;
+  };
+
   Suspects find_suspects(const Roll& roll);
   Suspects among_silent(MachineSet silent);
-  std::optional<History> propose_without(const MachineSet& left_out, const States& present) const;
+  Proposal propose_without(const MachineSet& left_out, const States& present) const;
 
   const MemberState& own_;
   Duration evict_after_;
@@ -63,6 +71,7 @@ class Eviction {
   Duration divided_for_{};
   Duration in_majority_for_{};
   bool is_expected_ = false;
+  Obstacle obstacle_ = Obstacle::none;
 };
 
 }  // namespace spikemux::launch

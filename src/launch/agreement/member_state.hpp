@@ -33,6 +33,9 @@ enum class Phase : std::uint8_t {
 
 enum class Stop : std::uint8_t { none, patient, urgent };
 
+/// Why the run cannot go on without the machines that are in its way.
+enum class Obstacle : std::uint8_t { none, no_majority, one_folder, script };
+
 /// The condition of the ranks that a member has started.
 struct RankHealth {
   Epoch joined = 0;              ///< The newest epoch in which they have joined all others.
@@ -81,6 +84,7 @@ struct MemberState {
   Duration progress_timeout = Duration::max();
   /// Its leader, if a majority can do without the machines that this one waits for.
   std::optional<Machine> evicting_leader = {};
+  Obstacle obstacle = Obstacle::none;  ///< The last that its leader has met.
   bool gives_up = false;
 
   // For Vouching.

@@ -12,6 +12,24 @@
 #include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
+namespace {
+
+const char* reason_for(Obstacle obstacle) {
+  switch (obstacle) {
+    case Obstacle::none:
+      break;
+    case Obstacle::no_majority:
+      return "that takes a majority, in which a newly started machine counts only once it has simulated";
+    case Obstacle::one_folder:
+      return "the machines that are left all share one folder, so no second disk confirms how far the run "
+             "was saved";
+    case Obstacle::script:
+      return "the first machine runs the script";
+  }
+  return "";
+}
+
+}  // namespace
 
 std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
   const auto scheduler = make_system_scheduler();
@@ -31,7 +49,7 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
       {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout, job.is_served});
   const MemberState& own = agreement.own();
   SignalQueue signals;
-  bool lacked_majority = false;
+  Obstacle told = Obstacle::none;
   while (own.history.latest() == state.history.latest()) {
     agreement.wait();
     const RankHealth ranks = look(rank_watch);
@@ -43,12 +61,11 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
     if (agreement.dismissal() != Dismissal::none)
       return outcome_of(Fault(explain(agreement, transport.machines())));
     pass_on(own);
-    const bool lacks_majority = agreement.waited() > job.settings.evict_after.value_or(Duration::max());
-    if (lacks_majority > std::exchange(lacked_majority, lacks_majority) && !own.missing.empty()) {
-      mention(
-          fmt::format("the run cannot give up on {}: that takes a majority, in which a newly started "
-                      "machine counts only once it has simulated",
-                      name_machines(own.missing, transport.machines())));
+    const bool is_overdue = agreement.waited() > job.settings.evict_after.value_or(Duration::max());
+    const Obstacle obstacle = is_overdue && !own.missing.empty() ? own.obstacle : Obstacle::none;
+    if (obstacle != std::exchange(told, obstacle) && obstacle != Obstacle::none) {
+      mention(fmt::format("the run cannot give up on {}: {}",
+                          name_machines(own.missing, transport.machines()), reason_for(obstacle)));
     }
     // SIGINT is passed on as SIGTERM, since the launcher may have had it too, and would take it for a second
     // Ctrl-C.
@@ -90,9 +107,11 @@ std::string AgreementProcess::explain(const Agreement& agreement, const Machines
   const Dismissal dismissal = agreement.dismissal();
   if (dismissal < Dismissal::no_answer) return describe(dismissal);
   const MachineSet& missing = agreement.own().missing;
-  return fmt::format("{}{} for {}, and no majority of the machines can go on", describe(dismissal),
-                     missing.empty() ? "" : " from " + name_machines(missing, machines),
-                     time_text(agreement.waited()));
+  const Obstacle obstacle = agreement.own().obstacle;
+  return fmt::format(
+      "{}{} for {}{}", describe(dismissal),
+      missing.empty() ? "" : " from " + name_machines(missing, machines), time_text(agreement.waited()),
+      obstacle == Obstacle::none ? "" : fmt::format(", and nobody can be evicted: {}", reason_for(obstacle)));
 }
 
 }  // namespace spikemux::launch
