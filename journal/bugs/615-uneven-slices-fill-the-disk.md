@@ -8,5 +8,6 @@
 
 **Fix.** The processes count each slice's synapses once in an epoch, which is one pass over their learning rows. Links, room and the replay's length are reckoned in bytes. `slice_of` is part of the format, and stays.
 So a slice cannot be split: if fewer slices than checkpoints hold most weights, the factor is still higher, up to 4. The run then [says what it lacks](616-a-count-ignores-the-room.md).
+That still happens to this model with `auto`, on a disk of a tenth more than the stated room: it stored eight links, and then none.
 
 **Test.** `test_weights_that_lie_in_few_slices_take_the_stated_room`. Its factor was 3.99.
