@@ -1,6 +1,7 @@
 // Starts and ends MPI for a program that has no other use for it. Part of spikemux::mpi.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -23,6 +24,9 @@ class MpiSession {
   Rank size() const { return size_; }
   /// mpi_network_warning() as it was at the start.
   const std::string& network_warning() const { return network_warning_; }
+  /// Collective: each process exchanges a message with rank 0. Unlike MPI's own collectives, it can tell whom
+  /// it cannot reach, and gives them to `on_missing` whenever they change. It returns after `limit` at last.
+  void call_roll(Duration limit, const std::function<void(const std::vector<Rank>&)>& on_missing) const;
   /// Collective: every process's value, by rank.
   std::vector<std::uint64_t> gather(std::uint64_t own) const;
   /// Collective: make_mpi_transport for all processes of the job.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from gates import Gates
-from lab import ENDLESS, MODEL, PROGRAM, ROOT, Command, send, until
+from lab import ENDLESS, MOCKS, MODEL, PROGRAM, ROOT, Command, send, until
 from test_job_script import COMMANDS
 from test_tasks import OPEN_MPI, needs_mpi
 
@@ -95,6 +95,13 @@ def test_only_the_node_that_is_cut_off_at_the_start_is_left_out(lab, node):
         pytest.skip("needs a private network")
     (lab.path / f"on-{node}").write_text('exec unshare --map-root-user --net "$@"')
     Job(lab, nodes="abcd").goes_on_without(node)
+
+
+@needs_mpi
+@pytest.mark.parametrize("node", "ac")
+def test_only_the_node_that_mpi_cannot_reach_is_left_out(lab, node):
+    (lab.path / f"on-{node}").write_text(f"export LD_PRELOAD={MOCKS}/libmpi_cut.so")
+    Job(lab, "--timeout", 20, plugin="pmix").goes_on_without(node)
 
 
 def test_a_spare_replaces_the_node_that_cannot_execute_the_program(lab):

@@ -125,11 +125,12 @@ class StartedRank {
   }
 
   /// MPI's collective calls wait for a missing rank without a limit or a word, and cannot tell which it is.
-  Deputy deputy_in_mpi(const char* verb, Duration timeout, Duration patience) const {
-    const auto look = [wait = LimitedWait(std::max(timeout, time_for_mpi), task_.rank < 2),
+  Deputy deputy_in_mpi(const char* verb, Duration timeout, Duration patience) {
+    const auto look = [this, wait = LimitedWait(std::max(timeout, time_for_mpi), task_.rank < 2),
                        awaited = fmt::format("all {} ranks to {} MPI", task_.size, verb)]() mutable {
-      state_wait_for_any_rank();
-      wait.go_on(awaited);
+      const std::lock_guard lock(unreached_mutex_);
+      unreached_.empty() ? state_wait_for_any_rank() : state_wait(unreached_);
+      wait.go_on(unreached_.empty() ? awaited : name_ranks(unreached_) + " to answer through MPI's network");
     };
     const auto end_now = [rank = task_.rank](const Outcome& outcome) {
       if (rank >= 2 && outcome.state != State::stopped) let_others_speak();
@@ -164,6 +165,12 @@ class StartedRank {
     }
     task_.rank = mpi_->rank();
     task_.size = mpi_->size();
+    const auto note_unreached = [this](const std::vector<Rank>& missing) {
+      const std::lock_guard lock(unreached_mutex_);
+      unreached_ = missing;
+    };
+    // A rank of an earlier release never answers, so time is left to find that out.
+    mpi_->call_roll(mpi_timeout_ / 2, note_unreached);
     bindings_ = mpi_->gather(own_binding());
     // One gather serves both, since every release must make the same calls up to here.
     const std::vector<Digest> words = mpi_->gather(Digest{own_release_tag()} << 32 | random_id() >> 32);
@@ -171,6 +178,7 @@ class StartedRank {
       if (const auto theirs = static_cast<ReleaseTag>(words.at(rank) >> 32); theirs != own_release_tag())
         throw InputError(fmt::format("rank {} cannot take part: {}", rank, describe_other_release(theirs)));
     }
+    note_unreached({});
     task_.job = words.at(0);
     for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
     muster_.emplace(*mpi_transports_.back(), timeouts);
@@ -291,6 +299,8 @@ class StartedRank {
   std::atomic<bool> is_loading_ = true;
   std::atomic<bool> have_all_entered_ = false;
   Duration mpi_timeout_{};
+  std::mutex unreached_mutex_;
+  std::vector<Rank> unreached_;  ///< By the roll call in MPI's start.
   unsigned looks_ = 0;
   std::optional<Mpi> mpi_;
   /// One for each stage, and the muster's.

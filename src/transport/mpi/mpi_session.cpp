@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <exception>
+#include <numeric>
 #include <thread>
 
 #include "spikemux/mpi_transport.hpp"
@@ -27,6 +28,41 @@ MpiSession::MpiSession() {
 
 MpiSession::~MpiSession() {
   if (std::uncaught_exceptions() == 0) MPI_Finalize();
+}
+
+void MpiSession::call_roll(Duration limit,
+                           const std::function<void(const std::vector<Rank>&)>& on_missing) const {
+  const std::lock_guard lock(*calls_);
+  const auto call = [](Rank peer) {
+    std::vector<MPI_Request> sent(1);
+    check_mpi(MPI_Isend(nullptr, 0, MPI_BYTE, static_cast<int>(peer), 0, MPI_COMM_WORLD, sent.data()),
+              "MPI_Isend");
+    MPI_Request_free(sent.data());
+  };
+  std::vector<Rank> missing(rank_ == 0 ? size_ - 1 : 1);
+  std::iota(missing.begin(), missing.end(), rank_ == 0 ? 1 : 0);
+  std::vector<MPI_Request> answers(size_, MPI_REQUEST_NULL);
+  for (const Rank peer : missing)
+    check_mpi(MPI_Irecv(nullptr, 0, MPI_BYTE, static_cast<int>(peer), 0, MPI_COMM_WORLD, &answers[peer]),
+              "MPI_Irecv");
+  on_missing(missing);
+  if (rank_ != 0) call(0);
+  const auto has_answered = [&](Rank peer) {
+    int is_there = 0;
+    check_mpi(MPI_Test(&answers[peer], &is_there, MPI_STATUS_IGNORE), "MPI_Test");
+    if (is_there != 0 && rank_ == 0) call(peer);
+    return is_there != 0;
+  };
+  // Counted in pauses, so that this process's own pause does not end it.
+  constexpr Duration pause = std::chrono::milliseconds(1);
+  for (Duration waited{}; !missing.empty() && waited < limit; waited += pause) {
+    std::this_thread::sleep_for(pause);
+    if (std::erase_if(missing, has_answered) > 0) on_missing(missing);
+  }
+  for (const Rank peer : missing) {
+    if (rank_ == 0) call(peer);
+    MPI_Request_free(&answers[peer]);
+  }
 }
 
 std::vector<std::uint64_t> MpiSession::gather(std::uint64_t own) const {
