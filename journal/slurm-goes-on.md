@@ -13,6 +13,7 @@
 | The ranks' last status files | Not built. If a step fails to start, they are of the step before, whose ranks lay on other nodes. |
 | The step's own messages | Chosen. They are of this step, and only `srun` knows which task failed first. A test feeds real ranks' words to the script. |
 
+The script now reads [facts that the ranks state](facts-of-an-attempt.md), in place of their messages and of these two first rules.
 The folder alone says whether the run has finished or was stopped. A rank that misses most of the others is not believed: it is cut off itself, as when only its node's fast network fails.
 
 ## What real Slurm showed

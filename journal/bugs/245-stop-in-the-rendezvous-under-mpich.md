@@ -14,7 +14,8 @@ started by then.
 
 **What remains open.** Such a rank that starts only after the signal waits out `--timeout`, alone. Its arguments, variables and folder are those of
 the first rank of the next job, which must not be stopped. Only the proxy knows the difference, and asking it begins MPI's protocol, which a task can do
-only once: a later MPI program of the same script would fail. That was not tried.
+only once: a later MPI program of the same script would fail. A program of five lines confirmed that with MPICH 4.0. The proxy answers `get_my_kvsname` with a name
+of the job. Without a `finalize`, it then kills all tasks when the first exits. With one, the task's next command finds the connection closed.
 
 A rank of a plain `run` that starts after the others have left may be refused instead, as under `srun`: the folder holds a run by then.
 

@@ -16,5 +16,9 @@ missing. `status` could show the wait if a rank entered the folder first, under 
 then wait for the slowest reader of the model, and could not tell it from a paused one, which is bug 104 again. A status file without the folder's lock
 would mix with those of a job that runs there.
 
+Two parts have been mended since. Under the job script, each waiting rank [gives signs](../facts-of-an-attempt.md) through `srun`, so the script names the silent node.
+And once `MPI_Init_thread` has returned, a roll call names a rank that does not answer. Under a plain `mpirun` or `srun`, one that is missing inside MPI's own calls stays
+unnamed, and `status` shows nothing: `status_shows_a_job_that_waits_for_mpi_to_start` is the expected failure.
+
 **Test.** `tests/cli/test_job_starts.py`: `a_rank_that_never_starts_mpi_ends_the_job`, `a_signal_is_heard_while_mpi_starts` and
 `a_rank_that_never_leaves_mpi_ends_the_job`.

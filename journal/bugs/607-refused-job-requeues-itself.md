@@ -1,0 +1,11 @@
+# Bug 607: a second, refused job requeued itself, and never gave up
+
+**Found by.** A model that had not written the code, testing batch jobs of 0.7.1.
+
+**How it showed.** `sbatch` was given again while the first job ran. The second held its nodes and computed nothing.
+
+**Cause.** The script took the folder's saved step for its own job's progress.
+
+**Fix.** Only a `saved` that its own ranks state counts. See [the design](../facts-of-an-attempt.md).
+
+**Test.** `tests/cli/test_job_faults.py`: `a_second_job_does_not_count_the_first_ones_saves`.

@@ -1,0 +1,37 @@
+# The ranks state the facts of an attempt
+
+**Problem.** The [job script](slurm-goes-on.md) guessed what had happened from exit statuses, words in the log and the folder's state. Testers with a real Slurm found six bugs in that
+(593, 604 to 607 and 612). Its worst guess was that the first task to exit is to blame: a task that hangs never is the first.
+
+## Where the facts go
+
+| Way | Verdict |
+| --- | --- |
+| More patterns for the log | Not built. Bug 605 was a missing pattern, and MPI's start has no words that name a rank. |
+| A file for each rank and attempt | Not built. It fails with the full or hung disk that it is to tell of, and a refused job must leave the folder alone. |
+| One last word from each rank | Not built. `MPI_Abort` kills healthy ranks before they speak, and the first to give up may be the one that is cut off. |
+| Lines on standard error, also while a rank waits | Chosen. They are of this attempt, and travel on Slurm's network. A rank that does not wait writes four or five in its life. |
+
+[The manual](../docs/slurm.md#what-the-processes-tell-the-script) has the format. Only `srun` can tell of a killed task or a lost node, so two patterns for its words remain.
+
+## What counts as evidence
+
+Only the first cause of an attempt's end counts, with the waits of the 4 s before it.
+
+| First cause | Who is left out |
+| --- | --- |
+| A timeout, and an awaited rank was not heard | Its node. If the rank had stated a failure of its own, only at the second time. |
+| A timeout, and all awaited ranks wait for others | The node that most others miss, and so on until none is missed. |
+| A task died without a word, or ended with status 1 | Its node, at the second time. |
+| A task exited before it began, while another began | Its node. |
+| Any other error, such as a full disk | Nobody. |
+
+The old rule, that a rank which misses most others is cut off itself, is gone: it did not believe the one healthy node beside two paused ones.
+
+## What the tests showed
+
+- My first rule called an attempt refused only when every rank had said so. Open MPI's `mpirun` kills the others at the first exit, so a wrong option was tried again. An early failure now counts if the step ends before anyone has given up on it.
+- With a node's fast network down, Open MPI started, and all ranks hung in the first collective call. Four attempts blamed nobody. A roll call with rank 0 now names the node in the first.
+- Open MPI 4.1 under Slurm's PMIx now and then crashes inside `MPI_Init_thread`: once in 132 plain starts. Its TCP component calls a null pointer from `opal_progress`. The script tries again, and counts a crash of that node. The cause within Open MPI was not found.
+
+**Left open.** If every rank hangs, nobody gives up, and the job waits until its limit. A cut between two nodes that both reach rank 0 is not named in MPI's start.
