@@ -33,6 +33,7 @@ struct Mpi {
   Rank size() const { return 0; }
   std::string network_warning() const { return {}; }
   std::unique_ptr<Transport> make_transport() const { return nullptr; }
+  void call_roll(Duration /*limit*/, const auto& /*on_missing*/) const {}
   std::vector<Digest> gather(Digest /*own*/) const { return {}; }
   void abort(int /*exit_status*/) const {}
 };
