@@ -1,5 +1,6 @@
 """Tasks with the variables that Slurm gives them, on "nodes" that are all this machine."""
 
+import contextlib
 import ctypes
 import fcntl
 import os
@@ -197,14 +198,19 @@ def test_locks_that_stay_on_their_node_are_named(lab: Lab) -> None:
     lab.check()
 
 
+def has_open(pid: int, name: str) -> bool:
+    with contextlib.suppress(FileNotFoundError):  # It may close a file meanwhile.
+        return any(os.readlink(file).endswith(name) for file in Path(f"/proc/{pid}/fd").iterdir())
+    return False
+
+
 @needs_preloading
 def test_a_late_task_on_nfs_leaves_the_copy_of_the_model_alone(lab: Lab) -> None:
     (lab.path / "run").mkdir()
     with (lab.path / "run/lock").open("w") as door:
         fcntl.lockf(door, fcntl.LOCK_EX)
         late = start_task(lab, 1, 2, *RUN, LD_PRELOAD=MOCKS / "libnfs.so")
-        files = Path(f"/proc/{late.pid}/fd")
-        until(lambda: any(os.path.realpath(file).endswith("run/lock") for file in files.iterdir()))
+        until(lambda: has_open(late.pid, "run/lock"))
         send([late.pid], signal.SIGSTOP)  # It has found no run, and waits to enter.
         until(lambda: Path(f"/proc/{late.pid}/stat").read_text().rpartition(") ")[2].startswith("T"))
     first = start_task(lab, 0, 2, *RUN)
