@@ -44,6 +44,12 @@ most_fruitless_attempts=10
 heard_within_s=4
 
 status_of() { spikemux status "$folder" --json 2>/dev/null | grep -Po "\"$1\":\"?\K\w+"; }
+saved_step() { status_of last_saved_step || echo 0; }
+
+# A step is this job's only if its own ranks have simulated up to it: another job may be using the folder.
+note_progress() {
+  if [[ $first_step ]] && (($(saved_step) > first_step)); then has_saved=yes fruitless=0; fi
+}
 
 # The number of an array's last element names the whole array, and SLURM_ARRAY_* may be the submitter's.
 own_row_of_queue() (
@@ -77,6 +83,7 @@ on_sigterm() {
   # The signal may have been for this script alone.
   kill -USR1 "$step" 2>/dev/null
   # The time limit sends it too, and if a rank hangs, the step outlasts this script.
+  note_progress
   requeue_if_worthwhile
 }
 
@@ -285,7 +292,11 @@ note_fact() {
   case $2 in
     began) has_begun[$1]=yes ;;
     met) have_met=yes ;;
-    saved) has_saved=yes fruitless=0 ;;
+    simulates)
+      [[ -z $first_step ]] || return
+      first_step=$3
+      if [[ $terminated ]]; then on_sigterm; fi # The signal has overtaken this line.
+      ;;
     asked-to-stop) stop_wanted=yes ;;
     waits) [[ $cause ]] || awaited_by[$1]=$3 heard_at[$1]=$SECONDS ;;
     ended) note_end "$1" "$3" ;;
@@ -314,7 +325,7 @@ note_exit() {
 
 # Runs one step. Sets its `status`, the `cause` of its end, and what blame_nodes needs.
 attempt() {
-  cause='' first_exited='' have_met='' has_finished='' is_ending=''
+  cause='' first_step='' first_exited='' have_met='' has_finished='' is_ending=''
   has_begun=() never_began=() failed_early=() end_of=() awaited_by=() heard_at=() # by rank
   ((fruitless++))
   local messages rank
@@ -346,6 +357,7 @@ attempt() {
   while kill -0 "$step" 2>/dev/null; do wait "$step"; done
   wait "$step"
   status=$?
+  note_progress
   note_early_failure_as_cause
   for rank in "${!never_began[@]}"; do
     [[ ${has_begun[rank]} || ${#has_begun[@]} == 0 ]] || leave_out "${node_of_rank[rank]}" "cannot start spikemux"
@@ -366,8 +378,7 @@ prepare_next_attempt() {
   leave_out_lost_nodes
   blame_nodes
   ((attempts++))
-  choose_nodes &&
-    echo "job.sh: going on from step $(status_of last_saved_step || echo 0) on ${#chosen[@]} of ${#nodes[@]} nodes" >&2
+  choose_nodes && echo "job.sh: going on from step $(saved_step) on ${#chosen[@]} of ${#nodes[@]} nodes" >&2
 }
 
 declare -A tasks_on left_out failed_in

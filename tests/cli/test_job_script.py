@@ -31,7 +31,9 @@ SLURM = {
 
 
 class Job:
-    def __init__(self, lab: Lab, every: object = 30, queue: str = "7 7\n", **variables: str) -> None:
+    def __init__(
+        self, lab: Lab, every: object = 30, queue: str = "7 7\n", after: int = 0, **variables: str
+    ) -> None:
         self.lab = lab
         for name, text in COMMANDS.items():
             (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
@@ -47,7 +49,11 @@ class Job:
         )
         lab.enter_context(self.script)
         lab.callback(self.script.kill)
-        until(lambda: (lab.status() or {}).get("done_step" if every == "never" else "last_saved_step"))
+        until(
+            lambda: (
+                (lab.status() or {}).get("done_step" if every == "never" else "last_saved_step", 0) > after
+            )
+        )
         self.step = int((lab.path / "step").read_text())
         lab.callback(lambda: self.script.returncode in (None, -signal.SIGTERM) and self.signal_step(9))
 
@@ -229,6 +235,22 @@ def test_a_job_that_fails_once_its_warning_is_due_goes_back_into_the_queue(lab):
     (lab.path / "end").write_text(f"{int(time.time()) + 300}\n")
     job.signal_step(signal.SIGKILL)
     assert job.end() == 128 + signal.SIGKILL and len(job.steps()) == 1 and job.requeues() == ["requeue 7"]
+
+
+def test_a_save_counts_although_its_rank_could_not_tell_of_it(lab):
+    """The script gets only what the rank has written before its first interval."""
+    first = lab.start_endless(1)
+    first.when_saved_again()
+    first.stop()
+    before = lab.status()["last_saved_step"]
+    (lab.path / "spikemux").write_text(
+        f'#!/bin/bash\nexec "{PROGRAM}" "$@" 2> >(sed -u \'/going on from step/,$d\' >&2)\n'
+    )
+    (lab.path / "spikemux").chmod(0o755)
+    job = Job(lab, after=before)
+    (lab.path / "end").write_text(f"{int(time.time()) + 300}\n")
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 128 + signal.SIGKILL and job.requeues() == ["requeue 7"]
 
 
 def test_a_cancelled_job_whose_ranks_were_killed_does_not_go_on(lab):

@@ -79,7 +79,8 @@ void Monitor::on_start(Step step) {
     if (!job_.witness || speaks_for_folder()) remove_drafts_of_report(job_.folder);
     if (!notes_.has_reported) remove_report(job_.folder, *make_guarded_disk(job_.folder, job_.check_folder));
   }
-  saved_step_ = step;
+  on_saved(step);
+  state_start(step);
   simulates_in_ = epoch;
   if (started_.exchange(true) || step > 0) progress_.tell_of_start(step, outbox_);
   interval_began_ = Clock::now();
@@ -97,9 +98,7 @@ void Monitor::on_interval(Interval /*interval*/) {
   interval_times_.add(now - std::exchange(interval_began_, now));
 }
 
-void Monitor::on_saved(Step step) {
-  if (step > saved_step_.exchange(step)) has_saved_ = true;
-}
+void Monitor::on_saved(Step step) { saved_step_ = step; }
 
 void Monitor::on_notice(const std::string& text) { outbox_.post(text); }
 
@@ -177,7 +176,6 @@ Liveness Monitor::refresh_status() {
       liveness.epoch != simulates_in_ || (liveness.done_step == 0 && advanced_in_ == liveness.epoch);
   if (stands_for_disk_ && status.waiting_for.empty()) status.waiting_for = {communicator_.rank()};
   if (stands_for_disk_ || (started_ && is_recovering)) status.state = State::waiting;
-  if (has_saved_) state_save();
   if (user_wants_stop()) state_request_to_stop();
   if (!status.waiting_for.empty()) state_wait(status.waiting_for);
   speaks_for_folder() ? status_.refresh() : status_.refresh_sparingly();

@@ -110,7 +110,6 @@ class Monitor final : public RunObserver {
   std::atomic<bool> started_{false};
   std::atomic<Epoch> simulates_in_{0};
   std::atomic<Step> saved_step_{0};
-  std::atomic<bool> has_saved_{false};
   std::mutex leaving_;
   std::jthread thread_;
 };

@@ -86,8 +86,8 @@ void state_meeting() {
   if (states_facts()) facts->state_once("met");
 }
 
-void state_save() {
-  if (states_facts()) facts->state_once("saved");
+void state_start(Step step) {
+  if (states_facts()) facts->state_once(fmt::format("simulates {}", step));
 }
 
 void state_request_to_stop() {

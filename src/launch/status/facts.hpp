@@ -11,14 +11,15 @@ namespace spikemux::launch {
 
 struct Outcome;
 
-/// The first call. Of the children that this process forks later, only saves and requests to stop are stated.
+/// The first call. Of the children that this process forks later, only starts and requests to stop are
+/// stated.
 void state_beginning();
 bool states_facts();
 
 /// This task has passed its own checks, and so have all others.
 void state_meeting();
-/// Of a step that was not saved when this command began.
-void state_save();
+/// Before the first interval. Any later step that the folder shows as saved is then this command's.
+void state_start(Step step);
 void state_request_to_stop();
 
 /// Call one of these several times a second while this task waits: it is also its sign of life. The ranks
