@@ -41,36 +41,29 @@ def test_an_end_of_a_cut_link_that_only_copies_take_is_evicted(lab):
     runs[0].when_saved_again()
 
 
-@open_bug(596, "a cut link counts only once the ranks wait on it")
 def test_a_machine_with_two_cut_links_goes_although_the_run_uses_only_one(lab):
     cluster = Cluster(lab, 6)
     cables = [CableBetween(cluster, 1, far) for far in (2, 5)]
     runs = cluster.start_endless(6, "--evict-after", 5, "--shares", "equal")
     for cable in cables:
         cable.works.clear()
-    evicted = first_evicted(runs[0])
-    assert evicted in ([1], [2], [5])
-    demand(evicted == [1], evicted)
+    assert first_evicted(runs[0]) == [1]
     runs[0].when_saved_again()
     assert runs[0].status()["evicted"] == [1]
 
 
-@open_bug(478, "the first machine takes both far ends for silent")
 def test_a_first_machine_with_two_cut_links_is_evicted(lab):
     cluster = Cluster(lab, 5)
     cables = [CableBetween(cluster, 0, far) for far in (1, 3)]
     runs = cluster.start_endless(5, "--evict-after", 5)
     for cable in cables:
         cable.works.clear()
-    evicted = first_evicted(runs[2])
-    assert {*evicted} <= {0, 1, 3}
-    demand(evicted == [0], evicted)
+    assert first_evicted(runs[2]) == [0]
     assert runs[0].end() == 3 and "was evicted" in runs[0].log
     runs[1].when_saved_again()
     cluster.stop(runs[1:])
 
 
-@open_bug(597, "all cuts share one clock")
 def test_short_cuts_of_different_links_do_not_add_up_to_an_eviction(lab):
     """Machine 3 waits for one end of the early cut when it loses both, so the wait has no break."""
     cluster = Cluster(lab, 4)
@@ -80,7 +73,6 @@ def test_short_cuts_of_different_links_do_not_add_up_to_an_eviction(lab):
         for cable in (early, *late):
             cable.works.clear() if cable in cut else cable.works.set()
         time.sleep(seconds)
-    demand(not evicts(runs[0]), runs[0].log)
     done = runs[0].status()["done_step"]
     runs[0].when(lambda status: status["done_step"] > done + 300, "further steps")
     assert not evicts(runs[0])

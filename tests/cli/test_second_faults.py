@@ -45,7 +45,7 @@ def test_a_short_pause_of_those_that_wait_does_not_put_the_naming_off(lab):
     """The missing rank is no neighbour of the first, which therefore does not probe it."""
     *waiting, missing = Cluster(lab, 8).start_endless(8, "--routing", "routed")
     ranks = [pid for run in waiting for pid in run.status()["pids"]]
-    for _ in range(5):  # On a busy machine, the short pause may come after the naming.
+    for _ in range(10):  # On a busy machine, the short pause may come after the naming.
         signal_all(missing, signal.SIGSTOP)
         due = time.monotonic() + 2
         time.sleep(1)

@@ -278,7 +278,8 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
   if (heeds_stop_of(from, state)) request_stop(state.stop);
-  if (state.gives_up && is_present(from) && waits_in_vain()) return give_up();
+  const bool is_needed = contains(own_.history.latest().machines, from);
+  if (state.gives_up && is_needed && is_present(from) && waits_in_vain()) return give_up();
   if (!state.terms || !contains(state.history.latest().machines, self_)) return;
   if (own_.terms ? !own_.has_command_of(state) : state.terms->body.empty()) return;
   History history = own_.history;
@@ -317,6 +318,10 @@ void Agreement::lead_or_follow(bool is_tick) {
     if (limits_.evict_after && search_width_ == machine_count_) evict(roll);
   }
   own_.evicting_leader = eviction_ && eviction_->is_expected() ? led_by : std::nullopt;
+  own_.to_call = eviction_ ? eviction_->to_call() : MachineSet();
+  // It may not reach enough voters to leave itself out.
+  own_.stands_aside =
+      ranks_.are_stuck() && (own_.stands_aside || (eviction_ && eviction_->blames_cuts_on(self_)));
   if (eviction_) own_.obstacle = eviction_->obstacle();
   if (!led_by || led_by == self_) return;
   const MemberState& leaders = states_.at(*led_by);
@@ -405,9 +410,19 @@ void Agreement::make_calls() {
   const bool is_active = this->is_active();
   const bool searches = is_active && led_by.value_or(self_) == self_;
   search_width_ = searches ? std::min(next_search_width(), machine_count_) : 0;
+  const auto follows_or_tests = [&](Machine machine) {
+    return is_active && !searches &&
+           (machine == led_by || contains(states_.at(led_by.value()).to_call, machine));
+  };
+  own_.unanswering = those_of(own_.history.ran.machines, [&](Machine machine) {
+    return silences_[machine].unanswered_calls > ticks_present;
+  });
+  own_.heard = those_of(own_.missing, [&](Machine machine) {
+    return machine != self_ && is_present(machine) && states_.at(machine).phase >= Phase::running;
+  });
   for (Machine machine = 0; machine < machine_count_; ++machine) {
     Silence& silence = silences_[machine];
-    if (machine != self_ && (machine < search_width_ || (is_active && machine == led_by))) {
+    if (machine != self_ && (machine < search_width_ || follows_or_tests(machine))) {
       if (machine == led_by || silence.since_call > 1) call(machine);
       count_up(silence.unanswered_calls);
     } else if (std::exchange(silence.unanswered_calls, 0) > ticks_present) {
@@ -499,7 +514,8 @@ std::optional<Machine> Agreement::leader() const {
     const auto is_behind = [&] {
       return machine != self_ && own_.phase >= Phase::running && states_.at(machine).phase < Phase::running;
     };
-    if (is_present(machine) && !is_behind()) return machine;
+    const auto stands_aside = [&] { return (machine == self_ ? own_ : states_.at(machine)).stands_aside; };
+    if (is_present(machine) && !is_behind() && !stands_aside()) return machine;
   }
   return {};
 }

@@ -10,25 +10,14 @@ namespace {
 constexpr Duration links_return_within = std::chrono::seconds(10);
 /// A leader that has just begun to call must give all machines the time to answer.
 constexpr Duration shortest_evict_after = std::chrono::seconds(1);
+/// Before it chooses an end of a cut link, they must also have called both, and told it.
+constexpr Duration time_to_find_cuts = std::chrono::seconds(3);
 
 bool can_all_follow(const History& history, const States& present) {
   return std::ranges::all_of(present, [&](const auto& entry) {
     return !contains(history.latest().machines, entry.first) ||
            History(entry.second->history).follow(history, entry.first);
   });
-}
-
-/// The machine that is an end of the most cut links. Of equals it is the last, since the first has the
-/// record.
-std::optional<Machine> end_of_cuts(const States& present) {
-  std::map<Machine, unsigned, std::greater<>> cuts;
-  for (const auto& [machine, state] : present) {
-    if (!state->unreachable) continue;
-    ++cuts[machine];
-    ++cuts[*state->unreachable];
-  }
-  if (cuts.empty()) return {};
-  return std::ranges::max_element(cuts, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
 }  // namespace
@@ -38,15 +27,20 @@ Eviction::Eviction(const MemberState& own, const Limits& limits, AreOnOwnDisk ar
       evict_after_(std::max(limits.evict_after.value(), shortest_evict_after)),
       timeout_(limits.timeout),
       needs_first_(limits.needs_first),
-      are_on_own_disk_(std::move(are_on_own_disk)) {}
+      are_on_own_disk_(std::move(are_on_own_disk)),
+      cut_links_(needs_first_ ? 1 : 0) {}
 
 std::optional<History> Eviction::on_tick(const Roll& roll) {
   const Suspects suspects = find_suspects(roll);
-  obstacle_ = suspects.all.empty() ? Obstacle::none : propose_without(suspects.all, roll.present).obstacle;
-  is_expected_ = !suspects.all.empty() && obstacle_ == Obstacle::none;
-  in_majority_for_ = suspects.all.empty() || is_expected_ ? in_majority_for_ + tick : Duration();
-  // The votes may have been split, or a voter restarted before its generation ran.
-  divided_for_ = can_all_follow(own_.history, roll.present) ? Duration() : divided_for_ + tick;
+  obstacle_ = suspects.all.empty()
+                  ? Obstacle::none
+                  : propose_without(cut_links_.with_further_ends(suspects.all), roll.present).obstacle;
+  in_the_way_ = suspects.all;
+  in_majority_for_ = suspects.all.empty() || is_expected() ? in_majority_for_ + tick : Duration();
+  // The votes may have been split, or a voter restarted before its generation ran. Uniting all is of no use
+  // beside a cut link, and would begin every timeout anew.
+  const bool must_unite = cut_links_.empty() && !can_all_follow(own_.history, roll.present);
+  divided_for_ = must_unite ? divided_for_ + tick : Duration();
   const Duration time_to_settle = std::min(evict_after_, links_return_within);
   if (suspects.due.empty())
     return divided_for_ > time_to_settle ? propose_without({}, roll.present).history : std::nullopt;
@@ -58,10 +52,12 @@ std::optional<History> Eviction::on_tick(const Roll& roll) {
 
 Eviction::Suspects Eviction::find_suspects(const Roll& roll) {
   const Generation& generation = own_.history.latest();
-  States working;
+  States running;
+  States working;  // in this generation
   for (const Machine machine : generation.machines) {
     const MemberState* state = roll.present.contains(machine) ? roll.present.at(machine) : nullptr;
-    if (state != nullptr && state->phase >= Phase::running && state->history.latest() == generation)
+    if (state != nullptr && state->phase >= Phase::running) running[machine] = state;
+    if (running.contains(machine) && running[machine]->history.latest() == generation)
       working[machine] = state;
     Times& times = times_[machine];
     times.silent = state != nullptr || contains(roll.reading, machine) ? Duration() : times.silent + tick;
@@ -70,15 +66,28 @@ Eviction::Suspects Eviction::find_suspects(const Roll& roll) {
   const auto for_at_least = [&](Duration Times::*which, Duration time) {
     return those_of(generation.machines, [&](Machine machine) { return times_[machine].*which >= time; });
   };
-  const Duration cut_for = std::exchange(cut_for_, {});
-  if (MachineSet silent = for_at_least(&Times::silent, tick); !silent.empty())
-    return among_silent(std::move(silent));
+  MachineSet silent = for_at_least(&Times::silent, tick);
+  const MachineSet spare = those_of(without(own_.history.ran.machines, generation.machines),
+                                    [&](Machine machine) { return roll.present.contains(machine); });
+  cut_links_.on_tick(running, silent, spare);
+  const auto end_of_cuts = [&](Duration time) {
+    const std::optional<Machine> end = cut_links_.worst_end(time);
+    return end ? MachineSet{*end} : MachineSet();
+  };
+  const Duration cut_limit = std::max(evict_after_, time_to_find_cuts);
+  Suspects at_cuts{end_of_cuts({}), end_of_cuts(cut_limit)};
+  // Machines that are silent only to the leader stay if another one has more cut links.
+  const auto has_fewer_cuts = [&](Machine machine) {
+    return cut_links_.count_at(machine) > 0 &&
+           cut_links_.count_at(machine) < cut_links_.count_at(at_cuts.all[0]);
+  };
+  if (!silent.empty()) {
+    if (!at_cuts.all.empty() && std::ranges::all_of(silent, has_fewer_cuts)) return at_cuts;
+    return among_silent(std::move(silent), at_cuts.all.empty() ? evict_after_ : cut_limit);
+  }
   if (working.size() < generation.machines.size())
     return {for_at_least(&Times::without_ranks, tick), for_at_least(&Times::without_ranks, timeout_)};
-  if (const std::optional<Machine> end = end_of_cuts(working)) {
-    cut_for_ = cut_for + tick;
-    return {{*end}, cut_for_ > evict_after_ ? MachineSet{*end} : MachineSet()};
-  }
+  if (!at_cuts.all.empty()) return at_cuts;
   Duration least_patience = Duration::max();
   for (const auto& [machine, state] : working)
     least_patience = std::min(least_patience, state->progress_timeout);
@@ -90,17 +99,18 @@ Eviction::Suspects Eviction::find_suspects(const Roll& roll) {
 
 // Machines that are lost one after the other go together, which saves a build. But one that comes and goes
 // must not put the others' eviction off for ever.
-Eviction::Suspects Eviction::among_silent(MachineSet silent) {
+Eviction::Suspects Eviction::among_silent(MachineSet silent, Duration limit) {
   const auto silent_for = [&](Duration time) {
     // The first tick counts before any call could be answered.
     return those_of(silent, [&](Machine machine) { return times_[machine].silent - tick > time; });
   };
-  MachineSet due = silent_for(evict_after_);
-  if (due != silent && silent_for(3 * evict_after_).empty()) due.clear();
+  MachineSet due = silent_for(limit);
+  if (due != silent && silent_for(3 * limit).empty()) due.clear();
   return {std::move(silent), std::move(due)};
 }
 
-// A generation that has not yet run may have left out a machine that is back, and is needed now.
+// A generation that has not yet run may have left out a machine that is back, and is needed now. But one that
+// would bring its cut link back stays out, or the ends of two cuts would take turns for ever.
 Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const States& present) const {
   if (needs_first_ && contains(left_out, 0)) return {.obstacle = Obstacle::script};
   const History& history = own_.history;
@@ -108,6 +118,7 @@ Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const S
   bool had_other_disks = false;
   for (const Machine machine : without(history.ran.machines, left_out)) {
     const auto entry = present.find(machine);
+    if (!without(cut_links_.cut_from(machine), left_out).empty()) continue;
     if (entry != present.end() || contains(history.latest().machines, machine))
       next.machines.push_back(machine);
     if (entry == present.end()) continue;

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "launch/agreement/member_state.hpp"
+#include "launch/agreement/cut_links.hpp"
 
 namespace spikemux::launch {
 
@@ -14,8 +14,6 @@ struct Limits {
   Duration progress_timeout = Duration::max();
   bool needs_first = false;  ///< The first machine has the run's script, so it is never evicted.
 };
-
-using States = std::map<Machine, const MemberState*>;
 
 class Eviction {
  public:
@@ -34,9 +32,14 @@ class Eviction {
   /// Gives a history with the next generation, once the present one is to be given up.
   std::optional<History> on_tick(const Roll& roll);
   /// Whether the last tick found machines in the way that a majority can do without.
-  bool is_expected() const { return is_expected_; }
+  bool is_expected() const { return !in_the_way_.empty() && obstacle_ == Obstacle::none; }
   /// If it found machines in the way that must stay, why they must.
   Obstacle obstacle() const { return obstacle_; }
+  /// Whether the last tick found `machine` in the way, with several cut links.
+  bool blames_cuts_on(Machine machine) const {
+    return contains(in_the_way_, machine) && cut_links_.count_at(machine) > 1;
+  }
+  const MachineSet& to_call() const { return cut_links_.to_call(); }
 
  private:
   /// For how long a machine has been so.
@@ -58,7 +61,7 @@ class Eviction {
   };
 
   Suspects find_suspects(const Roll& roll);
-  Suspects among_silent(MachineSet silent);
+  Suspects among_silent(MachineSet silent, Duration limit);
   Proposal propose_without(const MachineSet& left_out, const States& present) const;
 
   const MemberState& own_;
@@ -67,10 +70,10 @@ class Eviction {
   bool needs_first_;
   AreOnOwnDisk are_on_own_disk_;
   std::map<Machine, Times> times_;
-  Duration cut_for_{};
+  CutLinks cut_links_;
   Duration divided_for_{};
   Duration in_majority_for_{};
-  bool is_expected_ = false;
+  MachineSet in_the_way_;
   Obstacle obstacle_ = Obstacle::none;
 };
 

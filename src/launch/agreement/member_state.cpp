@@ -18,7 +18,8 @@ template <class State>
 auto flags_of(State& state) {
   return std::array{&state.wants_answer,      &state.begins_run,      &state.missing_are_reading,
                     &state.has_working_ranks, &state.had_other_disks, &state.gives_up,
-                    &state.has_current_disk,  &state.needs_voucher,   &state.shares_disk};
+                    &state.has_current_disk,  &state.needs_voucher,   &state.shares_disk,
+                    &state.stands_aside};
 }
 
 }  // namespace
@@ -47,7 +48,8 @@ Bytes MemberState::encode(TimePoint now, bool with_body, bool receiver_prepares)
   put_history(writer, history);
   for_each_number(*this, [&](const auto& field) { writer.put(field); });
   for (const bool* flag : flags_of(*this)) writer.varint(*flag ? 1 : 0);
-  for (const MachineSet* machines : {&missing, &unready, &starved}) put_machines(writer, *machines);
+  for (const MachineSet* machines : {&missing, &unready, &starved, &to_call, &unanswering, &heard})
+    put_machines(writer, *machines);
   writer.array(!terms || receiver_prepares ? ByteView(folder_state) : ByteView());
   writer.array(objection);
   for (const auto& machine : {unreachable, evicting_leader}) writer.varint(machine ? *machine + 1 : 0);
@@ -68,7 +70,8 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
   MemberState state{get_history(reader, machine_count)};
   for_each_number(state, [&]<class Field>(Field& field) { field = reader.get<Field>(); });
   for (bool* flag : flags_of(state)) *flag = reader.varint() != 0;
-  for (MachineSet* machines : {&state.missing, &state.unready, &state.starved})
+  for (MachineSet* machines :
+       {&state.missing, &state.unready, &state.starved, &state.to_call, &state.unanswering, &state.heard})
     *machines = get_machines(reader, machine_count);
   state.folder_state = reader.array<std::byte>();
   state.objection = reader.text();

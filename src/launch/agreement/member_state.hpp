@@ -87,6 +87,12 @@ struct MemberState {
   Obstacle obstacle = Obstacle::none;  ///< The last that its leader has met.
   bool gives_up = false;
 
+  // For CutLinks.
+  MachineSet to_call = {};      ///< A leader's followers call these too, which may be ends of cut links.
+  MachineSet unanswering = {};  ///< Those that the member calls in vain.
+  MachineSet heard = {};        ///< Those of `missing` that it hears at work.
+  bool stands_aside = false;  ///< It has found the most cut links at itself, and leads no more in this wait.
+
   // For Vouching.
   bool serves_script = false;     ///< Equal for all members, and not sent.
   bool has_current_disk = false;  ///< Its machine remembers that the folder is no old one.

@@ -76,6 +76,8 @@ class Fleet {
   /// As if `machines` had saved a step with others that the fleet does not have.
   void save_with_successors(const launch::MachineSet& machines);
   void cut(const std::vector<Route>& routes);
+  /// For good. The ranks do not notice it.
+  void cut_unused(const std::vector<Route>& routes) { network_.cut(routes); }
   void heal(const std::vector<Route>& routes);
 
   std::size_t disks_of(const launch::MachineSet& machines) const;

@@ -59,6 +59,8 @@ MakeStory story_of_replacement;
 MakeStory story_of_evictions;
 /// Too few machines are left or come, and all give up in time.
 MakeStory story_of_giving_up;
+/// Two links are cut. Their common end goes, whether or not it leads, or else one end of each.
+MakeStory story_of_two_cuts;
 
 /// Loses the last machine and then the first, and prints what that costs.
 std::unique_ptr<Story> large_story(Timeline& timeline, Machine count);

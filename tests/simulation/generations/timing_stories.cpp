@@ -140,6 +140,52 @@ class Evictions final : public Story {
   }
 };
 
+class TwoCuts final : public Story {
+ public:
+  explicit TwoCuts(Timeline& timeline)
+      : Story{timeline, static_cast<Machine>(timeline.chance().between(4, 9)),
+              timeline.chance().spread(2s, 15s)} {}
+
+ private:
+  void plot() override {
+    start_all();
+    chance_.one_in(3) ? cut_apart() : cut_at_one_machine();
+  }
+
+  void cut_apart() {
+    MachineSet uncut = all_;
+    for (int cuts = 0; cuts < 2; ++cuts) {
+      const Machine one = chance_.pick(uncut);
+      const Machine other = chance_.pick(without(uncut, {one}));
+      uncut = without(without(uncut, {one}), {other});
+      fleet_.cut({{one, other}, {other, one}});
+    }
+    const Duration for_both = 2 * (evict_after_ + 2 * longest_eviction);
+    if (all_.size() == 4) {
+      expect(for_both + 2 * timeout_, "all to give up",
+             [&] { return std::ranges::none_of(all_, std::bind_front(&Fleet::is_alive, &fleet_)); });
+      return;
+    }
+    expect_progress(for_both, "two cut links without a common end");
+    if (fleet_.ran().machines.size() + 2 != all_.size())
+      timeline_.fail("eviction: two cuts cost three machines");
+  }
+
+  void cut_at_one_machine() {
+    const Machine bad = chance_.one_in(2) ? all_.front() : chance_.pick(all_);
+    MachineSet reached = without(all_, {bad});
+    for (const auto cut : {&Fleet::cut, chance_.pick({&Fleet::cut, &Fleet::cut_unused})}) {
+      const Machine far = chance_.pick(reached);
+      reached = without(reached, {far});
+      (fleet_.*cut)({{bad, far}, {far, bad}});
+    }
+    // A leader gives way to the next, which counts anew.
+    if (expect_eviction({bad}, evict_after_ + 2 * longest_eviction, "two cut links") < evict_after_)
+      timeline_.fail("patience: a machine is evicted too early after two cut links");
+    expect(longest_eviction, "the evicted machine to leave", [&] { return !fleet_.is_alive(bad); });
+  }
+};
+
 class GivingUp final : public Story {
  public:
   explicit GivingUp(Timeline& timeline)
@@ -226,6 +272,8 @@ class Large final : public Story {
 std::unique_ptr<Story> story_of_evictions(Timeline& timeline) {
   return std::make_unique<Evictions>(timeline);
 }
+
+std::unique_ptr<Story> story_of_two_cuts(Timeline& timeline) { return std::make_unique<TwoCuts>(timeline); }
 
 std::unique_ptr<Story> story_of_giving_up(Timeline& timeline) { return std::make_unique<GivingUp>(timeline); }
 
