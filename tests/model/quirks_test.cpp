@@ -72,21 +72,21 @@ TEST(Quirks, MatterToTheModelsThatTheyChange) {
 }
 
 TEST(Quirks, MatterToNoOtherModel) {
-  for (const std::string& text :
-       {onto_e + "weight = 'redraw(normal(), min = 0) * 10 ** uniform(0, 2) + source_index ** 2'",
-        ports("'2 + x', 'uniform(3, 4) + y', 'uniform(1, 2)'"), masked(8, "mask.circular.radius = 0.5"),
-        masked(7, "mask.circular.radius = 0.5\nallow_multapses = false"),
-        masked(8, "mask.rectangular = { lower_left = [-2, -2], upper_right = [2, 2] }"),
-        poisson + "draws.stream = 7\ndelay = 2\n" + poisson + "draws.stream = 7\ndelay = 2.01",
-        poisson + "draws.stream = 7\ndelay = 'uniform(1, 2)'\n" + poisson +
-            "draws.stream = 7\ndelay = 'uniform(1, 2)'",
-        poisson + "draws.stream = 7\nneurons = [1]\n" + poisson +
-            "draws.stream = 7\ndelay = 2\nneurons = [2]",
-        poisson + "draws.stream = 1\n" + poisson + "stream = 1",
-        poisson + "draws = { stream = 1, seed = 5 }\n" + poisson,
-        poisson + "draws.stream = 1\n[[stimulus]]\nmodel = 'dc_generator'\ntarget = 'E'",
-        learning + "weight = { distribution = 'normal', mean = 1, std = 10, min = 0 }"})
-    EXPECT_EQ(quirks_that_matter(text), "") << text;
+  const std::string texts[] = {
+      onto_e + "weight = 'redraw(normal(), min = 0) * 10 ** uniform(0, 2) + source_index ** 2'",
+      ports("'2 + x', 'uniform(3, 4) + y', 'uniform(1, 2)'"),
+      masked(8, "mask.circular.radius = 0.5"),
+      masked(7, "mask.circular.radius = 0.5\nallow_multapses = false"),
+      masked(8, "mask.rectangular = { lower_left = [-2, -2], upper_right = [2, 2] }"),
+      poisson + "draws.stream = 7\ndelay = 2\n" + poisson + "draws.stream = 7\ndelay = 2.01",
+      poisson + "draws.stream = 7\ndelay = 'uniform(1, 2)'\n" + poisson +
+          "draws.stream = 7\ndelay = 'uniform(1, 2)'",
+      poisson + "draws.stream = 7\nneurons = [1]\n" + poisson + "draws.stream = 7\ndelay = 2\nneurons = [2]",
+      poisson + "draws.stream = 1\n" + poisson + "stream = 1",
+      poisson + "draws = { stream = 1, seed = 5 }\n" + poisson,
+      poisson + "draws.stream = 1\n[[stimulus]]\nmodel = 'dc_generator'\ntarget = 'E'",
+      learning + "weight = { distribution = 'normal', mean = 1, std = 10, min = 0 }"};
+  for (const std::string& text : texts) EXPECT_EQ(quirks_that_matter(text), "") << text;
 }
 
 TEST(Quirks, WithoutThemAWeightOfTheOtherSignThanWmaxIsRefused) {

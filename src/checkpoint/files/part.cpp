@@ -143,11 +143,19 @@ void PartReader::read(SourceId id, Bytes& item) {
 }
 
 void PartReader::verify() const {
-  for (Scan scan(*this); !scan.done();) scan.next();
+  constexpr std::size_t at_once = 1 << 18;  // A scan copies its entries, and the run's memory is in use.
+  for (std::size_t first = 0; first < index_.size(); first += at_once) {
+    Scan scan(*this, std::span(index_).subspan(first, std::min(at_once, index_.size() - first)));
+    while (!scan.done()) scan.next();
+  }
 }
 
-PartReader::Scan::Scan(const PartReader& part, double start) : part_(part), entries_(part.index_) {
+PartReader::Scan::Scan(const PartReader& part, std::span<const ItemEntry> entries)
+    : part_(part), entries_(entries.begin(), entries.end()) {
   sort_by_offset(entries_);
+}
+
+PartReader::Scan::Scan(const PartReader& part, double start) : Scan(part, part.index_) {
   const auto first = static_cast<std::ptrdiff_t>(start * static_cast<double>(entries_.size()));
   std::rotate(entries_.begin(), entries_.begin() + first, entries_.end());
 }

@@ -109,6 +109,8 @@ class PartReader final : public ItemReader {
    public:
     /// Starts at `start` (0 to 1) of the way through the file, and wraps around.
     explicit Scan(const PartReader& part, double start = 0);
+    /// Of some entries of its index.
+    Scan(const PartReader& part, std::span<const ItemEntry> entries);
     bool done() const { return next_ == entries_.size(); }
     /// The item is valid until the next call.
     std::pair<SourceId, ByteView> next();

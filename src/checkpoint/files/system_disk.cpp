@@ -9,6 +9,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/reading.hpp"
 #include "base/renaming.hpp"
 #include "spikemux/disk.hpp"
 
@@ -25,7 +26,7 @@ std::string describe(const char* operation, const Path& path, int error) {
 
 [[noreturn]] void fail_on_stored(const char* operation, const Path& path, int error = errno) {
   if (shows_broken_file(error)) throw BrokenFile(describe(operation, path, error));
-  fail(operation, path, error);
+  throw ReadFailure(operation, path, error);
 }
 
 template <class Call>

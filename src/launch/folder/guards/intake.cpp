@@ -23,7 +23,11 @@
 namespace spikemux::launch {
 namespace {
 
-bool is_disk_error(const Error& error) { return dynamic_cast<const DiskError*>(&error) != nullptr; }
+/// A lack of permission is none, since another try would end alike.
+bool is_disk_error(const Error& error) {
+  const auto* failure = dynamic_cast<const ReadFailure*>(&error);
+  return failure != nullptr ? !failure->is_denied() : dynamic_cast<const DiskError*>(&error) != nullptr;
+}
 
 struct Subfolder {
   Path path;
