@@ -180,3 +180,33 @@ def test_a_population_keeps_its_values_with_its_old_position_as_its_stream(lab):
         records.append(lab.call("spikes", len(records), "--population", "B").stdout.split()[1::2])
     assert records[0]
     demand(records[0] == records[1])
+
+
+def poisson_twin(name, delay, start=0):
+    return f"""[[stimulus]]
+model = "poisson_generator"
+rate = 900
+target = "{name}"
+delay = {delay}
+start = {start}
+draws = {{ stream = 1000, first_id = {1 if name == "A" else 38} }}
+"""
+
+
+def spikes_of_a(lab, folder, text):
+    lab.call("run", write(lab, text, "parrot_neuron"), "--out", folder)
+    return [row for row in rows(lab, "spikes", folder, "--format", "gdf") if row[0] <= 37]
+
+
+def test_a_twins_spikes_depend_neither_on_the_order_nor_on_later_twins(lab):
+    first, second, later = poisson_twin("A", 2), poisson_twin("B", 1), poisson_twin("B", 1, start=20)
+    assert spikes_of_a(lab, "one", first + second) == spikes_of_a(lab, "swapped", second + first) != []
+    assert spikes_of_a(lab, "alone", first) == spikes_of_a(lab, "joined", later + first)
+
+
+@open_bug(661, "a later twin cannot have other delays than one with a delay for each target")
+def test_a_later_twin_may_join_one_with_random_delays(lab):
+    first = poisson_twin("A", '"uniform(1, 3)"')
+    text = first + poisson_twin("B", 1, start=20)
+    demand("twin starts later" not in lab.call("plan", write(lab, text), expect=None).stderr)
+    assert spikes_of_a(lab, "alone", first) == spikes_of_a(lab, "joined", text)

@@ -62,6 +62,10 @@ TEST(Space, MakesTheConnectionsOfNest) {
     }
     EXPECT_EQ(count_of(incoming), static_cast<std::size_t>(count)) << text;
     EXPECT_EQ(sum, checksum) << text;
+    if (projection.find("allow_oversized_mask=true") != std::string::npos) continue;
+    ModelOverrides as_file = delay;
+    as_file.assignments.emplace_back("simulation.from_script=false");
+    EXPECT_EQ(draw_all(parse_model(text, "m.toml", as_file)), incoming) << text;
   }
   EXPECT_EQ(number, 200);
 }

@@ -25,6 +25,9 @@ unsigned bit_if(bool is_drawn, Purpose purpose) {
 }
 
 bool is_constant(const Distribution& value) { return value.kind == Distribution::Kind::constant; }
+bool has_one_delay(const Stimulus& each) {
+  return is_constant(each.delay_ms) || each.delay_ms.min == each.delay_ms.max;
+}
 bool takes_sections_stream(const Distribution& value) { return !is_constant(value) && !value.draws; }
 
 StreamUse use_of(const Model& model, std::size_t position, Stream own, const std::optional<Draws>& given,
@@ -95,32 +98,40 @@ void refuse_unasked_twins(std::span<const StreamUse> uses, std::span<const Table
   }
 }
 
-/// Whether targets that get the same train have the same delay.
-bool have_equal_delays(const Model& model, const Stimulus& one, const Stimulus& other) {
-  const auto delays_of = [&](const Stimulus& stimulus) {
-    const SourceId first = stimulus.draws.value_or(Draws()).first_neuron;
-    Distribution delay = stimulus.delay_ms;
-    if (is_constant(delay) || delay.min == delay.max)
-      return value_digest(Distribution::constant(shortest_delay(delay, model.step_ms)));
-    if (delay.draws) delay.draws->first_neuron -= first;
-    std::vector<double> listed = stimulus.listed_delays_ms;
-    for (std::size_t nth = 0; nth < stimulus.listed_delays_ms.size(); ++nth)
-      listed.push_back(stimulus.targets[nth] - first);
-    return listed.empty() ? value_digest(delay) : value_digest(listed);
-  };
-  return delays_of(one) == delays_of(other);
+/// Equal for twins whose targets get the same train after the same delay.
+Digest digest_of_delays(const Model& model, const Stimulus& stimulus) {
+  const SourceId first = stimulus.draws.value_or(Draws()).first_neuron;
+  Distribution delay = stimulus.delay_ms;
+  if (has_one_delay(stimulus))
+    return value_digest(Distribution::constant(shortest_delay(delay, model.step_ms)));
+  if (delay.draws) delay.draws->first_neuron -= first;
+  std::vector<double> listed = stimulus.listed_delays_ms;
+  for (std::size_t nth = 0; nth < stimulus.listed_delays_ms.size(); ++nth)
+    listed.push_back(stimulus.targets[nth] - first);
+  return listed.empty() ? value_digest(delay) : value_digest(listed);
 }
 
-/// The first of the twins keeps its spikes if it has one delay, so that adding a twin does not change it.
-void delay_twins(std::span<const StreamUse> twins, Model& model) {
-  const Stimulus& first = model.stimuli[std::ranges::min(twins, {}, &StreamUse::position).position];
-  const auto is_like_first = [&](const StreamUse& twin) {
-    return have_equal_delays(model, first, model.stimuli[twin.position]);
+/// Only the twins that start first decide the trains, so neither their order nor a later twin changes those.
+void delay_twins(std::span<const StreamUse> uses, Model& model) {
+  std::vector<Stimulus*> twins;
+  for (const StreamUse& use : uses) twins.push_back(&model.stimuli[use.position]);
+  const auto shortest = [&](const Stimulus* twin) { return shortest_delay(twin->delay_ms, model.step_ms); };
+  std::ranges::sort(twins, {},
+                    [&](const Stimulus* twin) { return std::pair(twin->settings.start, shortest(twin)); });
+  const Stimulus& first = *twins.front();
+  const auto differs = [&, own = digest_of_delays(model, first)](const Stimulus* twin) {
+    return digest_of_delays(model, *twin) != own;
   };
-  if (twins.size() == 1 || std::ranges::all_of(twins, is_like_first)) return;
-  for (const StreamUse& twin : twins) {
-    if (!is_constant(first.delay_ms) || !is_like_first(twin))
-      model.stimuli[twin.position].twins_delay = shortest_delay(first.delay_ms, model.step_ms);
+  const auto other = std::ranges::find_if(twins, differs);
+  if (other == twins.end()) return;
+  if (!has_one_delay(first) && (*other)->settings.start > first.settings.start) {
+    throw InputError(
+        fmt::format("{}: this twin starts later than the one at {}, which has a delay for each target; give "
+                    "it the same delays, or other draws",
+                    (*other)->origin, first.origin));
+  }
+  for (Stimulus* twin : twins) {
+    if (!has_one_delay(*twin) || shortest(twin) != shortest(&first)) twin->twins_delay = shortest(&first);
   }
 }
 
