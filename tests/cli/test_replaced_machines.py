@@ -6,7 +6,7 @@ import socket
 import time
 
 import pytest
-from cluster import as_printed, kill_all
+from cluster import Cluster, as_printed, kill_all
 from known_bugs import demand, open_bug
 from lab import until
 from test_cut_off_witness import begin, first_step_of, save_with_successors, waiting_resume
@@ -110,3 +110,28 @@ def test_a_cut_at_a_start_costs_a_command_only_after_a_reboot(lab, is_rebooted):
     if is_rebooted:
         lab.start(*as_printed(early), folder="b")
     assert first_step_of(late) == saved
+
+
+@open_bug(667, "the first other machine of the list is taken for the second disk")
+@pytest.mark.parametrize("third", ["evicted", "new"])
+def test_two_disks_wait_for_a_third_machine_that_is_switched_off(lab, third):
+    if third == "evicted":
+        cluster, (first, *runs) = begin(lab, "abc", "--evict-after", 2)
+        kill_all([first])
+        until(lambda: all("going on without" in run.log for run in runs), "an eviction")
+        first_step_of(runs[0])
+        runs[0].when_saved_again()
+        reboot(lab, cluster, [0])
+    else:
+        cluster = Cluster(lab, 3)
+        runs = cluster.only([1, 2]).start_endless(3)
+    cluster.stop(runs)
+    saved = lab.status(cluster.folders[1])["last_saved_step"]
+    early = [waiting_resume(cluster, machine) for machine in (1, 2)]
+    with out_of_reach(cluster, 0):
+        pass
+    late = cluster.resume(0)
+    until(lambda: any(run.process.poll() for run in early) or "going on from" in late.log, "an outcome")
+    demand(not any("only other disk" in run.log for run in early), "a healthy machine is dismissed")
+    cluster.stop([late, *early])
+    cluster.finish(at_least=saved)

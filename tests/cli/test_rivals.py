@@ -1,10 +1,12 @@
 """Machines that may have been evicted go on without the others only at the user's word."""
 
 import shutil
+import signal
 
 import pytest
-from cluster import Cluster, kill_all, with_shorter_list
-from lab import ENDLESS, until
+from cluster import Cable, Cluster, kill_all, with_shorter_list
+from known_bugs import demand, open_bug
+from lab import ENDLESS, send, until
 from test_identity import ends
 from trees import snapshot
 
@@ -103,3 +105,65 @@ def test_one_lost_disk_of_three_needs_no_word_even_if_it_had_a_majority(lab):
     runs[-1].when(lambda status: status["state"] == "running" and status["done_step"] > 100, "the simulation")
     cluster.stop(runs)
     cluster.finish()
+
+
+def demand_refusal(cluster):
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    until(
+        lambda: runs[0].process.poll() or "going on from" in runs[0].log or is_simulating(runs[0]),
+        "an outcome",
+    )
+    demand(runs[0].process.poll(), runs[0].log)
+    assert ends(runs) == [2] * len(runs) and REFUSAL in runs[0].log
+
+
+def is_simulating(run):
+    status = run.lab.status(run.folder)
+    return status and status["state"] == "running" and status["done_step"] > 100
+
+
+@open_bug(665, "a successor's old folder passes for a disk of the last generation")
+@pytest.mark.parametrize("first_disks", ["abcd", "abc"])
+def test_an_old_folder_does_not_stand_for_a_replaced_machine(lab, first_disks):
+    """It is that of a machine that has left the list, or a backup."""
+    cluster, runs = begin(lab, first_disks, "--evict-after", 100)
+    cluster.stop(runs)
+    shutil.copytree(lab.path / first_disks[-1], lab.path / "old")
+    three = cluster.only([0, 1, 2])
+    runs = [three.resume(machine, "--processes", 3, "--checkpoint-every", 30) for machine in three.all]
+    for run in runs * 2:
+        run.when_saved_again()
+    kill_all(runs)
+    three.folders = ["run", "empty", "old"]
+    demand_refusal(three)
+
+
+@open_bug(666, "a successor's folder without a mark passes for that of a run that has not begun")
+def test_a_successor_that_has_not_joined_does_not_go_on_alone(lab):
+    cluster, runs = begin(lab, "abc", "--evict-after", 100)
+    for folder in cluster.folders[:2]:
+        send(lab.status(folder)["pids"], signal.SIGSTOP)
+    kill_all(runs[2:])
+    shutil.rmtree(lab.path / "c")
+    successor = cluster.resume(2)
+    when_ranks_start([successor])
+    kill_all([successor])
+    demand_refusal(cluster.only([2]))
+
+
+def when_ranks_start(runs):
+    for run in runs:
+        run.when(lambda status: status["pids"], "its rank")
+
+
+@open_bug(674, "a resume forgets the evictions before its ranks have joined")
+def test_a_resume_that_fails_does_not_forget_an_eviction(lab):
+    cluster, runs = begin(lab, "abcd", *EVICT)
+    for victim in (3, 2):
+        evict([runs[victim], runs[0]], [0])
+    cluster.stop(runs[:2])
+    Cable(cluster, lambda offset, position, data: data if offset == 0 else b"")
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    when_ranks_start(runs)
+    kill_all(runs)
+    demand_refusal(cluster.only([2, 3]))

@@ -1,0 +1,11 @@
+# Bug 666: a successor that is cut off before it joins goes on alone from step 0
+
+**Found** before 0.8.0 by a model that had not written the code, and tested the new guards against evicted and replaced machines.
+
+**How it shows.** One machine of three loses its disk, is resumed, fetches the model, and is cut off before it has a mark. The others evict it and go on. The shorter list that it prints simulates from step 0 beside them.
+
+**Cause.** `standing_of` takes a folder without a mark for one of a run in which nobody could vote yet. A successor's folder looks the same, since nothing stores that the run had begun.
+
+**Open, not tried.**
+
+**Test.** `tests/cli/test_rivals.py`: `a_successor_that_has_not_joined_does_not_go_on_alone`, an expected failure.
