@@ -6,6 +6,6 @@
 
 **Cause.** Each part makes a table, and the TOML library walks tables by recursion. Its limit of 256 levels counts only brackets.
 
-**Fix.** A key may have 64 parts. Since the library has no hook for that, a scan comes before it (`toml_text.cpp`). The scan would also refuse a comment or a name with 65 words that are joined by dots.
+**Fix.** A key may have 64 parts. Since the library has no hook for that, a scan comes before it (`toml_text.cpp`). At first it also scanned strings and comments, which was bug 663.
 
 **Test.** `tests/cli/test_model_refusals.py`: `a_key_of_very_many_parts_is_refused`, and the test after it.

@@ -25,6 +25,22 @@ def test_so_is_one_in_an_option(lab, assignment):
     )
 
 
+CHAIN = "600.5" + "-0.1" * 70
+
+
+@pytest.mark.parametrize("quote", ['"', "'", '"""', "'''"])
+def test_the_dots_of_a_text_or_a_comment_are_no_keys(lab, quote):
+    (lab.path / "m.toml").write_text(f"{MODEL}params.I_e = {quote}{CHAIN}{quote}  # {'a.' * 70}\n")
+    lab.call("run", "m.toml", "--out", "run", "--set", f"population.A.params.C_m={CHAIN}")
+    lab.call("spikes", "run")
+
+
+@pytest.mark.parametrize("value", ['"#"', '""', r'"\""', r"'\'", '"""a"\n""""', "[ # it's\n]"])
+def test_no_text_or_comment_hides_a_key_of_very_many_parts(lab, value):
+    (lab.path / "m.toml").write_text(f"{MODEL}params = {{ b = {value}, a{'.a' * 500_000} = 1 }}\n")
+    assert "too many parts" in lab.call("plan", "m.toml", expect=2).stderr
+
+
 SHARING = """params.I_e = "uniform(0, 1)"
 [[population]]
 name = "B"

@@ -1,37 +1,34 @@
 #include "simulator/model/document/toml_text.hpp"
 
 #include <algorithm>
-#include <cctype>
 
 namespace spikemux::sim {
 namespace {
 
 constexpr std::size_t none = std::string_view::npos;
 
-/// The next dot, if one part of a key lies between it and this one.
-std::size_t next_dot_of_key(std::string_view text, std::size_t dot) {
-  const auto at = [&](std::size_t place) { return place < text.size() ? text[place] : '\n'; };
-  const std::size_t first = text.find_first_not_of(" \t", dot + 1);
-  std::size_t end = first;
-  if (const char quote = at(first); quote == '"' || quote == '\'') {
-    for (++end; at(end) != quote; end += quote == '"' && at(end) == '\\' ? 2 : 1) {
-      if (at(end) == '\n') return none;
-    }
-    ++end;
-  } else {
-    while (std::isalnum(static_cast<unsigned char>(at(end))) != 0 || at(end) == '_' || at(end) == '-') ++end;
-  }
-  const std::size_t next = text.find_first_not_of(" \t", end);
-  return end > first && at(next) == '.' ? next : none;
+/// The last character of the string that begins at `first`. The parser stops at a string that is not valid,
+/// so the answer does not matter then.
+std::size_t end_of_string(std::string_view text, std::size_t first) {
+  const char quote = text[first];
+  const bool is_multiline = text.substr(first, 3) == std::string(3, quote);
+  const std::string_view mark = text.substr(first, is_multiline ? 3 : 1);
+  std::size_t at = first + mark.size();
+  while (at < text.size() && !text.substr(at).starts_with(mark))
+    at += quote == '"' && text[at] == '\\' ? 2 : 1;
+  // Its own last characters may be quotes too.
+  return std::min(is_multiline ? text.find_first_not_of(quote, at) : at + 1, text.size()) - 1;
 }
 
-/// It does not tell keys from comments and text, which hardly have such a chain.
+/// Outside of strings and comments, a value has at most one dot. So all further ones are a key's.
 std::size_t find_deep_key(std::string_view text) {
-  for (std::size_t first = text.find('.'); first != none; first = text.find('.', first + 1)) {
-    std::size_t parts = 1;
-    for (std::size_t dot = first; dot != none; dot = next_dot_of_key(text, dot)) {
-      if (++parts > most_parts_of_a_key) return first;
-    }
+  std::size_t parts = 1;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const char each = text[at];
+    if (each == '"' || each == '\'') at = end_of_string(text, at);
+    if (each == '#') at = std::min(text.find('\n', at), text.size()) - 1;
+    if (each == '\n' || each == '=' || each == ',') parts = 1;
+    if (each == '.' && ++parts > most_parts_of_a_key) return at;
   }
   return none;
 }
