@@ -30,4 +30,4 @@ Two fixes are wider than their mistakes. An oversized round mask gets another di
 A script must get NEST's connections, also where NEST errs, and it numbers its streams itself. Its models say `from_script = true`, which stands for five of the quirks.
 
 Five later quirks cannot keep the rule, since only drawn connections or parameters show whether they matter, and a digest must not draw those: bugs 543, 574, 576, 579 and 632. For them the judgement draws the values
-(`quirks_of_drawn_values`). It looks at a script's first model, and not at the edits in its log.
+(`quirks_of_drawn_values`). For a script it draws the neurons' values after each edit in the log (bug 660).

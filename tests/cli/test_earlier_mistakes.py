@@ -27,6 +27,8 @@ WRONG = {
     "charge": "too much charge",
     "series": "less than two steps",
     "reset": "than its V_reset",
+    "script-series": "less than two steps",
+    "script-reset": "than its V_reset",
 }
 
 
@@ -97,7 +99,7 @@ def test_the_first_command_of_a_wrong_run_needs_acceptance_too(lab, name):
 
 
 @pytest.mark.parametrize(
-    "name", ["plain", "small-weights", "script-mask", "script-mask-branch", "script-gain"]
+    "name", ["plain", "small-weights", "script-mask", "script-mask-branch", "script-gain", "script-current"]
 )
 def test_a_right_run_goes_on_unasked_to_its_releases_record(lab, name):
     stored(lab, name)

@@ -8,7 +8,9 @@
 #include "launch/conversion/earlier_weights.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/status/report_file.hpp"
+#include "simulator/changes/change_log.hpp"
 #include "simulator/changes/changed_model.hpp"
+#include "simulator/changes/edit.hpp"
 #include "simulator/model/branches/lineage.hpp"
 
 namespace spikemux::conversion {
@@ -103,10 +105,35 @@ constexpr Mistake mistakes[] = {
      [](const StoredRun& run) { return shares_random_numbers(run.model); }},
 };
 
+/// Of each model that a script has made on its way, since a later edit may have taken the value back.
+sim::Quirks quirks_of_edits(const StoredRun& run) {
+  sim::Quirks found;
+  bool has_new_weights = false;
+  sim::Model model = run.model;
+  model.is_branch = true;  // as for the script's engine
+  sim::LogReader log(sim::best_log_in(run.text.copy));
+  while (const std::optional<sim::LogEntry> entry = log.next()) {
+    if (entry->kind != sim::EntryKind::edit) continue;
+    std::optional<sim::Edit> edit;
+    try {
+      edit.emplace(model, entry->body);
+    } catch (const InputError&) {  // Whoever goes on with the run meets that refusal too. Readers must not.
+      break;
+    }
+    edit->apply(model);
+    found = found.with(quirks_of_neurons(model, edit->renewal()));
+    has_new_weights = has_new_weights || edit->needs_build();
+  }
+  // Only the last weights, since drawing them may take seconds.
+  if (has_new_weights && rounded_small_weights(model)) found.add(Quirk::rounded_weights);
+  return found;
+}
+
 /// The quirks that matter to the run although its digest is the same without them.
 sim::Quirks quirks_of_drawn_values(const StoredRun& run) {
   sim::Quirks found = quirks_of_neurons(run.model);
   if (run.model.origin) found = found.with(quirks_of_neurons(run.model.origin->model));
+  if (run.manifest.has_changes()) found = found.with(quirks_of_edits(run));
   if (!run.manifest.has_changes() && missed_multapses(run.model)) found.add(Quirk::missed_multapses);
   if (rounded_small_weights(run.model)) found.add(Quirk::rounded_weights);
   return found;

@@ -1,6 +1,7 @@
 """Makes the folders beside it: runs that 0.7.1 and earlier releases got wrong, and like ones that are right.
 
-Usage: make.py RELEASES, a folder that has 071/bin/spikemux and src071/python, and the same for 070 and 051.
+Usage: make.py RELEASES [NAME...]. With names, it replaces only those folders.
+RELEASES is a folder that has 071/bin/spikemux and src071/python, and the same for 070 and 051.
 continued.json gets the digests of each record after its own release has gone on to 60 ms.
 """
 
@@ -71,6 +72,14 @@ MODELS = {
     "charge": sampled("iaf_psc_alpha", "tau_m = 1e6, tau_syn_ex = 0.2", "V_m"),
     "series": sampled("iaf_cond_alpha", "tau_syn_ex = 0.02", "V_m"),
     "reset": sampled("aeif_cond_exp", "Delta_T = 0.5, V_reset = -40, t_ref = 5, V_m = -10", "w"),
+    "conductances": sampled("iaf_cond_exp", "", "V_m")
+    + "".join(
+        f'[[stimulus]]\nmodel = "poisson_generator"\ntarget = "S"\nrate = {rate}\nweight = {weight}\n'
+        for rate, weight in [(8000, 5e5), (4000, -1e6)]
+    ),
+    "cut": FEW
+    + "weight = 300\n"
+    + "gain.set = [{ source = { first = 1, last = 18 }, target = { first = 1, last = 36 }, weight = 0 }]\n",
 }
 SCRIPT = """import nest
 from nest.math import redraw
@@ -82,6 +91,7 @@ nest.Simulate(10)
 {}
 nest.Simulate(10)
 """
+ADAPTING = "more = nest.Create('aeif_cond_alpha', 99, params={'I_e': 2000.0}); nest.Connect(neurons, more)"
 SCRIPTS = {
     "script-mask": (
         "positions=nest.spatial.grid([4, 4], edge_wrap=True)",
@@ -94,6 +104,9 @@ SCRIPTS = {
         "nest.Connect(neurons, neurons, syn_spec={'synapse_model': 'stdp_synapse', 'weight': 2.0})",
         "nest.GetConnections(neurons[0], neurons[1]).weight = 80.0",
     ),
+    "script-reset": (9, ADAPTING, "more.set(V_reset=-46.0, Delta_T=0.2)"),
+    "script-series": (9, ADAPTING, "more[70].tau_syn_ex = 0.1; nest.Simulate(2); more[70].tau_syn_ex = 0.2"),
+    "script-current": (9, ADAPTING, "more.I_e = 900.0; more[70].tau_syn_ex = 3.0"),
 }
 LEFT_OUT = {"script-redraw": ["checkpoints"]}  # They take megabytes.
 made_by = {}
@@ -136,6 +149,7 @@ def make_all():
     script("070", "script-redraw", SCRIPT.format(30000, "", f"neurons.I_e = {NESTED}"))
     for release, origin, change in [
         ("071", "twins", "stimulus.1.delay=0.1"),
+        ("071", "cut", "projection.0.gain=0.5"),
         ("071", "script-gain", "projection.0.gain=0.5"),
         ("071", "script-mask", "projection.0.gain=0.5"),
         ("070", "redraw", "population.E.params.I_e=700"),
@@ -153,10 +167,10 @@ with tempfile.TemporaryDirectory() as scratch:
     make_all()
     continued = {}
     for name, release in made_by.items():
-        shutil.rmtree(HERE / name, ignore_errors=True)
-        shutil.copytree(
-            name, HERE / name, ignore=shutil.ignore_patterns("lock", "status", *LEFT_OUT.get(name, []))
-        )
+        if name in (sys.argv[2:] or made_by):
+            shutil.rmtree(HERE / name, ignore_errors=True)
+            left_out = shutil.ignore_patterns("lock", "status", *LEFT_OUT.get(name, []))
+            shutil.copytree(name, HERE / name, ignore=left_out)
         subprocess.run([RELEASES / release / "bin/spikemux", "resume", name, "--duration", "60"], check=True)
         continued[name] = json.loads(Path(name, "report.json").read_text())["record_digest"]
     (HERE / "continued.json").write_text(json.dumps(continued, indent=1) + "\n")
