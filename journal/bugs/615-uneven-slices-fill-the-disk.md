@@ -11,3 +11,4 @@ So a slice cannot be split: if fewer slices than checkpoints hold most weights, 
 That still happens to this model with `auto`, on a disk of a tenth more than the stated room: it stored eight links, and then none.
 
 **Test.** `test_weights_that_lie_in_few_slices_take_the_stated_room`. Its factor was 3.99.
+What remains is the expected failure `test_automatic_slices_fit_into_the_stated_room[128]`. Its control has the same weights from 4,096 neurons, on the same disk.

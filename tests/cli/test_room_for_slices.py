@@ -21,7 +21,7 @@ stimulus = [{{ model = "poisson_generator", target = "input", rate = 5 }}]
 source = "input"
 target = "E"
 rule = "fixed_indegree"
-indegree = 20000
+indegree = {indegree}
 synapse_type = "learning"
 weight = 0.001
 delay = 1.5
@@ -29,8 +29,8 @@ delay = 1.5
 WEIGHT_BYTES = 8 * 100 * 20000
 
 
-def run_layers(lab, every, *options, others=64, sources=64, expect=0):
-    (lab.path / "m.toml").write_text(LAYERS.format(others=others, sources=sources))
+def run_layers(lab, every, *options, others=64, sources=64, indegree=20000, expect=0):
+    (lab.path / "m.toml").write_text(LAYERS.format(others=others, sources=sources, indegree=indegree))
     options += ("--checkpoint-every", 15, "--weights-every", every)
     return lab.call("run", "m.toml", "--out", "run", *options, expect=expect)
 
@@ -78,3 +78,18 @@ def test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for(lab, mo
         done = run_layers(lab, "8checkpoints", expect=None)
     assert done.returncode == 0 or "quota exceeded" in done.stderr
     demand(done.returncode == 0, done.stderr)
+
+
+@needs_gates
+@pytest.mark.parametrize(
+    "sources", [4096, pytest.param(128, marks=open_bug(615, "large slices need more than the stated room"))]
+)
+def test_automatic_slices_fit_into_the_stated_room(lab, monkeypatch, sources):
+    indegree = 80000  # With few weights, `auto` takes no slices.
+    stated = 2.3 * 8 * 100 * indegree + 10_000 * (4096 + sources + 100)
+    (lab.path / "free").symlink_to(str(int(1.1 * stated)))
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libbad_disk.so"))
+    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
+    # Only one checkpoint before the last, since the mock's free room does not shrink.
+    done = run_layers(lab, "auto", "--duration", 30, others=4096, sources=sources, indegree=indegree)
+    demand("lacks about" not in done.stderr, done.stderr)
