@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
+#include "cli/run_activity.hpp"
 #include "launch/rehearsal/rehearsal.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
@@ -59,9 +60,11 @@ int rehearse(const Arguments& arguments) {
   const launch::Request& request = arguments.request;
   const launch::Options options = launch::completed(launch::normalised(request.options));
   const launch::AssumedLayout layout(launch::settings_from(options), arguments.machines);
+  sim::Model model = sim::checked(sim::load_model(request.model_file.value(), request.overrides));
+  std::optional<launch::PartialActivity> measured;
+  if (!arguments.rates_from.empty()) measured = activity_in_run(model, arguments.rates_from);
   const Report report =
-      launch::rehearse({sim::checked(sim::load_model(request.model_file.value(), request.overrides)), options,
-                        layout, arguments.rank, arguments.rate_hz, arguments.rates_from});
+      launch::rehearse({std::move(model), options, layout, arguments.rank, arguments.rate_hz, measured});
   if (arguments.json) {
     fmt::print("{}\n", report.dump(2));
   } else {

@@ -85,11 +85,13 @@ Recorded::Recorded(const Path& folder) : folder_(folder) {
   const bool only_mark_has_ended = !ending_ && stored.ended;
   if (only_mark_has_ended && held == 0 && stored.saved == 0)
     throw InputError(fmt::format("{} holds no record; {}", folder.string(), where_the_record_is));
-  const Step ended_at = ending_ ? ending_->last_step : only_mark_has_ended ? stored.saved : 0;
-  if (held < ended_at) {
+  // A live run may go back between the two looks, so there the mark itself must show what the disk lacks.
+  const bool must_hold_saved = stored.ended || stored.recorded < stored.saved;
+  const Step needed = ending_ ? ending_->last_step : must_hold_saved ? stored.saved : 0;
+  if (held < needed) {
     throw InputError(fmt::format(
         "{} holds the record only up to step {} of {}; {}, and resume restores it if it was lost there",
-        folder.string(), held, ended_at, where_the_record_is));
+        folder.string(), held, needed, where_the_record_is));
   }
   // A run that is just ending has no report yet, and one that is just being resumed has none any more.
   lacks_report_ =

@@ -134,3 +134,15 @@ def test_plan_says_how_many_workers_it_assumes(lab):
     assert "on 1 machine (--machines), with 1 worker a process" in lab.call(*words, "--machines", 1).stdout
     layout = json.loads(lab.call(*words, "--workers", 2, "--json").stdout)["layout"]
     assert layout == {"hosts": 1024, "processes": 1024, "threads": 4, "workers": 2}
+
+
+def test_the_peak_memory_is_not_that_of_the_caller(lab):
+    def peak(**options):
+        said = lab.call(
+            "rehearse", MODEL, "--processes", 2, "--threads", 1, "--duration", 3, "--json", **options
+        )
+        return json.loads(said.stdout)["memory_bytes"]["peak_rss"]
+
+    alone = peak()
+    margin = 100 << 20
+    assert 0 < peak(preexec_fn=lambda: b"x" * (alone + 2 * margin)) < alone + margin

@@ -74,3 +74,14 @@ def test_a_reader_calls_no_report_damaged_that_a_live_run_has_removed(lab):
     parts = lab.path.glob("run/checkpoints/*/part0.state")
     with held_at(parts, lambda: lab.start("resume", "run", "--duration", 100)):
         assert "damaged" not in lab.call("spikes", "run").stderr
+
+
+def test_an_export_writes_through_no_link_that_lies_in_wait_for_its_draft(lab):
+    def plant():
+        os.symlink("victim", lab.path / f"spikes.{os.getpid()}.part")
+
+    lab.call("run", MODEL, "--out", "run", "--duration", 30)
+    (lab.path / "victim").write_text("mine")
+    lab.call("spikes", "run", "--output", "spikes", preexec_fn=plant)
+    assert (lab.path / "victim").read_text() == "mine"
+    assert (lab.path / "spikes").read_text() == lab.call("spikes", "run").stdout

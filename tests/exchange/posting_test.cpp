@@ -80,6 +80,22 @@ TEST(Posting, ABurstComesWholeAndInEachSourcesOrder) {
   });
 }
 
+TEST(Posting, ASourcesSpikesComeByStepHoweverTheyWereListed) {
+  for (const SourceId firing : {SourceId{1}, sources}) {
+    with_exchange(1, Sharing::by_target, [&](Exchange& exchange) {
+      Spikes ordered;
+      for (SourceId source = 0; source < firing; ++source) {
+        for (Step step = 1; step <= 5; ++step) ordered.push_back({step, source});
+      }
+      exchange.post(0, {1, 15}, Spikes(ordered.rbegin(), ordered.rend()));
+      exchange.post(1, {1, 15}, {});
+      Spikes read = read_posted(exchange, 1);
+      std::ranges::stable_sort(read, {}, &Spike::source);
+      EXPECT_EQ(read, ordered);
+    });
+  }
+}
+
 TEST(Posting, RefusesToDropUnreadSpikesButAtAConnect) {
   with_exchange(1, Sharing::by_target, [](Exchange& exchange) {
     EXPECT_THROW(exchange.post(0, {1, 5}, Spikes{{6, 0}}), UsageError);

@@ -86,7 +86,9 @@ def test_exported_weights_load_as_the_same_connections(runs, tmp_path):
 
 
 def test_a_run_goes_on_only_under_its_own(runs):
-    assert spikemux.compare(*runs)
+    assert runs[0].report()["record_digest"] == runs[1].report()["record_digest"]
+    assert runs[0].report()["sample_digest"] == runs[1].report()["sample_digest"]
+    assert not spikemux.compare(*runs)
     spikemux.run(network(SKIPPING), runs[1], resume=True, progress=False)
     with pytest.raises(spikemux.InputError, match="its neurons other ids"):
         spikemux.run(network(PLAIN), runs[1], resume=True, progress=False)

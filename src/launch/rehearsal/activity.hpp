@@ -34,8 +34,4 @@ double mean_rate_hz(const sim::Model& model, const Activity& activity);
 /// With the same ratios between the populations, or with equal rates if all are silent.
 Activity at_mean_rate(const sim::Model& model, Activity activity, double rate_hz);
 
-/// The activity of the populations with the same names in an earlier run, as far as it recorded them. Throws
-/// InputError if it lacks one.
-PartialActivity activity_in_run(const sim::Model& model, const std::filesystem::path& folder);
-
 }  // namespace spikemux::launch

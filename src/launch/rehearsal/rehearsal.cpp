@@ -126,8 +126,8 @@ Activity settle_on_a_sample(sim::Model model, Settings settings, const PartialAc
 /// The rates that the rehearsed rank does not have to find itself.
 PartialActivity known_activity(const RehearsalRequest& request, const Settings& settings,
                                const Placement& placement) {
-  PartialActivity known = request.rates_from.empty() ? PartialActivity(request.model.populations.size())
-                                                     : activity_in_run(request.model, request.rates_from);
+  PartialActivity known =
+      !request.measured ? PartialActivity(request.model.populations.size()) : *request.measured;
   if (are_fair_samples(placement) || std::ranges::all_of(known, [](auto each) { return each.has_value(); }))
     return known;
   const Activity settled = settle_on_a_sample(with_all_recorded(request.model), settings, known);

@@ -1,6 +1,7 @@
 // Plays one rank of a large run on this machine, and reports on it.
 #pragma once
 
+#include "launch/rehearsal/activity.hpp"
 #include "launch/rehearsal/assumed_layout.hpp"
 #include "launch/status/report_file.hpp"
 
@@ -12,7 +13,7 @@ struct RehearsalRequest {
   AssumedLayout layout;
   std::optional<Rank> rank;  ///< By default the most loaded.
   std::optional<double> rate_hz;
-  Path rates_from;  ///< Or empty.
+  std::optional<PartialActivity> measured;  ///< In an earlier run.
 };
 
 /// The keys of a run's report, for that rank, and the forecasts under "rehearsal". Throws InputError at once

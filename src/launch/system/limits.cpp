@@ -1,12 +1,12 @@
 #include "launch/system/limits.hpp"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
 #include <fstream>
 
+#include "base/reading.hpp"
 #include "launch/system/open_files.hpp"
 #include "spikemux/core_set.hpp"
 
@@ -62,9 +62,12 @@ std::uint64_t usable_memory_bytes(const Path& root) {
 }
 
 std::uint64_t peak_rss_bytes() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+  // getrusage() would count the program that has started this one, since its peak outlasts an exec.
+  constexpr std::string_view key = "\nVmHWM:";
+  auto file = FileReader::open("/proc/self/status");
+  const std::string status = file ? file->text() : "";
+  const std::size_t at = status.find(key);
+  return at == std::string::npos ? 0 : std::stoull(status.substr(at + key.size())) * 1024;
 }
 
 }  // namespace spikemux::launch

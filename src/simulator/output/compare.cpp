@@ -4,18 +4,24 @@
 
 #include "simulator/output/compare_names.hpp"
 #include "simulator/output/compare_samples.hpp"
+#include "simulator/output/neuron_ids.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-/// One record, read up to a step.
+/// One record, read up to a step. Its spikes have the ids that users see as their sources.
 class ComparedRecord {
  public:
   explicit ComparedRecord(const RunFolder& run) : name(run.path.string()), selection(run, {}) {}
 
   /// What has not been consumed of the current batch. Empty at the end.
   std::span<const Spike> peek(Step last_step) {
-    if (rest_.empty()) rest_ = selection.next();
+    if (rest_.empty()) {
+      const NeuronIds ids(selection.model());
+      batch_.clear();
+      for (const Spike spike : selection.next()) batch_.push_back({spike.step, ids(spike.source)});
+      rest_ = batch_;
+    }
     return {rest_.begin(), std::ranges::upper_bound(rest_, last_step, {}, &Spike::step)};
   }
   void consume(std::size_t spikes) { rest_ = rest_.subspan(spikes); }
@@ -24,6 +30,7 @@ class ComparedRecord {
   Selection selection;
 
  private:
+  std::vector<Spike> batch_;
   std::span<const Spike> rest_;
 };
 
@@ -31,8 +38,7 @@ std::string describe_surplus(Spike spike, std::uint64_t line, const ComparedReco
                              const ComparedRecord& without) {
   return fmt::format(
       "the records differ at spike {}: neuron {} fires at step {} ({} ms) in {}, but not in {}", line,
-      id_of(with.selection.model(), spike.source), spike.step, with.selection.time().milliseconds(spike.step),
-      with.name, without.name);
+      spike.source, spike.step, with.selection.time().milliseconds(spike.step), with.name, without.name);
 }
 
 }  // namespace
@@ -60,12 +66,14 @@ Comparison compare_runs(const RunFolder& first, const RunFolder& second) {
     b.consume(same);
     equal += same;
   }
-  if (const auto difference = differing_sample(a.selection, b.selection, shared)) return {false, *difference};
+  const SampleComparison samples = compare_samples(a.selection, b.selection, shared);
+  if (!samples.agree) return {false, "the spikes agree, but " + samples.remark};
   if (a.selection.last_step() == b.selection.last_step()) {
     if (const auto difference = misplaced_name(a.selection, b.selection)) return {false, *difference};
     return {true,
-            fmt::format("the records are equal: {} spikes in {} steps{}", equal, shared,
-                        note_on_recorders(a.selection.model(), b.selection.model())),
+            fmt::format("the records are equal: {} spikes in {} steps{}{}", equal, shared,
+                        note_on_recorders(a.selection.model(), b.selection.model()),
+                        samples.remark.empty() ? "" : "; " + samples.remark),
             shared};
   }
   const bool a_is_longer = a.selection.last_step() > shared;
@@ -75,8 +83,7 @@ Comparison compare_runs(const RunFolder& first, const RunFolder& second) {
       "equal",
       longer.name, longer.selection.last_step(), (a_is_longer ? b : a).name, shared, equal);
   if (const auto more = longer.peek(max_step); !more.empty()) {
-    summary += fmt::format(", and then neuron {} fires at step {}",
-                           id_of(longer.selection.model(), more.front().source), more.front().step);
+    summary += fmt::format(", and then neuron {} fires at step {}", more.front().source, more.front().step);
   }
   return {false, summary};
 }

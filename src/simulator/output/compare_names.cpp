@@ -49,14 +49,9 @@ std::optional<std::string> misplaced_name(const Selection& a, const Selection& b
 }
 
 std::string_view note_on_recorders(const Model& a, const Model& b) {
-  if (!std::ranges::is_permutation(a.recorders, b.recorders, {}, &Recorder::name, &Recorder::name))
-    return "; the recorders have different names, and only the samples that both have were compared";
-  const auto are_same = [](const Recorder& x, const Recorder& y) {
-    return x.name == y.name && are_alike(x, y);
-  };
-  return std::ranges::is_permutation(a.recorders, b.recorders, are_same)
+  return std::ranges::is_permutation(a.recorders, b.recorders, {}, &Recorder::name, &Recorder::name)
              ? ""
-             : "; the recorders have different settings, and only the samples that both have were compared";
+             : "; the recorders have different names";
 }
 
 }  // namespace spikemux::sim

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <deque>
 #include <unordered_map>
 
-#include "simulator/output/compare_names.hpp"
+#include "simulator/output/neuron_ids.hpp"
 #include "simulator/output/sample_table.hpp"
 
 namespace spikemux::sim {
@@ -20,83 +21,171 @@ bool have_equal_bits(double a, double b) {
   return std::bit_cast<std::uint64_t>(a) == std::bit_cast<std::uint64_t>(b);
 }
 
-std::string name_both(const Recorder& a, const Recorder& b) {
-  return a.name == b.name ? a.name : fmt::format("{} (or {})", a.name, b.name);
+/// A branch does not store the names of its origins' recorders.
+std::string name_both(std::string_view a, std::string_view b) {
+  if (a.empty() && b.empty()) return "an origin's recorder";
+  if (a.empty() || b.empty() || a == b) return fmt::format("recorder {}", a.empty() ? b : a);
+  return fmt::format("recorder {} (or {})", a, b);
 }
 
-/// The samples of all multimeters, a step at a time, by neuron and quantity.
+SynapseType type_of(const Recorder& sampler) { return std::get<WeightSampler>(sampler.model).type; }
+
+/// Every weight_sampler that is known to have been in the run's history, or may have been, as `other` has it.
+std::vector<Recorder> samplers_of(const Selection& run, const Model& other) {
+  const auto is_sampler = [](const Recorder& each) {
+    return std::holds_alternative<WeightSampler>(each.model);
+  };
+  std::vector<Recorder> samplers;
+  std::ranges::copy_if(run.model().recorders, std::back_inserter(samplers), is_sampler);
+  const auto add_past = [&](const Recorder& sampler) {
+    if (std::ranges::count(samplers, sampler.id, &Recorder::id) == 0) samplers.emplace_back(sampler).stop = 0;
+  };
+  for (const Recording& recording : run.recordings()) std::ranges::for_each(recording.samplers, add_past);
+  for (const Recorder& recorder : other.recorders) {
+    if (is_sampler(recorder) && type_of(recorder) < run.model().synapse_types.size() &&
+        !samples_fixed_weights(run.model(), recorder))
+      add_past(recorder);
+  }
+  return samplers;
+}
+
+/// All stored samples but those of `samplers`, a step at a time, by neuron and quantity.
 class NeuronValues {
  public:
+  struct Key {
+    std::uint32_t id = 0;
+    std::string_view quantity;
+    /// If neither model tells the quantity: Sample::recorder and Sample::index, which fix it too.
+    std::pair<std::uint32_t, std::uint32_t> unnamed;
+
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
   struct Value {
-    std::pair<SourceId, std::string_view> key;
-    double value;
-    const Recorder* recorder;
+    Key key;
+    double value = 0;
+    std::string_view recorder;
   };
 
-  explicit NeuronValues(const Selection& run) : reader_(run.open_record()) {
-    for (const Recorder& recorder : run.model().recorders) {
-      if (std::holds_alternative<Multimeter>(recorder.model)) meters_.emplace(recorder.id, &recorder);
+  NeuronValues(const Selection& run, const Model& other, std::span<const Recorder> samplers)
+      : reader_(run.open_record()), ids_(run.model()) {
+    for (const Recorder& sampler : samplers) known_.emplace(sampler.id, &sampler);
+    for (const Model* model : {&run.model(), &other}) {
+      for (const Recorder& recorder : model->recorders) {
+        if (std::holds_alternative<Multimeter>(recorder.model)) known_.emplace(recorder.id, &recorder);
+      }
     }
   }
 
   /// That of the next take(). Past max_step at the end.
   std::uint64_t step() {
-    if (rest_.empty() && !meters_.empty()) rest_ = reader_->next_samples();
-    return rest_.empty() ? std::uint64_t{max_step} + 1 : rest_.front().step;
+    if (rest_.empty() && !has_ended_) rest_ = reader_->next_samples();
+    has_ended_ = rest_.empty();
+    return has_ended_ ? std::uint64_t{max_step} + 1 : rest_.front().step;
   }
 
   /// Empty if the next step is a later one.
   std::span<const Value> take(Step wanted) {
     values_.clear();
-    for (; step() == wanted; rest_ = rest_.subspan(1)) {
-      const Sample& sample = rest_.front();
-      const auto meter = meters_.find(sample.recorder);
-      if (meter == meters_.end()) continue;
-      const auto& recordables = std::get<Multimeter>(meter->second->model).recordables;
-      if (sample.index >= recordables.size()) refuse_samples_of(*meter->second);
-      values_.push_back({{sample.source, recordables[sample.index]->name}, sample.value, meter->second});
-    }
+    for (; step() == wanted; rest_ = rest_.subspan(1)) add(rest_.front());
     if (!std::ranges::is_sorted(values_, {}, &Value::key)) std::ranges::stable_sort(values_, {}, &Value::key);
     return values_;
   }
 
  private:
+  void add(const Sample& sample) {
+    const auto known = known_.find(sample.recorder);
+    if (known == known_.end()) {
+      values_.push_back({{ids_(sample.source), "value", {sample.recorder, sample.index}}, sample.value, {}});
+    } else if (const auto* meter = std::get_if<Multimeter>(&known->second->model)) {
+      if (sample.index >= meter->recordables.size()) refuse_samples_of(*known->second);
+      values_.push_back({{ids_(sample.source), meter->recordables[sample.index]->name, {}},
+                         sample.value,
+                         known->second->name});
+    }
+  }
+
   std::unique_ptr<RecordReader> reader_;
-  std::unordered_map<std::uint32_t, const Recorder*> meters_;
+  NeuronIds ids_;
+  std::unordered_map<std::uint32_t, const Recorder*> known_;
   std::span<const Sample> rest_;
+  bool has_ended_ = false;
   std::vector<Value> values_;
 };
 
-std::optional<Difference> differing_neuron(const Selection& a, const Selection& b, Step last_step,
-                                           bool& share_any) {
-  NeuronValues of_a(a), of_b(b);
-  while (std::max(of_a.step(), of_b.step()) <= last_step) {
+/// One of the two runs, and how many of its samples have been looked at.
+struct Side {
+  Side(const Selection& its_run, const Model& other) : run(its_run), samplers(samplers_of(run, other)) {}
+
+  void count(std::size_t more, bool have_partners) {
+    samples += more;
+    if (!have_partners) unpaired += more;
+  }
+  std::string name() const { return run.folder().string(); }
+
+  const Selection& run;
+  std::vector<Recorder> samplers;
+  std::uint64_t samples = 0;
+  std::uint64_t unpaired = 0;
+};
+
+using Values = std::span<const NeuronValues::Value>;
+
+void count_values(Side& side, Values own, Values others) {
+  auto other = others.begin();
+  for (const NeuronValues::Value& one : own) {
+    while (other != others.end() && other->key < one.key) ++other;
+    side.count(1, other != others.end() && other->key == one.key);
+  }
+}
+
+std::optional<Difference> differing_neuron(Side& a, Side& b, Step last_step) {
+  NeuronValues of_a(a.run, b.run.model(), a.samplers), of_b(b.run, a.run.model(), b.samplers);
+  while (std::min(of_a.step(), of_b.step()) <= last_step) {
     const auto step = static_cast<Step>(std::min(of_a.step(), of_b.step()));
-    const auto in_b = of_b.take(step);
+    const Values in_a = of_a.take(step), in_b = of_b.take(step);
+    count_values(a, in_a, in_b);
+    count_values(b, in_b, in_a);
     auto first = in_b.begin();
-    for (const NeuronValues::Value& one : of_a.take(step)) {
+    for (const NeuronValues::Value& one : in_a) {
       while (first != in_b.end() && first->key < one.key) ++first;
       for (auto other = first; other != in_b.end() && other->key == one.key; ++other) {
-        share_any = true;
         if (have_equal_bits(one.value, other->value)) continue;
-        return Difference{step, fmt::format("recorder {} has {} for neuron {}'s {} in {}, and {} in {}",
-                                            name_both(*one.recorder, *other->recorder), one.value,
-                                            id_of(a.model(), one.key.first), one.key.second,
-                                            a.folder().string(), other->value, b.folder().string())};
+        return Difference{step, fmt::format("{} has {} for neuron {}'s {} in {}, and {} in {}",
+                                            name_both(one.recorder, other->recorder), one.value, one.key.id,
+                                            one.key.quantity, a.name(), other->value, b.name())};
       }
     }
   }
   return {};
 }
 
+using Place = std::pair<std::uint64_t, std::uint32_t>;  ///< A step and a target's id.
+constexpr Place past_the_end = {std::uint64_t{max_step} + 1, 0};
+
+/// What one weight_sampler has at one place. A target that was sampled may have no synapses.
+struct TargetWeights {
+  struct Synapse {
+    std::uint32_t source_id = 0;
+    double weight = 0;
+  };
+
+  /// A branch may rename a type.
+  bool is_of_same_type(const TargetWeights& other) const {
+    return sampler->id == other.sampler->id || type == other.type;
+  }
+
+  const Recorder* sampler = nullptr;
+  std::string_view type;
+  std::vector<Synapse> synapses;
+};
+
 /// One weight_sampler's samples, a target at a time.
 class SampledWeights {
  public:
-  using Place = std::pair<std::uint64_t, SourceId>;  ///< A step and a target.
+  SampledWeights(const Selection& run, const Recorder& recorder)
+      : run_(run), ids_(run.model()), table_(run, recorder) {}
 
-  SampledWeights(const Selection& run, const Recorder& recorder) : run_(run), table_(run, recorder) {}
-
-  /// That of the next take(). Past max_step at the end.
+  /// That of the next samples.
   Place place() {
     if (next_ == portion_.size() && !has_ended_) {
       portion_ = table_.next();
@@ -104,99 +193,119 @@ class SampledWeights {
       has_ended_ = portion_.empty();
       next_ = 0;
     }
-    if (has_ended_) return {std::uint64_t{max_step} + 1, 0};
-    return {portion_[next_].step, portion_[next_].source};
+    return has_ended_ ? past_the_end : Place(portion_[next_].step, ids_(portion_[next_].source));
   }
 
-  /// Null if it was not sampled. A target that was may have no synapses.
-  const std::vector<SampledSynapse>* take(Place wanted) {
-    synapses_.clear();
-    for (; place() == wanted; ++next_) synapses_.push_back({sources_[next_], portion_[next_].value});
-    const Recorder& recorder = table_.recorder();
-    const auto [step, target] = wanted;
-    const bool was_sampled =
-        !synapses_.empty() || (run_.recording_in(step).until == max_step && recorder.samples_in(step) &&
-                               recorder.neurons.contains(target));
-    return was_sampled ? &synapses_ : nullptr;
+  /// Empty if it was not sampled.
+  std::optional<TargetWeights> take(Place wanted) {
+    const Recorder& sampler = table_.recorder();
+    TargetWeights found{&sampler, run_.model().synapse_types.at(type_of(sampler)).name, {}};
+    for (; place() == wanted; ++next_)
+      found.synapses.push_back({ids_(sources_[next_]), portion_[next_].value});
+    if (found.synapses.empty() && !is_sampled_by_last_model(wanted)) return {};
+    return found;
   }
 
  private:
+  bool is_sampled_by_last_model(Place place) const {
+    const Recorder& sampler = table_.recorder();
+    const auto [step, id] = place;
+    if (run_.recording_in(step).until != max_step || !sampler.samples_in(step)) return false;
+    const SourceId first = sampler.neurons.range.first;  // a population's ids have no gap
+    return id >= ids_(first) && sampler.neurons.contains(first + (id - ids_(first)));
+  }
+
   const Selection& run_;
+  NeuronIds ids_;
   SampleTable table_;
   std::span<const Sample> portion_;
   std::vector<SourceId> sources_;
   std::size_t next_ = 0;
   bool has_ended_ = false;
-  std::vector<SampledSynapse> synapses_;
 };
 
-std::optional<Difference> differing_weight(const Selection& a, const Recorder& in_a, const Selection& b,
-                                           const Recorder& in_b, Step last_step, bool& share_any) {
-  SampledWeights of_a(a, in_a), of_b(b, in_b);
-  while (true) {
-    const auto [step, target] = SampledWeights::Place(std::min(of_a.place(), of_b.place()));
-    if (step > last_step) return {};
-    const auto* ones = of_a.take({step, target});
-    const auto* others = of_b.take({step, target});
-    if (ones == nullptr || others == nullptr) continue;
-    share_any = true;
-    const auto [one, other] = std::ranges::mismatch(*ones, *others, [](const auto& x, const auto& y) {
-      return x.source == y.source && have_equal_bits(x.weight, y.weight);
-    });
-    if (one == ones->end() && other == others->end()) continue;
-    const auto describe = [](auto at, auto end, const Selection& run) {
-      return at == end ? "no further synapse"
-                       : fmt::format("{} from neuron {}", at->weight, id_of(run.model(), at->source));
-    };
-    return Difference{
-        static_cast<Step>(step),
-        fmt::format("recorder {} has {} onto neuron {} in {}, and {} in {}", name_both(in_a, in_b),
-                    describe(one, ones->end(), a), id_of(a.model(), target), a.folder().string(),
-                    describe(other, others->end(), b), b.folder().string())};
+/// Those of all of a run's samplers.
+class AllWeights {
+ public:
+  explicit AllWeights(const Side& side) {
+    for (const Recorder& sampler : side.samplers) streams_.emplace_back(side.run, sampler);
+  }
+
+  Place place() {
+    Place first = past_the_end;
+    for (SampledWeights& stream : streams_) first = std::min(first, stream.place());
+    return first;
+  }
+
+  std::vector<TargetWeights> take(Place wanted) {
+    std::vector<TargetWeights> all;
+    for (SampledWeights& stream : streams_) {
+      if (auto found = stream.take(wanted)) all.push_back(std::move(*found));
+    }
+    return all;
+  }
+
+ private:
+  std::deque<SampledWeights> streams_;
+};
+
+void count_weights(Side& side, std::span<const TargetWeights> own, std::span<const TargetWeights> others) {
+  for (const TargetWeights& one : own) {
+    side.count(one.synapses.size(), std::ranges::any_of(others, [&](const TargetWeights& other) {
+                 return one.is_of_same_type(other);
+               }));
   }
 }
 
-bool may_share_weights(const Model& a, const Recorder& in_a, const Model& b, const Recorder& in_b) {
-  const auto* one = std::get_if<WeightSampler>(&in_a.model);
-  const auto* other = std::get_if<WeightSampler>(&in_b.model);
-  if (one == nullptr || other == nullptr) return false;
-  // A branch may rename a type, and its past may be of other neurons than it samples now.
-  return in_a.id == in_b.id ||
-         (a.synapse_types[one->type].name == b.synapse_types[other->type].name &&
-          (in_a.name == in_b.name || overlap(in_a.neurons.range, in_b.neurons.range) > 0));
+/// What each has in the first place where they differ.
+std::optional<std::pair<std::string, std::string>> differing_synapse(const TargetWeights& a,
+                                                                     const TargetWeights& b) {
+  const auto [one, other] = std::ranges::mismatch(a.synapses, b.synapses, [](const auto& x, const auto& y) {
+    return x.source_id == y.source_id && have_equal_bits(x.weight, y.weight);
+  });
+  if (one == a.synapses.end() && other == b.synapses.end()) return {};
+  const auto describe = [](auto at, auto end) {
+    return at == end ? "no further synapse" : fmt::format("{} from neuron {}", at->weight, at->source_id);
+  };
+  return std::pair(describe(one, a.synapses.end()), describe(other, b.synapses.end()));
 }
 
-/// Weights that do not learn leave no samples in the record, and a branch's past may be of other recorders.
-bool has_samples(const Selection& run, Step last_step) {
-  const auto has_sampled = [&](const Recorder& recorder) { return recorder.next_sample(1) <= last_step; };
-  if (std::ranges::any_of(run.model().recorders, has_sampled)) return true;
-  const std::unique_ptr<RecordReader> reader = run.open_record();
-  const std::span<const Sample> first = reader->next_samples();
-  return !first.empty() && first.front().step <= last_step;
+std::optional<Difference> differing_weight(Side& a, Side& b, Step last_step) {
+  AllWeights of_a(a), of_b(b);
+  while (true) {
+    const Place place = std::min(of_a.place(), of_b.place());
+    if (place.first > last_step) return {};
+    const std::vector<TargetWeights> in_a = of_a.take(place), in_b = of_b.take(place);
+    count_weights(a, in_a, in_b);
+    count_weights(b, in_b, in_a);
+    for (const TargetWeights& one : in_a) {
+      for (const TargetWeights& other : in_b) {
+        const auto found = one.is_of_same_type(other) ? differing_synapse(one, other) : std::nullopt;
+        if (!found) continue;
+        return Difference{static_cast<Step>(place.first),
+                          fmt::format("{} has {} onto neuron {} in {}, and {} in {}",
+                                      name_both(one.sampler->name, other.sampler->name), found->first,
+                                      place.second, a.name(), found->second, b.name())};
+      }
+    }
+  }
 }
 
 }  // namespace
 
-std::optional<std::string> differing_sample(const Selection& a, const Selection& b, Step last_step) {
-  if (has_samples(a, last_step) != has_samples(b, last_step)) {
-    return fmt::format("the spikes agree, but only {} has samples",
-                       (has_samples(a, last_step) ? a : b).folder().string());
+SampleComparison compare_samples(const Selection& first_run, const Selection& second_run, Step last_step) {
+  Side a(first_run, second_run.model()), b(second_run, first_run.model());
+  std::optional<Difference> first = differing_neuron(a, b, last_step);
+  if (auto earlier = differing_weight(a, b, first ? first->step - 1 : last_step)) first = std::move(earlier);
+  if (first) return {false, fmt::format("at step {} {}", first->step, first->text)};
+  if (a.unpaired + b.unpaired == 0) return {true, {}};
+  if (a.samples == a.unpaired && b.samples == b.unpaired) {
+    if (a.samples > 0 && b.samples > 0) return {false, "the runs have no sample in common"};
+    return {false, fmt::format("only {} has samples", (a.samples > 0 ? a : b).name())};
   }
-  if (a.model().recorders.empty() || b.model().recorders.empty()) return {};
-  bool share_any = false;
-  std::optional<Difference> first = differing_neuron(a, b, last_step, share_any);
-  for (const Recorder& in_a : a.model().recorders) {
-    for (const Recorder& in_b : b.model().recorders) {
-      if (!may_share_weights(a.model(), in_a, b.model(), in_b)) continue;
-      if (auto earlier = differing_weight(a, in_a, b, in_b, first ? first->step - 1 : last_step, share_any))
-        first = std::move(earlier);
-    }
-  }
-  // Equal recorders may both have found nothing to sample.
-  if (!share_any && has_samples(a, last_step) && !note_on_recorders(a.model(), b.model()).empty())
-    return "the spikes agree, but the runs have no sample in common";
-  if (!first) return {};
-  return fmt::format("the spikes agree, but at step {} {}", first->step, first->text);
+  return {true,
+          fmt::format("only the samples that both have were compared, which leaves out {} of {} and {} of {}",
+                      a.unpaired, a.name(), b.unpaired, b.name())};
 }
 
 }  // namespace spikemux::sim

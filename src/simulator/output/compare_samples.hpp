@@ -5,8 +5,13 @@
 
 namespace spikemux::sim {
 
-/// Describes the first sample up to `last_step` that both records have, with different bits, or that only
-/// one has any.
-std::optional<std::string> differing_sample(const Selection& a, const Selection& b, Step last_step);
+struct SampleComparison {
+  bool agree = false;
+  std::string remark;  ///< The first difference, or how many samples have no partner. Empty if all are equal.
+};
+
+/// Of all samples up to `last_step`, with those of a branch's origins. Runs that have samples but share none
+/// do not agree.
+SampleComparison compare_samples(const Selection& first_run, const Selection& second_run, Step last_step);
 
 }  // namespace spikemux::sim

@@ -17,11 +17,38 @@ void add_value(Curve& curve, std::size_t column, double value) {
   range = {std::min(range.low, value), std::max(range.high, value)};
 }
 
+/// Gives a recorder's portions, but for those of an origin's other population that is not selected.
+template <class Take>
+void for_each_portion(const Selection& selection, const Recorder& recorder, Take take) {
+  SampleReader reader(selection, recorder);
+  for (auto portion = reader.next(); !portion.empty(); portion = reader.next()) {
+    if (selection.populations().size() > 1 ||
+        selection.populations().front().neurons.contains(portion.front().source))
+      take(portion);
+  }
+}
+
+/// The first samples of the last step that has any. Earlier steps may be an origin's, of other neurons.
+std::vector<Sample> last_leading_samples(const Selection& selection, const Recorder& recorder,
+                                         std::size_t most) {
+  std::vector<Sample> leading;
+  for_each_portion(selection, recorder, [&](std::span<const Sample> portion) {
+    if (!leading.empty() && leading.front().step != portion.front().step) leading.clear();
+    std::ranges::copy(portion.first(std::min(portion.size(), most - leading.size())),
+                      std::back_inserter(leading));
+  });
+  return leading;
+}
+
 /// Collects one panel from portions of samples, of which every `stride`-th is its own.
 class PanelMaker {
  public:
-  PanelMaker(std::size_t first, std::size_t stride, bool has_synapses)
-      : first_(first), stride_(stride), has_synapses_(has_synapses) {}
+  /// `drawn` is a portion with the neurons or synapses that get a curve.
+  PanelMaker(std::size_t first, std::size_t stride, bool has_synapses, std::span<const Sample> drawn)
+      : first_(first), stride_(stride), has_synapses_(has_synapses) {
+    for (std::size_t at = first; at < drawn.size(); at += stride)
+      singles_.try_emplace({drawn[at].source, drawn[at].index});
+  }
 
   void add(std::span<const Sample> portion, std::size_t column) {
     if (portion.front().step != step_) {
@@ -34,20 +61,19 @@ class PanelMaker {
     for (std::size_t at = first_; at < portion.size(); at += stride_) {
       const Sample& sample = portion[at];
       sum_ += sample.value;
-      if (++count_ > most_single_curves) continue;
-      const std::pair key(sample.source, sample.index);
-      if (singles_.size() < most_single_curves || singles_.contains(key))
-        add_value(singles_[key], column, sample.value);
+      ++count_;
+      if (const auto single = singles_.find({sample.source, sample.index}); single != singles_.end())
+        add_value(single->second, column, sample.value);
     }
   }
 
   bool empty() const { return count_ == 0; }
 
-  CurvePanel finish(const std::string& title, const Population& population) && {
+  CurvePanel finish(const std::string& title, const Model& model) && {
     end_step();
     CurvePanel panel{title, {}};
     for (auto& [key, curve] : singles_) {
-      const std::uint32_t id = population.id_of(key.first);
+      const std::uint32_t id = id_of(model, key.first);
       curve.name = has_synapses_ ? fmt::format("synapse {} onto {}", key.second + 1, id)
                                  : fmt::format("neuron {}", id);
       panel.curves.push_back(std::move(curve));
@@ -78,28 +104,26 @@ class PanelMaker {
 std::vector<CurvePanel> measure_curves(const Selection& selection, const PlottedActivity& activity) {
   std::vector<CurvePanel> panels;
   for (const Recorder& recorder : selection.model().recorders) {
-    const Population& population = selection.model().populations[recorder.population];
-    const bool is_selected =
-        selection.populations().size() > 1 || &selection.populations().front() == &population;
-    if (!is_selected) continue;
     const std::vector<std::string_view> names = value_names(recorder);
     const auto* meter = std::get_if<Multimeter>(&recorder.model);
+    const std::vector<Sample> drawn =
+        last_leading_samples(selection, recorder, most_single_curves * names.size());
+    if (drawn.empty()) continue;
     std::vector<PanelMaker> makers;
     for (std::size_t value = 0; value < names.size(); ++value)
-      makers.emplace_back(value, names.size(), meter == nullptr);
-    SampleReader reader(selection, recorder);
-    for (auto samples = reader.next(); !samples.empty(); samples = reader.next()) {
+      makers.emplace_back(value, names.size(), meter == nullptr, drawn);
+    for_each_portion(selection, recorder, [&](std::span<const Sample> samples) {
       const double share = (selection.time().milliseconds(samples.front().step) - activity.from_ms) /
                            (activity.to_ms - activity.from_ms);
       const auto column = static_cast<std::size_t>(
           std::clamp(share * PlottedActivity::columns, 0.0, PlottedActivity::columns - 1.0));
       for (PanelMaker& maker : makers) maker.add(samples, column);
-    }
+    });
     for (std::size_t value = 0; value < names.size() && !makers[value].empty(); ++value) {
       const std::string unit = meter == nullptr ? "" : fmt::format(" ({})", meter->recordables[value]->unit);
-      panels.push_back(
-          std::move(makers[value])
-              .finish(fmt::format("{}{} of recorder {}", names[value], unit, recorder.name), population));
+      panels.push_back(std::move(makers[value])
+                           .finish(fmt::format("{}{} of recorder {}", names[value], unit, recorder.name),
+                                   selection.model()));
     }
   }
   return panels;

@@ -1,13 +1,15 @@
 #include "simulator/output/destination.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
-#include <fstream>
+#include <random>
 
 #include "base/reading.hpp"
 #include "base/renaming.hpp"
@@ -35,17 +37,20 @@ Destination::Destination(const std::filesystem::path& file) try : file_(target_o
   const auto status = link_status_of(file_);
   const bool is_new = status.type() == std::filesystem::file_type::not_found;
   if (!is_new && status.type() != std::filesystem::file_type::regular) return;
-  draft_ += fmt::format(".{}.part", getpid());
-  if (!std::ofstream(draft_)) {
-    throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
+  // Others may write in this folder. So the draft is a new file, which is never opened by its name again.
+  const bool replaces = status.type() == std::filesystem::file_type::regular;
+  constexpr mode_t for_owner = S_IRUSR | S_IWUSR, for_all = 0666;
+  draft_ += fmt::format(".{:08x}.part", std::random_device()());
+  opened_ = Descriptor(
+      open(draft_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, replaces ? for_owner : for_all));
+  if (!opened_) {
+    const int error = errno;
+    const std::string text = fmt::format("cannot write {}: {}", file.string(), std::strerror(error));
+    if (error == EIO || error == ESTALE) throw Error(text);
+    throw InputError(text);
   }
-  if (!is_new) {  // a private file stays so
-    std::error_code unsupported;
-    permissions(
-        draft_,
-        status.permissions() | std::filesystem::perms::owner_read | std::filesystem::perms::owner_write,
-        unsupported);
-  }
+  // A private file stays so. Some file systems have no modes.
+  if (replaces) fchmod(opened_.get(), static_cast<mode_t>(status.permissions()) | for_owner);
 } catch (const ReadFailure& failure) {
   if (failure.is_denied())
     throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(failure.error)));
@@ -56,10 +61,15 @@ Destination::~Destination() {
   if (draft_ != file_) remove(draft_, ignored);
 }
 
+Path Destination::path_to_write() const {
+  return opened_ ? Path(fmt::format("/proc/self/fd/{}", opened_.get())) : file_;
+}
+
 void Destination::commit() {
   if (draft_ == file_) return;
   // Or a power loss could leave the name on a part of the content.
-  if (const auto draft = make_system_disk()->open(draft_)) draft->sync();
+  if (fsync(opened_.get()) != 0)
+    throw Error(fmt::format("cannot write {}: {}", file_.string(), errno_text()));
   if (const int error = rename_or_error(draft_, file_); error != 0)
     throw Error(fmt::format("cannot write {}: {}", file_.string(), std::strerror(error)));
 }

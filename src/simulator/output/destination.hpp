@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/descriptor.hpp"
+
 namespace spikemux::sim {
 
 /// A file that gets its name only when it is whole, so a failed export neither leaves a part that looks
@@ -18,12 +20,14 @@ class Destination {
   Destination(const Destination&) = delete;
   ~Destination();
 
-  const std::filesystem::path& path_to_write() const { return draft_; }
+  /// Leads to the draft, whatever has become of its name.
+  std::filesystem::path path_to_write() const;
   void commit();
 
  private:
   std::filesystem::path file_;
   std::filesystem::path draft_;
+  Descriptor opened_;  ///< The draft, if there is one.
 };
 
 /// Buffered output to a Destination, or to standard output if the path is empty.

@@ -17,6 +17,10 @@ void Postings::post(Worker worker, Interval interval, std::span<const Spike> fir
   group::shrink_after_burst(list.many);
   Spike* const place = list.many.empty() ? list.few.data() : list.many.data();
   list.spikes = {place, std::ranges::copy(fired, place).out};
+  // Readers keep a list's order within each source. Most lists come by step or by source, and need no sort.
+  const auto by_source = [](Spike spike) { return std::pair(spike.source, spike.step); };
+  if (!std::ranges::is_sorted(fired, {}, &Spike::step) && !std::ranges::is_sorted(fired, {}, by_source))
+    std::ranges::sort(place, place + fired.size(), {}, by_source);
   list.round.store(own.round, std::memory_order_release);
 
   own.interval = interval;

@@ -63,7 +63,7 @@ Model read_outline(const toml::table& root) {
   const Table document(root, "the model", read_quirks(root));
   ModelDraft draft;
   read_simulation(document, draft.model);
-  if (document.find("recorder")) read_synapse_types(document, draft);
+  read_synapse_types(document, draft);
   read_populations(document, draft);
   read_recorders(document, draft);
   return std::move(draft.model);

@@ -57,31 +57,33 @@ class CellWriter {
   std::vector<T> cells_;
 };
 
-/// A report has one grid of times and one set of neurons. This recorder's also hold the selected samples of a
-/// branch's origins, which may have had others.
-Recorder with_origins_samples(const Selection& selection, const Recorder& own) {
-  const std::span<const Recording> recordings = selection.recordings();
-  if (recordings.size() == 1) return own;
-  const Step branched = recordings[recordings.size() - 2].until;
+/// A report has one grid of times and one set of neurons. This recorder's hold all selected samples. They are
+/// taken from the samples, since a branch or a script may have changed the recorder on the way.
+Recorder covering_all_samples(const Selection& selection, const Recorder& own) {
   const NeuronRange population = selection.model().populations[own.population].neurons;
   Recorder all = own;
   std::vector<bool> was_sampled(population.size);
-  SampleTable past(selection, own);
-  for (auto portion = past.next(); !portion.empty() && portion.front().step <= branched;
-       portion = past.next()) {
+  Step last_elsewhere = 0;
+  SampleTable table(selection, own);
+  for (auto portion = table.next(); !portion.empty(); portion = table.next()) {
     const Step step = portion.front().step;
     all.interval = std::gcd(all.interval, step);
     all.start = std::min(all.start, step - 1);
     all.stop = std::max(all.stop, step);
     for (const Sample& sample : portion) {
-      if (!population.contains(sample.source)) {
-        throw InputError(fmt::format(
-            "a SONATA report has one population, and this recorder had another before the branch; "
-            "give --from {}, or another format",
-            selection.time().milliseconds(branched + 1)));
+      if (population.contains(sample.source)) {
+        was_sampled[sample.source - population.first] = true;
+      } else {
+        last_elsewhere = step;
       }
-      was_sampled[sample.source - population.first] = true;
     }
+  }
+  if (last_elsewhere > 0) {
+    const Step branched = selection.recording_in(last_elsewhere).until;
+    throw InputError(
+        fmt::format("a SONATA report has one population, and this recorder had another before the branch; "
+                    "give --from {}, or another format",
+                    selection.time().milliseconds((branched == max_step ? last_elsewhere : branched) + 1)));
   }
   std::vector<SourceId> listed;
   for (SourceId neuron = population.first; population.contains(neuron); ++neuron) {
@@ -154,15 +156,15 @@ void write_frames(hid_t data, SampleTable& table, const Columns& columns, Step f
   };
   for (auto portion = table.next(); !portion.empty(); portion = table.next()) {
     const Step step = portion.front().step;
-    if (step < first || (step - first) % interval != 0) continue;
     const hsize_t frame = (step - first) / interval;
-    if (frame >= frames) break;
+    if (step < first || (step - first) % interval != 0 || frame >= frames)
+      refuse_samples_of(table.recorder());
     std::size_t node =
         std::ranges::lower_bound(columns.neurons, portion.front().source) - columns.neurons.begin();
     for (const Sample& sample : portion) {
       while (node < columns.neurons.size() && columns.neurons[node] < sample.source) ++node;
-      if (node == columns.neurons.size() || columns.neurons[node] != sample.source) continue;
-      if (sample.index >= columns.starts[node + 1] - columns.starts[node])
+      if (node == columns.neurons.size() || columns.neurons[node] != sample.source ||
+          sample.index >= columns.starts[node + 1] - columns.starts[node])
         refuse_samples_of(table.recorder());
       skip_to(frame * columns.count() + columns.starts[node] + sample.index);
       cells.add(static_cast<float>(sample.value));
@@ -182,7 +184,7 @@ std::string units_of(const Recorder& recorder) {
 }  // namespace
 
 void write_sonata_report(const Selection& selection, SampleTable& table, const Path& file) {
-  const Recorder recorder = with_origins_samples(selection, table.recorder());
+  const Recorder recorder = covering_all_samples(selection, table.recorder());
   const Population& population = selection.model().populations[recorder.population];
   const Step last = std::min(selection.steps().last, recorder.stop);
   const std::uint64_t first = recorder.next_sample(selection.steps().first);

@@ -1,0 +1,59 @@
+"""Readers give all that is saved or refuse, also in a folder that is not the only one of its run."""
+
+import re
+import shutil
+
+import pytest
+from cluster import Cluster, kill_all
+from known_bugs import demand, open_bug
+from test_sampled_records import LEARNING, run
+
+
+@open_bug(643, "the mark of the latest epoch counts, and not that of the furthest step")
+@pytest.mark.parametrize(("source", "merged"), [("run", "backup"), ("backup", "run")])
+def test_merged_copies_are_read_and_branched_at_the_later_step(lab, source, merged):
+    def epoch(folder):
+        return max(
+            int(re.search(r"epoch(\d+)", mark.name)[1]) for mark in (lab.path / folder).glob("record/saved*")
+        )
+
+    def answers(folder, branch):
+        lab.call("branch", folder, "--out", branch, "--duration", 400)
+        return (
+            lab.status(folder)["last_saved_step"],
+            lab.call("spikes", folder).stdout,
+            lab.call("weights", folder, "--synapse-type", "own").stdout,
+            lab.report(branch)["first_step"],
+            lab.report(branch)["record_digest"],
+        )
+
+    run(lab, "run", LEARNING)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    lab.call("resume", "run", "--duration", 300)
+    expected = answers("run", "straight")
+    while epoch("backup") <= epoch("run"):
+        lab.call("resume", "backup")
+    shutil.copytree(lab.path / source, lab.path / merged, dirs_exist_ok=True)
+    demand(lab.status(merged)["last_saved_step"] == expected[0])
+    assert answers(merged, "branch") == expected
+    lab.call("resume", merged, "--duration", 400)
+    assert lab.report(merged)["first_step"] == 3000
+    lab.call("compare", merged, "straight")
+
+
+def test_a_disk_without_the_record_is_refused_while_the_run_lives_and_after_a_crash(lab):
+    def check():
+        for reader in "spikes", "stats":
+            assert (
+                "--host-index 0" in lab.call(reader, cluster.folders[1], "--output", "out", expect=2).stderr
+            )
+            assert (lab.path / "out").read_text() == "an earlier export"
+            lab.call(reader, cluster.folders[0], "--to", 10)
+
+    (lab.path / "out").write_text("an earlier export")
+    cluster = Cluster(lab, 4)
+    commands = cluster.start_endless(4)
+    commands[1].when_saved_again()
+    check()
+    kill_all(commands)
+    check()
