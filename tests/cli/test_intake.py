@@ -8,7 +8,7 @@ import pytest
 from cluster import Cluster
 from earlier import ACCEPT, stored
 from gates import Gates, needs_gates
-from lab import MODEL
+from lab import MOCKS, MODEL
 from seeds import seeds
 from test_identity import ends, spikes, warm_up
 from trees import plant, snapshot
@@ -174,6 +174,33 @@ def test_an_intake_that_fails_is_repeated(lab, monkeypatch, passes):
         assert "cannot be taken in" in lab.call("resume", "run", *ALONE, expect=3).stderr
     assert snapshot(left) == before
     goes_on_from_the_saved_step(lab)
+
+
+def spoil_sectors(lab, monkeypatch, files):
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libbad_disk.so"))
+    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
+    for file in files:
+        (lab.path / f"read-{file.stat().st_ino}").symlink_to(str(errno.EIO))
+
+
+@needs_gates
+def test_a_copy_makes_up_for_a_file_that_cannot_be_read(lab, monkeypatch):
+    spoil_sectors(lab, monkeypatch, gather(lab).glob("*/checkpoints/*/part*.state"))
+    assert "Input/output error" in lab.call("resume", "run", "--duration", 60, *ALONE).stderr
+    assert lab.report()["first_step"] == 500
+    for duration in (70, 80):
+        lab.call("resume", "run", "--duration", duration)
+    lab.check()
+
+
+@needs_gates
+def test_a_part_that_cannot_be_read_in_any_subfolder_is_given_up_only_on_request(lab, monkeypatch):
+    spoil_sectors(lab, monkeypatch, gather(lab).glob("*/checkpoints/*/*.state"))
+    resume = ("resume", "run", "--duration", 70, *ALONE)
+    assert "Input/output error" in lab.call(*resume, expect=3).stderr
+    lab.call(*resume, "--accept-lost-steps")
+    assert lab.report()["first_step"] < 500
+    lab.check()
 
 
 @seeds(4)

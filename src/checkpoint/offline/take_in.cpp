@@ -20,6 +20,28 @@ std::pair<Step, Step> steps_of(const std::optional<Mark>& mark) {
   return mark ? std::pair(mark->reached(), mark->saved) : std::pair<Step, Step>();
 }
 
+/// Throws Damage.
+StoredRun verify_part(Disk& disk, const Path& file, const CheckpointId& id, Rank number) {
+  const PartReader part(disk, file);
+  if (part.header().checkpoint != id || part.header().part != number)
+    throw Damage(file, "it holds another part than its name says");
+  part.verify();
+  return part.run();
+}
+
+bool holds_part(Disk& disk, const Path& folder, StateKind kind, const CheckpointId& id, Rank number) {
+  for (const Path& states : states_and_copies_in(folder, kind)) {
+    for (const bool copy : {false, true}) {
+      try {
+        verify_part(disk, states / id.name() / PartName{number, copy}.name(), id, number);
+        return true;
+      } catch (const Damage&) {  // Another file may be intact.
+      }
+    }
+  }
+  return false;
+}
+
 class Intake {
  public:
   Intake(Disk& disk, Path folder, Path other, std::optional<StoredRun> run)
@@ -42,13 +64,8 @@ class Intake {
     for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk_, other_ / states))) {
       const Path parts = states / id.name();
       for (const PartName& name : parse_all<PartName>(list_unless_broken(disk_, other_ / parts))) {
-        take(parts / name.name(), [&](const Path& file) {
-          const PartReader part(disk_, file);
-          if (part.header().checkpoint != id || part.header().part != name.part)
-            throw Damage(file, "it holds another part than its name says");
-          part.verify();
-          return is_ours(part.run());
-        });
+        take(parts / name.name(),
+             [&](const Path& file) { return is_ours(verify_part(disk_, file, id, name.part)); });
       }
     }
   }
@@ -149,4 +166,18 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
   if (kinship == Kinship::same_run) intake.take_progress();
   noting.require_no_failure(is_of_other);
   return std::move(intake).result();
+}
+
+bool spikemux::holds_states_of(Disk& disk, const Path& folder, const Path& other) {
+  using namespace checkpoint;
+  for (const StateKind kind : all_state_kinds) {
+    for (const Path& states : states_and_copies_in(other, kind)) {
+      for (const auto& id : parse_all<CheckpointId>(disk.list(states))) {
+        for (const PartName& name : parse_all<PartName>(disk.list(states / id.name()))) {
+          if (!holds_part(disk, folder, kind, id, name.part)) return false;
+        }
+      }
+    }
+  }
+  return true;
 }

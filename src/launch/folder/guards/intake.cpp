@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/reading.hpp"
+#include "launch/folder/checks/finish.hpp"
 #include "launch/folder/checks/parting.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/checked_json.hpp"
@@ -143,7 +144,30 @@ void take_log(const Path& folder, const Path& subfolder, Disk& disk) {
   for (const Path& file : own.files) copy_log(disk, {theirs.files, theirs.end}, file);
 }
 
-void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try {
+std::string cannot_take_in(const Path& folder, const Path& subfolder, std::string_view why) {
+  return fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}", subfolder.string(), why,
+                     folder.string());
+}
+
+/// A subfolder that has given all but the files that could not be read.
+struct Unread {
+  Path subfolder;
+  std::string errors;
+};
+
+/// Whether other files have made up for those.
+bool can_do_without(const Path& folder, const Unread& unread) try {
+  const auto disk = make_system_disk();
+  const bool has_state =
+      has_left_behind(folder, {unread.subfolder, {}}) ||
+      (steps_in(folder) >= steps_in(unread.subfolder) && holds_states_of(*disk, folder, unread.subfolder));
+  return has_state && find_damage_in_record(folder, stored_steps(*disk, unread.subfolder).recorded).empty();
+} catch (const BrokenFile&) {
+  return false;
+}
+
+void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk,
+                 std::vector<Unread>& unread) try {
   const Path note = note_of(folder, subfolder);
   const bool is_noted = is_there(note);
   if (is_noted && has_left_behind(folder, subfolder)) return;
@@ -152,8 +176,13 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try
                                                    progress_in(folder, read_manifest(folder).value());
   if (was_ahead) take_options(folder, *subfolder.manifest, disk);
   if (subfolder.manifest) take_log(folder, subfolder.path, disk);  // before the steps that rest on it
-  const TakenIn taken =
-      take_in(disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
+  TakenIn taken;
+  try {
+    taken = take_in(disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
+  } catch (const BrokenFile& error) {
+    if (!subfolder.manifest) throw;  // Its log has not been taken.
+    return unread.push_back({subfolder.path, error.what()});
+  }
   for (const std::string& damage : taken.damage) say(damage);
   if (taken.files > 0) {
     say(fmt::format("took in {} file{} of {}", taken.files, taken.files > 1 ? "s" : "",
@@ -170,8 +199,7 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk) try
   disk.make_folder(note.parent_path());
   if (!is_noted) disk.create(note);
 } catch (const Error& error) {
-  const std::string text = fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}",
-                                       subfolder.path.string(), error.what(), folder.string());
+  const std::string text = cannot_take_in(folder, subfolder.path, error.what());
   if (is_disk_error(error)) throw DiskError(text);
   if (subfolder.manifest) throw InputError(text);
   say(fmt::format("{} is ignored: {}", subfolder.path.string(), error.what()));
@@ -206,9 +234,15 @@ std::vector<Path> copied_folders_in(const Path& folder) {
   return paths;
 }
 
-Step take_in_subfolders(const Path& folder, Disk& disk) {
+Step take_in_subfolders(const Path& folder, Disk& disk, bool accepts_lost_steps) {
   const std::vector<Subfolder> subfolders = subfolders_of(folder);
-  for (const Subfolder& each : subfolders) take_in_one(folder, each, disk);
+  std::vector<Unread> unread;
+  for (const Subfolder& each : subfolders) take_in_one(folder, each, disk, unread);
+  for (const Unread& each : unread) {
+    if (!accepts_lost_steps && !can_do_without(folder, each))
+      throw DiskError(cannot_take_in(folder, each.subfolder, each.errors));
+    say(each.errors + "; going on without that");
+  }
   const std::optional<Path> later = later_subfolder(folder, subfolders);
   return later ? steps_in(*later).first : 0;
 }

@@ -15,8 +15,9 @@ std::vector<Path> copied_folders_in(const Path& folder);
 /// For a command that holds the folder's lock, and is alone in it. Takes in each subfolder once, with its
 /// options if they are later and it has come as far, and leaves the subfolder as it is. If the folder was
 /// resumed without one that has come further, only a recovery can catch up; this then gives that one's last
-/// step, and else 0.
-Step take_in_subfolders(const Path& folder, Disk& disk);
+/// step, and else 0. Unless the loss is accepted, it throws DiskError for a file that cannot be read, and
+/// that no other makes up for.
+Step take_in_subfolders(const Path& folder, Disk& disk, bool accepts_lost_steps = false);
 
 /// For a reader of the last saved state. It takes the lock and changes the folder only if that lacks some of
 /// this state, and no run is at work in it. Throws InputError if a subfolder still has more steps.

@@ -133,7 +133,7 @@ void Session::enter(FolderLock& lock) {
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
-    saved_here_ = take_in_subfolders(folder, *disk_);
+    saved_here_ = take_in_subfolders(folder, *disk_, request_.accepts_lost_steps);
   }
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
