@@ -272,7 +272,8 @@ Counts IntervalLoop::save_end(SaveJob job, TimePoint closed) {
 
 /// Damage ends the epoch before any process has left it, and the recovery mends it.
 void IntervalLoop::verify_files() const {
-  if (step_ > start_.step) verify_states(context_, saver_->needed_states());  // else the recovery just has
+  if (step_ > start_.step)
+    verify_states(context_, saver_->needed_states(), start_.close_links);  // else the recovery just has
   if (context_.keeps_record()) {
     saver_->verify_record(step_);
     if (newest_mark(context_.disk, context_.folder).value_or(Mark()).held < step_)

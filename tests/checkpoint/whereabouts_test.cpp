@@ -123,6 +123,17 @@ TEST_F(Copies, OfSlicesLeaveNoFileWhereTheyMoveAway) {
   for (const auto& [part, machines] : holders) EXPECT_EQ(machines.size(), 2U) << part;
 }
 
+TEST_F(Copies, OfSlicesWithoutRoomToMoveApartLetTheRunFinish) {
+  model.replays = model.has_slices = true;
+  policy = {When::periodic, 20, CheckpointPolicy::Replayable::replayed, 0, 4};
+  finish(2, 2, 80);
+  disk.room = 0;
+  for (const Outcome& outcome : run_all(6, 6, 120)) {
+    EXPECT_EQ(outcome.status, 0) << outcome.error;
+    EXPECT_THAT(outcome.notices, HasSubstr("lack the room to move"));
+  }
+}
+
 TEST_F(Copies, OnEmptiedDisksOfTheSameListAreRecomputed) {
   finish(6, 6, 60);
   for (const Machine machine : {1, 4, 5}) fs::remove_all(folder(machine));

@@ -9,11 +9,13 @@
 namespace spikemux::checkpoint {
 namespace {
 
-bool are_all_apart(const Context& context, std::span<const PartSurvey> links) {
-  return std::ranges::all_of(links, [&](const PartSurvey& parts) {
-    return std::ranges::all_of(
-        parts.places, [&](const PartPlace& place) { return context.ring.are_apart(place.sites.all()); });
-  });
+std::vector<Link> close_links(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
+  const auto is_apart = [&](const PartPlace& place) { return context.ring.are_apart(place.sites.all()); };
+  std::vector<Link> close;
+  for (std::size_t nth = 0; nth < links.size(); ++nth) {
+    if (!std::ranges::all_of(links[nth].places, is_apart)) close.push_back(chain.links[nth]);
+  }
+  return close;
 }
 
 /// Collective.
@@ -77,17 +79,19 @@ void move_link(const Context& context, const Link& link, PartSurvey& parts,
 
 }  // namespace
 
-void spread_chain(const Context& context, const Chain& chain, std::vector<PartSurvey> links,
-                  RunObserver& observer) {
-  if (context.sites.count() == 1 || are_all_apart(context, links)) return;
+std::vector<Link> spread_chain(const Context& context, const Chain& chain, std::vector<PartSurvey> links,
+                               RunObserver& observer) {
+  if (context.sites.count() == 1 || close_links(context, chain, links).empty()) return {};
   const auto pairs = plan_moves(context, links);
   for (std::size_t nth = 0; nth < links.size(); ++nth)
     move_link(context, chain.links[nth], links[nth], pairs[nth]);
-  if (are_all_apart(context, links) || !is_first_on_machine(context.communicator)) return;
-  observer.on_notice(
-      "the disks lack the room to move the two copies of what was learned apart; until it is stored anew, "
-      "losing "
-      "neighbours in the list can cost the run");
+  std::vector<Link> close = close_links(context, chain, links);
+  if (!close.empty() && is_first_on_machine(context.communicator)) {
+    observer.on_notice(
+        "the disks lack the room to move the two copies of what was learned apart; until it is stored anew, "
+        "losing neighbours in the list can cost the run");
+  }
+  return close;
 }
 
 }  // namespace spikemux::checkpoint

@@ -5,14 +5,18 @@
 
 namespace spikemux::checkpoint {
 
-void verify_states(const Context& context, std::span<const NeededState> states) {
+void verify_states(const Context& context, std::span<const NeededState> states,
+                   std::span<const Link> close_links) {
   const SearchPath folders = search_path(context, false);
   RunObserver unheard;  // The recovery names the files.
-  for (const auto& [id, kind, has_fallback] : states) {
-    const PartSurvey parts = survey_parts(context, folders, id, {}, unheard, kind);
-    const bool needs_no_copy = has_fallback && context.sites.count() == 1;
-    if ((needs_no_copy ? parts.is_safe : parts.is_twice_and_apart) || context.rank() != 0) continue;
-    throw Damage(context.folder_of(id, kind), "one of its files lacks an intact copy");
+  for (const NeededState& state : states) {
+    const PartSurvey parts = survey_parts(context, folders, state.id, {}, unheard, state.kind);
+    const bool needs_no_copy = state.has_fallback && context.sites.count() == 1;
+    const bool stays_close = std::ranges::any_of(
+        close_links, [&](const Link& link) { return link.id == state.id && link.kind() == state.kind; });
+    if ((needs_no_copy || stays_close ? parts.is_safe : parts.is_twice_and_apart) || context.rank() != 0)
+      continue;
+    throw Damage(context.folder_of(state.id, state.kind), "one of its files lacks an intact copy");
   }
 }
 

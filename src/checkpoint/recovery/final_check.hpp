@@ -6,6 +6,8 @@
 namespace spikemux::checkpoint {
 
 /// Collective. Reads all files of those states. One process throws Damage if a recovery would mend any.
-void verify_states(const Context& context, std::span<const NeededState> states);
+/// `close_links` need their two files, but not apart.
+void verify_states(const Context& context, std::span<const NeededState> states,
+                   std::span<const Link> close_links);
 
 }  // namespace spikemux::checkpoint

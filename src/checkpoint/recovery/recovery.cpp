@@ -308,7 +308,8 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
   const CleanUp clean_up(context, simulation, options, observer);
   clean_up.remove_outdated(start);
   if (start.reserve.first && !first.parts.is_twice_and_apart) restore_first(context, clean_up, first, start);
-  if (start.checkpoint) spread_chain(context, start.checkpoint->chain, std::move(links), observer);
+  if (start.checkpoint)
+    start.close_links = spread_chain(context, start.checkpoint->chain, std::move(links), observer);
   return std::move(start);
 }
 

@@ -22,6 +22,7 @@ struct StartingPoint {
   Duration replay{};
   /// This process's share at `saved`, if the application has that state, and must repeat the finished steps.
   std::optional<Counts> repeats_from = {};
+  std::vector<Link> close_links = {};  ///< Those whose files the disks had no room to move apart.
 };
 
 }  // namespace spikemux::checkpoint
