@@ -52,6 +52,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | File | Decision |
 | --- | --- |
 | [exact-sums](exact-sums.md) | Weights are rounded to multiples of a power of two, so that their sums are exact in any order. |
+| [range-of-the-sums](range-of-the-sums.md) | The grid of the sums follows from the weights that can occur, and a gain only multiplies. | |
 | [given-weights](given-weights.md) | Where a float32 could decide a threshold wrongly, a weight arrives as the double that was given. |
 | [wide-weights](wide-weights.md) | A sum stays in one double for as long as that is exact. |
 | [random-draws](random-draws.md) | Each draw is keyed by what is drawn, so none depends on the layout or the processor. |
@@ -87,6 +88,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [space](space.md) | Wiring by distance bounds the kernel for each cell of a grid, and draws only candidates. | |
 | [edge-files](edge-files.md) | The header decides an edge file's separator and columns. | [edge-grammar](edge-grammar.md) |
 | [edge-grammar](edge-grammar.md) | One grammar reads all edge files, and a run keeps their rows in binary. | |
+| [quirks](quirks.md) | Each old reading of a model file has a name, by which stored runs and scripts keep it. | |
 | [neuron-ids](neuron-ids.md) | A neuron has NEST's id in all that users read and write. | |
 | [exports](exports.md) | SONATA is written in two passes, and a raster shows a sample of bounded size. | |
 
@@ -97,6 +99,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [python-package](python-package.md) | The package bundles the program and reads its binary exports. | |
 | [pynest-scripts](pynest-scripts.md) | A stand-in for the `nest` module notes each call, and writes a model file at `Simulate`. | In part: [live-kernel](live-kernel.md), [one-script-many-machines](one-script-many-machines.md) |
 | [live-kernel](live-kernel.md) | The program lives on between a script's calls. A run is its first model and a log of changes. | |
+| [log-copies](log-copies.md) | Only checked bytes of a script's log are copied, and a checkpoint knows its changes. | |
+| [calls-that-happen-wholly](calls-that-happen-wholly.md) | A script's `Simulate` happens wholly or not at all. | |
 | [one-script-many-machines](one-script-many-machines.md) | Only the first machine runs the script, and the others serve it. | |
 | [nests-result-or-a-refusal](nests-result-or-a-refusal.md) | Every error passes one boundary, so that a script gets NEST's result or a refusal. | |
 | [spatial-scripts](spatial-scripts.md) | Only the program knows masks, and a script asks it for positions and pairs. | |
@@ -110,6 +114,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [committing-a-checkpoint](committing-a-checkpoint.md) | Background tasks commit a checkpoint with two barriers and a mark. | |
 | [final-save](final-save.md) | Automatic checkpoints go by their measured cost, and an unfinished one gives way to the final save. | |
 | [where-copies-lie](where-copies-lie.md) | A part's copy lies about half the list of machines away. | |
+| [failed-reads-of-checkpoints](failed-reads-of-checkpoints.md) | A failed read is no damage, and takes no saved step back. | |
 | [saving-spikes](saving-spikes.md) | Most checkpoints log spikes in place of learned weights, and a recovery replays them. | In part: [weights-in-slices](weights-in-slices.md) |
 | [weights-in-slices](weights-in-slices.md) | Each checkpoint stores a few slices of the learned weights. | In part: [slices-on-a-slow-network](slices-on-a-slow-network.md) |
 | [slices-on-a-slow-network](slices-on-a-slow-network.md) | The slices take the longest cycle whose recovery fits 120 s. | |
@@ -122,9 +127,12 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | --- | --- |
 | [what-status-0-means](what-status-0-means.md) | Every file that decides something has a checksum, and each fact has one source. |
 | [one-folder](one-folder.md) | A folder is one unit: nothing is written through a link, and other machines' folders inside it are taken in. |
+| [one-judgement](one-judgement.md) | One place says which mistakes of earlier releases have touched a stored run. | |
+| [reading-layer](reading-layer.md) | One layer reads all files, and tells a failure from an absence. | |
 | [one-converter](one-converter.md) | One converter knows the earlier releases, and marks results that may be wrong. |
 | [branching](branching.md) | A branch gets its past from its first recovery, which also searches the origin's folder. |
 | [branch-changes](branch-changes.md) | A branch keeps its origin's values, and rewrites the saved state as it loads it. |
+| [which-text-was-edited](which-text-was-edited.md) | A run's copy of its model has a mark, so a branch knows which text was edited. | |
 
 ## Starting, and failing machines
 
@@ -141,9 +149,12 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [done-step-in-a-recovery](done-step-in-a-recovery.md) | While a recovery is held up, all machines show the highest saved step as done. | |
 | [generations](generations.md) | A majority of the machines can go on without the others, by dynamic voting. | In part: [votes-in-memory](votes-in-memory.md) |
 | [a-second-disk-vouches](a-second-disk-vouches.md) | A waiting machine lets a newcomer in only if a machine on another disk vouches for it. | |
+| [finding-cut-links](finding-cut-links.md) | The leader chooses whom to evict from what all machines say of their links. | |
+| [replaced-machines](replaced-machines.md) | This compares the ways to fence a replaced machine, by simulation. | |
 | [votes-in-memory](votes-in-memory.md) | Only running launchers vote, and each command begins with all machines of its list. | |
 | [one-bad-machine](one-bad-machine.md) | A failing disk or a cut link gets a machine evicted, as silence does. | |
 | [slurm-goes-on](slurm-goes-on.md) | The job script starts `srun` again on the nodes that are left, and the program needs no protocol for that. | |
+| [facts-of-an-attempt](facts-of-an-attempt.md) | The ranks state the facts of an attempt, and the job script judges by those. | |
 | [cluster-traps](cluster-traps.md) | This mends losses of speed and false alarms under Open MPI, OpenMP, NFS and Slurm. | |
 
 ## Slow machines
