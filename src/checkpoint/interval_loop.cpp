@@ -9,6 +9,7 @@
 #include "checkpoint/recovery/final_check.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/saving/commit.hpp"
+#include "exchange/group/buffers.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
@@ -108,7 +109,10 @@ Ballot IntervalLoop::simulate_interval() {
            (when == When::automatic && (tally.any & vote_not_yet) == 0);
   });
   const TimePoint began = forms_ ? scheduler_.now() : TimePoint();
-  const Ballot tally = simulation_.advance(interval, ballot, record_);
+  fired_.clear();
+  const Ballot tally = simulation_.advance(interval, ballot, fired_);
+  record_.insert(record_.end(), fired_.begin(), fired_.end());
+  group::shrink_after_burst(fired_);
   if (forms_) forms_->on_simulated(scheduler_.now() - began);
   if (const std::uint32_t cast = ballot.any | roll_call_of(context_.communicator); (tally.any & cast) != cast)
     throw UsageError("advance() must pass its ballot to the exchange, and return the tally");

@@ -70,6 +70,7 @@ class IntervalLoop {
   std::uint64_t brief_bytes_;  // a guess until one is written
   Step step_;
   std::vector<Spike> record_;
+  std::vector<Spike> fired_;  // of one interval, so that the application cannot touch earlier spikes
   SamplePacker samples_;
   Step cut_step_;         // after which record_ begins
   Step checkpoint_step_;  // of the latest one begun

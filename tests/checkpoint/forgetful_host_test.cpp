@@ -6,6 +6,7 @@
 #include "spikemux/input_sums.hpp"
 #include "spikemux/run.hpp"
 #include "spikemux/sorted_dispatcher.hpp"
+#include "support/known_bugs.hpp"
 #include "support/local_network.hpp"
 
 namespace spikemux::test {
@@ -15,13 +16,14 @@ constexpr SourceId neurons = 40;
 constexpr Step min_delay = 3;
 constexpr Step last_step = 200;
 
-enum class Omission { none, deliver, ballot, restart_after };
+enum class Omission { none, deliver, ballot, restart_after, appending };
 
 struct Plan {
   bool by_deadline = true;
   Omission omission = Omission::none;
   Step stop_after = max_step;
   Step end_epoch_after = max_step;
+  Step sudden_end = max_step;  ///< The host learns of it in the interval that ends there.
   CheckpointPolicy checkpoints = {CheckpointPolicy::When::periodic, 30};
   SortedDispatcher::Then then = SortedDispatcher::Then::next_interval;
 };
@@ -71,7 +73,12 @@ class Host final : public Simulation, public RunObserver {
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
     if (plan_.omission == Omission::deliver && step_ > 0) deliver();
     const std::vector<Spike> fired = update(interval);
-    record.insert(record.end(), fired.begin(), fired.end());
+    if (plan_.omission == Omission::appending) {
+      record = fired;
+    } else {
+      record.insert(record.end(), fired.begin(), fired.end());
+    }
+    if (interval.last == plan_.sudden_end) end_ = interval.last;
     const Ballot tally =
         exchange_.exchange(interval, fired, plan_.omission == Omission::ballot ? Ballot() : ballot);
     if (plan_.omission != Omission::deliver) deliver();
@@ -81,6 +88,7 @@ class Host final : public Simulation, public RunObserver {
     samples.push_back({.step = exchange_.interval().last, .value = static_cast<double>(deliveries_)});
   }
   void close() override { exchange_.close(); }
+  Step last_step() const override { return end_; }
 
   void on_interval(Interval interval) override {
     step_ = interval.last;
@@ -127,6 +135,7 @@ class Host final : public Simulation, public RunObserver {
   SortedDispatcher dispatcher_;
   std::array<Digest, neurons> states_{};
   Step step_ = 0;
+  Step end_ = max_step;
   std::uint64_t deliveries_ = 0;  // stands for the synapses' state, in a run that loads nothing
   InputSums input_{neurons, 15, {.small = 1, .large = 1}};
 };
@@ -153,6 +162,17 @@ TEST(ForgetfulHost, ResumesFromTheEndOfAShorterRun) {
   const RunResult result = run_host(folder, {});
   EXPECT_EQ(result.first_step, 100U);
   EXPECT_EQ(result.record_digest, right_record());
+}
+
+TEST(ForgetfulHost, LosesNoSpikesByAssigningThemToTheRecord) {
+  EXPECT_EQ(run_host({}, {.omission = Omission::appending}).record_digest, right_record());
+}
+
+TEST(ForgetfulHost, FinishesAtASuddenEndWhileDeliveriesAreWaiting) {
+  ASSERT_EQ(run_host({}, {.sudden_end = 99, .then = SortedDispatcher::Then::anything}).last_saved_step, 99U);
+  const auto finish = [] { EXPECT_EQ(run_host({}, {.sudden_end = 99}).last_saved_step, 99U); };
+  SKIP_AS_OPEN_BUG(586, finish,
+                   testing::ThrowsMessage<UsageError>(testing::HasSubstr("waiting for their deadline")));
 }
 
 TEST(ForgetfulHost, ResumesFromAStop) {
