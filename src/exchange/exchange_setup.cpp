@@ -151,7 +151,6 @@ void Exchange::subscribe(std::span<const SourceRange> ranges) {
                                  self.options.placement.sources()));
   }
   self.subscribed.insert(self.subscribed.end(), ranges.begin(), ranges.end());
-  self.only_pulls = true;
 }
 
 void Exchange::finish() {
@@ -164,7 +163,7 @@ void Exchange::finish() {
     self.builder.reset();
   }
   self.subscribed = routing::union_of(std::move(self.subscribed));
-  if (self.tables.slots() > 0) self.only_pulls = false;
+  self.only_pulls = self.tables.slots() == 0;
   self.inbox =
       self.options.compression == Compression::off
           ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)

@@ -135,6 +135,25 @@ TEST(Pull, WorksBesideTheLibrarysTables) {
     check_pulls(Placement::blocks(sources, 5, 100), 4, sharing);
 }
 
+TEST(Pull, NeedsNoDeliveryOnAProcessThatHasNothingToSubscribeTo) {
+  with_communicators(2, [&](Communicator& communicator) {
+    const std::unique_ptr<Workers> pool = make_thread_pool(2);
+    Exchange exchange(communicator, *pool, {.placement = Placement::blocks(10, 2, 10)});
+    const bool has_block = exchange.options().placement.count_on(communicator.rank()) > 0;
+    if (has_block) exchange.subscribe(std::vector<SourceRange>{{0, 10}});
+    exchange.assign_slots();
+    exchange.finish();
+    exchange.connect();
+    pool->run([&](Worker worker) {
+      for (Step step = 1; step <= intervals; ++step) {
+        exchange.contribute(worker, {step, step}, std::vector<Spike>(has_block ? 1 : 0, {step, worker}));
+        EXPECT_EQ(exchange.pull(worker).all().size(), has_block ? 2U : 0U);
+      }
+    });
+    exchange.close();
+  });
+}
+
 TEST(Pull, RefusesWhatWouldLoseSpikes) {
   with_communicators(1, [&](Communicator& communicator) {
     const std::unique_ptr<Workers> pool = make_thread_pool(1);
