@@ -11,6 +11,24 @@ namespace spikemux {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+/// While it lives, a worker's exception ends a wait for frames, which a peer that has failed too never sends.
+class WatchOnWorkers {
+ public:
+  WatchOnWorkers(group::Member& member, const Workers& workers) : member_(member) {
+    member_.set_watched_workers(&workers);
+  }
+  WatchOnWorkers(const WatchOnWorkers&) = delete;
+  WatchOnWorkers& operator=(const WatchOnWorkers&) = delete;
+  ~WatchOnWorkers() { member_.set_watched_workers(nullptr); }
+
+ private:
+  group::Member& member_;
+};
+
+}  // namespace
+
 /// Counts a worker as waiting while it lives, and books that time. Until the exchange begins, it waits for
 /// the other workers and not for peers.
 class Driver::Waiting {
@@ -167,10 +185,12 @@ void Driver::poll(Worker worker, std::uint64_t exchange, bool admit) {
 template <class Done>
 void Driver::block_until(Worker worker, std::uint64_t exchange, bool admit, Done done) {
   const auto drive = [&] {
+    const WatchOnWorkers watch(communicator_.impl().member, host_workers_);
     while (!router_.is_complete()) {
       if (admit) inbox_.admit();
       if (done()) return;
       router_.relay(true);
+      if (!router_.is_complete()) look_for_failure({});
     }
   };
   constexpr Duration nap = 50ms;

@@ -41,5 +41,31 @@ TEST(AbsentWorker, OfAJobMayBeSlowerThanTheTimeout) {
   });
 }
 
+TEST(AbsentWorker, ThatHasThrownEndsAnothersWaitForAPeer) {
+  run_group(make_machines(2), {.progress_timeout = 30s}, [](Communicator& communicator) {
+    const std::unique_ptr<Workers> pool = make_thread_pool(2);
+    Exchange exchange(communicator, *pool,
+                      {.placement = Placement::round_robin(2, 2), .threads = 2, .storage = Storage::sorted});
+    exchange.finish();
+    exchange.connect();
+    const auto throw_while_waiting = [&](Worker worker) {
+      exchange.contribute(worker, {1, 1}, {});
+      if (worker == 1) {
+        for (Liveness seen; seen.waiting_for.empty() && !seen.failed; seen = communicator.liveness())
+          communicator.scheduler().sleep(1ms);
+        throw Error("the host failed");
+      }
+      exchange.end_exchange(worker);
+    };
+    if (communicator.rank() == 1) {  // Rank 0 gives the interval up before it sends.
+      EXPECT_THAT([&] { pool->run(throw_while_waiting); },
+                  testing::ThrowsMessage<Error>(testing::HasSubstr("the host failed")));
+    }
+    exchange.cancel_exchange(std::make_exception_ptr(Error("once more")));
+    exchange.connect();
+    EXPECT_EQ(exchange.exchange({1, 1}, {}, {1U << communicator.rank()}).any, 3U);
+  });
+}
+
 }  // namespace
 }  // namespace spikemux::test

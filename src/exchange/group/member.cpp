@@ -223,10 +223,14 @@ void Member::receive(StreamId stream, std::span<const Transfer> from, std::span<
 bool Member::expect(StreamId stream, std::span<const Transfer> from, std::size_t needed, bool wait) {
   Pump::Lock lock = pump_.lock();
   if (!wait_of(stream).blocked || wait_of(stream).stream != stream) begin_wait(stream, from.first(needed));
+  const auto gives_up = [&] {
+    return std::exchange(is_interrupted_, false) ||
+           (watched_workers_ != nullptr && watched_workers_->failure());
+  };
   bool has_come = false;
   block(lock, stream, [&] {
     has_come = first_arrived(stream, from) < from.size();
-    return has_come || !wait || (stream == spike_stream && std::exchange(is_interrupted_, false));
+    return has_come || !wait || (stream == spike_stream && gives_up());
   });
   pump_.on_return(channel_of(stream));
   return has_come;

@@ -11,6 +11,7 @@
 #include "exchange/group/verdict_spreader.hpp"
 #include "exchange/group/watch.hpp"
 #include "exchange/save_guard.hpp"
+#include "spikemux/workers.hpp"
 
 namespace spikemux::group {
 
@@ -64,6 +65,8 @@ class Member final : Pump::Client, Roster::Listener {
   bool expect(StreamId stream, std::span<const Transfer> from, std::size_t needed, bool wait);
   /// From any thread. The present or next expect() that waits for a spike frame returns without one.
   void interrupt_wait_for_frames();
+  /// By the main channel's task. Such a wait also ends soon after one of these has thrown. Null ends that.
+  void set_watched_workers(const Workers* workers) { watched_workers_ = workers; }
   /// Replaces `message` by one that has come, and returns its index in `from`, or from.size() if none has.
   std::size_t take_any(StreamId stream, std::span<const Transfer> from, Bytes& message);
   std::vector<MessageCounts> message_counts(StreamId stream) const;
@@ -137,6 +140,7 @@ class Member final : Pump::Client, Roster::Listener {
   Duration since_repeat_{};
   bool has_left_ = false;
   bool is_interrupted_ = false;
+  const Workers* watched_workers_ = nullptr;
 };
 
 enum class Joiner { host, run };
