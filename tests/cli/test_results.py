@@ -7,6 +7,7 @@ import re
 
 import pytest
 from cluster import Cluster
+from known_bugs import demand, open_bug
 from lab import ENDLESS, MODEL, ROOT, SANITIZED, until
 
 CASES = sorted(path.parent for path in (ROOT / "tests/data/nest-cases").glob("*/model.toml"))
@@ -257,3 +258,15 @@ def test_reading_and_branching_need_no_temporary_folder(lab):
     lab.call("branch", "warm", "--out", "run", "--duration", 40, env=environment)
     lab.check()
     assert not missing.exists()
+
+
+@open_bug(635, "the stored model keeps the first duration")
+def test_an_extended_run_equals_the_reference_of_its_stored_model(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 30)
+    lab.call("resume", "run", "--duration", 60)
+    lab.call("reference", "run/model/model.toml", "--out", "whole", "--duration", 60)
+    lab.call("compare", "run", "whole")
+    lab.call("reference", "run/model/model.toml", "--out", "ref")
+    verdict = lab.call("compare", "run", "ref", expect=None)
+    demand("differ in length" not in verdict.stdout, verdict.stdout)
+    assert verdict.returncode == 0
