@@ -14,3 +14,4 @@ would rebuild the synapses at each `set`. [The design](../calls-that-happen-whol
 
 **Test.** `tests/python/test_nest_history.py`: `a_kept_run_goes_on_as_its_script_would_have` cuts random scripts off after a change. Their branch and
 their resume must equal the script that went on.
+What remains is an expected failure in `tests/python/test_nest_branches.py`: `a_branch_has_the_last_change_of_a_script_that_a_signal_ended`.

@@ -1,15 +1,20 @@
 """A branch of a script's kept run has the changes that led to its first step, and no others."""
 
+import itertools
 import shutil
+import signal
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import spikemux
 import spikemux.nest as nest
+from known_bugs import demand, open_bug
 from script_machines import NETWORK, Machines, wait_until
 from spikemux.program import attempt, call, program_path
-from test_nest_live import driven_neuron, no_program_is_left  # noqa: F401
+from test_nest_live import driven_neuron, no_program_is_left, start  # noqa: F401
 from test_nest_machines import resume
 
 
@@ -96,3 +101,68 @@ def test_a_save_that_some_disks_have_not_marked_has_its_own_model(behind, tmp_pa
             list(threads.map(branch_on, machines.folders, [False, behind == [1]]))
         assert [each.returncode for each in resume(machines, [0, 1], 150)] == [0, 0]
     assert spikemux.compare(machines.folders[0] / "branch", runs[0])
+
+
+@pytest.mark.parametrize(
+    "first, later",
+    [
+        (20.0, [20.0 + at for at in range(9)]),
+        (0.0, [25.0] * 9),
+        (20.0, [25.0] * 9),
+        (20.0, [0.0] * 8 + [7.0]),
+    ],
+)
+def test_a_gain_and_a_lesion_act_on_the_weights_that_the_script_left(first, later, tmp_path):
+    start(tmp_path)
+    sources, targets = nest.Create("iaf_psc_exp", 3, {"I_e": 500.0}), nest.Create("iaf_psc_delta", 3)
+    nest.Connect(sources, targets, syn_spec={"weight": first})
+    nest.Simulate(20)
+    synapses = nest.GetConnections()
+    synapses.weight = [
+        later[3 * (a - 1) + b - 4] for a, b in zip(synapses.source, synapses.target, strict=True)
+    ]
+    nest.Simulate(20)
+    nest.ResetKernel()
+    durations = itertools.count(50, 10)
+
+    def weights(origin, name, *options):
+        call(
+            "branch",
+            tmp_path / origin,
+            "--out",
+            tmp_path / name,
+            "--duration",
+            str(next(durations)),
+            *options,
+        )
+        rows = attempt("weights", tmp_path / name, "--synapse-type", "static_synapse").stdout.splitlines()
+        return [float(row.split(",")[2]) for row in sorted(rows[1:])]
+
+    lesion, halves = "projection.0.gain.set=[{source=1,target=4,weight=0}]", [each / 2 for each in later]
+    assert weights("run-1", "cut", "--set", lesion) == [0, *later[1:]]
+    assert weights("run-1", "none", "--set", "projection.0.gain=0") == [0] * 9
+    assert weights("cut", "half", "--set", "projection.0.gain=0.5") == [0, *halves[1:]]
+    assert weights("half", "healed", "--set", "projection.0.gain.set=[]") == halves
+    assert weights("healed", "same", "--model", tmp_path / "healed/model/model.toml") == halves
+    assert weights("none", "back", "--set", "projection.0.gain=1") == later
+
+
+KILLED_AFTER_A_CHANGE = """import nest, signal
+neurons = nest.Create("iaf_psc_exp", 2)
+nest.Connect(neurons[0], neurons[1], syn_spec={"weight": 20.0})
+nest.Simulate(10)
+nest.GetConnections().weight = 5.0
+signal.raise_signal(signal.SIGTERM)
+"""
+
+
+@open_bug(534, "a kept run lacks the last static changes of a script that a signal ends")
+def test_a_branch_has_the_last_change_of_a_script_that_a_signal_ended(tmp_path):
+    (tmp_path / "script.py").write_text(KILLED_AFTER_A_CHANGE)
+    command = [sys.executable, "-m", "spikemux.nest", "--threads", "1", "--out", tmp_path / "kept"]
+    package = Path(spikemux.__file__).parents[1]
+    assert subprocess.run([*command, tmp_path / "script.py"], cwd=package).returncode == -signal.SIGTERM
+    branch = ["branch", tmp_path / "kept/run-1", "--out", tmp_path / "branch", "--duration", "20"]
+    wait_until(lambda: attempt(*branch).returncode == 0)  # The run ends a moment after its script.
+    rows = attempt("weights", tmp_path / "branch", "--synapse-type", "static_synapse").stdout.splitlines()
+    demand(float(rows[1].split(",")[2]) == 5, rows)

@@ -12,6 +12,8 @@
 #include "simulator/changes/changed_model.hpp"
 #include "simulator/changes/edit.hpp"
 #include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/document/gain_parts.hpp"
 
 namespace spikemux::conversion {
 namespace {
@@ -83,6 +85,13 @@ bool may_have_model_of_another_step(const StoredRun& run) {
   toml::table wanted = sim::parse_document(right.text, copy, {});
   for (const auto& idle : right.idle_gains) {  // which another row judges
     for (toml::table* each : {&taken, &wanted}) (*each)["projection"][idle.first].as_table()->erase("gain");
+  }
+  for (toml::table* projection : sim::sections_of(wanted, "projection")) {
+    sim::split_gain(*projection);  // That release wrote a script's gain as the whole gain.
+    if (toml::node* script = projection->get(sim::gain_script_key))
+      sim::move_into(*projection, "gain", *script);
+    projection->erase(sim::gain_script_key);
+    sim::join_gain(*projection);
   }
   return taken != wanted;
 }

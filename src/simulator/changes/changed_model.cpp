@@ -105,7 +105,7 @@ void apply_gains(toml::table& edit, std::span<const SynapseTypeSpec> types, toml
     if (type != types.end() && learns(*type)) {
       changed.idle_gains[at] = read_gain(Table(given, edit_name).get("gain"));
     } else {
-      projections[at]->insert_or_assign("gain", given["gain"]);
+      projections[at]->insert_or_assign("gain", toml::table{{"script", given["gain"]}});
     }
   }
 }

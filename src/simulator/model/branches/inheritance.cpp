@@ -53,7 +53,8 @@ void keep_overrides(const Place& place, toml::table& ran, const toml::table& giv
       move_into(now, key, value);
       continue;
     }
-    if (key == "gain" || key == "rescale") continue;  // The numbers of a ratio mean nothing apart.
+    // The numbers of a ratio mean nothing apart.
+    if (key == "gain" || key == gain_script_key || key == "rescale") continue;
     if (key == "params") now.emplace<toml::table>(key);
     toml::table* part = now[key].as_table();
     if (part == nullptr || !value.is_table() ||

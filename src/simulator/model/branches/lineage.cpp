@@ -37,8 +37,9 @@ toml::array as_past_gains(toml::array gains, const Inheritance& inheritance) {
   if (std::ranges::any_of(load_past_recordings(inheritance.copy, inheritance.first_step), has_samplers))
     return gains;
   for (toml::node& gain : gains) {
-    if (!gain.is_table()) continue;
-    for (const char* key : {"steps", "exact"}) gain.as_table()->erase(key);
+    for (toml::table* part = gain.as_table(); part != nullptr; part = (*part)["script"].as_table()) {
+      for (const char* key : {"steps", "exact"}) part->erase(key);
+    }
   }
   return gains;
 }

@@ -122,6 +122,24 @@ Gain read_ratio(const Table& table) {
   return ratio;
 }
 
+/// One gain that does what `gain` does, and then multiplies every weight by the `factor` of `field`.
+Gain multiplied(Gain gain, const Gain& factor, const Field& field) {
+  if (factor == 1) return gain;
+  if (!factor.steps.empty() || !factor.exact.empty())
+    field.refuse("script goes with neither steps nor exact");
+  if (gain.steps.empty()) gain.steps.push_back({gain.from, gain.to});
+  gain.steps.push_back({factor.from, factor.to});
+  gain.to = factor.times(gain.to);
+  for (Gain::Pair& each : gain.exact) each.to = factor.times(each.to);
+  for (SetWeights& set : gain.set) {
+    for (double& weight : set.weights) {
+      weight = factor.times(weight);
+      if (!is_valid_weight(weight)) field.refuse("with this gain, " + describe_bad_weight(weight));
+    }
+  }
+  return gain;
+}
+
 }  // namespace
 
 std::shared_ptr<const Expression> read_expression(const Field& field, Inputs inputs) {
@@ -204,10 +222,13 @@ void require_one_for_each(const Field& field, std::size_t values, std::uint32_t 
 
 Gain read_gain(const Field& field) {
   if (!field.node().is_table()) return read_factor(field);
-  field.table().allow_only({"from", "to", "steps", "exact", "set"});
+  field.table().allow_only({"from", "to", "steps", "exact", "set", "script"});
   const auto set = field.table().find("set");
-  Gain gain = set && field.node().as_table()->size() == 1 ? Gain() : read_ratio(field.table());
-  if (set) gain.set = read_set_weights(*set);
+  const auto script = field.table().find("script");
+  const std::size_t parts = (set ? 1U : 0U) + (script ? 1U : 0U);
+  Gain gain = parts > 0 && field.node().as_table()->size() == parts ? Gain() : read_ratio(field.table());
+  if (script) gain = multiplied(read_gain(*script), gain, field);
+  if (set) std::ranges::move(read_set_weights(*set), std::back_inserter(gain.set));
   return gain;
 }
 
