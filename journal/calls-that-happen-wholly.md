@@ -9,7 +9,7 @@ left half of the work done ([536](bugs/536-full-disk-loses-samples.md)). Changes
 ## The design
 
 A call has one `ExitStack`, named `pending`. The files, the stimuli, the streams and the transcript each enter a context into it. All that can fail for lack of room is done while it is open.
-Closing it only renames files and moves pointers, and the clock follows in the same uninterrupted block.
+Closing it only moves pointers, and text within a file ([at first it renamed files](bugs/672-open-file-keeps-the-old-trial.md)), and the clock follows in the same uninterrupted block.
 
 Every request that changes the run passes `LiveRun._send_after_edit`, which first sends how the script's model differs from the program's.
 

@@ -15,3 +15,4 @@ would break every script that prints or stores a whole status. `pop` with a defa
 it.
 
 **Test.** `tests/python/test_nest_status.py`: `a_key_that_only_nest_has_is_refused_by_name` and `a_status_has_the_count_of_spikes_of_its_time`.
+What remains is an expected failure in `tests/python/test_nest_status.py`: `a_plain_copy_of_a_status_has_nests_key_or_refuses`.

@@ -7,6 +7,6 @@
 **Cause.** `Simulate` began with a whole `Prepare`, which truncated the files.
 
 **Fix.** An old file is replaced by a rename when the call becomes final. Until then the disk holds both. Only in a folder that takes no new file is
-it rewritten in place, once the steps are done. [The design](../calls-that-happen-wholly.md) has the options.
+it rewritten in place, once the steps are done. [The design](../calls-that-happen-wholly.md) has the options. The rename caused [bug 672](672-open-file-keeps-the-old-trial.md), and is gone.
 
 **Test.** `tests/python/test_nest_failed_calls.py`: `a_failed_call_changes_no_file_and_loses_no_event`.

@@ -11,3 +11,4 @@
 
 **Test.** `tests/python/test_nest_calls.py`, with NEST's outcomes in `tests/data/pynest/calls.txt`: the line that reads such `events`, and
 `a_handler_of_value_errors_takes_no_error_of_another_class`.
+What remains is an expected failure there: `a_handler_of_value_errors_does_not_take_an_unknown_model`.

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest
+from known_bugs import demand, open_bug
 from spikemux.nest import kernel
 from spikemux.nest.boundary import noting_refusals
 from spikemux.nest.errors import Mistake
@@ -164,3 +165,42 @@ def test_the_names_and_signatures_are_those_of_nest():
         for name in (name for name in mine.__all__ if inspect.isfunction(getattr(mine, name))):
             keywords = [list(inspect.signature(getattr(each, name)).parameters) for each in (real, mine)]
             assert keywords[0] == keywords[1], name
+
+
+@pytest.mark.parametrize("model, key", [("spike_generator", "spike_time"), ("multimeter", "record_form")])
+def test_a_list_under_an_unknown_key_changes_no_default_of_a_device(model, key):
+    with pytest.raises(KeyError, match=key):
+        spikemux.nest.SetDefaults(model, {"start": 2.0, key: [5.0]})
+    assert spikemux.nest.GetDefaults(model, "start") == 0
+
+
+def test_a_new_weight_is_not_judged_by_the_initial_one():
+    nest = spikemux.nest
+    nest.CopyModel("stdp_synapse", "inhibitory", {"Wmax": -5.0, "weight": -1.0})
+    neurons = nest.Create("iaf_psc_exp", 3)
+    nest.Connect(neurons[:2], neurons[2], syn_spec={"synapse_model": "inhibitory", "weight": 0.0})
+    nest.Simulate(10)
+    nest.GetConnections().weight = -2.0
+    assert nest.GetConnections().weight == [-2, -2]
+    with pytest.raises(nest.NESTError, match="same sign"):
+        nest.GetConnections().weight = 2.0
+    nest.ResetKernel()
+
+
+def test_a_new_bound_is_not_judged_by_other_connections():
+    nest = spikemux.nest
+    neurons = nest.Create("iaf_psc_exp", 4)
+    synapse = {"synapse_model": "stdp_synapse", "weight": np.array([[1.0, -2.0, -3.0]])}
+    nest.Connect(neurons[:3], neurons[3], syn_spec=synapse)
+    for source in neurons[1:3]:
+        nest.GetConnections(source).Wmax = -50.0
+    assert nest.GetConnections().Wmax == [100, -50, -50]
+    with pytest.raises(nest.NESTError, match="same sign"):
+        nest.GetConnections(neurons[0]).Wmax = -50.0
+
+
+@open_bug(657, "the error about an unknown model is also a ValueError, which NEST's is not")
+def test_a_handler_of_value_errors_does_not_take_an_unknown_model():
+    with pytest.raises(spikemux.nest.NESTError) as caught:
+        spikemux.nest.Create("no_such_model")
+    demand(not isinstance(caught.value, ValueError), type(caught.value).__mro__)

@@ -100,6 +100,18 @@ def test_a_replaced_file_keeps_its_mode_and_its_link(tmp_path):
     assert target.read_text() == results()[-1]["spike_recorder-3-0.dat"]
 
 
+def test_a_file_that_the_script_keeps_open_shows_each_trial(tmp_path):
+    results, name = recorded(tmp_path / "data", may_overwrite=True), "spike_recorder-2-0.dat"
+    nest.Simulate(50)
+    with open(tmp_path / "data" / name) as file:
+        for duration in (100_000, 30):  # The first is longer than the old text, and than a buffer.
+            began, count = results()[0], results()[1][0]
+            nest.Simulate(duration)
+            file.seek(0)
+            times = [float(line.split()[1]) for line in file.read().splitlines()[3:]]
+            assert len(times) == results()[1][0] - count and began < times[0] and times == sorted(set(times))
+
+
 # Each is mended after the call that it was wrong for.
 SLIPS = [("spikes", "rate"), ("noise", "std"), ("drift", "std"), ("shared", "rate")]
 

@@ -1,5 +1,6 @@
 """The dict that a `get` without keys returns."""
 
+import contextlib
 import copy
 import json
 import pickle
@@ -7,6 +8,7 @@ import pickle
 import pytest
 import spikemux
 import spikemux.nest as nest
+from known_bugs import demand, open_bug
 from spikemux.nest import kernel, neurons
 from spikemux.nest.options import Options
 
@@ -105,3 +107,11 @@ def test_a_status_has_the_count_of_spikes_of_its_time():
         nest.Simulate(duration)
         statuses.append(nest.GetKernelStatus())
     assert [dict(each)["local_spike_counter"] for each in statuses] == [0, 6, 1]
+
+
+@open_bug(528, "a plain copy of a status lacks NEST's other keys without a refusal")
+def test_a_plain_copy_of_a_status_has_nests_key_or_refuses():
+    status = nest.Create("iaf_psc_exp").get()
+    assert "V_m" in status
+    with contextlib.suppress(spikemux.UnsupportedError):
+        demand("t_spike" in dict(status))

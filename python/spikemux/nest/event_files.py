@@ -1,12 +1,12 @@
 """The files into which a recorder writes from one Prepare to the next."""
 
 import os
+import shutil
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from ..interrupts import uninterrupted
-from ..saving import is_special, replacing
 from .errors import NESTError
 from .pending import on_failure
 
@@ -49,12 +49,15 @@ class EventFiles:
 
 @contextmanager
 def _replacing(path: Path) -> Iterator[Path]:
-    if is_special(path) or os.access(path.resolve().parent, os.W_OK):
-        with replacing(path) as draft:
-            yield draft
-    else:  # Its folder takes no draft.
-        os.truncate(path, 0)
+    """In place, since the script may have it open. The new text lies behind the old until it is final."""
+    size = path.stat().st_size if path.is_file() else 0
+    with _extending(path):
         yield path
+    if size > 0:
+        with path.open("rb") as new, path.open("r+b") as file:
+            new.seek(size)
+            shutil.copyfileobj(new, file)
+            file.truncate()
 
 
 @contextmanager

@@ -88,7 +88,18 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
     if val is not None and not isinstance(params, str):
         raise WrongType("with val, params must be the name of one value")
     if val is not None or params != {}:
-        _set_defaults(current().catalog[model], params if val is None else {params: val})
+        found, values = current().catalog[model], params if val is None else {params: val}
+        if found.rules.role not in ("neuron", "synapse") and isinstance(values, Mapping):
+            _refuse_unknown_lists(found, values)
+        _set_defaults(found, values)
+
+
+def _refuse_unknown_lists(device: NestModel, params: Mapping[str, Any]) -> None:
+    """Before it sets any, NEST's SetDefaults looks up the default of each value that is not a single one."""
+    known = device.known_part(params)
+    for key, value in params.items():
+        if key not in known and not np.isscalar(value):
+            raise missing_name(f"the key {key} of {device.name}", is_in_nest=False)
 
 
 def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:

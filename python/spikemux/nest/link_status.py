@@ -103,6 +103,16 @@ def refuse_key(link: Link, key: str) -> None:
     link.synapse.check_keys({key: None})
 
 
+def check_demands(link: Link, rows: Rows, keys: list[str]) -> None:
+    """After these keys were set. As in NEST, the link's other connections do not count."""
+
+    def value_of(key: str) -> Any:
+        value = link.value(key)
+        return value[rows] if rows is not None and isinstance(value, np.ndarray) else value
+
+    link.synapse.check_demands(keys, value_of)
+
+
 def set_without_list(kernel: Kernel, link: Link, ends: tuple[Ids, Ids], key: str, value: Any) -> bool:
     """For all connections between these sources and targets. False if they must be listed for that."""
     is_static = link.joins_neurons and not link.learns and kernel.settings.step > 0

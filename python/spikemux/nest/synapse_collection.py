@@ -251,8 +251,18 @@ class SynapseCollection:
             with partly_done_if(lambda: is_listed or len(keys) > 1 or "delay" in keys or len(links) > 1):
                 yield
             with partly_done_if(lambda: True):
-                for link in links:
-                    link.synapse.check_demands(keys, link.value)
+                for link, rows in self._parts_with_values() if keys else ():
+                    link_status.check_demands(link, rows, keys)
+
+    def _parts_with_values(self) -> list[tuple[Link, Rows]]:
+        """Not those that the program has. Only their weights can change, and are checked as they are sent."""
+
+        def has_values(link: Link) -> bool:
+            return not (link.joins_neurons and self._kernel.settings.step > 0)
+
+        if self._chosen is None:  # The others need not be listed.
+            return [part for each in self._found.asked if has_values(each.link) for part in each.parts]
+        return [(link, rows) for link, rows in self._parts if has_values(link)]
 
     def _require_of_all(self, keys: Iterable[str]) -> None:
         """As NEST does where each connection gets values of its own."""
