@@ -7,5 +7,7 @@
 **Cause.** The final check (514) demanded copies that lie apart, which the recovery (512) had just waived.
 
 **Fix.** The recovery tells which links stay close. For those, the final check demands intact files on two disks.
+The moves also filled those disks, so that the next recovery failed. A disk that is too small for its share now keeps half a share free. Holding back only a replay's two links was tried first, and left too little for the next saves.
+With less than the stated room, a later `resume` can still stop on a full disk.
 
-**Test.** `Copies.OfSlicesWithoutRoomToMoveApartLetTheRunFinish`.
+**Tests.** `Copies.OfSlicesWithoutRoomToMoveApartLetTheRunFinish` and `SitePairs.LeaveASmallDiskRoomToSaveAndToReplay`.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "support/local_network.hpp"
 
 namespace spikemux::checkpoint {
@@ -36,6 +38,25 @@ TEST(SitePairs, GiveNoSiteMoreThanItHadWhenTheListGrows) {
     for (Machine writers = 2; writers < sites; ++writers)
       EXPECT_LE(std::ranges::max(loads_after(writers, room)), 2 * links + 1) << writers << " of " << sites;
   }
+}
+
+TEST(SitePairs, ShareOutOldAndNewLinksAlike) {
+  const Ring ring(test::make_machines(6, 6));
+  const std::vector<PlacedPart> parts(2, {.sites = SiteSet(Holders{0, 1}), .bytes = 1000});
+  std::vector<int> files(6);
+  for (const auto& pairs :
+       choose_pairs(ring, std::vector<std::uint64_t>(6, 1'000'000), std::vector(links, parts))) {
+    for (const std::optional<Holders>& pair : pairs) {
+      for (const Machine site : pair.value()) ++files[site];
+    }
+    EXPECT_LE(std::ranges::max(files), std::reduce(files.begin(), files.end()) / 6 + 1);
+  }
+}
+
+TEST(SitePairs, LeaveASmallDiskRoomToSaveAndToReplay) {
+  const std::vector<std::uint64_t> loads = loads_after(2, {100, 100, 10, 10});
+  EXPECT_LE(loads[2], 5U);
+  EXPECT_LE(loads[3], 5U);
 }
 
 TEST(SitePairs, FillNoDisk) {

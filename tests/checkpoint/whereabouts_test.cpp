@@ -131,6 +131,7 @@ TEST_F(Copies, OfSlicesWithoutRoomToMoveApartLetTheRunFinish) {
   for (const Outcome& outcome : run_all(6, 6, 120)) {
     EXPECT_EQ(outcome.status, 0) << outcome.error;
     EXPECT_THAT(outcome.notices, HasSubstr("lack the room to move"));
+    EXPECT_EQ(outcome.result.recoveries, 0U) << outcome.notices;
   }
 }
 

@@ -5,6 +5,12 @@
 namespace spikemux::checkpoint {
 namespace {
 
+std::uint64_t bytes_of(std::span<const PlacedPart> parts) {
+  std::uint64_t bytes = 0;
+  for (const PlacedPart& part : parts) bytes += part.bytes;
+  return bytes;
+}
+
 class PairChoice {
  public:
   PairChoice(const Ring& ring, std::span<const std::uint64_t> free_bytes,
@@ -12,23 +18,28 @@ class PairChoice {
       : ring_(ring), sites_(free_bytes.size()) {
     std::uint64_t total = 0;
     for (const std::vector<PlacedPart>& parts : links) {
+      total += 2 * bytes_of(parts);
       for (const PlacedPart& part : parts) {
-        total += 2 * part.bytes;
         for (const Machine site : part.sites.all()) sites_[site].load += part.bytes;
       }
     }
     even_load_ = total / sites_.size();
     for (Machine site = 0; site < sites_.size(); ++site) {
       sites_[site].capacity = sites_[site].load + std::min(free_bytes[site], 2 * total);
+      sites_[site].most_load = most_load_of(sites_[site]);
       pairs_.push_back({site, ring.site_for(site, Spacing::opposite)});
     }
   }
 
   std::vector<std::optional<Holders>> move(std::span<const PlacedPart> parts) {
     for (Site& site : sites_) site.peak = site.load;
+    total_settled_ += 2 * bytes_of(parts);
     std::vector<std::size_t> close;
     for (std::size_t nth = 0; nth < parts.size(); ++nth) {
-      if (ring_.are_apart(parts[nth].sites.all())) continue;
+      if (ring_.are_apart(parts[nth].sites.all())) {
+        for (const Machine site : parts[nth].sites.all()) sites_[site].settled += parts[nth].bytes;
+        continue;
+      }
       close.push_back(nth);
       for (const Machine site : parts[nth].sites.all()) sites_[site].load -= parts[nth].bytes;
     }
@@ -38,6 +49,7 @@ class PairChoice {
       const std::optional<Holders> pair = chosen[nth] = best_for(part);
       for (const Machine site : pair ? std::span<const Machine>(*pair) : part.sites.all()) {
         sites_[site].load += part.bytes;
+        sites_[site].settled += part.bytes;
         if (!part.sites.contains(site)) sites_[site].peak += part.bytes;
       }
     }
@@ -48,9 +60,18 @@ class PairChoice {
   /// In bytes of the chain.
   struct Site {
     std::uint64_t capacity = 0;
+    std::uint64_t most_load = 0;
     std::uint64_t load = 0;
     std::uint64_t peak = 0;  ///< With the old files of the link that moves.
+    /// Of the links up to that one. They go oldest first, and each must free room on all sites alike.
+    std::uint64_t settled = 0;
   };
+
+  /// The moves would fill a disk that is too small for its share, and leave no room to save or to replay.
+  std::uint64_t most_load_of(const Site& site) const {
+    if (site.capacity >= even_load_ + even_load_ / 8) return site.capacity;
+    return std::max(site.load, site.capacity - std::min(site.capacity, even_load_ / 2));
+  }
 
   using Cost = std::tuple<std::uint64_t, std::uint64_t, int, std::uint64_t>;
 
@@ -61,13 +82,14 @@ class PairChoice {
     for (const Machine number : pair) {
       const Site& site = sites_[number];
       const bool is_new = !part.sites.contains(number);
-      if (is_new && site.peak + part.bytes > site.capacity) return std::nullopt;
+      if (is_new && (site.peak + part.bytes > site.capacity || site.load + part.bytes > site.most_load))
+        return std::nullopt;
       const std::uint64_t wanted = site.load + part.bytes + even_load_ / 4;  // with room for the next links
       shortage = std::max(shortage, wanted - std::min(wanted, site.capacity));
-      load = std::max(load, site.load);
+      load = std::max(load, site.settled);
       sent += is_new ? 1 : 0;
     }
-    return Cost{shortage, std::max(load, even_load_), sent, load};
+    return Cost{shortage, std::max(load, total_settled_ / sites_.size()), sent, load};
   }
 
   std::optional<Holders> best_for(const PlacedPart& part) const {
@@ -86,6 +108,7 @@ class PairChoice {
   std::vector<Site> sites_;
   std::vector<Holders> pairs_;
   std::uint64_t even_load_ = 0;
+  std::uint64_t total_settled_ = 0;
 };
 
 }  // namespace
