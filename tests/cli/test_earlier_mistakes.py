@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from earlier import ACCEPT, DATA, DOUBT, files_of
+from known_bugs import demand, open_bug
 
 FOLDERS = DATA / "earlier-mistakes"
 CONTINUED = json.loads((FOLDERS / "continued.json").read_text())
@@ -27,6 +28,8 @@ WRONG = {
     "charge": "too much charge",
     "series": "less than two steps",
     "reset": "than its V_reset",
+    "cut-branch": "lost the other",
+    "halved-cut": "lost the other",
     "script-series": "less than two steps",
     "script-reset": "than its V_reset",
 }
@@ -137,6 +140,33 @@ def test_a_branch_with_a_biased_set_takes_its_own_command(lab):
     change = "population.E.params.V_m=-70 + redraw(redraw(normal(), min=0) + normal(), min=1)"
     lab.call("branch", "run", "--out", "child", "--resume", "--set", change, *LONGER)
     assert lab.report("child")["record_digest"] == CONTINUED["redraw-set"]
+
+
+@pytest.mark.parametrize(
+    "name, options",
+    [
+        ("cut-branch", f"--set projection.0.gain=0.5 {ACCEPT}"),
+        ("halved-gains", "--set projection.0.gain=2 --set projection.1.gain=0.5"),
+        ("halved-repeat", "--model given.toml --set population.E.params.V_m=-60"),
+    ],
+)
+def test_a_branchs_own_command_keeps_its_earlier_meaning(lab, name, options):
+    shutil.copy(stored(lab, name.split("-")[0]) / "model/given.toml", lab.path)
+    shutil.copytree(FOLDERS / name, lab.path / "child")
+    command = ("branch", "run", "--out", "child", "--resume", *options.split())
+    lab.call(*command, "--duration", 40)
+    for other in ["--set", "projection.0.gain=3"], ["--restart", "population.E.params.V_m"]:
+        lab.call(*command, *other, *LONGER, expect=2)
+    lab.call(*command, *LONGER)
+    assert lab.report("child")["record_digest"] == CONTINUED[name]
+
+
+@open_bug(662, "a run with extreme conductances goes on unasked, to other samples than its release's")
+def test_a_run_with_extreme_conductances_is_doubted_or_goes_on_as_it_began(lab):
+    stored(lab, "conductances")
+    if not lab.status().get("earlier_results"):
+        lab.call("resume", "run", *LONGER)
+        demand(lab.report()["sample_digest"] == "a7a411c62b0976a8")  # as under 0.7.1
 
 
 def test_a_branch_that_070_made_of_a_lost_script_is_doubted(lab):

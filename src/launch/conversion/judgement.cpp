@@ -5,6 +5,7 @@
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/conversion/earlier_neurons.hpp"
+#include "launch/conversion/earlier_options.hpp"
 #include "launch/conversion/earlier_weights.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/status/report_file.hpp"
@@ -108,6 +109,12 @@ constexpr Mistake mistakes[] = {
     {"in releases up to 0.7.1, a branch of a script's run divided learned weights by a gain that they never "
      "had",
      [](const StoredRun& run) { return run.has_scripts_origin() && divided_by_an_idle_gain(run.model); }},
+    {"in releases up to 0.7.1, a branch that changed a gain's factor or its set lost the other",
+     [](const StoredRun& run) {
+       return run.manifest.has_file(sim::origin_name) &&
+              lost_part_of_a_gain(sim::load_document(run.text.copy / sim::origin_name, {}),
+                                  run.text.document);
+     }},
     {"in releases up to 0.7.1, a rescale was ignored unless a branch began at its time",
      [](const StoredRun& run) { return ignores_a_rescale(run.model); }},
     {"in releases up to 0.7.1, two of its populations got the same random numbers",

@@ -155,6 +155,16 @@ def make_all():
         ("070", "redraw", "population.E.params.I_e=700"),
     ]:
         call(release, "branch", origin, "--duration", "30", "--set", change, out=f"{origin}-branch")
+    change = "projection.0.gain={ set = [{ source = 1, target = { first = 1, last = 36 }, weight = 0 }] }"
+    Path("model.toml").write_text(NEURONS + FEW + "weight = 300\ngain = 0.5\n" + LEARNING + "weight = 50\n")
+    start = ("--set", "population.E.params.V_m=-60")
+    call("071", "run", "model.toml", "--threads", "1", *start, out="halved")
+    for name, words in [
+        ("cut", ["--set", change]),
+        ("repeat", ["--model", "model.toml", *start]),
+        ("gains", ["--set", "projection.0.gain=2", "--set", "projection.1.gain=0.5"]),
+    ]:
+        call("071", "branch", "halved", "--duration", "30", *words, out=f"halved-{name}")
     change = "population.E.params.V_m=-70 + redraw(redraw(normal(), min=0) + normal(), min=1)"
     call("070", "branch", "redraw", "--duration", "30", "--set", change, out="redraw-set")
     script("070", "script-070", SCRIPT.format(9, "", "neurons.I_e = 800.0"))

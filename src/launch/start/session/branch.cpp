@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "launch/conversion/earlier_options.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/spares.hpp"
@@ -314,6 +315,9 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
   }
   const bool has_duration = sets_duration(request);
   inherit(request, *inheritance, stored);
+  // The command means what it meant to the release that began the branch.
+  const bool is_earlier = stored.manifest().salt != own_salt;
+  if (is_earlier) request.overrides.assignments = conversion::with_whole_gains(request.overrides.assignments);
   const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
   Manifest wanted = stored.manifest();
   if (model.digest != wanted.copy_digest) wanted.model = model.digest;
@@ -322,7 +326,12 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     // At its own first step, an origin that is a branch would give the values of the origin before it.
     const auto origin = sim::load_origin_model(copy, model, max_step);
     sim::Restarts restarts = sim::restarts_in(copy);
-    restarts.own = restarts_among(sim::list_changes(origin->model, model, request.overrides));
+    std::vector<sim::Change> changes = sim::list_changes(origin->model, model, request.overrides);
+    std::erase_if(changes, [&](const sim::Change& each) {
+      return is_earlier && each.restart && !restarts.own.contains(*each.restart) &&
+             conversion::may_be_a_repeat(each, model.file, request.overrides);
+    });
+    restarts.own = restarts_among(changes);
     wanted.restarts = restarts.digest();
   }
   refuse_other_run(folder, wanted, stored.manifest());
