@@ -7,6 +7,7 @@ The shorter list that the evicted pair prints is not refused, and takes those st
 
 **Cause.** `machine-N.json` holds both the list for the next `resume` and the last generation. A command rewrites it when it takes the terms, though the folder's mark still belongs to the earlier generation.
 
-**Open, not tried.**
+**Open, not tried.** The file could keep the earlier standing with its mark's epoch, to count for as long as the mark has that epoch. It must keep whether the run had stopped in order too,
+since the command removes the report. Machines that come late and scripts' runs need their own thought, since their generations vote before all have a mark.
 
 **Test.** `tests/cli/test_rivals.py`: `a_resume_that_fails_does_not_forget_an_eviction`, an expected failure.

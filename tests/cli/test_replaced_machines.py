@@ -112,7 +112,6 @@ def test_a_cut_at_a_start_costs_a_command_only_after_a_reboot(lab, is_rebooted):
     assert first_step_of(late) == saved
 
 
-@open_bug(667, "the first other machine of the list is taken for the second disk")
 @pytest.mark.parametrize("third", ["evicted", "new"])
 def test_two_disks_wait_for_a_third_machine_that_is_switched_off(lab, third):
     if third == "evicted":
@@ -132,6 +131,6 @@ def test_two_disks_wait_for_a_third_machine_that_is_switched_off(lab, third):
         pass
     late = cluster.resume(0)
     until(lambda: any(run.process.poll() for run in early) or "going on from" in late.log, "an outcome")
-    demand(not any("only other disk" in run.log for run in early), "a healthy machine is dismissed")
+    assert not any("only other disk" in run.log for run in early)
     cluster.stop([late, *early])
     cluster.finish(at_least=saved)

@@ -71,7 +71,7 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       callbacks_(std::move(callbacks)),
       limits_(limits),
       vouching_(self_, own_, states_, callbacks_.shares_disk),
-      cut_watch_(self_, own_, callbacks_.shares_disk, callbacks_.knock),
+      cut_watch_(self_, own_, callbacks_.shares_disk, callbacks_.knock, callbacks_.was_fellow),
       silences_(machine_count_),
       next_tick_(scheduler.now()) {
   own_.progress_timeout = limits.progress_timeout;

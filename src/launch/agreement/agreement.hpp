@@ -62,6 +62,7 @@ class Agreement final : private Receiver {
     std::function<Duration()> time_slept = {};
     Vouching::SharesDisk shares_disk = [](Machine /*machine*/) { return false; };
     CutWatch::Knock knock = {};
+    CutWatch::WasFellow was_fellow = [](Machine /*machine*/) { return true; };
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
     /// For how long the member's command has been going, with all its sleeps.

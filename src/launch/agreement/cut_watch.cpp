@@ -1,11 +1,17 @@
 #include "launch/agreement/cut_watch.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace spikemux::launch {
 
-CutWatch::CutWatch(Machine self, MemberState& own, Vouching::SharesDisk shares_disk, Knock knock)
-    : self_(self), own_(own), shares_disk_(std::move(shares_disk)), knock_(std::move(knock)) {}
+CutWatch::CutWatch(Machine self, MemberState& own, Vouching::SharesDisk shares_disk, Knock knock,
+                   WasFellow was_fellow)
+    : self_(self),
+      own_(own),
+      shares_disk_(std::move(shares_disk)),
+      knock_(std::move(knock)),
+      was_fellow_(std::move(was_fellow)) {}
 
 void CutWatch::on_tick(std::uint64_t intervals, const std::function<bool(Machine)>& is_heard, TimePoint now) {
   if (!knock_ || own_.serves_script) return;
@@ -31,14 +37,13 @@ bool CutWatch::distrusts(Machine machine, const MemberState& state, TimePoint no
 /// A machine of the only other disk, as far as this member knows that there is just one.
 std::optional<Machine> CutWatch::only_witness() const {
   if (!own_.had_two_disks && !own_.had_other_disks) return {};
-  std::optional<Machine> witness;
-  for (const Machine machine : own_.history.latest().machines) {
-    if (machine == self_ || shares_disk_(machine)) continue;
-    if (own_.had_two_disks && !own_.history.votes) return machine;
-    if (witness) return {};
-    witness = machine;
-  }
-  return witness;
+  const MachineSet others = those_of(own_.history.latest().machines, [&](Machine machine) {
+    return machine != self_ && !shares_disk_(machine);
+  });
+  if (others.empty() || (others.size() > 1 && (!own_.had_two_disks || own_.history.votes))) return {};
+  // A longer list also has machines that were evicted or are new, and that know nothing of the last steps.
+  const auto fellow = std::ranges::find_if(others, was_fellow_);
+  return fellow != others.end() ? *fellow : others.front();
 }
 
 }  // namespace spikemux::launch

@@ -14,6 +14,8 @@ class CutWatch {
  public:
   /// Knocks at a machine, and tells whether its system has answered any knock since the last call.
   using Knock = std::function<bool(Machine)>;
+  /// Whether the folder names a machine as one of the last generation before this command.
+  using WasFellow = std::function<bool(Machine)>;
 
   static constexpr Duration longest_unnoticed = 4 * tick;
   /// A start that rests on one disk waits so long, so that a predecessor has noticed before anything is
@@ -21,7 +23,8 @@ class CutWatch {
   static constexpr Duration probation = 2 * longest_unnoticed;
 
   /// Keeps `own` by reference, and sets its `cut_at`.
-  CutWatch(Machine self, MemberState& own, Vouching::SharesDisk shares_disk, Knock knock);
+  CutWatch(Machine self, MemberState& own, Vouching::SharesDisk shares_disk, Knock knock,
+           WasFellow was_fellow);
 
   /// `intervals` is the count of the member's ranks.
   void on_tick(std::uint64_t intervals, const std::function<bool(Machine)>& is_heard, TimePoint now);
@@ -40,6 +43,7 @@ class CutWatch {
   MemberState& own_;
   Vouching::SharesDisk shares_disk_;
   Knock knock_;
+  WasFellow was_fellow_;
   std::optional<Wait> wait_;
   std::uint64_t intervals_ = 0;
   std::optional<std::uint64_t> cut_at_interval_;

@@ -45,6 +45,7 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
        .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
        .shares_disk = shares_disk,
        .knock = make_knocker(launchers),
+       .was_fellow = was_fellow,
        .is_displaced = is_displaced},
       {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout, job.is_served});
   const MemberState& own = agreement.own();

@@ -220,7 +220,8 @@ class Launcher {
                                              getpid(),
                                              [this] { return is_displaced_.load(); },
                                              shares_disk_,
-                                             list_.launcher_endpoints()};
+                                             list_.launcher_endpoints(),
+                                             std::bind_front(&Session::was_fellow, &session_)};
     if (!alone()) {
       children.agreement_process = [&] {
         session_.status().close();

@@ -37,6 +37,22 @@ std::vector<Standing> standings_in(const Path& folder, bool needed) try {
   return {};
 }
 
+MachineSet last_generation_among(std::span<const Endpoint> launchers, const Path& folder) try {
+  if (launchers.empty()) return {};
+  const Standing standing = recall_standing(folder);
+  const MachineList list(recall_hosts(folder));
+  if (list.count() != standing.listed) return {};
+  const MachineSet generation = without(all_machines(standing.listed), standing.evicted);
+  return those_of(all_machines(launchers.size()), [&](Machine machine) {
+    return std::ranges::any_of(generation, [&](Machine earlier) {
+      const auto& [host, port] = list.launcher_endpoints()[earlier];
+      return host == launchers[machine].host && port == launchers[machine].port;
+    });
+  });
+} catch (const DiskError&) {
+  return {};
+}
+
 Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines, const Manifest& run)
     : folders_(std::move(folders)), evicts_(settings_from(run.options).evict_after.has_value()) {
   for (Rank member = 0; machines != nullptr && member < folders_.size(); ++member)

@@ -2,11 +2,16 @@
 #pragma once
 
 #include "launch/start/session/terms.hpp"
+#include "spikemux/tcp_transport.hpp"
 
 namespace spikemux::launch {
 
 /// See FolderState::standings. Unless they are `needed`, a failed read gives none.
 std::vector<Standing> standings_in(const Path& folder, bool needed);
+
+/// The positions in `launchers` of the machines that the folder remembers in its last generation. A failed
+/// read gives none.
+MachineSet last_generation_among(std::span<const Endpoint> launchers, const Path& folder);
 
 class Gathering {
  public:

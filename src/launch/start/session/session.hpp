@@ -31,6 +31,8 @@ class Session {
   /// Whether the others had settled the job before this member came.
   bool has_come_late() const { return has_come_late_; }
   bool found_a_mark() const { return found_steps_.epoch != 0; }
+  /// See CutWatch::WasFellow.
+  bool was_fellow(Machine machine) const { return contains(last_fellows_, machine); }
   /// Takes the status file over from the deputy, which looks after the process until this call or agree().
   StatusFile& status();
   Deputy& deputy() { return deputy_.value(); }
@@ -104,6 +106,7 @@ class Session {
   Step saved_here_ = 0;               ///< Likewise.
   Course course_;
   bool has_come_late_ = false;
+  MachineSet last_fellows_;
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 
   // What a refusal goes back to.

@@ -37,6 +37,7 @@ void mention_single_witness() {
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
   convert_folder();
   if (group_.members > 1) {
+    last_fellows_ = last_generation_among(group_.launchers, job_.folder);
     MemberState first = first_state();  // it syncs, so the deputy must still answer for this member
     return start_with_others(*connect(), std::move(first));
   }
@@ -151,6 +152,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
       check_agreement(*terms.manifest, terms.saved, machines.name(machines.of(terms.origin)), settled);
   };
   Agreement::Callbacks callbacks;
+  callbacks.was_fellow = std::bind_front(&Session::was_fellow, this);
   callbacks.draft = [this, check, &machines](const auto& states) {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
     check(terms, false);
