@@ -7,3 +7,4 @@
 **Cause.** The script's weights were the projection's `gain.set`, which the branch replaced.
 
 **Fix and test.** Those of [bug 668](668-gain-spares-a-scripts-weights.md).
+A branch of an earlier release whose gain replaced a script's is refused until it is accepted, unless its gain is 0. That is tested in `tests/launch/earlier_weights_test.cpp`.

@@ -40,6 +40,22 @@ TEST(EarlierWeights, AnIdleGainCountsOnceABranchHasChangedIt) {
   EXPECT_FALSE(divided_by_an_idle_gain(as_branch(learning("gain = 0.5"), learning())));
 }
 
+TEST(EarlierWeights, AScriptsWeightsAreUndoneByAGainThatDoesNotBuildOnThem) {
+  const auto undid = [](const std::string& scripts, const std::string& own) {
+    const std::string key = "indegree = 1\ngain = ";
+    return undid_a_scripts_weights(as_branch(with_projection(key + own), with_projection(key + scripts)));
+  };
+  const std::string raise = "{ source = 1, target = 1, weight = 25 }";
+  const std::string cut = "{ source = 1, target = 1, weight = 0 }";
+  const auto set = [](const std::string& entries) { return "{ set = [" + entries + "] }"; };
+  EXPECT_TRUE(undid(set(raise), set(cut)));
+  EXPECT_TRUE(undid(set(raise), "0.5"));
+  EXPECT_TRUE(undid("1.25", "0.5"));
+  EXPECT_FALSE(undid(set(raise), set(raise + "," + cut)));
+  EXPECT_FALSE(undid(set(raise), "0"));
+  EXPECT_FALSE(undid("1", "0.5"));
+}
+
 TEST(EarlierWeights, ARescaleHasActedOnlyAtTheStartOfABranch) {
   const auto at = [](const std::string& time) {
     return learning("rescale = { from = 1, to = 2, at = " + time + "}");

@@ -60,6 +60,17 @@ bool divided_by_an_idle_gain(const sim::Model& model) {
   return false;
 }
 
+bool undid_a_scripts_weights(const sim::Model& model) {
+  for (std::size_t at = 0; model.origin && at < model.projections.size(); ++at) {
+    const sim::Gain& own = model.projections[at].gain;
+    const sim::Gain& before = model.origin->model.projections[at].gain;
+    if (learns(model.synapse_types[model.projections[at].type]) || before == 1 || own == 0) continue;
+    const bool keeps_set = std::ranges::mismatch(before.set, own.set).in1 == before.set.end();
+    if (!keeps_set || own.factor() != before.factor()) return true;
+  }
+  return false;
+}
+
 bool ignores_a_rescale(const sim::Model& model) {
   for (std::size_t at = 0; at < model.projections.size(); ++at) {
     if (has_idle_rescale(model, at)) return true;

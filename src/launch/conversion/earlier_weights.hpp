@@ -10,6 +10,9 @@ namespace spikemux::conversion {
 /// them.
 bool divided_by_an_idle_gain(const sim::Model& model);
 
+/// For a branch of a script's run: whether its gain undid static weights that the script had set.
+bool undid_a_scripts_weights(const sim::Model& model);
+
 /// Whether it has a `rescale` for its own time that does not act.
 bool ignores_a_rescale(const sim::Model& model);
 

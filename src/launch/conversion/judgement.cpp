@@ -106,12 +106,14 @@ constexpr Mistake mistakes[] = {
     {"releases up to 0.5.1 may have misread its edge file", has_misread_edges},
     {"release 0.7.0 may have given this branch the model that its origin's script had at another step",
      may_have_model_of_another_step},
+    {"in releases up to 0.7.1, a branch's gain undid the weights that its origin's script had set",
+     [](const StoredRun& run) { return run.has_scripts_origin() && undid_a_scripts_weights(run.model); }},
     {"in releases up to 0.7.1, a branch of a script's run divided learned weights by a gain that they never "
      "had",
      [](const StoredRun& run) { return run.has_scripts_origin() && divided_by_an_idle_gain(run.model); }},
     {"in releases up to 0.7.1, a branch that changed a gain's factor or its set lost the other",
      [](const StoredRun& run) {
-       return run.manifest.has_file(sim::origin_name) &&
+       return run.manifest.has_file(sim::origin_name) && !run.has_scripts_origin() &&
               lost_part_of_a_gain(sim::load_document(run.text.copy / sim::origin_name, {}),
                                   run.text.document);
      }},
