@@ -29,5 +29,5 @@ and the first `resume` or `branch` stores the verdict: the reasons in `earlier_r
 
 Until it is resumed, each command on an old run reads its whole model once more, with its edge files, and up to nine times if a quirk matters. If it may have had rounded weights, up to 200 million of them are drawn.
 
-Nothing stored shows a misread edge file of 0.6.0 or later (bugs 545 and 546), or an edit that a branch ignored (538 to 540). The changelog says how to look for those.
+Nothing stored shows a misread edge file of 0.6.0 or later (bugs 545 and 546), or an edit that a branch ignored (538 and 539). The changelog says how to look for those.
 A branch that 0.7.0 made of a script's run does not say so. If its origin is gone, it is recognised by the names of its populations, and doubted.

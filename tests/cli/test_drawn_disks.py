@@ -6,7 +6,7 @@ import time
 
 import pytest
 from cluster import Cluster
-from gates import Gates
+from gates import Gates, needs_gates
 from lab import MOCKS, MODEL, until
 from seeds import seeds
 from test_identity import ends
@@ -61,6 +61,7 @@ def test_files_that_cannot_be_read_cost_no_saved_step_unasked(lab, disk, draw):
     lab.check()
 
 
+@needs_gates
 def test_a_stale_file_handle_is_no_lost_file(lab, disk):
     lab.call("run", MODEL, "--out", "run", "--duration", 30)
     (part,) = lab.path.glob("run/checkpoints/*/part0.state")
