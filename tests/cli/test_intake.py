@@ -203,6 +203,17 @@ def test_a_part_that_cannot_be_read_in_any_subfolder_is_given_up_only_on_request
     lab.check()
 
 
+@needs_gates
+def test_a_new_machine_gives_up_such_a_part_on_request_too(lab, monkeypatch):
+    left = gather(lab)
+    shutil.move(left, lab.path / "new/left")
+    cluster = Cluster(lab, 2)
+    cluster.folders = ["run", "new"]
+    spoil_sectors(lab, monkeypatch, lab.path.glob("new/left/*/checkpoints/*/*.state"))
+    cluster.resume_until(70, "--accept-lost-steps", "--timeout", 20)
+    lab.check()
+
+
 @seeds(4)
 def test_of_two_files_with_one_name_the_intact_one_counts(lab, draw):
     lab.call("run", MODEL, "--out", "run", "--audit", "--duration", 50, "--processes", 2)

@@ -289,7 +289,9 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     draft->install(*disk_);
     write_manifest(job_.folder, manifest, *disk_);
     // Only now can they be told from other runs.
-    if (lock_->alone()) saved_here_ = std::max(saved_here_, take_in_subfolders(job_.folder, *disk_));
+    if (lock_->alone())
+      saved_here_ =
+          std::max(saved_here_, take_in_subfolders(job_.folder, *disk_, request_.accepts_lost_steps));
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
