@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/numerics/distribution.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -25,8 +26,17 @@ bool may_deliver_less(const Model& model, const Projection& projection, std::siz
   return std::min(given->second[0].smallest, given->second[1].smallest) < finest_mv;
 }
 
+/// Then nothing need be drawn, which matters to the plan of a huge population.
+bool is_surely_coarse(const Population& population) {
+  const auto* threshold = std::get_if<Distribution>(&population.parameters.at(Common::V_th.key));
+  const auto* rest = std::get_if<Distribution>(&population.parameters.at(Common::E_L.key));
+  return threshold != nullptr && rest != nullptr &&
+         range_of(*threshold).low - range_of(*rest).high >= finest_mv;
+}
+
 void check_population(const Model& model, std::size_t position) {
   const Population& population = model.populations[position];
+  if (is_surely_coarse(population)) return;
   const auto tiny = std::ranges::find_if(
       model.projections, [&](const Projection& each) { return may_deliver_less(model, each, position); });
   for_batches_of(population.neurons, [&](std::span<const SourceId> neurons) {
