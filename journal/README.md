@@ -177,6 +177,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [cliffs](cliffs.md) | A suite of drawn models is compared with a cost model, to find those that are far too slow. | |
 | [freed-memory](freed-memory.md) | Slow intervals on virtual machines came from memory that the run before had freed. | |
 | [real-machines](real-machines.md) | Learning areas ran on real machines, to answer what a rehearsal cannot. | |
+| [cost-of-0.8.0](cost-of-0.8.0.md) | This lists what the fixes of 0.8.0 cost in time, room and waiting. | |
 
 ## Testing and building
 
