@@ -198,5 +198,5 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 
 - [bugs/](bugs) has the numbered bugs' files, each with the cause and the mend.
 - [bench/lost_designs](../bench/lost_designs/README.md) keeps the code of trials that are in no commit.
-- These files list suspected faults, and what came of them: [leads-folders](leads-folders.md), [leads-of-folders-and-disks](leads-of-folders-and-disks.md), [leads-of-inputs-and-outputs](leads-of-inputs-and-outputs.md), [leads-of-pynest-scripts](leads-of-pynest-scripts.md), [leads-of-saving](leads-of-saving.md), [leads-of-the-cluster](leads-of-the-cluster.md), [leads-of-the-last-tests](leads-of-the-last-tests.md), [leads-of-the-library](leads-of-the-library.md).
+- These files list suspected faults, and what came of them: [leads-of-0.8.0](leads-of-0.8.0.md), [leads-folders](leads-folders.md), [leads-of-folders-and-disks](leads-of-folders-and-disks.md), [leads-of-inputs-and-outputs](leads-of-inputs-and-outputs.md), [leads-of-pynest-scripts](leads-of-pynest-scripts.md), [leads-of-saving](leads-of-saving.md), [leads-of-the-cluster](leads-of-the-cluster.md), [leads-of-the-last-tests](leads-of-the-last-tests.md), [leads-of-the-library](leads-of-the-library.md).
 - These describe old releases: [earlier-releases](earlier-releases.md), [earlier-formats](earlier-formats.md), [figures-of-0.2.1](figures-of-0.2.1.md), [figures-of-0.3.0](figures-of-0.3.0.md), [figures-of-0.7.0](figures-of-0.7.0.md).
