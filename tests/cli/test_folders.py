@@ -145,7 +145,8 @@ def test_a_lost_step_no_longer_shows_as_saved(lab):
     run.when(lambda status: status["last_saved_step"] >= 1200, "four saves")
     run.crash()
     for segment in (lab.path / "run/record").glob("steps0000000001-*.spikes*"):  # and its copy
-        flip_a_bit(segment)
+        if segment.stat().st_size > 0:  # The crash may have left an empty draft.
+            flip_a_bit(segment)
     again = lab.start("resume", "run", "--checkpoint-every", "never")
     again.when_logged("is lost")
     until(lambda: lab.status()["state"] == "running", "the recomputing")
