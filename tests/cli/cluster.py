@@ -20,7 +20,7 @@ def signal_all(run, number):
 
 
 def kill_all(runs):
-    pids = [pid for run in runs for pid in run.children()]
+    pids = [pid for run in runs for pid in (run.pid, *run.children())]
     for run in runs:
         signal_all(run, signal.SIGKILL)
     until(lambda: all(map(is_gone, pids)), "all to die")

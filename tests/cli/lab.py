@@ -38,10 +38,12 @@ def send(pids, number):
 
 
 def is_gone(pid):
+    """It shows as a zombie once its first thread has ended, but only its last frees its ports and locks."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("Z")
+        status = Path(f"/proc/{pid}/status").read_text()
     except OSError:
         return True
+    return "\nState:\tZ" in status and "\nThreads:\t1\n" in status
 
 
 def report_of(folder):
@@ -116,7 +118,7 @@ class Command:
 
     def crash(self):
         """As a power cut would, but for the unsynced writes."""
-        pids = self.status()["pids"]
+        pids = [*self.status()["pids"], *self.children()]
         self.process.kill()
         self.end()
         until(lambda: all(map(is_gone, pids)), "the ranks to die with their launcher")
