@@ -10,6 +10,9 @@
 
 `MPI_Abort` had been rejected before, since it kills a task's script. The first draft took the session's leader for the task, which is wrong below a program that starts its own session.
 
-**What remains open.** A task in a container with its own process ids sees no proxy, and its children end with it. Only an abort would get its status through.
+**In a container** with its own process ids, a task sees no proxy, and its children end with it. It still has the proxy's socket, `PMI_FD`. So if the first task has had a signal and ends with another status than 0,
+it waits 2 s for the others' last words, and sends PMI's `abort` with that status. It skips `MPI_Finalize` then, which would close the socket. The cost is the one that was rejected above: a script around such a task
+is killed, also if the signal went to the first task alone, which looks the same from inside. A false success is worse. A failure without a signal aborts nothing. The path through MPICH's own library was not run, since the tests' build has Open MPI.
 
-**Test.** `tests/cli/test_tasks.py`: `the_mpirun_of_mpich_reports_a_stop_that_it_has_passed_on`. Its single task that closes its output early failed 5 of 5 times on 0.7.1. `the_mpirun_of_mpich_reports_the_stop_of_a_contained_task` is the expected failure.
+**Test.** `tests/cli/test_tasks.py`: `the_mpirun_of_mpich_reports_a_stop_that_it_has_passed_on`. Its single task that closes its output early failed 5 of 5 times on 0.7.1.
+For containers, `the_mpirun_of_mpich_reports_the_stop_of_a_contained_task` and `a_script_goes_on_after_a_contained_task_of_mpich_has_failed`.

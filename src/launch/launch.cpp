@@ -36,7 +36,7 @@ int simulate(Request request) {
   const int exit_status =
       is_rank ? run_as_task(std::move(request), task) : run_as_launcher(std::move(request));
   if (exit_status == 0) keeper.dismiss();
-  return exit_status;
+  return hand_to_starter(exit_status);
 }
 
 }  // namespace spikemux::launch

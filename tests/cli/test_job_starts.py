@@ -12,7 +12,7 @@ from gates import Gates, needs_gates
 from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, is_gone, send, until
 from test_slurm import RUN, start_task
-from test_tasks import MPIEXEC, OPEN_MPI, needs_mpi
+from test_tasks import HERE, MPICH, MPIEXEC, OPEN_MPI, container, needs_mpi, needs_mpich
 
 STEP = {"SLURM_JOB_ID": 7, "SLURM_STEP_ID": 0}
 OWN_RANK = "${OMPI_COMM_WORLD_RANK:-$PMI_RANK}"
@@ -170,10 +170,10 @@ def test_a_signal_at_the_rendezvous_stops_all_ranks_of_that_command(lab, late, s
     lab.check()
 
 
-def start_below_proxy(lab, option, rank, port, timeout=60):
+def start_below_proxy(lab, option, rank, port):
     below_proxy = ("sh", "-c", 'shift; "$@"; exit', option, f"first:{port}")
     told = {"PMI_RANK": str(rank), "PMI_SIZE": "3", "MPI_LOCALNRANKS": "3"}
-    words = (*RUN, "--resume", "--transport", "tcp", "--timeout", timeout)
+    words = (*RUN, "--resume", "--transport", "tcp", "--timeout", 60)
     return lab.start(*words, through=below_proxy, env=os.environ | told)
 
 
@@ -194,23 +194,37 @@ def test_a_signal_at_the_rendezvous_stops_ranks_that_know_no_name_of_their_job(l
     assert [run.end() for run in runs] == [0, 0, 0]
 
 
-HIDDEN_PROXY = open_bug(245, "a rank that starts after the signal, and cannot see MPICH's proxy, misses it")
+@needs_mpich
+def test_a_signal_at_the_rendezvous_stops_a_contained_rank_that_has_yet_to_start(lab):
+    """Rank 1 starts once rank 2, which gets the signal, has ended."""
+    script = """echo $$ > pid$PMI_RANK
+        while [ $PMI_RANK = 1 ] && [ ! -e ended2 ]; do sleep 0.1; done
+        "$@"; status=$?; touch ended$PMI_RANK; exit $status"""
+    through = (MPICH, *HERE, "-n", 3, "sh", "-c", script, "sh", *container())
+    words = (*RUN, "--resume", "--transport", "tcp", "--timeout", 30)
+    job = lab.start(*words, through=through)
+    until(lambda: all((lab.path / f"run/rendezvous/notes/{rank}").exists() for rank in (0, 2)))
+    pid = int((lab.path / "pid2").read_text())
+    for _ in ("unshare", "spikemux"):
+        pid = int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+    send([pid], signal.SIGTERM)
+    assert job.end() == 3 and "stopped on request" in job.log
+    assert "waited" not in job.log
+    (lab.path / "ended2").touch()
+    assert lab.start(*words, through=through).end() == 0
+    lab.check()
 
 
-@pytest.mark.parametrize(
-    "option, timeout", [("--control-port", 60), pytest.param("hidden", 5, marks=HIDDEN_PROXY)]
-)
-def test_a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich(lab, option, timeout):
+def test_a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich(lab):
     def start(rank, port):
-        return start_below_proxy(lab, option, rank, port, timeout)
+        return start_below_proxy(lab, "--control-port", rank, port)
 
     runs = [start(rank, 40001) for rank in (0, 2)]
     until(lambda: len((lab.status() or {"pids": []})["pids"]) == 2 or runs[0].process.poll())
     send(lab.status()["pids"][:1], signal.SIGTERM)
     assert all(run.end() == 3 and "stopped on request" in run.log for run in runs)
     late = start(1, 40001)
-    assert late.end() == 3
-    demand("stopped on request" in late.log, late.log)
+    assert late.end() == 3 and "stopped on request" in late.log
 
     runs = [start(rank, 40002) for rank in range(3)]
     assert [run.end() for run in runs] == [0, 0, 0]

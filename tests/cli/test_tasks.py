@@ -8,7 +8,6 @@ import signal
 import subprocess
 
 import pytest
-from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, PROGRAM, SANITIZED, is_gone, send, until
 
 MPIEXEC = os.environ.get("SPIKEMUX_MPIEXEC")
@@ -209,21 +208,29 @@ def test_the_mpirun_of_mpich_reports_a_stop_that_it_has_passed_on(lab, wrapper, 
 
 
 @needs_mpich
-@open_bug(592, "MPICH 4.0 loses the status of a task in a container")
-def test_the_mpirun_of_mpich_reports_the_stop_of_a_contained_task(lab):
-    contained = ("unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child")
-    version = subprocess.run([MPICH, "--version"], capture_output=True, text=True).stdout
-    if subprocess.run([*contained, "true"]).returncode != 0 or not re.search(r"Version:\s+4\.0\b", version):
-        pytest.skip("needs MPICH 4.0, and process ids of its own")
-    through = (MPICH, *HERE, "-n", 1, *CLOSES_EARLY, "env", "--block-signal=USR1", *contained)
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_the_mpirun_of_mpich_reports_the_stop_of_a_contained_task(lab, ranks):
+    through = (MPICH, *HERE, "-n", ranks, *CLOSES_EARLY, "env", "--block-signal=USR1", *container())
     job = lab.start(
         "run", MODEL, "--out", "run", *ENDLESS, "--threads", 1, "--transport", "tcp", through=through
     )
     job.when_running(0)
     job.process.send_signal(signal.SIGUSR1)
-    status = job.end()
+    assert job.end() == 3
     assert lab.status()["state"] == "stopped"
-    demand(status != 0)
+
+
+@needs_mpich
+def test_a_script_goes_on_after_a_contained_task_of_mpich_has_failed(lab):
+    through = (MPICH, *HERE, "-n", 1, "sh", "-c", '"$@"; exit $((40 + $?))', "sh", *container())
+    assert lab.start("resume", "run", "--transport", "tcp", through=through).end() == 42
+
+
+def container():
+    words = ("unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child")
+    if subprocess.run([*words, "true"]).returncode != 0:
+        pytest.skip("needs process ids of its own")
+    return words
 
 
 def test_ranks_with_the_variables_of_srun_and_no_mpi(lab):

@@ -11,6 +11,7 @@
 #include "launch/start/members/machine_list.hpp"
 #include "launch/start/members/muster.hpp"
 #include "launch/start/members/rendezvous.hpp"
+#include "launch/start/members/status_keeper.hpp"
 #include "launch/start/session/session.hpp"
 #include "launch/status/facts.hpp"
 #include "launch/status/limited_wait.hpp"
@@ -67,7 +68,7 @@ class StartedRank {
     const Outcome outcome = simulate();
     if (!outcome.in_order) return fail(outcome);
     if (task_.rank == 0) tell(outcome);
-    if (mpi_) leave_mpi();
+    if (mpi_) leave_mpi(outcome.exit_status);
     return outcome.exit_status;
   }
 
@@ -136,12 +137,13 @@ class StartedRank {
     const auto end_now = [rank = task_.rank](const Outcome& outcome) {
       if (rank >= 2 && outcome.state != State::stopped) let_others_speak();
       say(outcome.message);
-      _exit(outcome.exit_status);  // MPI_Abort is not allowed here, and the starter ends the job all the same
+      // MPI_Abort is not allowed here, and the starter ends the job all the same.
+      _exit(hand_to_starter(outcome.exit_status));
     };
     return Deputy({fmt::format("while waiting for all ranks to {} MPI", verb), patience, look, end_now});
   }
 
-  void leave_mpi() {
+  void leave_mpi(int exit_status) {
     const Deputy deputy =
         deputy_in_mpi("leave", session_->job().settings.timeout, patience_with_missing_ranks);
     // A transport that is closed long before its peers leaves requests open, which MPI forbids at its end. So
@@ -150,6 +152,7 @@ class StartedRank {
     muster_.reset();
     transport_.reset();
     for (auto& transport : mpi_transports_) transport.reset();
+    if (needs_abort(exit_status)) _exit(hand_to_starter(exit_status));
     mpi_.reset();
   }
 
@@ -210,7 +213,7 @@ class StartedRank {
             [here = task_.size_here](Rank) { return here; },
             {},
             end_now(),
-            [this](const Outcome& outcome) { _exit(end_job(outcome)); },
+            [this](const Outcome& outcome) { _exit(hand_to_starter(end_job(outcome))); },
             [this] { look_out(); }};
   }
 
@@ -254,7 +257,7 @@ class StartedRank {
   }
 
   Monitor::EndNow end_now() {
-    return [this](const Outcome& outcome) { _exit(fail(outcome)); };
+    return [this](const Outcome& outcome) { _exit(hand_to_starter(fail(outcome))); };
   }
 
   void tell(const Outcome& outcome) {
@@ -284,10 +287,18 @@ class StartedRank {
     while (std::chrono::steady_clock::now() < end && !is_stop_pending()) let_others_speak();
   }
 
+  void leave_word(const Outcome& outcome) const {
+    const StopWord word(request_.folder, task_);
+    word.leave(outcome.state == State::stopped);
+    if (outcome.state != State::stopped || !is_contained_task() || !has_had_stop_signal()) return;
+    std::this_thread::sleep_for(time_before_abort);
+    if (word.may_be_missed()) abort_contained_job(outcome.exit_status);
+  }
+
   int end_job(const Outcome& outcome) {
     if (mpi_ && states_facts() && !have_all_entered_ && outcome.state == State::failed && !outcome.timed_out)
       let_others_try();
-    if (!has_met_) StopWord(request_.folder, task_).leave(outcome.state == State::stopped);
+    if (!has_met_) leave_word(outcome);
     if (mpi_) mpi_->abort(outcome.exit_status);  // an orderly end would wait for a paused rank without limit
     return outcome.exit_status;
   }

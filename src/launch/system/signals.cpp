@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 
@@ -16,6 +17,8 @@
 
 namespace spikemux::launch {
 namespace {
+
+std::atomic<bool> has_taken_stop = false;
 
 sigset_t stop_signals() {
   sigset_t set;
@@ -59,6 +62,8 @@ bool is_stop_pending() {
   return sigisemptyset(&pending) == 0;
 }
 
+bool has_had_stop_signal() { return is_stop_pending() || has_taken_stop; }
+
 bool is_stopped(int pid) {
   const char state = state_of(fmt::format("/proc/{}", pid));
   return state == 'T' || state == 't';
@@ -90,6 +95,7 @@ std::optional<int> SignalQueue::wait(Duration limit) {
        static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(limit).count()));
   signalfd_siginfo info{};
   if (read(signals_.get(), &info, sizeof info) != sizeof info) return {};
+  if (info.ssi_signo != SIGCHLD) has_taken_stop = true;
   return static_cast<int>(info.ssi_signo);
 }
 

@@ -18,6 +18,8 @@ void stop_with_parent();
 
 /// Whether one of the signals that hold_signals() keeps is waiting to be taken.
 bool is_stop_pending();
+/// Likewise, or a SignalQueue has taken one.
+bool has_had_stop_signal();
 
 /// Also if its parent has yet to collect it.
 bool has_exited(int pid);

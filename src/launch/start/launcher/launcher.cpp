@@ -10,6 +10,7 @@
 #include "launch/start/launcher/rank_starter.hpp"
 #include "launch/start/launcher/successors.hpp"
 #include "launch/start/launcher/supervisor.hpp"
+#include "launch/start/members/status_keeper.hpp"
 #include "launch/start/session/fit.hpp"
 #include "launch/start/session/session.hpp"
 #include "launch/system/files.hpp"
@@ -135,7 +136,7 @@ class Launcher {
     group.is_displaced = [this] { return is_displaced_.load(); };
     group.time_slept = [this] { return sleep_watch_->time_slept(); };
     group.launchers = list_.launcher_endpoints();
-    group.end_now = [this](const Outcome& outcome) { _exit(end_with(outcome)); };
+    group.end_now = [this](const Outcome& outcome) { _exit(hand_to_starter(end_with(outcome))); };
     if (!alone()) group.look_out = [this] { doorman_.turn(); };
     return group;
   }

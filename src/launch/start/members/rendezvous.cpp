@@ -163,8 +163,18 @@ std::string StopWord::heading(Duration now) const {
   return job_.empty() ? fmt::format("at {:020}", now.count()) : job_;
 }
 
+std::string StopWord::read() const {
+  return unless_denied([&] { return read_file(file_); }).value_or("");
+}
+
+bool StopWord::may_be_missed() const try {
+  return job_.empty() && ranks_ > 1 && !read().ends_with(std::string(ranks_, '+'));
+} catch (const Error&) {
+  return true;
+}
+
 bool StopWord::is_meant() const {
-  const std::string word = unless_denied([&] { return read_file(file_); }).value_or("");
+  const std::string word = read();
   const std::string own = heading(began_);
   if (word.size() != own.size() + ranks_ || word[own.size() + rank_] != '-') return false;
   return job_.empty() ? word.starts_with("at ") && word > own : word.starts_with(own);

@@ -26,9 +26,12 @@ class StopWord {
   void heed() const;
   /// Call it as this rank ends without having met the others.
   void leave(bool stops_others) const;
+  /// Whether a rank has yet to take it, and would take it for an earlier job's if it has yet to start.
+  bool may_be_missed() const;
 
  private:
   std::string heading(Duration now) const;
+  std::string read() const;
   bool is_meant() const;
 
   Path folder_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -17,6 +18,14 @@ namespace {
 
 constexpr Duration pause = std::chrono::milliseconds(20);
 constexpr int most_pauses_for_proxy = 500;
+
+int socket_for_abort = -1;
+bool is_first_task = false;
+
+bool is_socket(int descriptor) {
+  struct stat status {};
+  return fstat(descriptor, &status) == 0 && S_ISSOCK(status.st_mode);
+}
 
 /// The task's own pipe, since it may be a script that reads this process's output to its end.
 Descriptor open_output_of(pid_t task) {
@@ -48,7 +57,9 @@ Descriptor open_output_of(pid_t task) {
 }  // namespace
 
 StatusKeeper::StatusKeeper(const TaskEnvironment& task) {
-  if (task.rank != 0 || task.child_of_proxy == 0) return;
+  is_first_task = task.rank == 0;
+  if (task.child_of_proxy == 0 && is_socket(task.socket_to_proxy)) socket_for_abort = task.socket_to_proxy;
+  if (!is_first_task || task.child_of_proxy == 0) return;
   const Descriptor output = open_output_of(task.child_of_proxy);
   if (!output) return;
   child_ = checked(fork(), "start a process");
@@ -59,6 +70,28 @@ void StatusKeeper::dismiss() const {
   if (child_ == 0) return;
   kill(child_, SIGKILL);
   waitpid(child_, nullptr, 0);
+}
+
+bool is_contained_task() { return socket_for_abort >= 0; }
+
+void abort_contained_job(int exit_status) {
+  const std::string request = fmt::format("cmd=abort exitcode={}\n", exit_status);
+  // The proxy reads no request once all output has closed, so this process waits to be killed.
+  if (write(socket_for_abort, request.data(), request.size()) == std::ssize(request)) {
+    pollfd proxy{socket_for_abort, POLLRDHUP, 0};
+    poll(&proxy, 1, most_pauses_for_proxy * pause / std::chrono::milliseconds(1));
+  }
+  _exit(exit_status);
+}
+
+bool needs_abort(int exit_status) {
+  return is_contained_task() && is_first_task && exit_status != 0 && has_had_stop_signal();
+}
+
+int hand_to_starter(int exit_status) {
+  if (!needs_abort(exit_status)) return exit_status;
+  std::this_thread::sleep_for(time_before_abort);
+  abort_contained_job(exit_status);
 }
 
 }  // namespace spikemux::launch

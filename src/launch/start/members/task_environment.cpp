@@ -90,6 +90,8 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
     const Ancestor proxy = by_hydra ? ancestor_with("--control-port") : Ancestor();
     task.control_port = proxy.value;
     task.child_of_proxy = proxy.child;
+    if (const auto socket = number("PMI_FD"); socket && by_hydra)
+      task.socket_to_proxy = static_cast<int>(*socket);
     // Open MPI would otherwise give each rank of a small job a single core.
     task.starter = fmt::format("mpirun -n {} {}", task.size, by_open_mpi ? "--bind-to none " : "");
   } else if (!only_inherits && take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {

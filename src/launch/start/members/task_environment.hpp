@@ -22,7 +22,8 @@ struct TaskEnvironment {
   /// Where MPICH's mpirun listens, which names no job. Good enough to pass on a stop, not to refuse a rank.
   std::string control_port;
   int child_of_proxy = 0;  ///< The process that it has started, if this one can see that.
-  Duration began{};        ///< By the calendar.
+  int socket_to_proxy = -1;
+  Duration began{};  ///< By the calendar.
   std::optional<Thread> threads;
   std::string host_name;
   std::string starter;  ///< What to put before a command to start it like this one.
