@@ -6,6 +6,8 @@
 
 **Cause.** The mark of the latest epoch counts, even beside an intact mark of a later step.
 
-**Open, after an attempt.** Letting readers take the furthest mark whose files are there mended a refreshed backup. With the backup copied over the run, `branch` was then refused. `require_saved_end` must then accept a saved step beyond the last one. The change alters the saved step for every caller, and had not been through the fault simulation, so it was not kept.
+**Fix.** Readers, `branch` and the check of the duration take the furthest intact mark of the run whose checkpoint and last segment are there. A recovery still goes by epochs, and finds the later checkpoint by itself.
+At first, `branch` was then refused if the backup had been copied over the run, since its `run.json` has the shorter duration. So `require_saved_end` now accepts a saved step beyond the last one.
+The change alters the saved step for every caller, so it was held back until 3,000 seeds of the fault simulation had passed with it.
 
-**Test.** The expected failure `test_merged_copies_are_read_and_branched_at_the_later_step` in `tests/cli/test_readers_of_folders.py`.
+**Test.** `test_merged_copies_are_read_and_branched_at_the_later_step` in `tests/cli/test_readers_of_folders.py`.

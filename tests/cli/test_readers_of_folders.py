@@ -5,11 +5,9 @@ import shutil
 
 import pytest
 from cluster import Cluster, kill_all
-from known_bugs import demand, open_bug
 from test_sampled_records import LEARNING, run
 
 
-@open_bug(643, "the mark of the latest epoch counts, and not that of the furthest step")
 @pytest.mark.parametrize(("source", "merged"), [("run", "backup"), ("backup", "run")])
 def test_merged_copies_are_read_and_branched_at_the_later_step(lab, source, merged):
     def epoch(folder):
@@ -34,7 +32,7 @@ def test_merged_copies_are_read_and_branched_at_the_later_step(lab, source, merg
     while epoch("backup") <= epoch("run"):
         lab.call("resume", "backup")
     shutil.copytree(lab.path / source, lab.path / merged, dirs_exist_ok=True)
-    demand(lab.status(merged)["last_saved_step"] == expected[0])
+    assert lab.status(merged)["last_saved_step"] == expected[0]
     assert answers(merged, "branch") == expected
     lab.call("resume", merged, "--duration", 400)
     assert lab.report(merged)["first_step"] == 3000

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "checkpoint/earlier_formats.hpp"
+#include "checkpoint/epoch/one_model.hpp"
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/files/segment.hpp"
 #include "spikemux/record.hpp"
@@ -74,6 +75,39 @@ bool is_credible(Disk& disk, const Path& run_folder, const std::vector<std::stri
   return file.format != 0 || file.mark.reached() <= last_step_with_a_file(disk, run_folder, names);
 }
 
+/// Whether the checkpoint and the last segment that the mark stands for are there. They are not if a recovery
+/// has gone back behind it.
+bool has_its_files(Disk& disk, const Path& run_folder, const std::vector<std::string>& names,
+                   const Mark& mark) {
+  const auto is_its_segment = [&](const SegmentId& id) {
+    return id.range.last == mark.held && id.epoch <= mark.epoch;
+  };
+  const auto is_its_checkpoint = [&](const CheckpointId& id) {
+    return id.step == mark.saved && id.epoch <= mark.epoch;
+  };
+  return (mark.held == 0 || std::ranges::any_of(parse_all<SegmentId>(names), is_its_segment)) &&
+         (mark.saved == 0 ||
+          std::ranges::any_of(parse_all<CheckpointId>(disk.list(checkpoints_in(run_folder))),
+                              is_its_checkpoint));
+}
+
+MarkFile furthest_beside(Disk& disk, const Path& run_folder, const std::vector<std::string>& names,
+                         MarkFile newest) {
+  const Epoch last_epoch = newest.mark.epoch;
+  MarkFile furthest = std::move(newest);
+  for (const Mark& named : parse_all<Mark>(names)) {
+    if (named.epoch >= last_epoch || named.reached() <= furthest.mark.reached() ||
+        named.saved < furthest.mark.saved)
+      continue;
+    MarkFile file = read_mark(disk, run_folder, named, names);
+    if (file.format != 0 && file.mark == named &&
+        (furthest.format == 0 || is_same_run(file.content.run, furthest.content.run)) &&
+        has_its_files(disk, run_folder, names, named))
+      furthest = std::move(file);
+  }
+  return furthest;
+}
+
 /// Empty if it cannot be read.
 Bytes content_of(Disk& disk, const Path& path) try {
   constexpr std::uint64_t most_bytes = 16 << 20;  // a damaged file may have any size
@@ -118,6 +152,13 @@ std::optional<MarkFile> newest_mark_file(Disk& disk, const Path& run_folder,
       newest = std::move(file);
   }
   return newest;
+}
+
+std::optional<MarkFile> furthest_mark_file(Disk& disk, const Path& run_folder,
+                                           const std::vector<std::string>& names) {
+  std::optional<MarkFile> newest = newest_mark_file(disk, run_folder, names);
+  if (!newest) return {};
+  return furthest_beside(disk, run_folder, names, std::move(*newest));
 }
 
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
@@ -165,7 +206,8 @@ namespace spikemux {
 StoredSteps stored_steps(Disk& disk, const Path& folder) {
   using namespace checkpoint;
   const std::vector<std::string> names = list_record(disk, folder);
-  const MarkFile file = newest_mark_file(disk, folder, names).value_or(MarkFile());
+  const MarkFile newest = newest_mark_file(disk, folder, names).value_or(MarkFile());
+  const MarkFile file = furthest_beside(disk, folder, names, newest);
   try {
     // A new mark shows before its writer has synced its name, and until then a power loss could take it back.
     if (parse_all<Mark>(names).size() > 1) disk.sync_folder(record_in(folder));
@@ -176,8 +218,8 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
           file.mark.ended,
           file.content.label,
           file.content.run.id,
-          file.mark.epoch,
-          file.format != 0 ? file.content.disks : 0};
+          newest.mark.epoch,
+          newest.format != 0 ? newest.content.disks : 0};
 }
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }

@@ -41,6 +41,11 @@ std::optional<MarkFile> newest_mark_file(Disk& disk, const Path& run_folder,
 /// The same, for a caller that has not listed that folder and needs only the name.
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
 
+/// The mark that counts for readers and branches. It is the newest, unless two copies of the run's folder
+/// were merged: one that was resumed by itself has a later epoch, though it may not have come as far.
+std::optional<MarkFile> furthest_mark_file(Disk& disk, const Path& run_folder,
+                                           const std::vector<std::string>& names);
+
 /// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});
 

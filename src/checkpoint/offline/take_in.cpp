@@ -77,7 +77,7 @@ class Intake {
         return !SealedFile(disk_, file, FileKind::summary).read_description().fixed.empty();
       });
     }
-    const std::optional<MarkFile> file = newest_mark_file(disk_, other_, list_record(disk_, other_));
+    const std::optional<MarkFile> file = furthest_mark_file(disk_, other_, list_record(disk_, other_));
     const std::optional<Mark> own = newest_mark(disk_, folder_);
     // A copy that was resumed by itself has a later epoch, though it may not have come as far.
     if (!file || file->mark <= own || steps_of(file->mark) < steps_of(own)) return;

@@ -81,7 +81,7 @@ class RecordReader::Impl {
 
   /// Takes the list from the mark among the names, if there is one.
   std::optional<Mark> read_list() {
-    const std::optional<MarkFile> file = newest_mark_file(disk_, folder_.parent_path(), names_);
+    const std::optional<MarkFile> file = furthest_mark_file(disk_, folder_.parent_path(), names_);
     if (!file) return std::nullopt;
     if (file->format == 0 && has_vanished(disk_, file->path)) throw Damage(file->path, "it is missing");
     if (!file->failure.empty()) throw Damage(file->path, BrokenFile(file->failure));

@@ -35,7 +35,7 @@ Step doubtful_step_in(Disk& disk, const Path& folder, const std::optional<MarkFi
 /// As far as this folder tells. The step is 0 unless it has an intact part of its last saved one.
 Origin view_of(Disk& disk, const Path& folder) {
   Origin origin{.folder = folder, .model = model_of_files(disk, folder).value_or(0)};
-  const std::optional<MarkFile> mark = newest_mark_file(disk, folder, list_record(disk, folder));
+  const std::optional<MarkFile> mark = furthest_mark_file(disk, folder, list_record(disk, folder));
   const Step saved = last_saved_step(disk, folder);
   for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(folder)))) {
     if (id.step == saved && run_of_checkpoint(disk, checkpoints_in(folder) / id.name())) origin.step = saved;

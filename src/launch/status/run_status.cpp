@@ -213,7 +213,7 @@ void require_saved_end(const Path& folder, const Manifest& manifest, Step last_s
         "{}: the file in record/ that says that step {} is saved is lost, which resume makes up for",
         folder.string(), ending.last_saved_step));
   }
-  if (stored.saved >= ending.last_step && (stored.saved == last_step || stored.recorded < last_step)) return;
+  if (stored.saved >= ending.last_step && (stored.saved >= last_step || stored.recorded < last_step)) return;
   throw InputError(fmt::format(
       "{}: the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for",
       folder.string()));
