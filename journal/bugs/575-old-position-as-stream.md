@@ -6,7 +6,14 @@
 
 **Cause.** A population without a stream of its own draws by its neurons' numbers in the whole model, and its position plays no part.
 
-**Open.** The old values depend on the size of the removed population, which the edited file no longer holds. So no reading of `stream = 1` can give them.
-Only drawing by position and place from the start would, and that changes the values of nearly every released model. Neither was built. The manual now says to give the stream from the start.
+**Fix, for populations that move.** A stream up to the number of populations is an old position. The neurons are numbered in the order of these streams, and draw by those numbers. So populations keep their values if they
+change places, or if a new one is put before them. Files without such streams keep their bits. The others have the quirk `redrawn_populations`.
 
-**Test.** `tests/cli/test_draws.py`: `a_population_keeps_its_values_with_its_old_position_as_its_stream`, an expected failure.
+**Open, if an earlier population is removed.** No fix is possible that keeps the released bits. Take two released models without streams, A and B, where A has 3 neurons in one and 50 in the other.
+B gets other values in each. Remove A and give B `stream = 1`, and both become the same file, which can give only one of the two. Drawing by position and place from the start would work, but would change the values of nearly every released model.
+
+So a gap in the old positions is refused, and the message says to put the population back. That also refuses `stream = 1` on a lone population, which 0.7.1 took as a wish for new values.
+If two or more populations are removed, an old position can exceed the number that remain. It then cannot be told from a stream of the population's own, and gives new values.
+
+**Tests.** `tests/cli/test_draws.py`: `a_moved_population_keeps_its_values_with_its_old_position_as_its_stream`, `an_old_position_behind_a_removed_population_is_refused`,
+and the expected failure `a_population_keeps_its_values_when_earlier_ones_are_removed`.

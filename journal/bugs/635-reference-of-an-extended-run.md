@@ -1,4 +1,4 @@
-# Bug 635: the manual's check fails a right run that was extended (open)
+# Bug 635: the manual's check fails a right run that was extended
 
 **Found by.** A model that had not written the code, testing the commands that give results.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The stored model has the first duration, and an extension leaves it so.
 
-**Why it is open.** No fix was tried. Either an extension must rewrite the stored model safely on every machine, or `reference` must learn the run's end from its folder.
+**Fix.** If `reference` gets a run's own `model/model.toml` and no duration, it takes the duration from that run's `run.json`. To rewrite the stored model at each extension would have changed a checked file on every machine.
 
-**Test.** `test_an_extended_run_equals_the_reference_of_its_stored_model` in `tests/cli/test_results.py`, an expected failure. It also shows that the check passes if `reference` gets `--duration`.
+**Test.** `test_an_extended_run_equals_the_reference_of_its_stored_model` in `tests/cli/test_results.py`.

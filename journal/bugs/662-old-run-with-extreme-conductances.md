@@ -6,7 +6,10 @@
 
 **Cause.** The fix of bug 633 halves rough spans further, and has neither a quirk nor a row in the judgement.
 
-**Open.** No fix was tried. The input that arrived decides whether a run was touched, and a model gives it no sharp bound. A quirk for all old runs of this neuron would keep their bits, but let a wrong run go on as if it were right.
-A fix needs that quirk, and an estimate of the largest conductance that doubts few ordinary runs.
+**Fix.** The judgement has a row for it. It estimates a neuron's conductance as four volleys of all its synapses and stimuli, for the run's model, its origin's, and each that a script has made.
+It compares that with the conductance at which the old solver's shortest span was still rough: 900,000 nS with the default parameters. Such a run is refused until it is accepted, and then goes on with today's solver.
+A quirk would have put a further coefficient on the hot path, only to keep an error.
 
-**Test.** `tests/cli/test_earlier_mistakes.py`: `a_run_with_extreme_conductances_is_doubted_or_goes_on_as_it_began`, an expected failure.
+It is an estimate, since the input that arrived decides. A parrot that relays thousands of spikes in a step could pass the bound unnoticed. A strict bound would doubt ordinary runs.
+
+**Test.** The case `conductances` in `tests/cli/test_earlier_mistakes.py`.

@@ -87,12 +87,29 @@ sim::LogPlace fit_to_log(const Path& log, Request& request) {
   return end;
 }
 
+/// A run's copy of its model keeps the first duration. Its run.json has the present one.
+void fit_to_stored_run(Request& request) {
+  const auto sets_duration = [](const std::string& text) {
+    return text.starts_with("simulation.duration_ms");
+  };
+  if (std::ranges::any_of(request.overrides.assignments, sets_duration) ||
+      request.options.contains("duration"))
+    return;
+  const Path file = std::filesystem::absolute(request.model_file.value()).lexically_normal();
+  const Path folder = file.parent_path().parent_path();
+  if (file != model_folder(folder) / model_name) return;
+  const std::optional<Manifest> stored = readable_manifest(folder);
+  if (stored && stored->options.contains("duration"))
+    request.options.emplace("duration", stored->options.at("duration"));
+}
+
 }  // namespace
 
 int simulate_reference(Request request) {
   request.options.emplace("threads", "1");
   const std::optional<Path> log = request.changes;
   const sim::LogPlace end = log ? fit_to_log(*log, request) : sim::LogPlace();
+  if (!log) fit_to_stored_run(request);
   const std::string resume = fmt::format("{} resume {}", request.program, shell_word(request.folder));
   Session session(std::move(request), {.role = Role::rank, .command = random_id(), .resume_command = resume},
                   true);

@@ -102,12 +102,14 @@ def test_a_mistake_in_them_is_named(lab, change, cause):
 
 
 def test_a_branch_cannot_give_two_populations_the_same_random_numbers(lab):
-    (lab.path / "moved.toml").write_text("""
+    (lab.path / "moved.toml").write_text(
+        """
         simulation.duration_ms = 1
-        population = [{ name = "E", size = 9, model = "iaf_psc_exp", params.I_e = "uniform(0, 300)" },
+        population = [{ name = "E", size = 9, model = "iaf_psc_exp", params.I_e = "FOUR_TERMS" },
                       { name = "new", size = 9, model = "iaf_psc_exp", stream = 2000 },
-                      { name = "I", size = 9, model = "iaf_psc_exp", stream = 1 }]
-        """)
+                      { name = "I", size = 9, model = "iaf_psc_exp", stream = 4 }]
+        """.replace("FOUR_TERMS", " + ".join(["uniform()"] * 4))
+    )
     lab.call("run", "moved.toml", "--out", "warm")
     command, law = ("branch", "warm", "--out", "run", "--set"), "{distribution = 'uniform', min = 1, max = 9}"
     assert "same random numbers" in lab.call(*command, f"population.I.params.I_e={law}", expect=2).stderr

@@ -166,18 +166,49 @@ def test_frozen_noise_copies_no_stimulus_that_has_not_asked_for_it(lab):
     lab.call("plan", write(lab, text + "stream = 1\n"))
 
 
-@open_bug(575, "a population's old position as its stream does not keep its values")
-def test_a_population_keeps_its_values_with_its_old_position_as_its_stream(lab):
-    first = '{ name = "A", size = 3, model = "iaf_psc_exp" },'
+def write_populations(lab, streams):
+    """In the order of `streams`, in which None leaves the key out."""
+    text = "simulation.duration_ms = 30\n"
+    for name, stream in streams.items():
+        text += f'[[population]]\nname = "{name}"\nsize = {3 * "_ABCD".index(name)}\nmodel = "iaf_psc_exp"\n'
+        text += 'params.I_e = "uniform(500, 900)"\n'
+        text += 'params.V_m = { distribution = "normal", mean = -65, std = 2 }\n'
+        text += "" if stream is None else f"stream = {stream}\n"
+    (lab.path / "m.toml").write_text(text)
+    return "m.toml"
+
+
+@pytest.mark.parametrize(
+    "streams",
+    [
+        {"C": 2, "B": None, "A": 0},
+        {"A": None, "C": 2, "B": 1},
+        {"D": 1000, "A": 0, "B": 1, "C": 2},
+        {"B": 1, "A": 0},
+    ],
+)
+def test_a_moved_population_keeps_its_values_with_its_old_position_as_its_stream(lab, streams):
+    lab.call("run", write_populations(lab, dict.fromkeys("ABC")), "--out", "before")
+    lab.call("run", write_populations(lab, streams), "--out", "run", "--processes", 2)
+    lab.check(model="m.toml")
+    for name in streams.keys() - {"D"}:
+        before, after = (
+            lab.call("spikes", each, "--population", name).stdout.split()[1::2] for each in ("before", "run")
+        )
+        assert before == after != []
+
+
+def test_an_old_position_behind_a_removed_population_is_refused(lab):
+    refusal = lab.call("plan", write_populations(lab, {"B": 1}), expect=2).stderr
+    assert "depend on the size of the population that had position 0" in refusal
+
+
+@open_bug(575, "a population's values cannot be kept once an earlier one is removed")
+def test_a_population_keeps_its_values_when_earlier_ones_are_removed(lab):
     records = []
-    for others, keys in (first, ""), ("", "stream = 1,"):
-        (lab.path / "m.toml").write_text(f"""
-            simulation.duration_ms = 30
-            population = [{others}
-              {{ name = "B", size = 9, model = "iaf_psc_exp", {keys} params.I_e = "uniform(500, 900)" }}]
-            """)
-        lab.call("run", "m.toml", "--out", len(records))
-        records.append(lab.call("spikes", len(records), "--population", "B").stdout.split()[1::2])
+    for streams in dict.fromkeys("ABC"), {"C": 2}:
+        lab.call("run", write_populations(lab, streams), "--out", len(records))
+        records.append(lab.call("spikes", len(records), "--population", "C").stdout.split()[1::2])
     assert records[0]
     demand(records[0] == records[1])
 

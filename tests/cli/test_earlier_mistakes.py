@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from earlier import ACCEPT, DATA, DOUBT, files_of
-from known_bugs import demand, open_bug
 
 FOLDERS = DATA / "earlier-mistakes"
 CONTINUED = json.loads((FOLDERS / "continued.json").read_text())
@@ -21,6 +20,8 @@ WRONG = {
     "signs": "Wmax",
     "rescale": "rescale",
     "populations": "two of its populations",
+    "moved": "old position as its stream",
+    "conductances": "iaf_cond_exp",
     "edges": "misread its edge file",
     "script-gain-branch": "divided learned weights",
     "lesion": "only one of its connections",
@@ -44,7 +45,7 @@ def test_a_wrong_run_is_read_with_its_reason_and_does_not_go_on_unasked(lab, nam
     before = files_of(folder := stored(lab, name))
     reason = lab.status()["earlier_results"]
     assert WRONG[name] in reason
-    assert ";" not in reason
+    assert reason.count(";") == (name == "populations")  # whose streams are old positions too
     for reader in ["spikes"], ["weights", "--synapse-type", "static_synapse"]:
         assert reason in lab.call(*reader, "run").stderr
     for command in ["resume", "run"], ["branch", "run", "--out", "child"]:
@@ -159,14 +160,6 @@ def test_a_branchs_own_command_keeps_its_earlier_meaning(lab, name, options):
         lab.call(*command, *other, *LONGER, expect=2)
     lab.call(*command, *LONGER)
     assert lab.report("child")["record_digest"] == CONTINUED[name]
-
-
-@open_bug(662, "a run with extreme conductances goes on unasked, to other samples than its release's")
-def test_a_run_with_extreme_conductances_is_doubted_or_goes_on_as_it_began(lab):
-    stored(lab, "conductances")
-    if not lab.status().get("earlier_results"):
-        lab.call("resume", "run", *LONGER)
-        demand(lab.report()["sample_digest"] == "a7a411c62b0976a8")  # as under 0.7.1
 
 
 def test_a_branch_that_070_made_of_a_lost_script_is_doubted(lab):

@@ -109,7 +109,8 @@ def test_plan_and_rehearse_count_the_synapses(lab, model):
 def write_streams(lab, stream):
     text = "[simulation]\nduration_ms = 1\n"
     table = "{ distribution = 'normal', mean = -70, std = 1 }"
-    for name, value, own in ("A", "'normal(-70, 1)'", 0), ("new", -70, 2), ("B", table, stream):
+    fourth_term = "'1e-30 * (uniform() + uniform() + uniform()) + normal(-70, 1)'"
+    for name, value, own in ("A", fourth_term, 0), ("new", -70, 2), ("B", table, stream):
         text += f"[[population]]\nname = '{name}'\nsize = 5\nmodel = 'iaf_psc_exp'\nstream = {own}\n"
         text += f"params.V_m = {value}\n"
         text += f"[[recorder]]\nname = '{name}'\nmodel = 'multimeter'\ntarget = '{name}'\n"
@@ -118,12 +119,12 @@ def write_streams(lab, stream):
 
 
 def test_a_stream_that_would_repeat_an_expressions_numbers_is_refused(lab):
-    write_streams(lab, 1)
+    write_streams(lab, 4)
     refusal = lab.call("run", "streams.toml", "--out", "streams", expect=2).stderr
     assert "population 'B' would get the same random numbers as an expression of population 'A'" in refusal
 
 
-@pytest.mark.parametrize("stream", [3, 1000])
+@pytest.mark.parametrize("stream", [1, 5, 1000])
 def test_an_expression_and_another_populations_stream_draw_other_numbers(lab, stream):
     write_streams(lab, stream)
     lab.call("run", "streams.toml", "--out", "streams")

@@ -4,7 +4,6 @@ import json
 
 import pytest
 from cluster import Cluster
-from known_bugs import demand, open_bug
 from lab import SANITIZED
 
 pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
@@ -227,12 +226,17 @@ def test_a_limit_of_the_engine_after_an_eviction_is_a_fault_and_no_bad_input(lab
     assert "without the evicted machines, 190000 neurons for each worker" in runs[0].log
 
 
-@open_bug(634, "plan leaves out the memory of the model's own arrays")
-def test_a_model_with_long_arrays_takes_no_more_than_planned(lab):
-    times = [step / 10 for step in range(1, 201)]
-    train = f'[[stimulus]]\nmodel = "spike_generator"\ntarget = "E"\nspike_times = {times}\n'
-    trains = "".join(f"{train}neurons = [{neuron}]\n" for neuron in range(1, 5001))
-    write_model(lab, 10, 5000, 'model = "iaf_psc_exp"', more=trains)
+LONG_MODELS = {
+    "arrays": '[[stimulus]]\nmodel = "spike_generator"\ntarget = "E"\nneurons = [{}]\n'
+    f"spike_times = {[step / 10 for step in range(1, 101)]}\n",
+    "sections": '[[projection]]\nsource = "E"\ntarget = [{}]\nrule = "fixed_indegree"\nindegree = 9\n'
+    'weight.distribution = "normal"\nweight.mean = 1\nweight.std = 0.1\n',
+}
+
+
+@pytest.mark.parametrize("kind", LONG_MODELS)
+def test_a_long_model_file_takes_what_is_planned(lab, kind):
+    sections = "".join(map(LONG_MODELS[kind].format, range(1, 10_001)))
+    write_model(lab, 10, 10_000, 'model = "iaf_psc_exp"', more=sections)
     plan, taken = plan_and_run(lab, "run", "--processes", 2, "--threads", 1)
-    planned = plan["memory_bytes"]["peak_rss"]
-    demand(taken["peak_rss"] < 1.5 * planned, f"planned {planned} bytes, and took {taken['peak_rss']}")
+    assert taken["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.25)

@@ -7,7 +7,6 @@ import re
 
 import pytest
 from cluster import Cluster
-from known_bugs import demand, open_bug
 from lab import ENDLESS, MODEL, ROOT, SANITIZED, until
 
 CASES = sorted(path.parent for path in (ROOT / "tests/data/nest-cases").glob("*/model.toml"))
@@ -260,13 +259,11 @@ def test_reading_and_branching_need_no_temporary_folder(lab):
     assert not missing.exists()
 
 
-@open_bug(635, "the stored model keeps the first duration")
 def test_an_extended_run_equals_the_reference_of_its_stored_model(lab):
     lab.call("run", MODEL, "--out", "run", "--duration", 30)
     lab.call("resume", "run", "--duration", 60)
-    lab.call("reference", "run/model/model.toml", "--out", "whole", "--duration", 60)
-    lab.call("compare", "run", "whole")
     lab.call("reference", "run/model/model.toml", "--out", "ref")
-    verdict = lab.call("compare", "run", "ref", expect=None)
-    demand("differ in length" not in verdict.stdout, verdict.stdout)
-    assert verdict.returncode == 0
+    lab.call("compare", "run", "ref")
+    for nth, wish in enumerate([("--duration", 9), ("--set", "simulation.duration_ms=9")]):
+        lab.call("reference", "run/model/model.toml", "--out", f"short{nth}", *wish)
+        assert lab.report(f"short{nth}")["last_step"] == 90

@@ -4,6 +4,7 @@
 
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
+#include "launch/conversion/earlier_conductances.hpp"
 #include "launch/conversion/earlier_neurons.hpp"
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/conversion/earlier_weights.hpp"
@@ -97,6 +98,38 @@ bool may_have_model_of_another_step(const StoredRun& run) {
   return taken != wanted;
 }
 
+/// Visits each model that a script has made on its way, since a later edit may have taken a value back.
+/// Returns the last.
+sim::Model after_edits(const StoredRun& run,
+                       const std::function<void(const sim::Model&, const sim::Edit&)>& visit) {
+  sim::Model model = run.model;
+  model.is_branch = true;  // as for the script's engine
+  sim::LogReader log(sim::best_log_in(run.text.copy));
+  while (const std::optional<sim::LogEntry> entry = log.next()) {
+    if (entry->kind != sim::EntryKind::edit) continue;
+    std::optional<sim::Edit> edit;
+    try {
+      edit.emplace(model, entry->body);
+    } catch (const InputError&) {  // Whoever goes on with the run meets that refusal too. Readers must not.
+      break;
+    }
+    edit->apply(model);
+    visit(model, *edit);
+  }
+  return model;
+}
+
+bool had_extreme_conductances(const StoredRun& run) {
+  bool found = has_extreme_conductances(run.model) ||
+               (run.model.origin && has_extreme_conductances(run.model.origin->model));
+  if (run.manifest.has_changes()) {
+    after_edits(run, [&](const sim::Model& model, const sim::Edit& /*edit*/) {
+      found = found || has_extreme_conductances(model);
+    });
+  }
+  return found;
+}
+
 struct Mistake {
   std::string_view reason;
   bool (*has_touched)(const StoredRun&);
@@ -121,27 +154,18 @@ constexpr Mistake mistakes[] = {
      [](const StoredRun& run) { return ignores_a_rescale(run.model); }},
     {"in releases up to 0.7.1, two of its populations got the same random numbers",
      [](const StoredRun& run) { return shares_random_numbers(run.model); }},
+    {"in releases up to 0.7.1, the errors of iaf_cond_exp may have passed their bound under input as strong "
+     "as this model's",
+     had_extreme_conductances},
 };
 
-/// Of each model that a script has made on its way, since a later edit may have taken the value back.
 sim::Quirks quirks_of_edits(const StoredRun& run) {
   sim::Quirks found;
   bool has_new_weights = false;
-  sim::Model model = run.model;
-  model.is_branch = true;  // as for the script's engine
-  sim::LogReader log(sim::best_log_in(run.text.copy));
-  while (const std::optional<sim::LogEntry> entry = log.next()) {
-    if (entry->kind != sim::EntryKind::edit) continue;
-    std::optional<sim::Edit> edit;
-    try {
-      edit.emplace(model, entry->body);
-    } catch (const InputError&) {  // Whoever goes on with the run meets that refusal too. Readers must not.
-      break;
-    }
-    edit->apply(model);
-    found = found.with(quirks_of_neurons(model, edit->renewal()));
-    has_new_weights = has_new_weights || edit->needs_build();
-  }
+  const sim::Model model = after_edits(run, [&](const sim::Model& edited, const sim::Edit& edit) {
+    found = found.with(quirks_of_neurons(edited, edit.renewal()));
+    has_new_weights = has_new_weights || edit.needs_build();
+  });
   // Only the last weights, since drawing them may take seconds.
   if (has_new_weights && rounded_small_weights(model)) found.add(Quirk::rounded_weights);
   return found;

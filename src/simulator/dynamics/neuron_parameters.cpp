@@ -19,7 +19,8 @@ using Form = NeuronParameter::Form;
 using Common = CommonParameters;
 
 bool has_own_stream(const Model& model, const Population& population) {
-  return population.stream != find_population(model.populations, population.neurons.first);
+  return !population.old_first &&
+         population.stream != find_population(model.populations, population.neurons.first);
 }
 
 std::vector<double> values_of(const Model& model, const Population& population,
@@ -29,14 +30,16 @@ std::vector<double> values_of(const Model& model, const Population& population,
   if (const auto* list = std::get_if<std::vector<double>>(&value)) {
     for (std::size_t i = 0; i < neurons.size(); ++i)
       values[i] = (*list)[neurons[i] - population.neurons.first];
-  } else if (std::get<Distribution>(value).draws || !has_own_stream(model, population)) {
+  } else if (!takes_populations_stream(value)) {
     draw(std::get<Distribution>(value), {model.seed, Purpose::neuron_parameter, parameter.key}, neurons,
          values);
   } else {
-    // By the place in the population and not by id, so that the draws move with it.
+    // A stream of its own goes by the place in the population, so that the draws move with it.
+    const bool is_own = has_own_stream(model, population);
+    const SourceId first = is_own ? 0 : population.old_first.value_or(population.neurons.first);
     std::vector<SourceId> places(neurons.begin(), neurons.end());
-    for (SourceId& place : places) place -= population.neurons.first;
-    const std::uint64_t seed = mix(mix(model.seed) + population.stream);
+    for (SourceId& place : places) place += first - population.neurons.first;
+    const std::uint64_t seed = is_own ? mix(mix(model.seed) + population.stream) : model.seed;
     draw(std::get<Distribution>(value), {seed, Purpose::neuron_parameter, parameter.key}, places, values);
   }
   return values;
@@ -84,9 +87,7 @@ std::multimap<std::uint32_t, Distribution> drawn_from_stream(const Population& p
     settings.push_back({Common::tau_minus, &*population.tau_minus_at_spikes});
   std::multimap<std::uint32_t, Distribution> drawn;
   for (const auto& [parameter, value] : settings) {
-    const auto* law = std::get_if<Distribution>(value);
-    if (law != nullptr && law->kind != Distribution::Kind::constant && !law->draws)
-      drawn.emplace(parameter.key, *law);
+    if (takes_populations_stream(*value)) drawn.emplace(parameter.key, std::get<Distribution>(*value));
   }
   return drawn;
 }
@@ -225,8 +226,8 @@ void check_streams(const Model& model, const Model* origin) {
     if (!has_own_stream(model, moved)) continue;
     const auto drawn = drawn_from_stream(moved);
     for (const Population& other : model.populations) {
-      if (other.neurons.first >= moved.neurons.size) break;
-      if (has_own_stream(model, other)) continue;
+      if (has_own_stream(model, other) || other.old_first.value_or(other.neurons.first) >= moved.neurons.size)
+        continue;
       for (const auto& [key, law] : drawn_from_stream(other)) {
         if (!law.expression || !has_random_term(*law.expression, law.expression->whole(), moved.stream))
           continue;

@@ -42,6 +42,11 @@ using Stream = std::uint32_t;
 
 struct Layer;
 
+inline bool takes_populations_stream(const NeuronValue& value) {
+  const auto* law = std::get_if<Distribution>(&value);
+  return law != nullptr && law->kind != Distribution::Kind::constant && !law->draws;
+}
+
 struct Population {
   NeuronShape shape() const { return {model, ports}; }
 
@@ -59,6 +64,8 @@ struct Population {
   std::optional<NeuronValue> tau_minus_at_spikes;
   std::shared_ptr<const Layer> layer;  ///< Its positions, if it has any.
   Stream stream = 0;
+  std::optional<SourceId>
+      old_first;       ///< Its first neuron's number before populations were moved, if it draws by that.
   std::string origin;  ///< FILE:LINE, for messages.
 
   /// What users call one of its neurons. Ids ascend with the neurons' numbers, and no result depends on them.
@@ -215,6 +222,7 @@ struct LastPatches;
 
 struct Model {
   std::filesystem::path file;  ///< That it was read from.
+  double parsed_bytes = 0;     ///< What reading that took. A process keeps this memory.
   std::uint64_t seed = 0;
   double step_ms = 0.1;
   Quirks quirks;

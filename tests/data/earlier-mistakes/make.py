@@ -60,6 +60,7 @@ MODELS = {
     "rescale": LEARNING + "weight = 20\nrescale = { at = 10, from = 1, to = 2 }\n",
     "populations": population("A", "stream = 2")
     + population("B", 'stream = 1\nparams.I_e = { distribution = "uniform", min = 400, max = 900 }'),
+    "moved": population("B", 'stream = 2\nparams.I_e = "uniform(400, 900)"') + population("A", "stream = 1"),
     "lesion": '[[projection]]\nsource = [1]\ntarget = [2]\nrule = "fixed_indegree"\nindegree = 3\n'
     "weight = 900\ngain.set = [{ source = [1], target = [2], weight = [0] }]\n",
     "small-weights": FEW + 'weight = "1000 * uniform() ** 9"\n',

@@ -38,6 +38,8 @@ constexpr double kept_edge_bytes = 10;
 constexpr double saved_list_bytes = 3 * sizeof(double);
 /// Measured: the buffers of a save with many weights.
 constexpr double most_saving_bytes = 5e6;
+/// Measured: a section in the model, and what the wiring or a drive keeps of it.
+constexpr double section_bytes = 3000;
 /// A spike history holds a horizon after each source's last spike, and no plan can know when those are.
 constexpr double history_s = 2;
 
@@ -285,8 +287,11 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       std::min(most_saving_bytes, census.learning * sizeof(double));
   const double built =
       census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
+  const auto sections =
+      static_cast<double>(model.populations.size() + model.projections.size() + model.stimuli.size());
   result.peak_rss =
-      space_bytes(model) + (patches > 1 ? patch_bytes(model) : 0) + process_bytes + workers * worker_bytes +
+      model.parsed_bytes + sections * section_bytes + space_bytes(model) +
+      (patches > 1 ? patch_bytes(model) : 0) + process_bytes + workers * worker_bytes +
       neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 

@@ -92,6 +92,7 @@ class Digester {
     for (const auto& [key, values] : p.port_parameters) (*this)(key, values);
     if (p.tau_minus_at_spikes) (*this)(std::string_view("tau_minus_at_spikes"), *p.tau_minus_at_spikes);
     if (p.layer) (*this)(std::string_view("positions"), p.layer->digest());
+    if (p.old_first) (*this)(std::string_view("old_first"), *p.old_first);
   }
   void add(const Projection& p) {
     (*this)(p.rule, p.sources, p.targets, p.type, p.count, p.probability, p.allow_autapses, p.allow_multapses,

@@ -6,6 +6,7 @@
 #include "simulator/model/by_source.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/edge_store.hpp"
+#include "simulator/model/sections/old_places.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/sections/twins.hpp"
 #include "simulator/model/time_grid.hpp"
@@ -59,6 +60,18 @@ bool asks_for_wiring_by_source(const Table& document) {
   return wiring && wiring->choice("wiring", ways);
 }
 
+/// Each node and each key has a block of the heap, and a number ends up in the model too.
+double heap_bytes(const toml::node& node) {
+  constexpr double beside_a_node = 4 * sizeof(void*), beside_a_key = 6 * sizeof(void*);
+  double bytes = beside_a_node + node.visit([](const auto& each) -> double { return sizeof(each); });
+  if (const toml::array* array = node.as_array()) {
+    for (const toml::node& each : *array) bytes += heap_bytes(each);
+  } else if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, each] : *table) bytes += sizeof(key) + beside_a_key + heap_bytes(each);
+  }
+  return bytes;
+}
+
 Model read_outline(const toml::table& root) {
   const Table document(root, "the model", read_quirks(root));
   ModelDraft draft;
@@ -88,8 +101,10 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   read_stimuli(document, draft);
   read_projections(document, surveyed, draft);
   match_twins(document, draft.model);
+  if (!document.quirks().has(Quirk::redrawn_populations)) find_old_places(draft.model);
   if (by_source) wire_by_source(draft.model);
   draft.model.file = file;
+  draft.model.parsed_bytes = heap_bytes(root);
   draft.model.digest = model_digest(draft.model);
   return std::move(draft.model);
 }

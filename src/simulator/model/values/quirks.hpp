@@ -18,6 +18,7 @@ enum class Quirk : std::uint8_t {
   undelayed_twins,
   shared_streams,
   weights_of_either_sign,
+  redrawn_populations,
   // Not so these, since only drawn values show whether they matter. A stored run's judgement draws them.
   missed_multapses,
   rounded_weights,
@@ -46,6 +47,8 @@ inline constexpr QuirkText quirk_texts[] = {
     {Quirk::shared_streams, "shared_streams", "a section got the random numbers of another one's draws"},
     {Quirk::weights_of_either_sign, "weights_of_either_sign",
      "weights that learn may have begun with the other sign than their Wmax"},
+    {Quirk::redrawn_populations, "redrawn_populations",
+     "a population's old position as its stream did not keep its random parameters"},
     {Quirk::missed_multapses, "missed_multapses", "a gain that lists a pair set only one of its connections"},
     {Quirk::rounded_weights, "rounded_weights", "the smallest of its static weights may have lost digits"},
     {Quirk::nest_alpha_charge, "nest_alpha_charge",
