@@ -6,8 +6,7 @@
 
 **Cause.** The fix of 544 keyed all twins by the delay of the first in the file.
 
-**Fix.** The shortest delay among the twins that start first now counts.
+**Fix.** The twin that starts first keeps its train, and the others send what they would with its delays, target by target. Among those that start together, one with a single delay goes first, and then the shortest.
+A first fix kept only one delay for all targets, and had to refuse a later twin of a stimulus with a delay for each. A twin of such a stimulus is drawn neuron by neuron, which is slower.
 
-**Open.** If those all have the same delay for each target, they are keyed by arrival, and a later twin with other delays would need theirs, target by target. That is not built, and such a model is refused.
-
-**Test.** `test_a_twins_spikes_depend_neither_on_the_order_nor_on_later_twins`, and the expected failure `test_a_later_twin_may_join_one_with_random_delays`, in `tests/cli/test_draws.py`.
+**Test.** `test_a_twins_spikes_depend_neither_on_the_order_nor_on_later_twins` and `test_a_later_twin_may_join_one_with_a_delay_for_each_target`, in `tests/cli/test_draws.py`.

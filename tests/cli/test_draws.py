@@ -235,9 +235,20 @@ def test_a_twins_spikes_depend_neither_on_the_order_nor_on_later_twins(lab):
     assert spikes_of_a(lab, "alone", first) == spikes_of_a(lab, "joined", later + first)
 
 
-@open_bug(661, "a later twin cannot have other delays than one with a delay for each target")
-def test_a_later_twin_may_join_one_with_random_delays(lab):
-    first = poisson_twin("A", '"uniform(1, 3)"')
-    text = first + poisson_twin("B", 1, start=20)
-    demand("twin starts later" not in lab.call("plan", write(lab, text), expect=None).stderr)
-    assert spikes_of_a(lab, "alone", first) == spikes_of_a(lab, "joined", text)
+@pytest.mark.parametrize("model", ["poisson_generator", "sinusoidal_poisson_generator"])
+@pytest.mark.parametrize("delays", ['"uniform(1, 3)"', [1 + each % 7 / 10 for each in range(37)]])
+def test_a_later_twin_may_join_one_with_a_delay_for_each_target(lab, model, delays):
+    first, later = (
+        each.replace("poisson_generator", model)
+        for each in (poisson_twin("A", delays), poisson_twin("B", 1, start=5))
+    )
+    assert spikes_of_a(lab, "alone", first) == spikes_of_a(lab, "run", first + later)
+    lab.check(model="model.toml")
+    trains = {neuron: [] for neuron in range(1, 75)}
+    for neuron, ms in rows(lab, "spikes", "run", "--format", "gdf"):
+        trains[neuron].append(round(ms * 10))
+    window = range(70, lab.report()["last_step"] - 20)
+    for neuron in range(1, 38):
+        sent = [step for step in trains[neuron + 37] if step in window]
+        assert len(sent) > 5
+        assert sent in ([step - lag for step in trains[neuron] if step - lag in window] for lag in range(21))

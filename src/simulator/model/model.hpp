@@ -212,8 +212,8 @@ struct Stimulus {
   /// One for each target, by ascending id. If not empty, they count and the distribution only spans them.
   std::vector<double> listed_weights;
   std::vector<double> listed_delays_ms;
-  /// Of a Poisson stimulus whose twins have other delays. It sends what it would with this delay.
-  std::optional<Step> twins_delay;
+  /// Of a Poisson stimulus whose first twin has other delays. It sends what it would with those.
+  std::shared_ptr<const Stimulus> first_twin;
   std::string origin;
 };
 

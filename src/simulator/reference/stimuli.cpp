@@ -19,7 +19,11 @@ Stimuli::Stimuli(const Model& model, const Subset& subset)
   for (const Stimulus& stimulus : model.stimuli) {
     const std::vector<SourceId> targets = subset.within(stimulus.targets.range);
     if (targets.empty()) continue;
-    generators_.push_back({stimulus, targets, subset.position_of(targets[0]), {model, stimulus, targets}});
+    generators_.push_back({stimulus,
+                           targets,
+                           subset.position_of(targets[0]),
+                           {model, stimulus, targets},
+                           {model, stimulus, targets}});
   }
 }
 
@@ -51,7 +55,7 @@ void Stimuli::add(Generator& generator, const PoissonSpikes& spikes, Step step) 
     if (rate == nullptr) continue;
     Drawn& drawn = generator.drawn[nth];
     const auto counted =
-        static_cast<Step>(counted_step(step, generator.synapses.delays[nth], generator.stimulus.twins_delay));
+        static_cast<Step>(counted_step(step, generator.synapses.delays[nth], generator.twins_delays[nth]));
     if (drawn.rate != rate || counted % block_steps == 0) {
       auto table = generator.tables.find(rate->value);
       if (table == generator.tables.end())
@@ -67,7 +71,9 @@ void Stimuli::add(Generator& generator, const PoissonSpikes& spikes, Step step) 
 void Stimuli::add(Generator& generator, const ModulatedSpikes& /*spikes*/, Step step) {
   const ModulatedCounts counts(model_, generator.stimulus);
   for (std::uint32_t nth = 0; nth < generator.targets.size(); ++nth)
-    add_spikes(generator, nth, counts.draw(generator.targets[nth], step, generator.synapses.delays[nth]));
+    add_spikes(generator, nth,
+               counts.draw(generator.targets[nth], step, generator.synapses.delays[nth],
+                           generator.twins_delays[nth]));
 }
 
 void Stimuli::add_correlated(Generator& generator, const Current& current, Step step) {

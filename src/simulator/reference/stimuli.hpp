@@ -48,6 +48,7 @@ class Stimuli {
     std::vector<SourceId> targets;  ///< Those within its range ...
     std::size_t first_position;     ///< ... and where they begin.
     StimulusSynapses synapses;
+    TwinsDelays twins_delays;
     std::map<double, PoissonCounts> tables = {};  ///< By rate.
     std::vector<Drawn> drawn = {};
     std::vector<Noise> noise = {};

@@ -94,7 +94,10 @@ Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId
     if (port_of(model.stimuli[index].receptor) == port) add_feed(model, tables, index);
   }
   single_out_background(neurons.size(), model.interval_steps);
-  for (Feed& feed : feeds_) scatter_if_sparse(feed);
+  for (Feed& feed : feeds_) {
+    scatter_if_sparse(feed);
+    if (feed.is_scattered) feed.twins_delays = {model, *feed.stimulus, {&neurons_[feed.first], feed.size}};
+  }
   scattered_.shrink_to_fit();
   feeds_.shrink_to_fit();
   wakes_.resize(feeds_.size());
@@ -110,6 +113,8 @@ void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t in
   if (targets.empty()) return;
   Feed feed{static_cast<std::uint32_t>(targets.data() - neurons_.data()),
             static_cast<std::uint32_t>(targets.size())};
+  feed.stimulus = &stimulus;
+  feed.twins_delays = {model, stimulus, targets};
 
   StimulusSynapses synapses(model, stimulus, targets);
   if (std::ranges::all_of(synapses.weights, [](double weight) { return weight == 0; })) return;
@@ -122,7 +127,6 @@ void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t in
                    [&](const PoissonSpikes& spikes) {
                      if (spikes.rate_hz.empty()) return;
                      feed.poisson = &tables.try_emplace(index, model, stimulus).first->second;
-                     feed.has_twins_delay = stimulus.twins_delay.has_value();
                      add_spikes(std::move(feed), std::move(synapses));
                    },
                    [&](const ModulatedSpikes& spikes) {
@@ -273,9 +277,10 @@ void Drive::count_poisson(const Feed& feed, std::uint32_t block, Count* counts, 
   if (feed.modulated) {
     const std::span<const Step> delays =
         feed.delays.empty() ? std::span(&feed.min_delay, 1) : std::span(feed.delays);
-    return feed.modulated->draw({&neurons_[feed.first], feed.size}, delays, block, counts, stride);
+    return feed.modulated->draw({&neurons_[feed.first], feed.size}, delays, block, counts, stride,
+                                feed.twins_delays);
   }
-  if (feed.has_twins_delay) return count_twin(feed, block, counts, stride);
+  if (!feed.twins_delays.empty()) return count_twin(feed, block, counts, stride);
   const std::int64_t first_step = std::int64_t{block} * block_steps;
   const Stretch* rate = stretch_at(feed.poisson->rates(), first_step - feed.max_delay);
   if (rate == nullptr || rate->last < first_step + block_steps - 1 - feed.min_delay)
@@ -287,7 +292,7 @@ void Drive::count_poisson(const Feed& feed, std::uint32_t block, Count* counts, 
 template <class Count>
 [[gnu::noinline]] void Drive::count_twin(const Feed& feed, std::uint32_t block, Count* counts,
                                          std::size_t stride) const {
-  const std::size_t together = feed.delays.empty() ? feed.size : 1;
+  const std::size_t together = feed.delays.empty() && !feed.twins_delays.differ() ? feed.size : 1;
   for (Step row = 0; row < block_steps; ++row) std::fill_n(counts + row * stride, padded(feed.size), 0);
   Counts drawn;
   for (std::size_t first = 0; first < feed.size; first += together) {
@@ -297,7 +302,7 @@ template <class Count>
       const std::int64_t step = std::int64_t{block} * block_steps + row;
       const Stretch* rate = stretch_at(feed.poisson->rates(), step - delay);
       if (rate == nullptr) continue;
-      const auto counted = static_cast<Step>(counted_step(step, delay, feed.poisson->twins_delay()));
+      const auto counted = static_cast<Step>(counted_step(step, delay, feed.twins_delays[first]));
       if (std::exchange(drawn_rate, rate) != rate || counted % block_steps == 0) {
         feed.poisson->counts_at(rate->value)
             .draw({&neurons_[feed.first + first], together}, counted / block_steps, drawn.cells.data(),

@@ -74,7 +74,8 @@ class Drive {
     std::uint32_t size = 0;
     /// Then its targets alone are listed in neurons_ from `first` on, and it has no `weights` of its own.
     bool is_scattered = false;
-    bool has_twins_delay = false;
+    const Stimulus* stimulus = nullptr;
+    TwinsDelays twins_delays = {};
     PoissonTrain* poisson = nullptr;
     std::unique_ptr<ModulatedCounts> modulated = {};
     std::span<const Step> spikes = {};  ///< Unless they are drawn.

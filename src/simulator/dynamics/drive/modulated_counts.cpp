@@ -108,7 +108,6 @@ ModulatedCounts::ModulatedCounts(const Model& model, const Stimulus& stimulus)
     : spikes_(&std::get<ModulatedSpikes>(stimulus.signal)),
       key_(stimulus_key(model, stimulus, Purpose::stimulus_spikes)),
       zero_step_(stimulus.draws.value_or(Draws()).first_step),
-      twins_delay_(stimulus.twins_delay),
       mean_per_hz_(model.step_ms / 1000) {
   for (const Stretch& rate : rates()) {
     const double highest = (rate.value + std::abs(spikes_->wave.amplitude)) * mean_per_hz_;
@@ -125,11 +124,12 @@ double ModulatedCounts::mean_at(std::int64_t sent, double sine) const {
 // A train of a target's own goes by counted_step(), with four steps to a random block. A shared one goes
 // by the step of sending, so that a delay shifts it, and takes each block's first word.
 
-std::uint32_t ModulatedCounts::draw(SourceId neuron, std::int64_t step, Step delay) const {
+std::uint32_t ModulatedCounts::draw(SourceId neuron, std::int64_t step, Step delay,
+                                    std::optional<Step> twins_delay) const {
   const std::int64_t sent = step - delay;
   const double mean = mean_at(sent, math::sin_turns(spikes_->wave.turns_at(sent)));
   const auto own_step = static_cast<std::uint32_t>(
-      (spikes_->is_shared ? sent : counted_step(step, delay, twins_delay_)) - zero_step_);
+      (spikes_->is_shared ? sent : counted_step(step, delay, twins_delay)) - zero_step_);
   std::uint32_t count = 0;
   for (std::uint32_t part = 0; part < parts_ && mean > 0; ++part) {
     const RandomKey key = key_.with_attempt(part);
@@ -143,7 +143,8 @@ std::uint32_t ModulatedCounts::draw(SourceId neuron, std::int64_t step, Step del
 
 template <class Count>
 void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<const Step> delays,
-                                 std::uint32_t block, Count* counts, std::size_t stride) const {
+                                 std::uint32_t block, Count* counts, std::size_t stride,
+                                 const TwinsDelays& twins) const {
   const std::int64_t first_step = std::int64_t{block} * block_steps;
   const bool is_shared = spikes_->is_shared;
   if (is_shared && delays.size() == 1) {
@@ -152,11 +153,13 @@ void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<co
     return;
   }
 
-  if (twins_delay_ && delays.size() > 1) {  // No two neurons need be at the same place in their trains.
+  if (twins.differ() ||
+      (!twins.empty() && delays.size() > 1)) {  // No two neurons need be at the same place in their trains.
     for (Step row = 0; row < block_steps; ++row) {
       std::fill_n(counts + row * stride, padded(neurons.size()), 0);
       for (std::size_t i = 0; i < neurons.size(); ++i)
-        counts[row * stride + i] = draw(neurons[i], first_step + row, delays[i]);
+        counts[row * stride + i] =
+            draw(neurons[i], first_step + row, delays[delays.size() > 1 ? i : 0], twins[i]);
     }
     return;
   }
@@ -189,7 +192,7 @@ void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<co
   Column<std::uint32_t> sums;
   for (Step row = 0; row < block_steps; ++row) {
     const auto own_step =
-        static_cast<std::uint32_t>(counted_step(first_step + row, delays[0], twins_delay_) - zero_step_);
+        static_cast<std::uint32_t>(counted_step(first_step + row, delays[0], twins[0]) - zero_step_);
     const bool has_words = !is_shared && parts_ == 1 && row > 0 && own_step % block_steps > 0;
     if (!has_words) std::fill_n(sites.counters.begin(), sites.size, own_step / block_steps);
     for (std::size_t i = 0; is_shared && i < sites.size; ++i) sites.counters[i] = own_step - delays[i];
@@ -210,13 +213,15 @@ void ModulatedCounts::draw_block(std::span<const SourceId> neurons, std::span<co
 }
 
 void ModulatedCounts::draw(std::span<const SourceId> neurons, std::span<const Step> delays,
-                           std::uint32_t block, std::uint32_t* counts, std::size_t stride) const {
-  draw_block(neurons, delays, block, counts, stride);
+                           std::uint32_t block, std::uint32_t* counts, std::size_t stride,
+                           const TwinsDelays& twins) const {
+  draw_block(neurons, delays, block, counts, stride, twins);
 }
 
 void ModulatedCounts::draw(std::span<const SourceId> neurons, std::span<const Step> delays,
-                           std::uint32_t block, std::uint8_t* counts, std::size_t stride) const {
-  draw_block(neurons, delays, block, counts, stride);
+                           std::uint32_t block, std::uint8_t* counts, std::size_t stride,
+                           const TwinsDelays& twins) const {
+  draw_block(neurons, delays, block, counts, stride, twins);
 }
 
 }  // namespace spikemux::sim

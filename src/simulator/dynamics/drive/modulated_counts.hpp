@@ -1,7 +1,7 @@
 // Poisson-distributed counts whose mean changes in every step, so that a table for each would not pay.
 #pragma once
 
-#include "simulator/dynamics/drive/poisson.hpp"
+#include "simulator/dynamics/drive/stimulus_draws.hpp"
 #include "simulator/model/model.hpp"
 
 namespace spikemux::sim {
@@ -14,15 +14,16 @@ class ModulatedCounts {
   ModulatedCounts(const Model& model, const Stimulus& stimulus);
 
   /// The definition: so many spikes arrive in `step`.
-  std::uint32_t draw(SourceId neuron, std::int64_t step, Step delay) const;
+  std::uint32_t draw(SourceId neuron, std::int64_t step, Step delay,
+                     std::optional<Step> twins_delay = {}) const;
 
   /// The same with vector instructions, into one row for each step of a block. `delays` has one for all
   /// neurons, or one for each. Rows are written up to their padded size.
   void draw(std::span<const SourceId> neurons, std::span<const Step> delays, std::uint32_t block,
-            std::uint32_t* counts, std::size_t stride) const;
+            std::uint32_t* counts, std::size_t stride, const TwinsDelays& twins = {}) const;
   /// Only if fits_bytes().
   void draw(std::span<const SourceId> neurons, std::span<const Step> delays, std::uint32_t block,
-            std::uint8_t* counts, std::size_t stride) const;
+            std::uint8_t* counts, std::size_t stride, const TwinsDelays& twins = {}) const;
   bool fits_bytes() const { return parts_ == 1; }
 
   std::span<const Stretch> rates() const { return spikes_->rate_hz; }
@@ -32,12 +33,11 @@ class ModulatedCounts {
   double mean_at(std::int64_t sent, double sine) const;
   template <class Count>
   void draw_block(std::span<const SourceId> neurons, std::span<const Step> delays, std::uint32_t block,
-                  Count* counts, std::size_t stride) const;
+                  Count* counts, std::size_t stride, const TwinsDelays& twins) const;
 
   const ModulatedSpikes* spikes_;
   RandomKey key_;
   Step zero_step_;  ///< The stimulus's steps count from it.
-  std::optional<Step> twins_delay_;
   std::uint32_t parts_ = 1;
   double mean_per_hz_;
 };

@@ -17,7 +17,6 @@ class PoissonTrain {
   }
 
   std::span<const Stretch> rates() const { return rates_; }
-  std::optional<Step> twins_delay() const { return stimulus_.twins_delay; }
   bool fits_bytes() const { return fits_bytes_; }
 
   /// Valid until the next call.

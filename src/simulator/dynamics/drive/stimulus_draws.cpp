@@ -24,6 +24,17 @@ void draw_for_targets(const Model& model, const Stimulus& stimulus, const Distri
        targets, values);
 }
 
+std::vector<Step> delays_of(const Model& model, const Stimulus& stimulus, std::span<const SourceId> targets) {
+  std::vector<double> delays_ms(targets.size());
+  draw_for_targets(model, stimulus, stimulus.delay_ms, Purpose::stimulus_delay, targets, delays_ms);
+  take_listed(stimulus, stimulus.listed_delays_ms, targets, delays_ms);
+  std::vector<Step> delays(targets.size());
+  std::ranges::transform(delays_ms, delays.begin(), [&](double ms) {
+    return static_cast<Step>(std::clamp<double>(delay_in_steps(ms, model.step_ms), 1, max_step));
+  });
+  return delays;
+}
+
 Step first_step_of(const Stimulus& stimulus) { return stimulus.draws.value_or(Draws()).first_step; }
 
 }  // namespace
@@ -39,22 +50,26 @@ Step first_noise_step(const Stimulus& stimulus) {
 
 StimulusSynapses::StimulusSynapses(const Model& model, const Stimulus& stimulus,
                                    std::span<const SourceId> targets)
-    : weights(targets.size(), 1), delays(targets.size()) {
+    : weights(targets.size(), 1), delays(delays_of(model, stimulus, targets)) {
   if (targets.empty()) return;
   if (!population_of(model, targets.front()).model->counts_spikes) {
     draw_for_targets(model, stimulus, stimulus.weight, Purpose::stimulus_weight, targets, weights);
     take_listed(stimulus, stimulus.listed_weights, targets, weights);
   }
-  std::vector<double> delays_ms(targets.size());
-  draw_for_targets(model, stimulus, stimulus.delay_ms, Purpose::stimulus_delay, targets, delays_ms);
-  take_listed(stimulus, stimulus.listed_delays_ms, targets, delays_ms);
   for (std::size_t i = 0; i < targets.size(); ++i) {
     if (!stimulus.targets.contains(targets[i])) weights[i] = 0;
-    delays[i] =
-        static_cast<Step>(std::clamp<double>(delay_in_steps(delays_ms[i], model.step_ms), 1, max_step));
     min_delay = std::min(min_delay, delays[i]);
     max_delay = std::max(max_delay, delays[i]);
   }
+}
+
+TwinsDelays::TwinsDelays(const Model& model, const Stimulus& stimulus, std::span<const SourceId> targets) {
+  if (!stimulus.first_twin || targets.empty()) return;
+  const auto first_of = [](const Stimulus& twin) { return twin.draws.value_or(Draws()).first_neuron; };
+  std::vector<SourceId> counterparts(targets.begin(), targets.end());
+  for (SourceId& each : counterparts) each += first_of(*stimulus.first_twin) - first_of(stimulus);
+  delays_ = delays_of(model, *stimulus.first_twin, counterparts);
+  if (std::ranges::min(delays_) == std::ranges::max(delays_)) delays_ = std::vector{delays_.front()};
 }
 
 PoissonCounts stimulus_counts(const Model& model, const Stimulus& stimulus, double rate_hz) {

@@ -23,8 +23,24 @@ struct StimulusSynapses {
   Step max_delay = 0;
 };
 
-/// The step whose Poisson count arrives in `step`. It is the same unless there is a Stimulus::twins_delay, so
-/// that targets with different delays can be drawn together.
+/// The delays that the Stimulus::first_twin has for the counterparts of some targets. Empty without one.
+class TwinsDelays {
+ public:
+  TwinsDelays() = default;
+  TwinsDelays(const Model& model, const Stimulus& stimulus, std::span<const SourceId> targets);
+
+  bool empty() const { return delays_.empty(); }
+  bool differ() const { return delays_.size() > 1; }
+  std::optional<Step> operator[](std::size_t nth) const {
+    return empty() ? std::nullopt : std::optional(delays_[differ() ? nth : 0]);
+  }
+
+ private:
+  std::vector<Step> delays_;
+};
+
+/// The step whose Poisson count arrives in `step`. It is the same unless a twin's delay counts, so that
+/// targets with different delays can be drawn together.
 inline std::int64_t counted_step(std::int64_t step, Step delay, std::optional<Step> twins_delay) {
   return step - delay + twins_delay.value_or(delay);
 }

@@ -111,27 +111,20 @@ Digest digest_of_delays(const Model& model, const Stimulus& stimulus) {
   return listed.empty() ? value_digest(delay) : value_digest(listed);
 }
 
-/// Only the twins that start first decide the trains, so neither their order nor a later twin changes those.
+/// The twin that starts first decides the trains, so neither their order nor a later twin changes those.
 void delay_twins(std::span<const StreamUse> uses, Model& model) {
-  std::vector<Stimulus*> twins;
-  for (const StreamUse& use : uses) twins.push_back(&model.stimuli[use.position]);
-  const auto shortest = [&](const Stimulus* twin) { return shortest_delay(twin->delay_ms, model.step_ms); };
-  std::ranges::sort(twins, {},
-                    [&](const Stimulus* twin) { return std::pair(twin->settings.start, shortest(twin)); });
-  const Stimulus& first = *twins.front();
-  const auto differs = [&, own = digest_of_delays(model, first)](const Stimulus* twin) {
-    return digest_of_delays(model, *twin) != own;
+  if (uses.size() == 1) return;
+  const auto precedence = [&](const StreamUse& use) {
+    const Stimulus& twin = model.stimuli[use.position];
+    return std::tuple(twin.settings.start, !has_one_delay(twin), shortest_delay(twin.delay_ms, model.step_ms),
+                      digest_of_delays(model, twin));
   };
-  const auto other = std::ranges::find_if(twins, differs);
-  if (other == twins.end()) return;
-  if (!has_one_delay(first) && (*other)->settings.start > first.settings.start) {
-    throw InputError(
-        fmt::format("{}: this twin starts later than the one at {}, which has a delay for each target; give "
-                    "it the same delays, or other draws",
-                    (*other)->origin, first.origin));
-  }
-  for (Stimulus* twin : twins) {
-    if (!has_one_delay(*twin) || shortest(twin) != shortest(&first)) twin->twins_delay = shortest(&first);
+  const auto first =
+      std::make_shared<const Stimulus>(model.stimuli[std::ranges::min(uses, {}, precedence).position]);
+  const Digest delays = digest_of_delays(model, *first);
+  for (const StreamUse& use : uses) {
+    Stimulus& twin = model.stimuli[use.position];
+    if (digest_of_delays(model, twin) != delays) twin.first_twin = first;
   }
 }
 
