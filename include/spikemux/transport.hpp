@@ -17,10 +17,12 @@ inline constexpr std::size_t max_datagram_bytes = 256;
 class Receiver {
  public:
   virtual ~Receiver() = default;
-  /// `message` is valid during the call, which may send. Neither call may throw.
+  /// `message` is valid during the call, which may send. No call may throw.
   virtual void on_message(Rank from, ByteView message) = 0;
   /// A link to `peer` came up, for the first time or again. Earlier messages may be lost, both ways.
   virtual void on_link(Rank peer) = 0;
+  /// More has come of a message that takes long. A transport that tells this has no slow link taken for cut.
+  virtual void on_piece(Rank /*from*/) {}
 };
 
 /// Any thread may call wait and wake at any time, but only one waits at once. The caller serialises all other

@@ -51,6 +51,8 @@ class Deframer {
   /// that.
   bool feed(ByteView piece, Rank from, Receiver& receiver);
   bool is_damaged() const { return is_damaged_; }
+  /// How much has come of an unfinished message.
+  std::size_t unfinished_bytes() const { return body_size_ ? partial_.size() : 0; }
 
  private:
   std::size_t header_size() const {

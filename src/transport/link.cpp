@@ -6,6 +6,8 @@
 namespace spikemux {
 namespace {
 
+constexpr Duration usual_message_time = std::chrono::milliseconds(50);
+
 std::span<std::byte> half(const Mapping& mapping, bool second) {
   const std::size_t size = mapping.bytes().size() / 2;
   return mapping.bytes().subspan(second ? size : 0, size);
@@ -45,9 +47,16 @@ bool TcpLink::serve_socket(Receiver& receiver, std::span<std::byte> scratch) {
   for (int reads = 0; reads < max_reads; ++reads) {
     const BytesMoved size = receive_into(fd(), scratch);
     if (!size || !deliver(scratch.first(*size), receiver)) return false;
+    if (*size > 0 && unfinished_bytes() > 0) tell_of_piece(*size, receiver);
     if (*size < scratch.size()) break;
   }
   return true;
+}
+
+void TcpLink::tell_of_piece(std::size_t size, Receiver& receiver) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (unfinished_bytes() <= size) unfinished_since_ = now;
+  if (now - unfinished_since_ > usual_message_time) receiver.on_piece(peer());
 }
 
 bool TcpLink::is_flushed() const { return Link::is_flushed() && unsent_bytes(fd()) == 0; }

@@ -35,6 +35,7 @@ class Link {
 
   void flush();
   bool deliver(ByteView piece, Receiver& receiver) { return deframer_.feed(piece, peer_, receiver); }
+  std::size_t unfinished_bytes() const { return deframer_.unfinished_bytes(); }
   PolledSocket& socket() { return socket_; }
   int fd() const { return socket_.get(); }
 
@@ -66,7 +67,9 @@ class TcpLink final : public Link {
  private:
   std::size_t write(std::span<const ByteView> parts) override;
   void on_backlog(bool any) override { socket().watch_for_room(any); }
+  void tell_of_piece(std::size_t size, Receiver& receiver);
 
+  TimePoint unfinished_since_;
   std::uint64_t written_bytes_ = 0;
   std::optional<std::uint64_t> sent_at_last_check_;
   SendProgress progress_;

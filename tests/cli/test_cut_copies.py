@@ -6,7 +6,6 @@ import threading
 import time
 
 from cluster import PORTS_PER_MACHINE, Cable, Cluster
-from known_bugs import demand, open_bug
 from lab import ENDLESS, until
 
 MUCH_STATE = """
@@ -72,7 +71,6 @@ def test_a_run_saves_or_fails_if_a_link_is_cut_that_no_spikes_take(lab):
     assert runs[0].process.poll() in (None, 3)
 
 
-@open_bug(675, "a probe that queues behind a copy counts as a cut")
 def test_a_slow_link_that_only_copies_take_gets_nobody_evicted(lab):
     cluster = Cluster(lab, 6)
     cable = SlowCable(cluster, 1, 4)
@@ -84,4 +82,4 @@ def test_a_slow_link_that_only_copies_take_gets_nobody_evicted(lab):
         lambda status: status.get("evicted") or cable.most_carried > 200_000,
         "an eviction, or 20 s of copying",
     )
-    demand(not status.get("evicted"), first.log)
+    assert not status.get("evicted")

@@ -325,6 +325,8 @@ void Member::dispatch(Rank from, const Message& message) {
     if (header.kind == Kind::status) verdict_spreader_.tell(from, false);
   } else if (header.kind == Kind::answer) {
     watch_.on_answer(from);
+  } else if (header.kind == Kind::receipt) {
+    watch_.on_receipt(from);
   } else if (header.kind == Kind::status) {
     const Status status = decode_status(message.payload, layout_.size());
     watch_.on_status(from, status, of_this_epoch, blocked_channels());
@@ -332,6 +334,7 @@ void Member::dispatch(Rank from, const Message& message) {
   } else if (of_this_epoch) {
     const Channel channel = channel_of(header.stream);
     if (channel != Channel::main || header.kind == Kind::fragment) pump_.hasten();
+    if (header.kind == Kind::fragment) watch_.on_piece(from);
     if (streams_.on_message(from, message)) pump_.notify(channel);
   }
 }

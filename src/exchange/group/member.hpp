@@ -112,6 +112,7 @@ class Member final : Pump::Client, Roster::Listener {
 
   void on_message(Rank from, ByteView bytes) override;
   void on_link(Rank peer) override { roster_.on_link(peer); }
+  void on_piece(Rank from) override { watch_.on_piece(from); }
   void after_poll() override { streams_.flush(); }
   void on_tick(Duration elapsed) override;
   void on_failure(std::exception_ptr failure) override;

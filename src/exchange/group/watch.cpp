@@ -20,7 +20,7 @@ constexpr Duration missing_after = 2 * spreads_within;
 constexpr Duration settles_within = 1s;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
 constexpr Duration deadlocked_after = 3s;
-/// A probe queues behind the copies on its link, so a shorter silence does not stop the simulation.
+/// A link that copies fill loses packets, so a shorter silence does not stop the simulation.
 constexpr Duration holds_after = 2s;
 /// A vacant rank counts as gone after longer than a launcher takes to start a rank again.
 constexpr Duration departed_after = 2s;
@@ -82,6 +82,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& 
   choose_needed(tasks, unresponsive);
   test_datagrams();
   close_quiet_links();
+  send_receipts();
   if (needed_.empty()) return std::nullopt;
 
   for (const Rank rank : needed_) {
@@ -379,6 +380,27 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
     if (!alarmed_since_) read_signs();
   }
   if (status.wants_reply) send_status(from, false);
+}
+
+void Watch::on_piece(Rank from) {
+  on_receipt(from);
+  owed_receipts_.insert(from);
+}
+
+void Watch::on_receipt(Rank from) {
+  Peer& peer = peers_[from];
+  if (peer.unanswered_since) peer.unanswered_since = clock_;
+  peer.unanswered_awake = {};
+}
+
+void Watch::send_receipts() {
+  std::erase_if(owed_receipts_, [&](Rank rank) {
+    Duration& sent = peers_[rank].receipt_sent;
+    if (clock_ - sent < probe_period / 2) return false;
+    roster_.post(rank, Kind::receipt, {});
+    sent = clock_;
+    return true;
+  });
 }
 
 void Watch::on_contact(Rank peer) {

@@ -4,6 +4,9 @@
 // LifeSigns. A peer that is late to answer raises the alarm. That spreads with the signs, and makes all probe
 // their neighbours in every tick, so a sign reaches everybody while it is young. A rank whose sign is old is
 // then missing. If it only lies behind a missing one, a knock finds it first, and the knocker probes it too.
+//
+// On a slow link, a probe or its reply queues behind a long message. So the pieces of one count as an answer,
+// and their receiver sends receipts, which do too. Each end thus judges the direction that leads to it.
 #pragma once
 
 #include <array>
@@ -56,6 +59,8 @@ class Watch {
                                 const std::vector<Rank>& unresponsive);
   void on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels);
   void on_answer(Rank from);
+  void on_piece(Rank from);
+  void on_receipt(Rank from);
   void on_contact(Rank peer);
   void allow_departures() { allows_departures_ = true; }
 
@@ -94,6 +99,7 @@ class Watch {
     Duration round_trip{};
     Duration answered = long_ago;
     Duration probed = long_ago;
+    Duration receipt_sent = long_ago;
     Duration missed = long_ago;  // when it last counted as missing
     Duration excused{};          // when a step last began its timeout anew
     std::optional<Duration> unanswered_since;
@@ -116,6 +122,7 @@ class Watch {
   void take_up(Rank found);
   void test_datagrams();
   void probe();
+  void send_receipts();
   void send_status(Rank to, bool wants_reply);
   std::optional<Expiry> check_limits();
   bool has_alarm_lasted() const;
@@ -150,7 +157,8 @@ class Watch {
   std::set<Rank> holding_;  // those of them for which the main channel is held
   std::set<Rank> found_;    // by a knock, and probed while the alarm lasts
   std::set<Rank> parting_;  // found ones whose links close once they are quiet
-  Duration slack_{};        // added to the patience with each peer
+  std::set<Rank> owed_receipts_;
+  Duration slack_{};  // added to the patience with each peer
   std::uint64_t stamp_ = 0;
 
   LifeSigns signs_;

@@ -44,7 +44,8 @@ enum class Kind : std::uint8_t {
   dismissal,  ///< The receiver has been replaced.
   status,
   verdict,
-  knock,  ///< A datagram, like its answer. Neither needs or makes an acquaintance.
+  receipt,  ///< A long message of the receiver keeps arriving, so its probes may only be queued.
+  knock,    ///< A datagram, like its answer. Neither needs or makes an acquaintance.
   answer,
 };
 
