@@ -1,15 +1,12 @@
 """A machine is lost or paused while something else is amiss with the others."""
 
 import re
-import signal
-import time
 
-from cluster import Cluster, kill_all, signal_all
+from cluster import Cluster, kill_all
 from gates import Gates, needs_gates
 from known_bugs import demand, open_bug
 from lab import until
 from test_cut_links import evicts, first_evicted, happens_within
-from test_starved_ranks import starve
 
 
 @needs_gates
@@ -38,24 +35,6 @@ def test_five_machines_evict_the_sixth_although_two_were_restarted(lab):
     assert evicts(runs[0]) or (runs[0].end() == 3 and "no answer" in runs[0].log)
     demand(evicts(runs[0]), runs[0].log)
     assert runs[0].when_saved_again()["evicted"] == [5]
-
-
-@open_bug(601, "a process begins its alarm anew after a pause of its own")
-def test_a_short_pause_of_those_that_wait_does_not_put_the_naming_off(lab):
-    """The missing rank is no neighbour of the first, which therefore does not probe it."""
-    *waiting, missing = Cluster(lab, 8).start_endless(8, "--routing", "routed")
-    ranks = [pid for run in waiting for pid in run.status()["pids"]]
-    for _ in range(10):  # On a busy machine, the short pause may come after the naming.
-        signal_all(missing, signal.SIGSTOP)
-        due = time.monotonic() + 2
-        time.sleep(1)
-        starve(ranks, 0.75)
-        time.sleep(max(0, due - time.monotonic()))
-        named = waiting[0].status()["waiting_for"]
-        waiting[0].when_waiting_for([7])
-        demand(7 in named, named)
-        signal_all(missing, signal.SIGCONT)
-        waiting[0].when_saved_again()
 
 
 def test_the_log_names_a_shared_folder_as_the_reason_for_not_evicting(lab):

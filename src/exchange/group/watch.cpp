@@ -16,6 +16,8 @@ constexpr Duration stalled_after = 200ms;
 constexpr Duration spreads_within = 8 * Pump::tick;
 /// Knocks have had one turn by then.
 constexpr Duration missing_after = 2 * spreads_within;
+/// A peer's own answer needs no hops, and no turn of knocks.
+constexpr Duration probed_in_vain_after = 2 * Watch::probe_period;
 /// After a cut or a pause, links come back and ranks catch up within this long.
 constexpr Duration settles_within = 1s;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
@@ -219,19 +221,27 @@ Duration Watch::has_held_up() const {
 void Watch::read_signs() {
   const Duration limit = with_slack(missing_after);
   const std::vector<Rank> named = std::exchange(silent_, signs_.in_state(RankState::cut, limit));
+  const std::set<Rank> reported = std::exchange(certain_, {});
   if (silent_.empty() && signs_.in_state(RankState::alarmed, limit).empty()) {
     alarmed_since_.reset();
   } else if (!alarmed_since_) {
     alarmed_since_ = clock_;
-  } else if (has_alarm_lasted() || is_alarm_interrupted_ || !named.empty()) {
+  }
+  if (alarmed_since_ &&
+      (has_alarm_lasted() || is_alarm_interrupted_ || !named.empty() || !reported.empty())) {
     std::vector<Rank> missing = signs_.older_than(limit);
     // This process's own pause begins the alarm anew. Those named before stay so, and a peer is named that
-    // has not answered in all the time that this process was awake. Others' signs may yet come.
+    // has not answered in all the time that this process or another was awake. Others' signs may yet come.
     const auto is_certain = [&](Rank rank) {
-      return std::ranges::binary_search(named, rank) ||
-             (is_alarm_interrupted_ && needed_.contains(rank) && peers_[rank].unanswered_awake >= limit);
+      return std::ranges::binary_search(named, rank) || reported.contains(rank) ||
+             (is_alarm_interrupted_ && needed_.contains(rank) &&
+              peers_[rank].unanswered_awake >= with_slack(probed_in_vain_after));
     };
-    if (!has_alarm_lasted()) std::erase_if(missing, std::not_fn(is_certain));
+    if (!has_alarm_lasted()) {
+      std::erase_if(missing, std::not_fn(is_certain));
+      certain_.insert(missing.begin(), missing.end());
+      has_news_ |= !std::ranges::includes(named, missing);
+    }
     for (const Rank rank : needed_) {
       if (std::ranges::binary_search(missing, rank)) peers_[rank].missed = clock_;
     }
@@ -345,7 +355,8 @@ void Watch::send_status(Rank to, bool wants_reply) {
       .awaits = awaits ? std::optional(stall_->channel) : std::nullopt,
       .wants_reply = wants_reply,
       .are_signs_complete = has_alarm_lasted() && now - last_tick_ < stalled_after,
-      .signs = summary_.of(signs_, {spreads_within, with_slack(missing_after), !alarmed_since_})};
+      .signs = summary_.of(signs_, {spreads_within, with_slack(missing_after), !alarmed_since_}),
+      .missing = {certain_.begin(), certain_.end()}};
   roster_.post(to, Kind::status, encode(status));
 }
 
@@ -377,7 +388,10 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
     signs_.merge(status.signs, std::max(peer.round_trip, echo_age - 2 * Pump::tick));
     if (is_alarm_interrupted_ && alarmed_since_ && status.are_signs_complete && echo_age < stalled_after)
       alarmed_since_ = clock_ - with_slack(missing_after);  // the peer has watched in its place
-    if (!alarmed_since_) read_signs();
+    const std::size_t known = certain_.size();
+    if (echo_age < stalled_after && !has_alarm_lasted())
+      certain_.insert(status.missing.begin(), status.missing.end());
+    if (!alarmed_since_ || certain_.size() > known) read_signs();
   }
   if (status.wants_reply) send_status(from, false);
 }

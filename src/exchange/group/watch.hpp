@@ -171,6 +171,7 @@ class Watch {
   bool is_alarm_interrupted_ = false;  // by this process's own pause, and it has not lasted since
   TimePoint last_tick_;
   std::vector<Rank> silent_;
+  std::set<Rank> certain_;         // missing before the alarm has lasted, as this process or a peer has found
   Duration somebody_silent_at_{};  // last
   bool is_somebody_slow_ = false;
 

@@ -67,6 +67,7 @@ Bytes encode(const Status& status) {
   writer.varint(status.awaits ? index_of(*status.awaits) : channel_count);
   writer.varint(status.wants_reply);
   writer.varint(status.are_signs_complete);
+  writer.array(status.missing);
   put_signs(writer, status.signs);
   return bytes;
 }
@@ -83,6 +84,7 @@ Status decode_status(ByteView bytes, Rank size) {
     status.awaits = static_cast<Channel>(channel);
   status.wants_reply = reader.varint() != 0;
   status.are_signs_complete = reader.varint() != 0;
+  status.missing = reader.array<Rank>();
   status.signs = get_signs(reader, size);
   return status;
 }

@@ -95,6 +95,7 @@ struct Status {
   bool wants_reply = false;
   bool are_signs_complete = false;  ///< The sender has been awake in an alarm until all had got round.
   std::vector<LifeSign> signs;      ///< By rank.
+  std::vector<Rank> missing = {};   ///< Those that it is certain of, while its signs are not complete.
 };
 
 /// How the run ended.

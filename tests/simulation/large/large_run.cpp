@@ -137,6 +137,19 @@ Phase LargeRun::pause_beside_starved(Rank paused, Rank observer) {
   return phase;
 }
 
+Phase LargeRun::pause_beside_paused(Rank paused, Duration from, Duration to) {
+  current_[paused]->pauses = 1;
+  const Ranks others = all_but({paused});
+  for (const Rank rank : others) {
+    timeline_.after(from, [this, rank] { current_[rank]->pauses = 1; });
+    timeline_.after(to, [this, rank] { timeline_.unpause(*current_[rank]); });
+  }
+  const Phase phase = measure_for(4s, [&] { return agree_on(others, {paused}); });
+  timeline_.after(0s, [this, paused] { timeline_.unpause(*current_[paused]); });
+  save();
+  return phase;
+}
+
 std::vector<Route> LargeRun::routes_around(const std::vector<Machine>& side) const {
   std::vector<Route> routes;
   for (Machine other = 0; other < machines_.count(); ++other) {

@@ -46,6 +46,8 @@ class LargeRun {
   Phase pause(const Ranks& ranks, std::optional<Duration> lasts = {}, const Ranks& first = {});
   /// Until `observer`, which twice stands still for 0.45 s, names the paused rank and no other.
   Phase pause_beside_starved(Rank paused, Rank observer);
+  /// Until all others name the paused rank. They stand still themselves from `from` to `to`.
+  Phase pause_beside_paused(Rank paused, Duration from, Duration to);
   /// Until each side names the other, or else for as long as it `lasts`. The cut then heals.
   Phase cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts = {});
   /// The second cut begins as soon as all have done a step after the first. Then until a save.

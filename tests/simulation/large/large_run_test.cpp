@@ -140,6 +140,18 @@ TEST(LargeRuns, NameThePausedRankSoonAfterTheirOwnPauses) {
   }
 }
 
+TEST(LargeRuns, NameThePausedRankInTimeAfterAShortPauseOfAll) {
+  for (const auto& [from, to] :
+       {std::pair(900ms, 1600ms), std::pair(1000ms, 1750ms), std::pair(600ms, 1200ms)}) {
+    const LargeRun whole(make_machines(8, 8), {}, [&](LargeRun& run) {
+      run.start();
+      const Phase phase = run.pause_beside_paused(7, from, to);
+      EXPECT_TRUE(phase.has_settled);
+      EXPECT_LE(to_seconds(phase.took), 1.9) << "status is refreshed within 0.1 s";
+    });
+  }
+}
+
 TEST(LargeRuns, KeepHearingOfTheRanksBehindPausedLeaders) {
   for (const Rank each : {14, 24}) {
     const LargeRun whole(make_machines(5 * each, 5), {}, [&](LargeRun& run) {
