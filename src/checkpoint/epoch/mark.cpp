@@ -174,7 +174,11 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkCo
   file.publish();
   disk.sync_folder(folder);
   for (const MarkFile& old : read_marks(disk, run_folder, before)) {
-    if (old.mark < mark) discard(disk, old.path);
+    if (old.mark < mark) {
+      discard(disk, old.path);
+      // Readers go by the furthest mark, so no power loss may bring back one that a recovery went behind.
+      if (old.mark.reached() > mark.reached()) disk.sync_folder(folder);
+    }
   }
 }
 
