@@ -20,7 +20,7 @@ from typing import IO, Any
 import numpy as np
 
 from .cores import on_all_cores
-from .errors import SpikemuxError, error_for
+from .errors import InputError, SpikemuxError, error_for
 from .exit_statuses import keeping_exit_statuses
 from .forks import no_fork
 from .plain_values import digits_of
@@ -32,6 +32,15 @@ MEMORY = "/dev/shm"
 POLL_S = 0.5
 KEPT_LINES = 20
 MOST_COMMAND_BYTES = 100_000  # Linux takes 128 kB in one argument.
+# False must not stand for the default of an option that is no flag. These have a word for it ...
+SWITCHES = {
+    "compression": {False: "off", True: "on"},
+    "checkpoint_every": {False: "never"},
+    "evict_after": {False: "never"},
+    "trace": {False: "off"},
+}
+# ... and these cannot be turned off.
+ALWAYS_ON = ("weights_every", "routing", "sharing", "shares", "timeout", "progress_timeout")
 
 
 def program_path(more_packages: Iterable[Path] = ()) -> str:
@@ -46,12 +55,16 @@ def program_path(more_packages: Iterable[Path] = ()) -> str:
 
 
 def as_options(options: Mapping[str, object]) -> list[str]:
-    """checkpoint_every=100 is --checkpoint-every 100. True is a bare flag; None and False are left out."""
+    """checkpoint_every=100 is --checkpoint-every 100. None, and a flag that is False, are left out."""
     arguments = []
     for key, value in options.items():
         flag = "--" + key.replace("_", "-")
         if isinstance(value, np.bool_) or type(value) is np.ndarray:  # a subclass may have a unit
             value = value.tolist()
+        if value is False and key in ALWAYS_ON:
+            raise InputError(f"{key} cannot be False; give it a value, or None for the default")
+        if isinstance(value, bool):
+            value = SWITCHES.get(key, {}).get(value, value)
         if value is True:
             arguments.append(flag)
         elif isinstance(value, list | tuple):

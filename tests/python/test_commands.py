@@ -1,5 +1,6 @@
 """How the package starts the program: with long arguments, and from other threads."""
 
+import json
 import os
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import sys
 import time
 
 import numpy as np
+import pytest
 import spikemux
 from test_nest_scripts import environment
 
@@ -41,3 +43,14 @@ with concurrent.futures.ThreadPoolExecutor() as pool:
         finally:
             script.kill()
     assert run.status().state == "stopped"
+
+
+def test_false_turns_an_option_off_or_is_refused(network, tmp_path):
+    def options(name, **given):
+        spikemux.run(network, tmp_path / name, progress=False, threads=1, **given)
+        return json.loads((tmp_path / name / "run.json").read_text())["options"]
+
+    by_word = options("words", compression="off", checkpoint_every="never")
+    assert options("false", compression=False, checkpoint_every=False, audit=False) == by_word
+    with pytest.raises(spikemux.InputError, match="timeout cannot be False"):
+        options("refused", timeout=False)
