@@ -68,3 +68,21 @@ def test_a_script_gets_its_own_modules_whatever_their_names(working_folder, tmp_
     (project / "run.py").write_text(f"import {', '.join(names)}\n{NETWORK}\nprint(count())")
     result = python("-m", "spikemux.nest", project / "run.py", folder=tmp_path / working_folder)
     assert (result.stdout.split(), result.stderr) == ([*names, "6"], "")
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_worker_gets_the_scripts_own_modules_whatever_their_names(method, tmp_path):
+    (project := tmp_path / "project").mkdir()
+    for name in ("uuid", "tomllib", "resource"):
+        (project / f"{name}.py").write_text("own = 1")
+    (project / "run.py").write_text(f"""import uuid, nest, tomllib, resource, multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+{NETWORK}
+def trial():
+    return count(), nest.memory_size > 0, uuid.own + tomllib.own + resource.own, __import__("uuid") is uuid
+if __name__ == "__main__":
+    with ProcessPoolExecutor(1, multiprocessing.get_context("{method}")) as pool:
+        print(*pool.submit(trial).result())
+""")
+    result = python("-m", "spikemux.nest", project / "run.py", folder=tmp_path)
+    assert (result.stdout, result.stderr) == ("6 True 3 True\n", "")

@@ -2,11 +2,11 @@
 
 import os
 import sys
-from importlib.machinery import BuiltinImporter, FrozenImporter, PathFinder
 from pathlib import Path
 
 from .errors import PACKAGE
 from .kernel import start
+from .namesakes import SCRIPT_FOLDER, forget_namesakes
 from .options import Options
 from .workers import ON_PATH, prepare_workers
 
@@ -25,7 +25,10 @@ VARIABLE = "SPIKEMUX_SCRIPT_OPTIONS"
 
 def provide(options: Options, script: Path) -> None:
     _take_the_name()
-    _forget_namesakes(folder := str(script.resolve().parent))
+    os.environ[SCRIPT_FOLDER] = folder = str(script.resolve().parent)
+    forget_namesakes(
+        folder, {each.partition(".")[0] for each in sys.modules} - {"__main__", "nest", "spikemux"}
+    )
     sys.path[:0] = [folder, ON_PATH]  # Other pools only hand this list on.
     sys.path.append(str(Path(PACKAGE).parent))  # It may have been found in the working folder.
     os.environ[VARIABLE] = options.for_workers()
@@ -35,15 +38,6 @@ def provide(options: Options, script: Path) -> None:
 def provide_in_worker() -> None:
     _take_the_name()
     start(Options.of_worker(os.environ[VARIABLE]))
-
-
-def _forget_namesakes(folder: str) -> None:
-    """So that the script gets its own modules. This package keeps those that it has imported."""
-    for name in {each.partition(".")[0] for each in sys.modules} - {"__main__", "nest", "spikemux"}:
-        own = PathFinder.find_spec(name, [folder])
-        if own and own.origin and not (BuiltinImporter.find_spec(name) or FrozenImporter.find_spec(name)):
-            for each in [each for each in sys.modules if each.partition(".")[0] == name]:
-                del sys.modules[each]
 
 
 def _take_the_name() -> None:
