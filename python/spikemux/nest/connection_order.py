@@ -90,7 +90,8 @@ class Order:
         if query.has_sources:
             devices = [sources << 32 | targets * query.has_targets, np.zeros_like(from_device)]
         elif query.has_targets:
-            devices = [targets << 32 | sources, ~from_device]
+            onto_device = self._each(lambda link: link.roles[1] != "neuron", bool)
+            devices = [targets << 32 | np.where(from_device, 1 << 31, 0) | sources, onto_device]
         else:
             devices = [sources, from_device]
         tables = 3 * self._models() + np.where(joins_neurons, 0, 1 + devices[1])
