@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest
-from known_bugs import demand, open_bug
 from spikemux.nest import kernel
 from spikemux.nest.boundary import noting_refusals
 from spikemux.nest.errors import Mistake
@@ -115,7 +114,19 @@ def test_an_error_after_which_nest_has_done_a_part_cannot_be_swallowed(call):
     assert list(refusals) == [str(caught.value)]
 
 
-@pytest.mark.parametrize("call", ["a.set(C_m='x')", "a[7]", "a + 'x'"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "a.set(C_m='x')",
+        "a[7]",
+        "a + 'x'",
+        "nest.Create('no_model')",
+        "a.set(no_key=1.0)",
+        "a.get('no_key')",
+        "nest.no_name",
+        "__import__('spikemux.nest.no_module')",
+    ],
+)
 def test_a_handler_of_value_errors_takes_no_error_of_another_class(call):
     with pytest.raises(Mistake) as caught:
         result_of(call, spikemux.nest)
@@ -197,10 +208,3 @@ def test_a_new_bound_is_not_judged_by_other_connections():
     assert nest.GetConnections().Wmax == [100, -50, -50]
     with pytest.raises(nest.NESTError, match="same sign"):
         nest.GetConnections(neurons[0]).Wmax = -50.0
-
-
-@open_bug(657, "the error about an unknown model is also a ValueError, which NEST's is not")
-def test_a_handler_of_value_errors_does_not_take_an_unknown_model():
-    with pytest.raises(spikemux.nest.NESTError) as caught:
-        spikemux.nest.Create("no_such_model")
-    demand(not isinstance(caught.value, ValueError), type(caught.value).__mro__)

@@ -135,7 +135,6 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
     [
         ("a.set(frozen=True)", "frozen of iaf_psc_exp"),
         ("a.set(delta=[0, 0.5])", "delta of iaf_psc_exp"),
-        ("a.set(tau_syn=1)", "setting tau_syn of iaf_psc_exp"),
         ("a.t_spike", "reading t_spike"),
         ("nest.Simulate(1), a.Ca", "reading Ca"),
         ("nest.Create('noise_generator', {'std_mod': nest.random.uniform()})", "std_mod"),
@@ -183,7 +182,6 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Connect(nest.Create('multimeter', {'record_from': ['g_ex']}), a)", "recording g_ex"),
         ("nest.set(tics_per_ms=2000)", "tics_per_ms"),
         ("nest.Disconnect", "nest.Disconnect"),
-        ("nest.random.poisson", "nest.random.poisson"),
         ("nest.Simulate(1), nest.Create('iaf_psc_exp')", "new neurons after Simulate"),
         ("nest.Simulate(1), nest.Connect(a, a)", "new connections between neurons after Simulate"),
         ("nest.Simulate(1), nest.set(biological_time=0)", "biological_time"),
@@ -193,6 +191,13 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
 def test_what_it_cannot_do_is_refused_by_name(call, named):
     with pytest.raises(spikemux.UnsupportedError, match=named):
         exec(call, {"nest": nest, "a": nest.Create("iaf_psc_exp", 2)})
+
+
+def test_what_nest_lacks_too_is_named_in_an_error_of_nests_class():
+    with pytest.raises(nest.NESTError, match="setting tau_syn of iaf_psc_exp"):
+        nest.Create("iaf_psc_exp", 2).set(tau_syn=1)
+    with pytest.raises(AttributeError, match="nest.random.poisson"):
+        nest.random.poisson()
 
 
 @pytest.mark.parametrize(

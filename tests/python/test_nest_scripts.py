@@ -85,7 +85,8 @@ def test_a_refusal_names_the_feature_and_the_line_of_the_script(tmp_path):
 def test_an_import_of_what_is_lacking_is_refused_by_name(line, named, tmp_path):
     result = run_text(f"try:\n    {line}\nexcept ImportError:\n    print('caught')\n{line}", folder=tmp_path)
     assert (result.returncode, result.stdout) == (2, "caught\n")
-    assert result.stderr.endswith(f"    {line}\nUnsupportedError: spikemux.nest does not support {named}\n")
+    kind = "UnknownImport" if named == "nest.math.tan" else "UnsupportedError"  # NEST lacks that too.
+    assert result.stderr.endswith(f"    {line}\n{kind}: spikemux.nest does not support {named}\n")
 
 
 @pytest.mark.parametrize("code, ending", [("None", (0, "")), ("7", (7, "")), ("'why'", (1, "why\n"))])

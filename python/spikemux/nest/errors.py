@@ -43,11 +43,11 @@ class DynamicModuleManagementError(NESTError):
     pass
 
 
-class UnknownModelName(NESTError, UnsupportedError):
+class UnknownModelName(NESTError):
     pass
 
 
-class UnaccessedDictionaryEntry(NESTError, UnsupportedError):
+class UnaccessedDictionaryEntry(NESTError):
     pass
 
 
@@ -55,7 +55,7 @@ class UnsupportedName(UnsupportedError, AttributeError):
     """Also an AttributeError, so that `hasattr` says no."""
 
 
-class UnknownName(Mistake, UnsupportedName, KeyError):
+class UnknownName(Mistake, AttributeError, KeyError):
     """NEST has no such attribute or key either."""
 
 
@@ -63,7 +63,7 @@ class UnsupportedImport(UnsupportedError, ImportError):
     """Also an ImportError, so that a script can go on to show what else it lacks."""
 
 
-class UnknownImport(Mistake, UnsupportedImport):
+class UnknownImport(Mistake, ImportError):
     pass
 
 
@@ -79,12 +79,12 @@ def unsupported(what: str) -> UnsupportedError:
     return UnsupportedError(_lacks(what))
 
 
-def missing_name(what: str, is_in_nest: bool) -> UnsupportedName:
-    return (UnsupportedName if is_in_nest else UnknownName)(_lacks(what))
+def missing_name(what: str, is_in_nest: bool) -> UnsupportedName | UnknownName:
+    return UnsupportedName(_lacks(what)) if is_in_nest else UnknownName(_lacks(what))
 
 
-def missing_module(what: str, is_in_nest: bool) -> UnsupportedImport:
-    return (UnsupportedImport if is_in_nest else UnknownImport)(_lacks(what))
+def missing_module(what: str, is_in_nest: bool) -> UnsupportedImport | UnknownImport:
+    return UnsupportedImport(_lacks(what)) if is_in_nest else UnknownImport(_lacks(what))
 
 
 def unaccessed(what: str) -> UnaccessedDictionaryEntry:
