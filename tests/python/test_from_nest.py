@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import spikemux
+from known_bugs import demand, open_bug
 from spikemux.nest_rules.nodes import neuron_recordables, node_rules
 from spikemux.nest_rules.synapses import synapse_rules
 
@@ -454,3 +455,17 @@ def test_a_named_layer_keeps_its_positions_and_gives_the_spikes_of_nest(tmp_path
     assert np.transpose([kept["x"], kept["y"]]).tolist() == nest.GetPosition(layer)
     assert (kept["extent"], kept["edge_wrap"]) == ([2, 2], True)
     assert own_spikes(model, tmp_path / "run") == nest_spikes(recorder, 60) != []
+
+
+@open_bug(697, "from_nest cannot see that a learning delay was lengthened after Connect")
+def test_a_lengthened_learning_delay_gives_nests_spikes_or_is_refused(tmp_path):
+    neurons, recorder = nest.Create("iaf_psc_exp", 2, {"I_e": [3000.0, 600.0]}), nest.Create("spike_recorder")
+    nest.Connect(*neurons, syn_spec={"synapse_model": "stdp_pl_synapse_hom", "weight": 50.0})
+    nest.GetConnections().delay = 40.0
+    nest.Connect(neurons, recorder)
+    try:
+        model = spikemux.from_nest(duration_ms=500)
+    except spikemux.UnsupportedError as refusal:
+        assert "delay" in str(refusal)
+    else:
+        demand(own_spikes(model, tmp_path / "run") == nest_spikes(recorder, 500))

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import random
+import shutil
 import signal
 from pathlib import Path
 
@@ -117,3 +118,18 @@ def test_a_rank_that_finds_the_log_cut_loses_no_change(tmp_path):
     os.kill(*ranks(), signal.SIGKILL)
     nest.Simulate(50)
     assert recorder.n_events == 4
+
+
+def test_resuming_a_copy_by_hard_links_leaves_the_live_run_its_changes(tmp_path):
+    neuron, _ = driven_neuron(tmp_path, checkpoint_every="never")
+    nest.Simulate(50)
+    os.killpg(group(), signal.SIGSTOP)  # So that no file goes while it is copied.
+    try:
+        shutil.copytree(tmp_path / "run-1", tmp_path / "copy", copy_function=os.link)
+    finally:
+        os.killpg(group(), signal.SIGCONT)
+    spikemux.resume(tmp_path / "copy", duration=80, progress=False)
+    neuron.I_e = 600.0
+    nest.Simulate(50)
+    nest.ResetKernel()
+    assert_equals_reference(tmp_path / "run-1")

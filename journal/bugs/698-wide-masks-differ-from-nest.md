@@ -1,0 +1,11 @@
+# Bug 698: a model file's widest masks do not give NEST's connections
+
+**Found** by a model that read the manual's changes since 0.7.1 beside that release's promises.
+
+**How it showed.** With a circle of radius 0.5 on a wrapped 8 by 8 grid and no multapses, NEST 3.11 and a script connect some pairs twice, and a model file once. 0.7.1 promised NEST's connections but for three other faults.
+
+**Cause.** The fixes of [bug 549](549-oversized-mask-misses.md) and [bug 550](550-full-mask-multapses.md). The manual also promises that a mask finds all neurons inside it, and that `allow_multapses` is obeyed. NEST does neither here, so no result keeps all three promises.
+
+**Fix.** None; the bug is open. A refusal would take away masks that the manual offers and that now work as it says. Scripts get NEST's connections.
+
+**Test.** An expected failure in `tests/python/test_wide_masks.py`.
