@@ -9,9 +9,8 @@
 **Fix.** A kept run gets the script's present model before it ends. If the program refuses that, the run is finished without it and the script gets a
 refusal. A last change that needs a rebuild or a new start now costs that at the end.
 
-A script that a signal ends cannot do this, and its run still has only the learned weights. Sending every change at once would close that gap, but
-would rebuild the synapses at each `set`. [The design](../calls-that-happen-wholly.md) has the options.
+A script that a signal ends cannot do this. So each change also leaves the unsent edit in a file, which the program logs before it ends the run.
+That makes loops of single changes slow in a kept run. [The design](../parting-edit.md) has the options and the cost.
 
 **Test.** `tests/python/test_nest_history.py`: `a_kept_run_goes_on_as_its_script_would_have` cuts random scripts off after a change. Their branch and
-their resume must equal the script that went on.
-What remains is an expected failure in `tests/python/test_nest_branches.py`: `a_branch_has_the_last_change_of_a_script_that_a_signal_ended`.
+their resume must equal the script that went on. `tests/python/test_nest_parting.py` kills such scripts, and others right after each kind of change.

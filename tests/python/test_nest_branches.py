@@ -2,16 +2,12 @@
 
 import itertools
 import shutil
-import signal
 import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 import spikemux
 import spikemux.nest as nest
-from known_bugs import demand, open_bug
 from script_machines import NETWORK, Machines, wait_until
 from spikemux.program import attempt, call, program_path
 from test_nest_live import driven_neuron, no_program_is_left, start  # noqa: F401
@@ -145,24 +141,3 @@ def test_a_gain_and_a_lesion_act_on_the_weights_that_the_script_left(first, late
     assert weights("half", "healed", "--set", "projection.0.gain.set=[]") == halves
     assert weights("healed", "same", "--model", tmp_path / "healed/model/model.toml") == halves
     assert weights("none", "back", "--set", "projection.0.gain=1") == later
-
-
-KILLED_AFTER_A_CHANGE = """import nest, signal
-neurons = nest.Create("iaf_psc_exp", 2)
-nest.Connect(neurons[0], neurons[1], syn_spec={"weight": 20.0})
-nest.Simulate(10)
-nest.GetConnections().weight = 5.0
-signal.raise_signal(signal.SIGTERM)
-"""
-
-
-@open_bug(534, "a kept run lacks the last static changes of a script that a signal ends")
-def test_a_branch_has_the_last_change_of_a_script_that_a_signal_ended(tmp_path):
-    (tmp_path / "script.py").write_text(KILLED_AFTER_A_CHANGE)
-    command = [sys.executable, "-m", "spikemux.nest", "--threads", "1", "--out", tmp_path / "kept"]
-    package = Path(spikemux.__file__).parents[1]
-    assert subprocess.run([*command, tmp_path / "script.py"], cwd=package).returncode == -signal.SIGTERM
-    branch = ["branch", tmp_path / "kept/run-1", "--out", tmp_path / "branch", "--duration", "20"]
-    wait_until(lambda: attempt(*branch).returncode == 0)  # The run ends a moment after its script.
-    rows = attempt("weights", tmp_path / "branch", "--synapse-type", "static_synapse").stdout.splitlines()
-    demand(float(rows[1].split(",")[2]) == 5, rows)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from .boundary import entries
 from .conversion import key_list, require_plain, to_json
 from .errors import Mistake, NESTError, WrongIndex, WrongType, WrongValue, missing_name, unsupported
-from .kernel import Kernel, current
+from .kernel import Kernel, changing_model, current
 from .layers import Layer
 from .node_status import get_values, keys_of, set_each, set_values, status_of
 from .nodes import Ids
@@ -134,9 +134,8 @@ class NodeCollection:
             raise unsupported(f"get with {len(path)} levels of keys")
         if not path:
             firsts = (int(ids[part][0]) for _, part in kernel.nodes.split(ids))
-            path = (sorted({key for node in firsts for key in keys_of(kernel, node)}),)
-            if output not in OUTPUTS:
-                return status_of(kernel, ids, path[0])
+            status = status_of(kernel, ids, sorted({key for node in firsts for key in keys_of(kernel, node)}))
+            return status_as_output(status, len(ids), output, ids.tolist)
         keys = key_list(path[-1])
         if len(path) == 2:
             tables = get_values(kernel, ids, path[0])
@@ -157,10 +156,11 @@ class NodeCollection:
         tables = [given] if isinstance(given, Mapping) else given
         if len(tables) not in (1, len(self)):
             raise NESTError(f"set needs a dict for each of the {len(self)} nodes, not {len(tables)}")
-        if len(tables) == 1:
-            set_values(self._kernel, ids_of(self), *tables)
-        else:
-            set_each(self._kernel, ids_of(self), list(tables))
+        with changing_model():
+            if len(tables) == 1:
+                set_values(self._kernel, ids_of(self), *tables)
+            else:
+                set_each(self._kernel, ids_of(self), list(tables))
 
     def _of(self, ids: Ids) -> NodeCollection:
         return collection_of(ids, self._kernel, self._layer)
@@ -227,3 +227,10 @@ def as_output(
     values = {key: column[0] if len(column) == 1 else sequence(column) for key, column in columns.items()}
     result = next(iter(values.values())) if is_one_key else values
     return to_json(result) if output == "json" else result
+
+
+def status_as_output(status: Mapping[str, Any], members: int, output: str, index: Any) -> Any:
+    if output not in OUTPUTS:
+        return status
+    columns = {key: [value] if members == 1 else list(value) for key, value in status.items()}
+    return as_output(columns, False, output, index, list)

@@ -65,6 +65,7 @@ class Description:
                 partial(self._update_stimuli, feeds, first_step, pending),
             )
             memo.get("meters", [probes], partial(self.meters.update, probes, passed_step))
+        on_failure(pending, partial(setattr, self, "_tau_plus", self._tau_plus))
         types = self._synapse_types()
         scalings = [
             each

@@ -11,6 +11,7 @@ import numpy as np
 
 from ..interrupts import handlers_put_off
 from ..model import Table
+from ..nest_rules import status_keys
 from ..nest_rules.nodes import PORT_LIST
 from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
@@ -31,7 +32,7 @@ from .errors import (
     unaccessed,
     unsupported,
 )
-from .kernel import current, start
+from .kernel import changing_model, current, start
 from .layer_spec import read_layer
 from .node_status import facts_of, get_values
 from .nodes import Ids
@@ -40,7 +41,7 @@ from .parameters import Parameter, as_parameter
 from .ports import checked_lists
 from .receptors import whole_as_integers
 from .settings import VerbosityLevel
-from .status import Status, refusal
+from .status import completed, refusal
 from .synapse_collection import SynapseCollection, find_connections
 
 
@@ -60,7 +61,8 @@ def ResetKernel() -> None:
 
 
 def SetKernelStatus(params: Mapping[str, Any]) -> None:
-    set_attributes(current(), params)
+    with changing_model():
+        set_attributes(current(), params)
 
 
 def GetKernelStatus(keys: Any = None) -> Any:
@@ -91,7 +93,8 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
         found, values = current().catalog[model], params if val is None else {params: val}
         if found.rules.role not in ("neuron", "synapse") and isinstance(values, Mapping):
             _refuse_unknown_lists(found, values)
-        _set_defaults(found, values)
+        with changing_model():
+            _set_defaults(found, values)
 
 
 def _refuse_unknown_lists(device: NestModel, params: Mapping[str, Any]) -> None:
@@ -166,7 +169,11 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
         if names is None or "num_connections" in names:
             links = [link for link in kernel.connector.links if link.synapse is found]
             values["num_connections"] = kernel.listing.total(links)
-    status = Status(values, refusal(f"the defaults of {model}", found.rules.keys_in_nest - foreign))
+    status = completed(
+        values,
+        status_keys.of_defaults(found.original, found.rules) - foreign,
+        refusal(f"the defaults of {model}", found.rules.keys_in_nest - foreign),
+    )
     result = (
         status if names is None else status[keys] if isinstance(keys, str) else [status[key] for key in names]
     )
@@ -269,7 +276,7 @@ def GetStatus(nodes_or_conns: Any, keys: Any = None, output: str = "") -> Any:
     if isinstance(keys, str):
         rows = [row[0] for row in rows]
     elif not names:
-        rows = [columns.with_values(dict(zip(columns, row, strict=True))) for row in rows]
+        rows = [columns.with_values(dict(zip(map(str, columns), row, strict=True))) for row in rows]
     return to_json(rows) if output == "json" else tuple(rows)
 
 
@@ -305,7 +312,8 @@ def Connect(
     if len(syn_specs) > 1 and not is_spatial and rule["rule"] not in ("all_to_all", "one_to_one"):
         raise unsupported(f"CollocatedSynapses with the rule {rule['rule']}")
     current().note_addition("Connect")
-    current().connector.connect(sources, targets, rule, syn_specs, layers)
+    with changing_model():
+        current().connector.connect(sources, targets, rule, syn_specs, layers)
     return find_connections(current(), sources, targets, None, None) if return_synapsecollection else None
 
 

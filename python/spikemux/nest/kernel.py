@@ -2,7 +2,8 @@
 
 import os
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import numpy as np
@@ -113,11 +114,18 @@ class Kernel:
             self.simulate_s += time.monotonic() - began
             self.recorders.hand_out(events, self._slice_steps)
 
+    @property
+    def _own_run(self) -> LiveRun | None:
+        """A forked child leaves its parent's alone."""
+        return self._live if self._simulating_process == os.getpid() else None
+
+    def leave_changes(self) -> None:
+        if self._own_run:
+            self._own_run.leave_changes()
+
     def close(self) -> None:
-        if (
-            self._live and self._simulating_process == os.getpid()
-        ):  # A forked child leaves its parent's alone.
-            self._live.close()
+        if self._own_run:
+            self._own_run.close()
 
     def release(self) -> None:
         """Drops its files, events and models. A script may keep collections, which need only the rest."""
@@ -169,6 +177,7 @@ class Kernel:
 
     def present_model(self, pending: ExitStack) -> tuple[Table, Table]:
         now = self.settings.step
+        self.settings.seeding.lend(pending)
         return self._description.document_for(now, now, self.passed_step, pending), self.new_state.edit()
 
     def with_present_synapse_types(self, document: Table) -> Table:
@@ -203,6 +212,15 @@ _current: Kernel | None = None
 
 def current() -> Kernel:
     return _current or start(Options())
+
+
+@contextmanager
+def changing_model() -> Iterator[None]:
+    """Around each call that may do so. One that raises may have done a part."""
+    try:
+        yield
+    finally:
+        current().leave_changes()
 
 
 def start(options: Options, before_reset: Table | None = None) -> Kernel:

@@ -30,6 +30,8 @@ from .errors import Mistake, say, unsupported
 from .messages import EDIT, Request, advance, read_state
 from .model_files import ModelFiles, refusals_at_script_lines
 from .options import Options
+from .parting_edit import PartingEdit
+from .pending import on_trial
 from .scratch import Scratch
 from .server import Server
 from .settings import Settings
@@ -68,6 +70,7 @@ class LiveRun:
         self._is_kept = False  # Its folder.
         self._was_lost = False  # The one before, with steps that the next must repeat.
         self._scratch: Scratch | None = None
+        self._parting_edit = PartingEdit()
         self._at_exit: Finalize | None = None
 
     def advance(
@@ -79,14 +82,14 @@ class LiveRun:
         if now == 0:  # An earlier Simulate may have failed.
             self._is_in_step, self._transcript = False, Transcript()
             self._first, self._latest, self._slice_steps = document, document, slice_steps
-        requests, replies = self._send_after_edit(document, state, [advance(last_step)])
+        requests, replies = self._send_after_edit(document, state, [advance(last_step)], is_whole=True)
         earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
         arrivals = Arrivals(replies, document["recorder"], earlier)
         pending.enter_context(self._noting(requests, document, arrivals))
         return arrivals
 
     def _send_after_edit(
-        self, document: Table, state: Table, then: list[Request]
+        self, document: Table, state: Table, then: list[Request], is_whole: bool
     ) -> tuple[list[Request], list[bytearray]]:
         """Whatever changes the run comes here, so that it meets the script's present model.
 
@@ -95,6 +98,8 @@ class LiveRun:
         self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
 
         def send(text: str) -> tuple[list[Request], list[bytearray]]:
+            if is_whole:  # By the same text, the program knows that it has these changes already.
+                self._parting_edit.leave(self._settings.step, text)
             requests = [Request(EDIT, text.encode()), *then] if text else then
             return requests, self._send(requests) if requests else []
 
@@ -131,12 +136,29 @@ class LiveRun:
     @handlers_put_off()
     def change(self, requests: list[Request]) -> None:
         """Of learned weights, which the program checks against their synapse type and nothing else."""
-        self._edit(self._script.with_present_synapse_types(self._latest), {}, requests)
+        self._edit(self._script.with_present_synapse_types(self._latest), {}, requests, is_whole=False)
 
-    def _edit(self, document: Table, state: Table, then: list[Request]) -> None:
-        requests, _ = self._send_after_edit(document, state, then)
+    def _edit(self, document: Table, state: Table, then: list[Request], is_whole: bool) -> None:
+        requests, _ = self._send_after_edit(document, state, then, is_whole)
         with uninterrupted(), self._noting(requests, document, self._arrivals):
             pass
+
+    def leave_changes(self) -> None:
+        """For a kept run. To send each at once would rebuild synapses and take streams of noise each time."""
+        if not (self._is_kept and self._is_in_step):
+            return
+        with suppress(InputError, Mistake), on_trial() as pending:  # The next change may mend the model.
+            document, state = self._script.present_model(pending)
+            text = edit_between(self._latest, document, state, self._settings, is_brief=True)
+            self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
+            if not self._is_in_step:
+                self._retrying(self._catch_up)
+            self._parting_edit.leave(self._settings.step, text)
+
+    @handlers_put_off()
+    def _catch_up(self) -> None:
+        with self._caught_up():
+            self._is_in_step = True
 
     def close(self) -> None:
         """A kept run ends at the script's clock, with all that the script has changed."""
@@ -154,7 +176,7 @@ class LiveRun:
     def _end_kept_run(self) -> None:
         try:
             with ExitStack() as pending:
-                self._edit(*self._script.present_model(pending), [])
+                self._edit(*self._script.present_model(pending), [], is_whole=True)
         except (InputError, Mistake) as refusal:
             self._retrying(self._finish)
             raise UnsupportedError(
@@ -250,6 +272,7 @@ class LiveRun:
                 [self._model_file, *as_options(options)],
                 scratch.holders + held,
                 crew.check_start if crew else None,
+                self._parting_edit.move_to(scratch.path) if kept else {},
             )
             self._at_exit = Finalize(None, self.close, exitpriority=0)
         return self._server

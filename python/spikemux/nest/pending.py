@@ -4,8 +4,8 @@ Each part that it changes enters a context into the call's ExitStack, which is n
 makes all changes final, and an exception before then undoes them.
 """
 
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 
 from ..interrupts import uninterrupted
 
@@ -17,3 +17,15 @@ def on_failure(pending: ExitStack, undo: Callable[[], object]) -> None:
                 undo()
 
     pending.push(at_end)
+
+
+class _Undo(Exception):
+    pass
+
+
+@contextmanager
+def on_trial() -> Iterator[ExitStack]:
+    """Gives a `pending` whose changes are undone after the block."""
+    with suppress(_Undo), ExitStack() as pending:
+        yield pending
+        raise _Undo

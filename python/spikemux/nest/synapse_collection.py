@@ -4,26 +4,27 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import product
 from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ..nest_rules import status_keys
 from . import link_status
 from .boundary import entries
-from .collection import OUTPUTS, as_output, one_of
+from .collection import OUTPUTS, as_output, one_of, status_as_output
 from .connect import MOST_LISTED
 from .connection_order import Order, Query
 from .conversion import by_position, is_sequence, key_list
 from .errors import NESTError, WrongIndex, WrongType, missing_name, partly_done_if, unsupported
-from .kernel import Kernel, current
+from .kernel import Kernel, changing_model, current
 from .link_status import Rows
 from .links import Link
 from .listing import Snapshot
 from .nodes import Ids
-from .status import Status, refusal
+from .status import completed, refusal
 
 MOST_PRINTED = 34
 
@@ -203,9 +204,13 @@ class SynapseCollection:
     def get(self, keys: Any = None, output: str = "") -> Any:
         if len(self) == 0:
             return as_output({}, False, output, list, list) if keys is None or output in OUTPUTS else ()
-        columns = self._read(sorted(self._keys()) if keys is None else key_list(keys))
-        result = as_output(columns, isinstance(keys, str), output, lambda: self._column("source"), list)
-        return Status(result, self._refusal()) if keys is None and output not in OUTPUTS else result
+        index = partial(self._column, "source")
+        if keys is not None:
+            return as_output(self._read(key_list(keys)), isinstance(keys, str), output, index, list)
+        values = as_output(self._read(sorted(self._keys())), False, "", index, list)
+        state = {key for link, _ in self._parts for key in link_status.SYNAPSE_STATE if key in link.values}
+        status = completed(values, status_keys.OF_CONNECTION | state, self._refusal(), len(self))
+        return status_as_output(status, len(self), output, index)
 
     def _refusal(self) -> Callable[[str], NoReturn]:
         rules = {link.synapse: link.rules for link, _ in self._parts}.values()
@@ -221,7 +226,10 @@ class SynapseCollection:
 
     def set(self, params: Any = None, **kwargs: Any) -> None:
         """Takes a dict, keywords, or a dict for each connection."""
-        given = one_of(params, kwargs)
+        with changing_model():
+            self._set_given(one_of(params, kwargs))
+
+    def _set_given(self, given: Any) -> None:
         links = (
             [each.link for each in self._found.asked]
             if self._chosen is None

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/reading.hpp"
 #include "base/spin.hpp"
 
 namespace spikemux::launch {
@@ -70,6 +71,14 @@ void Client::send(Reply kind, ByteView body) {
 }
 
 bool Client::is_gone() const { return has(stream_.get(), POLLRDHUP, {}); }
+
+Bytes Client::parting_edit(Step step) {
+  const char* file = std::getenv("SPIKEMUX_PARTING_EDIT");
+  const std::string content = file != nullptr ? read_file(file).value_or("") : "";
+  const ByteView bytes = std::as_bytes(std::span(content));
+  if (bytes.size() < sizeof step || ByteReader(bytes).get<Step>() != step) return {};
+  return {bytes.begin() + sizeof step, bytes.end()};
+}
 
 bool Client::read(std::span<std::byte> into) {
   while (!into.empty()) {

@@ -23,6 +23,7 @@ Director::Director(ChangeFile file, const Manifest& manifest, const sim::Model& 
 
 void Director::connect() {
   waiting_.reset();
+  has_parted_ = false;
   file_.renew();
   if (!client_) return;
   if (file_.end().entries == 0) file_.append(advance_to(first_goal_).entry());
@@ -39,8 +40,11 @@ Order Director::next(bool stops) {
   open_.reset();
   // A replay waits for the script too, which alone knows the events that it lacks.
   if (client_ && !waiting_ && !file_.end().goal.is_release()) {
-    if (!stops) waiting_ = client_->receive(idle_period);
-    if (!waiting_ && !stops && !client_->is_gone()) return {};
+    if (!stops && !has_parted_) {
+      waiting_ = client_->receive(idle_period);
+      if (!waiting_ && !client_->is_gone()) return {};
+    }
+    if (!waiting_) waiting_ = part();
     if (!waiting_) release();
     if (waiting_ && waiting_->number > file_.end().entries) {
       throw InputError(
@@ -59,6 +63,17 @@ Order Director::next(bool stops) {
   if (file_.end().goal.is_release())
     return {Verb::advance, max_step, 0, sim::Advance::release().entry().body};
   return take(std::exchange(waiting_, {}).value());
+}
+
+std::optional<Order> Director::part() {
+  if (std::exchange(has_parted_, true)) return {};
+  Bytes edit = Client::parting_edit(file_.end().last_step);
+  if (edit.empty()) return {};
+  bool is_logged = false;  // by the script itself, or before a recovery
+  sim::KnownLog log = file_.read();
+  while (const std::optional<sim::LogEntry> entry = log.next()) is_logged = entry->body == edit;
+  if (is_logged) return {};
+  return Order{Verb::edit, max_step, file_.end().entries, std::move(edit)};
 }
 
 Order Director::take(Order order) {
@@ -86,6 +101,10 @@ void Director::accept() {
   changes_ = file_.end().chain;
   open_.reset();
   answer(Reply::done, {});
+}
+
+void Director::answer(Reply kind, ByteView body) {
+  if (!has_parted_) client_.value().send(kind, body);
 }
 
 bool Director::refuse(const std::string& why) {

@@ -19,14 +19,14 @@ class Director {
   /// As sim::digest_of_changes(), of the orders given since rewind() and accepted.
   Digest changes_so_far() const { return changes_; }
   /// It waits only a moment for the script, and then gives Verb::idle. Once the script is gone, or with
-  /// `stops`, the log ends.
+  /// `stops`, the log ends after the script's parting edit.
   Order next(bool stops);
 
   /// For the last order. The first puts it into the log.
   void accept();
   /// False if the order is in the log, so that no script is there to hear of it.
   bool refuse(const std::string& why);
-  void answer(Reply kind, ByteView body) { client_.value().send(kind, body); }
+  void answer(Reply kind, ByteView body);
 
   bool is_deserted() const { return client_ && client_->is_gone(); }
   ChangeFile& log() { return file_; }
@@ -34,6 +34,7 @@ class Director {
  private:
   sim::Advance advance_to(Step last) const { return {last, (last - 1) / slice_steps_ * slice_steps_}; }
   void release();
+  std::optional<Order> part();
   Order take(Order order);
 
   ChangeFile file_;
@@ -44,6 +45,7 @@ class Director {
   Digest changes_ = 0;
   std::optional<Order> waiting_;  // for the end of the replay
   std::optional<Order> open_;     // from the script, and not yet accepted
+  bool has_parted_ = false;       // so no order is a request of the script
 };
 
 }  // namespace spikemux::launch
