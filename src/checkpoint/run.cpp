@@ -89,6 +89,7 @@ class Runner {
     Context context = join();
     StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;
+    recovery_.accepts_lost_steps = false;  // The user has not accepted later losses.
     announce(start);
     Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_).run();
     call_.end();

@@ -30,7 +30,7 @@ endmacro()
 # test_hosts.py, test_members.py and test_evictions.py.
 if(SPIKEMUX_SANITIZE)
   leave_out(changed_lists cut_copies cut_off_witness evicted_machines failed_calls identity job_script leftover_folders majorities
-            old_disks one_disk rejoining restarted_leader rivals starved_ranks upgraded_clusters)
+            old_disks one_disk rejoining replaced_machines restarted_leader rivals starved_ranks upgraded_clusters)
   leave_out(cut_links job_faults launchers second_faults)
 endif()
 if(SPIKEMUX_SANITIZE)

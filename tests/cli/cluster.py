@@ -55,6 +55,14 @@ class Cluster:
         self.folders = ["run" if shared_folder or machine == 0 else f"disk{machine}" for machine in self.all]
         (lab.path / "secret").touch(0o600)
         (lab.path / "secret").write_text("the secret of this test\n")
+        self.secret = "secret"
+
+    def renew_secret(self):
+        """As the user must who replaces half of the disks or more."""
+        self.secret = f"secret-{len([*self.lab.path.glob('secret*')])}"
+        (self.lab.path / self.secret).touch(0o600)
+        (self.lab.path / self.secret).write_text(f"the {self.secret} of this test\n")
+        return self
 
     def only(self, machines):
         """The same machines and folders, with a shorter list."""
@@ -70,7 +78,7 @@ class Cluster:
 
     def host_options(self, machine):
         hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports_seen_by[machine])
-        return "--hosts", hosts, "--host-index", machine, "--secret-file", "secret"
+        return "--hosts", hosts, "--host-index", machine, "--secret-file", self.secret
 
     def run(self, machine, *options, model=MODEL):
         folder = self.folders[machine]

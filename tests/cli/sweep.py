@@ -17,6 +17,8 @@ from lab import MOCKS, until
 
 READS = ("open", "stat", "read", "list")
 RESULTS = ("state", "last_step", "record_digest", "sample_digest", "weights_digest", "earlier_results")
+# Ids, inodes, epochs, and what a command adds when it is given again.
+OF_EACH_TRY = {"run", "checksum", "revision", "folder", "joined", "earlier", "used_secrets"}
 
 
 class Sweep:
@@ -135,10 +137,7 @@ class Sweep:
                 if file.name == "report.json":
                     results |= {f"{name}/report {key}": values.get(key) for key in RESULTS}
                 elif not file.name.startswith("generation"):
-                    results |= {
-                        f"{name}/{file.name} {key}": values[key]
-                        for key in {*values} - {"run", "checksum", "revision"}
-                    }
+                    results |= {f"{name}/{file.name} {key}": values[key] for key in {*values} - OF_EACH_TRY}
         return results
 
 

@@ -36,7 +36,10 @@ def test_a_machine_that_froze_in_its_start_has_missed_the_others_time_alone(lab)
     signal_all(sleeper, signal.SIGCONT)
     other = cluster.resume(1)
     assert sleeper.end() == 3 and "later command" in sleeper.log
-    assert ends([cluster.resume(0), other]) == [0, 0] and lab.report()["last_step"] == 3000
+    other.stop()
+    cluster.renew_secret()
+    assert ends([cluster.resume(each) for each in cluster.all]) == [0, 0]
+    assert lab.report()["last_step"] == 3000
 
 
 @pytest.mark.parametrize("options", [(), ("--duration", 150)])
@@ -70,6 +73,7 @@ def test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote(lab):
     runs = first.start_endless(4, *EVICT)
     signal_all(runs[3], signal.SIGKILL)
     runs[0].when_logged("going on from")
+    pair.renew_secret()
     aside = [pair.resume(each, "--processes", 2, "--accept-lost-steps") for each in pair.all]
     until(lambda: (status := lab.status("disk4")) and status["state"] == "running", "the pair to run")
     pair.stop(aside)

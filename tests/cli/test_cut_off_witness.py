@@ -39,7 +39,7 @@ def waiting_resume(cluster, machine):
 
 def save_with_successors(lab, cluster):
     """The users of `run` work with new machines, out of the others' reach. Then all crash."""
-    elsewhere = Cluster(lab, len(cluster.all))
+    elsewhere = Cluster(lab, len(cluster.all)).renew_secret()
     elsewhere.folders = ["run" if folder == "run" else f"new-{folder}" for folder in cluster.folders]
     if "c" in cluster.folders:  # two empty disks would be one too many
         shutil.copytree(lab.path / "c", lab.path / "new-c")
@@ -96,7 +96,7 @@ def test_a_replaced_machine_takes_no_saved_step_back(lab, disks, away, fate):
     assert not any("going on" in run.log for run in again)
     assert any(run.process.poll() == 3 and "resume its successor" in run.log for run in replaced)
     kill_all(again + replaced)
-    elsewhere.finish(at_least=saved)
+    elsewhere.renew_secret().finish(at_least=saved)
 
 
 @needs_gates
@@ -119,7 +119,7 @@ def test_a_machine_that_is_paused_with_the_terms_is_no_longer_the_operators_word
         until(lambda: replaced.process.poll() or "getting the model" in again.log, "an outcome")
     assert replaced.process.poll() == 3 and "resume its successor" in replaced.log
     kill_all([again])
-    elsewhere.finish(at_least=saved)
+    elsewhere.renew_secret().finish(at_least=saved)
 
 
 @pytest.mark.parametrize(
@@ -152,8 +152,12 @@ def test_of_two_disks_the_printed_command_is_the_operators_word(lab, fate):
     assert waiting.process.poll() == 3 and "no second disk vouches" in waiting.log
     _, *words = shlex.split(waiting.log.partition("to go on: ")[2], comments=True)
     runs = [first, lab.start(*words, folder="b")]
-    assert first_step_of(first) >= saved
-    first.when_saved_again()
+    if fate == "lost":
+        assert all(run.end() == 2 and "needs a new secret" in run.log for run in runs)
+        cluster.renew_secret()
+        runs = [cluster.resume(machine) for machine in cluster.all]
+    assert first_step_of(runs[0]) >= saved
+    runs[0].when_saved_again()
     cluster.stop(runs)
     cluster.finish()
 
@@ -208,7 +212,7 @@ def test_a_machine_that_has_lost_only_its_disk_knows_that_two_others_are_behind(
     if others == "replaced":
         save_with_successors(lab, cluster)
     else:
-        shorter = Cluster(lab, 2)
+        shorter = Cluster(lab, 2).renew_secret()
         shorter.folders = ["run", "new"]
         runs = [shorter.resume(machine, "--accept-lost-steps") for machine in shorter.all]
         runs[1].when_saved_again()

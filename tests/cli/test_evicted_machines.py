@@ -42,6 +42,7 @@ def test_one_that_serves_another_run_at_its_old_address_displaces_nobody(lab, is
         ports[2] = cluster.ports[2]
     if is_copy:
         shutil.copytree(lab.path / "disk2", lab.path / "other2")
+        other.renew_secret()
     for each in other.all:
         other.resume(each, "--accept-lost-steps") if is_copy else other.run(each, *ENDLESS)
     until(lambda: (lab.status("other2") or {}).get("state") == "running", "the other run")

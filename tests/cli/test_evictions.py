@@ -117,6 +117,7 @@ def test_a_list_that_loses_the_last_save_is_refused_also_after_an_eviction(lab: 
     copy, other = sorted(lab.path.glob(f"*/checkpoints/step{saved:010}-*/copy1.state"))
     holder, third = (cluster.folders.index(each.parents[2].name) for each in (copy, other))
     fewer = Cluster(lab, 3)
+    fewer.renew_secret()
     fewer.folders = [folder for each, folder in enumerate(cluster.folders) if each not in (1, holder, third)]
     for _ in range(2):
         for run in [fewer.resume(each, *lab.soon("run")) for each in fewer.all]:

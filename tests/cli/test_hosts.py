@@ -196,7 +196,7 @@ def test_resume_remembers_the_hosts_and_can_drop_them(lab):
     (lab.path / "disk1").rename(lab.path / "run/from1")
     lab.finish("--hosts", "localhost")
     assert lab.report()["layout"]["hosts"] == 1
-    Cluster(lab, 4).finish()
+    Cluster(lab, 4).renew_secret().finish()
     assert lab.report()["layout"]["processes"] == 4
 
 

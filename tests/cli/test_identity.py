@@ -169,6 +169,7 @@ def test_a_machine_never_fetches_the_model_from_one_that_was_turned_away(lab):
     assert ends([branch(cluster, each, "warm", *later) for each in cluster.all]) == [0] * 3
     for folder in cluster.folders[:2]:
         shutil.rmtree(lab.path / folder)
+    cluster.renew_secret()
     mistaken = branch(cluster, 0, "warm", *later, *RESTART, "--resume")
     runs = [cluster.resume(1), cluster.resume(2)]
     assert mistaken.end() == 2
@@ -226,6 +227,7 @@ def test_a_new_machine_with_run_and_resume_keeps_the_stored_options(lab):
     assert ends([cluster.run(each, "--checkpoint-every", 70) for each in cluster.all]) == [0, 0]
     for lost in cluster.folders:
         shutil.rmtree(lab.path / lost)
+        cluster.renew_secret()
         assert ends([cluster.run(each, "--resume") for each in cluster.all]) == [0, 0]
         assert lab.report()["options"]["checkpoint-every"] == "70"
 
@@ -238,6 +240,7 @@ def test_a_branch_is_resumed_by_a_new_disk_after_its_origin_has_gone_on(lab):
     right = spikes(lab, "run")
     assert ends([lab.start("resume", origin, "--duration", 90) for origin in origins]) == [0, 0]
     shutil.rmtree(lab.path / "run")
+    cluster.renew_secret()
     assert ends([branch(cluster, each, origins[each], *words) for each in cluster.all]) == [0, 0]
     assert spikes(lab, "run") == right
 

@@ -147,7 +147,7 @@ def test_the_folder_of_an_earlier_release_is_taken_in(lab, release, options):
 
 def test_a_new_machine_takes_in_a_leaver_once_it_knows_the_run(lab):
     folders = warm_up(Cluster(lab, 3))
-    cluster = Cluster(lab, 2)
+    cluster = Cluster(lab, 2).renew_secret()
     (lab.path / folders[0]).rename(lab.path / "run")
     shutil.move(lab.path / folders[1], lab.path / "disk1/left")
     assert ends([cluster.resume(each, "--duration", 70) for each in cluster.all]) == [0, 0]
@@ -207,7 +207,7 @@ def test_a_part_that_cannot_be_read_in_any_subfolder_is_given_up_only_on_request
 def test_a_new_machine_gives_up_such_a_part_on_request_too(lab, monkeypatch):
     left = gather(lab)
     shutil.move(left, lab.path / "new/left")
-    cluster = Cluster(lab, 2)
+    cluster = Cluster(lab, 2).renew_secret()
     cluster.folders = ["run", "new"]
     spoil_sectors(lab, monkeypatch, lab.path.glob("new/left/*/checkpoints/*/*.state"))
     cluster.resume_until(70, "--accept-lost-steps", "--timeout", 20)

@@ -61,7 +61,9 @@ def test_a_woken_launcher_in_the_same_list_takes_no_extension_back(lab):
     until(lambda: sleeper.process.poll() or first.children(), "an outcome")
     assert stored_duration(lab, "run") == "200000000"
     assert sleeper.process.poll() == 3 and "a later command" in sleeper.log
-    runs = [first, cluster.resume(1)]
+    first.stop()
+    cluster.renew_secret()
+    runs = [cluster.resume(machine) for machine in cluster.all]
     runs[1].when_saved_again()
     assert [stored_duration(lab, folder) for folder in cluster.folders] == ["200000000"] * 2
     cluster.stop(runs)
@@ -69,13 +71,14 @@ def test_a_woken_launcher_in_the_same_list_takes_no_extension_back(lab):
 
 
 def test_a_woken_machine_of_an_earlier_list_throws_nobody_out(lab):
-    cluster = Cluster(lab, 3)
-    first, evicted, sleeper = cluster.start_endless(3, *EVICT)
+    cluster = Cluster(lab, 4)
+    first, evicted, sleeper, last = cluster.start_endless(4, *EVICT)
     evicted.crash()
     sleeper.when_logged("going on without")
     sleeper.when_saved_again()
     signal_all(sleeper, signal.SIGSTOP)
     first.crash()
+    last.crash()
     replace(cluster, 2)
     runs = [cluster.resume(machine) for machine in cluster.all]
     runs[2].when_saved_again()
@@ -92,6 +95,7 @@ def test_a_launcher_of_another_run_is_no_member(lab):
     assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0, 0]
     shutil.rmtree(lab.path / "disk1")
     other = Cluster(lab, 2)
+    other.secret = cluster.renew_secret().secret
     other.folders[0], other.ports_seen_by[0][1] = "other", cluster.ports[1]
     stranger = other.run(0, "--seed", 1)
     second = cluster.resume(1)
@@ -134,8 +138,10 @@ def test_a_machine_that_stood_still_is_not_the_only_witness(lab):
     signal_all(sleeper, signal.SIGCONT)
     until(lambda: sleeper.process.poll() or "going on from" in first.log, "an outcome")
     assert sleeper.process.poll() == 3 and "cannot tell whether it was replaced" in sleeper.log
-    runs = [first, cluster.resume(1)]
-    first.when_saved_again()
+    first.stop()
+    cluster.renew_secret()
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    runs[0].when_saved_again()
     cluster.stop(runs)
     cluster.finish()
 

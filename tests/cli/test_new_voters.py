@@ -20,7 +20,7 @@ def after_the_loss_of_a_shared_disk(lab):
     cluster.folders[2] = "disk1"
     assert ends([cluster.run(each, "--duration", 100) for each in cluster.all]) == [0] * 3
     shutil.rmtree(lab.path / "disk1")
-    return cluster
+    return cluster.renew_secret()
 
 
 @needs_gates

@@ -86,6 +86,7 @@ def test_an_old_disk_takes_shares_for_the_present_number_of_processes(lab):
     take_snapshot(lab, "disk1")
     cluster.finish("--processes", 3)
     put_back(lab, "disk1")
+    cluster.renew_secret()
     cluster.finish("--shares", "1,2,1", "--timeout", 10)
 
 
@@ -109,6 +110,7 @@ def test_a_shorter_list_goes_on_after_a_reboot_and_the_loss_of_a_disk(lab):
     pair.resume_until(100)
     reboot(lab, pair, pair.all)
     shutil.rmtree(lab.path / "disk1")
+    pair.renew_secret()
     pair.resume_until(150)
     assert lab.report()["first_step"] == 1000
     lab.check()

@@ -18,6 +18,7 @@ def test_a_machine_with_a_new_disk_resumes_a_branch_by_its_own_path(lab, fate):
     lab.call("run", MODEL, "--out", "other", "--duration", 60)
     assert ends([branch(cluster, each, warm[each], "--duration", 80) for each in cluster.all]) == [0, 0]
     shutil.rmtree(lab.path / "disk1")
+    cluster.renew_secret()
     assert ends([cluster.resume(each, "--duration", 90) for each in cluster.all]) == [0, 0]
     if fate == "removed":
         for folder in warm:

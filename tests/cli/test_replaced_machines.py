@@ -1,30 +1,35 @@
 """A machine is replaced, its successor saves and goes down, and the only other disk forgets that."""
 
-import contextlib
 import shutil
 import socket
 import time
 
 import pytest
-from cluster import Cluster, as_printed, kill_all
-from known_bugs import demand, open_bug
+from cluster import Cable, Cluster, kill_all
 from lab import until
-from test_cut_off_witness import begin, first_step_of, save_with_successors, waiting_resume
+from test_cut_off_witness import begin, first_step_of, waiting_resume
+from test_identity import ends
 from test_old_disks import notes_of, put_back, reboot, take_snapshot
+from test_rivals import when_ranks_start
 
-NOTICED_CUT = 6  # A machine needs under 2 s, unless it is very busy.
+REFUSAL = "needs a new secret"
 
 
-@contextlib.contextmanager
-def out_of_reach(cluster, machine):
-    """Calls to its launcher's port get no answer, since that has a listener whose queue is full."""
-    address = ("127.0.0.1", cluster.ports[machine])
-    with socket.create_server(address, backlog=0), socket.socket() as filler:
-        filler.setblocking(False)
-        filler.connect_ex(address)
-        end = time.monotonic() + NOTICED_CUT
-        yield
-        time.sleep(max(end - time.monotonic(), 0))
+def resume_unless_refused(cluster):
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    signs = ("going on from", "recomputing")
+    until(lambda: runs[0].process.poll() or any(sign in runs[0].log for sign in signs), "an outcome")
+    if not runs[0].process.poll():
+        return runs
+    assert ends(runs) == [2] * len(runs) and all(REFUSAL in run.log for run in runs)
+    return None
+
+
+def save_twice(runs):
+    runs[-1].when_saved_again()
+    saved = runs[-1].when_saved_again()["last_saved_step"]
+    kill_all(runs)
+    return saved
 
 
 def replace_and_forget(lab, cluster, first, fate):
@@ -32,84 +37,146 @@ def replace_and_forget(lab, cluster, first, fate):
     kill_all([first])
     take_snapshot(lab, "run")
     memory = {note: note.read_bytes() for note in notes_of(lab, cluster, 0)}
-    with out_of_reach(cluster, 0):
-        elsewhere, saved = save_with_successors(lab, cluster)
+    elsewhere = Cluster(lab, len(cluster.all))  # out of the old machines' reach
+    elsewhere.folders[1:] = [f"new-{folder}" for folder in cluster.folders[1:]]
+    if "c" in cluster.folders:  # two empty disks would be one too many
+        shutil.copytree(lab.path / "c", lab.path / "new-c", ignore=shutil.ignore_patterns("status"))
+    # The user makes a new secret only when told to.
+    saved = save_twice(resume_unless_refused(elsewhere) or resume_unless_refused(elsewhere.renew_secret()))
     put_back(lab, "run") if fate == "put back" else shutil.rmtree(lab.path / "run")
     for note, content in memory.items():
         note.write_bytes(content) if fate == "put back" else note.unlink()
     return elsewhere, saved
 
 
-def demand_saved_step(cluster, replaced, elsewhere, saved):
-    """If the run goes back, its record must at least be right."""
-    runs = [cluster.resume(0), *replaced]
-    until(lambda: any(run.process.poll() for run in runs) or "going on from" in runs[0].log, "an outcome")
-    if "going on from" in runs[0].log:
-        cluster.stop(runs)
-        cluster.finish()
-        demand(first_step_of(runs[0]) >= saved, f"it goes back from step {saved}")
-    assert any("resume its successor" in run.log and run.end() == 3 for run in replaced)
-    kill_all(runs)
+def expect_saved_step(cluster, replaced, elsewhere, saved):
+    """The first machine is resumed within the old machines' reach."""
+    cluster.secret = elsewhere.secret
+    first = cluster.resume(0)
+    until(lambda: first.process.poll() or "going on from" in first.log or "secret" in first.log, "an outcome")
+    until(lambda: "going on from" in first.log or "waiting for" in first.log, "a wait")
+    assert "going on from" not in first.log and "getting the model" not in first.log
+    kill_all([first, *replaced])
+    if len(cluster.all) == 2:
+        elsewhere.renew_secret()
     elsewhere.finish(at_least=saved)
 
 
-def with_a_waiting_resume(lab, fate):
+@pytest.mark.parametrize("fate", ["lost", "put back"])
+def test_its_waiting_resume_takes_no_step_back(lab, fate):
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)
     replaced = waiting_resume(cluster, 1)
-    demand_saved_step(cluster, [replaced], *replace_and_forget(lab, cluster, runs[0], fate))
-
-
-def test_its_waiting_resume_takes_no_step_back(lab):
-    with_a_waiting_resume(lab, "lost")
+    expect_saved_step(cluster, [replaced], *replace_and_forget(lab, cluster, runs[0], fate))
 
 
 def test_it_takes_no_step_back_with_a_machine_that_was_put_back_with_its_memory(lab):
     cluster, (first, *replaced) = begin(lab, "ab")
-    demand_saved_step(cluster, replaced, *replace_and_forget(lab, cluster, first, "put back"))
+    expect_saved_step(cluster, replaced, *replace_and_forget(lab, cluster, first, "put back"))
 
 
-@open_bug(566, "a waiting resume believes a machine that was put back with its memory")
-def test_nor_does_its_waiting_resume(lab):
-    with_a_waiting_resume(lab, "put back")
-
-
-@open_bug(565, "two replaced machines vouch for each other")
 def test_two_of_them_take_no_step_back(lab):
     cluster, (first, *replaced) = begin(lab, "abc")
-    demand_saved_step(cluster, replaced, *replace_and_forget(lab, cluster, first, "lost"))
+    kill_all([first])
+    replaced[-1].when_waiting_for([0])  # Its folder is then still enough to be copied.
+    expect_saved_step(cluster, replaced, *replace_and_forget(lab, cluster, first, "lost"))
 
 
-@open_bug(567, "a replaced machine's disk passes for the last one")
 def test_resuming_it_takes_no_step_back(lab):
     cluster, runs = begin(lab, "ab")
     kill_all(runs)
     later = replace_and_forget(lab, cluster, runs[0], "lost")
-    demand_saved_step(cluster, [waiting_resume(cluster, 1)], *later)
+    assert not resume_unless_refused(cluster)  # even if the first machine has the old secret again
+    expect_saved_step(cluster, [waiting_resume(cluster, 1)], *later)
 
 
-@pytest.mark.parametrize("disks", ["ab", "abc"])
-def test_a_start_says_if_it_rests_on_one_disk(lab, disks):
+def test_machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other(lab):
+    cluster, runs = begin(lab, "abc")
+    kill_all(runs)
+    for machine in (1, 2):
+        cluster.folders[machine] += "-successor"
+        save_twice(resume_unless_refused(cluster))
+    reboot(lab, cluster, cluster.all)
+    cluster.folders = ["empty", "b", "c"]
+    assert not resume_unless_refused(cluster)
+
+
+@pytest.mark.parametrize(("disks", "lost"), [("ab", "b"), ("aab", "b"), ("abc", "c"), ("abcd", "bd")])
+def test_a_new_secret_is_needed_unless_most_disks_stay(lab, disks, lost):
     cluster, runs = begin(lab, disks)
     cluster.stop(runs)
-    shutil.rmtree(lab.path / "run")
-    first, *_ = (cluster.resume(machine) for machine in cluster.all)
-    first_step_of(first)
-    assert ("only one of the run's disks" in first.log) == (disks == "ab")
+    for folder in lost:
+        shutil.rmtree(lab.path / folder)
+    if disks != "abc":
+        assert not resume_unless_refused(cluster)
+        cluster.renew_secret()
+    first, *_ = resume_unless_refused(cluster)
+    assert ("only one of the run's disks" in first.log) == ("c" not in disks)
 
 
-@pytest.mark.parametrize("is_rebooted", [False, True])
-def test_a_cut_at_a_start_costs_a_command_only_after_a_reboot(lab, is_rebooted):
+def test_a_secret_is_new_only_if_the_run_has_had_neither_its_text_nor_its_file(lab):
+    """A replaced machine may still have the text, or read the file again in a shared home folder."""
+    cluster, runs = begin(lab, "ab")
+    kill_all(runs)
+    cluster.folders[1] = "second"
+    save_twice(resume_unless_refused(cluster.renew_secret()))
+    cluster.folders[1] = "third"
+    shutil.copy(lab.path / "secret", lab.path / "moved")
+    (lab.path / "secret").write_text("a new text in the first file")
+    for secret in (cluster.secret, "moved", "secret"):
+        cluster.secret = secret
+        assert not resume_unless_refused(cluster)
+    cluster.renew_secret().finish()
+
+
+def test_going_on_alone_first_does_not_spare_the_new_secret(lab):
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)
+    save_twice(resume_unless_refused(cluster.only([0])))
+    cluster.folders[1] = "successor"
+    assert not resume_unless_refused(cluster)
+
+
+def test_the_new_secret_still_serves_after_a_start_that_has_failed(lab):
+    cluster, runs = begin(lab, "ab")
+    cluster.stop(runs)
+    shutil.rmtree(lab.path / "b")
+    direct = cluster.renew_secret().only(cluster.all)
+    Cable(cluster, lambda offset, position, data: data if offset == 0 else b"")
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    when_ranks_start(runs)
+    kill_all(runs)
+    direct.finish()
+
+
+def test_a_run_that_was_copied_whole_needs_no_new_secret(lab):
+    cluster, runs = begin(lab, "ab")
+    cluster.stop(runs)
+    for folder in cluster.folders:
+        shutil.copytree((lab.path / folder).rename(lab.path / f"old-{folder}"), lab.path / folder)
+    cluster.finish()
+
+
+def switch_off_for_a_while(cluster, machine):
+    """Calls to its launcher's port get no answer, since that has a listener whose queue is full."""
+    address = ("127.0.0.1", cluster.ports[machine])
+    with socket.create_server(address, backlog=0), socket.socket() as filler:
+        filler.setblocking(False)
+        filler.connect_ex(address)
+        time.sleep(6)
+
+
+@pytest.mark.parametrize("disks", ["ab", "aab"])
+def test_a_resume_waits_for_a_machine_that_is_switched_off(lab, disks):
+    cluster, runs = begin(lab, disks)
+    cluster.stop(runs)
     saved = lab.status()["last_saved_step"]
-    early = waiting_resume(cluster, 1)
-    with out_of_reach(cluster, 0):
-        reboot(lab, cluster, [0] * is_rebooted)
+    early = [waiting_resume(cluster, machine) for machine in cluster.all[1:]]
+    switch_off_for_a_while(cluster, 0)
+    reboot(lab, cluster, [0])
     late = cluster.resume(0)
-    if is_rebooted:
-        lab.start(*as_printed(early), folder="b")
-    assert first_step_of(late) == saved
+    until(lambda: any(run.process.poll() for run in early) or "going on from" in late.log, "an outcome")
+    assert not any(run.process.poll() for run in early) and first_step_of(late) == saved
 
 
 @pytest.mark.parametrize("third", ["evicted", "new"])
@@ -127,10 +194,9 @@ def test_two_disks_wait_for_a_third_machine_that_is_switched_off(lab, third):
     cluster.stop(runs)
     saved = lab.status(cluster.folders[1])["last_saved_step"]
     early = [waiting_resume(cluster, machine) for machine in (1, 2)]
-    with out_of_reach(cluster, 0):
-        pass
+    switch_off_for_a_while(cluster, 0)
     late = cluster.resume(0)
     until(lambda: any(run.process.poll() for run in early) or "going on from" in late.log, "an outcome")
-    assert not any("only other disk" in run.log for run in early)
+    assert not any(run.process.poll() for run in early)
     cluster.stop([late, *early])
     cluster.finish(at_least=saved)

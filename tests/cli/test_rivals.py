@@ -5,13 +5,13 @@ import signal
 
 import pytest
 from cluster import Cable, Cluster, kill_all, with_shorter_list
-from known_bugs import demand, open_bug
 from lab import ENDLESS, send, until
 from test_identity import ends
 from trees import snapshot
 
 EVICT = ("--evict-after", 2)
 REFUSAL = "may have gone on by themselves"
+BEHIND = "has gone on without the folders that are here"
 
 
 def begin(lab, disks, *options):
@@ -55,7 +55,7 @@ def test_a_majority_of_the_list_may_be_a_minority_of_the_last_generation(lab):
     cluster.stop(runs[3:])
     evicted = cluster.only([0, 1, 2])
     assert ends([evicted.resume(machine, "--duration", 20) for machine in evicted.all]) == [2] * 3
-    evicted.resume_until(20, "--accept-lost-steps")
+    evicted.renew_secret().resume_until(20, "--accept-lost-steps")
     lab.check()
 
 
@@ -93,7 +93,7 @@ def test_successors_of_a_majority_do_not_go_on_beside_it(lab, disks):
     kill_all(runs)
     again = [cluster.resume(machine, "--duration", 20) for machine in cluster.all]
     assert ends(again) == [2] * len(disks) and REFUSAL in again[0].log
-    cluster.resume_until(20, "--accept-lost-steps")
+    cluster.renew_secret().resume_until(20, "--accept-lost-steps")
     lab.check()
 
 
@@ -107,14 +107,13 @@ def test_one_lost_disk_of_three_needs_no_word_even_if_it_had_a_majority(lab):
     cluster.finish()
 
 
-def demand_refusal(cluster):
+def expect_refusal(cluster, words=REFUSAL):
     runs = [cluster.resume(machine) for machine in cluster.all]
     until(
         lambda: runs[0].process.poll() or "going on from" in runs[0].log or is_simulating(runs[0]),
         "an outcome",
     )
-    demand(runs[0].process.poll(), runs[0].log)
-    assert ends(runs) == [2] * len(runs) and REFUSAL in runs[0].log
+    assert runs[0].process.poll() and ends(runs) == [2] * len(runs) and words in runs[0].log
 
 
 def is_simulating(run):
@@ -122,7 +121,6 @@ def is_simulating(run):
     return status and status["state"] == "running" and status["done_step"] > 100
 
 
-@open_bug(665, "a successor's old folder passes for a disk of the last generation")
 @pytest.mark.parametrize("first_disks", ["abcd", "abc"])
 def test_an_old_folder_does_not_stand_for_a_replaced_machine(lab, first_disks):
     """It is that of a machine that has left the list, or a backup."""
@@ -135,12 +133,12 @@ def test_an_old_folder_does_not_stand_for_a_replaced_machine(lab, first_disks):
         run.when_saved_again()
     kill_all(runs)
     three.folders = ["run", "empty", "old"]
-    demand_refusal(three)
+    expect_refusal(three)
 
 
-@open_bug(666, "a successor's folder without a mark passes for that of a run that has not begun")
-def test_a_successor_that_has_not_joined_does_not_go_on_alone(lab):
-    cluster, runs = begin(lab, "abc", "--evict-after", 100)
+@pytest.mark.parametrize("options", [("--evict-after", 100), ()])
+def test_a_successor_that_has_not_joined_does_not_go_on_alone(lab, options):
+    cluster, runs = begin(lab, "abc", *options)
     for folder in cluster.folders[:2]:
         send(lab.status(folder)["pids"], signal.SIGSTOP)
     kill_all(runs[2:])
@@ -148,7 +146,7 @@ def test_a_successor_that_has_not_joined_does_not_go_on_alone(lab):
     successor = cluster.resume(2)
     when_ranks_start([successor])
     kill_all([successor])
-    demand_refusal(cluster.only([2]))
+    expect_refusal(cluster.only([2]), BEHIND)
 
 
 def when_ranks_start(runs):
@@ -156,7 +154,6 @@ def when_ranks_start(runs):
         run.when(lambda status: status["pids"], "its rank")
 
 
-@open_bug(674, "a resume forgets the evictions before its ranks have joined")
 def test_a_resume_that_fails_does_not_forget_an_eviction(lab):
     cluster, runs = begin(lab, "abcd", *EVICT)
     for victim in (3, 2):
@@ -166,4 +163,43 @@ def test_a_resume_that_fails_does_not_forget_an_eviction(lab):
     runs = [cluster.resume(machine) for machine in cluster.all]
     when_ranks_start(runs)
     kill_all(runs)
-    demand_refusal(cluster.only([2, 3]))
+    expect_refusal(cluster.only([2, 3]), BEHIND)
+
+
+def test_a_backup_from_the_last_epoch_does_not_stand_for_its_machine(lab):
+    cluster, runs = begin(lab, "abc", "--evict-after", 100)
+    kill_all(runs)
+    shutil.copytree(lab.path / "c", lab.path / "backup")
+    cluster.folders = ["run", "empty", "backup"]
+    expect_refusal(cluster.renew_secret())
+
+
+def test_nor_does_it_while_the_others_wait(lab):
+    cluster, runs = begin(lab, "abcde", "--evict-after", 100)
+    kill_all(runs[2:])
+    shutil.copytree(lab.path / "e", lab.path / "new-e")
+    cluster.folders[2:] = ["new-c", "new-d", "new-e"]
+    runs[2:] = [cluster.resume(machine) for machine in (2, 3, 4)]
+    until(lambda: runs[0].process.poll() or is_simulating(runs[2]), "an outcome")
+    assert runs[0].process.poll() == 3 and REFUSAL in runs[0].log
+
+
+def test_folders_that_were_gathered_earlier_do_not_stand_for_their_machines(lab):
+    cluster, runs = begin(lab, "abc", "--evict-after", 100)
+    kill_all(runs)
+    for folder in "bc":
+        shutil.copytree(lab.path / folder, lab.path / "run" / folder)
+    marks = (lab.path / "run/record").glob
+    earlier = {*marks("saved*")}
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    until(lambda: not earlier & {*marks("saved*")} and all(map(is_simulating, runs)), "another epoch")
+    kill_all(runs)
+    expect_refusal(cluster.only([0]))
+
+
+def test_an_evicted_machine_that_has_lost_its_list_does_not_go_on_alone(lab):
+    cluster, runs = begin(lab, "abc", *EVICT)
+    evict(runs, [0])
+    cluster.stop(runs[1:])
+    (lab.path / "run/machine-0.json").unlink()
+    expect_refusal(cluster.only([0]))

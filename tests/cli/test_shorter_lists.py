@@ -57,7 +57,7 @@ def test_two_of_three_rejoin_after_an_eviction_and_the_loss_of_their_disk(lab):
     back = [cluster.resume(each) for each in (1, 2)]
     assert runs[0].end() == 3 and "no second disk vouches" in runs[0].log
     kill_all(back)
-    first = with_shorter_list(runs[0], *lab.soon())
+    first = with_shorter_list(runs[0], *lab.soon(), "--secret-file", cluster.renew_secret().secret)
     assert ends([first, *(cluster.only([0, 1, 2]).resume(each) for each in (1, 2))]) == [0] * 3
     assert lab.report()["first_step"] >= saved
     lab.check()
@@ -68,3 +68,10 @@ def test_the_votes_that_earlier_releases_have_stored_count_for_nothing(lab):
     (lab.path / "run/generation-0.json").write_text("damaged")
     cluster.finish()
     assert not [*(lab.path / "disk1").glob("generation-*")]
+
+
+@pytest.mark.parametrize(("given", "printed"), [("equal", "equal"), ("1,2", "auto")])
+def test_the_shorter_list_keeps_shares_that_fit_any_list(lab, given, printed):
+    alone = Cluster(lab, 2).run_until(20).resume(0, "--shares", given, "--timeout", 2, "--duration", 40)
+    assert with_shorter_list(alone).end() == 0
+    assert lab.report()["options"]["shares"] == printed

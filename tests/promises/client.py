@@ -110,7 +110,7 @@ class Client(contextlib.ExitStack):
         self.has_failed = False
         self.push(self._remove_unless_failed)
         self.reserve_machines(6)
-        new_secret(self.root / "secret")
+        self.secret = new_secret(self.root / "secret").name
         (self.root / "model.toml").write_text(MODEL.read_text())
 
     def _remove_unless_failed(self, error_type: type[BaseException] | None, *_: object) -> None:
@@ -148,7 +148,11 @@ class Client(contextlib.ExitStack):
     def host_options(self, machine: int, machines: Machines) -> str:
         listed = _listed(machines)
         hosts = ",".join(f"127.0.0.1:{self.port(other)}" for other in listed)
-        return f"--hosts {hosts} --host-index {listed.index(machine)} --secret-file secret"
+        return f"--hosts {hosts} --host-index {listed.index(machine)} --secret-file {self.secret}"
+
+    def renew_secret(self) -> None:
+        """As the user must who replaces half of the disks or more."""
+        self.secret = new_secret(self.root / f"{self.secret}+").name
 
     def start_everywhere(self, line: str, machines: Machines, program: Path | None = None) -> list[Command]:
         """`{0}` stands for the machine's number."""

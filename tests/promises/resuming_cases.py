@@ -109,6 +109,7 @@ def three_lost_disks(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}}", 4)
     for folder in ("run0", "run2", "run3"):
         shutil.rmtree(client.root / folder)
+    client.renew_secret()
     commands = client.do_everywhere("resume run{} --duration 300 --audit", 4)
     yield Claim("the run says what is lost", "".join(command.words for command in commands), LOSS)
     yield from client.is_right("run0", 300)

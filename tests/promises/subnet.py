@@ -31,7 +31,7 @@ class Box:
         self._client, self._index = client, index
         self._link, self._own_address = f"box{number}", f"198.51.100.{number + 1}"
         hosts = ",".join(map(_address, range(count)))
-        self._options = f"--hosts {hosts} --host-index {index} --secret-file secret"
+        self._options = f"--hosts {hosts} --host-index {index}"
         self.folder = str(client.root.resolve() / self._link)
         self.command: Command
         self._connect()
@@ -57,19 +57,21 @@ class Box:
 
     def start(self, line: str, within: str = "") -> None:
         """`{}` stands for the folder. `within` is a command that executes the program."""
-        words = f"{line.format(self.folder)} {self._options}"
+        words = f"{line.format(self.folder)} {self._options} --secret-file {self._client.secret}"
         self.command = self._client.start(words, wrapper=f"{self._inside} {within}")
 
     def start_script(self, options: str, script: str) -> None:
-        self.command = self._client.start_script(f"{options} {self._options} {script}", self._inside)
+        words = f"{options} {self._options} --secret-file {self._client.secret} {script}"
+        self.command = self._client.start_script(words, self._inside)
 
     def take_list(self, boxes: list["Box"]) -> None:
         hosts = ",".join(_address(box._index) for box in boxes)
-        self._options = f"--hosts {hosts} --host-index {boxes.index(self)} --secret-file secret"
+        self._options = f"--hosts {hosts} --host-index {boxes.index(self)}"
 
     def take_shorter_list(self) -> None:
         """The one that its last command has printed."""
-        self._options = "--hosts" + self.command.with_shorter_list().partition("--hosts")[2]
+        printed = self.command.with_shorter_list().partition("--hosts")[2]
+        self._options = "--hosts" + printed.partition("--secret-file")[0]
 
     def cut_off(self) -> None:
         _execute(f"nft add element ip router silent {{ {self._link} }}")

@@ -43,17 +43,22 @@ def _exits(boxes: list[Box]) -> list[str]:
     return [box.command.finish().words for box in boxes if box.command.process.poll() is not None]
 
 
+def _resume_with_a_new_secret(client: Client, subnet: Subnet) -> None:
+    client.renew_secret()
+    for box in subnet.boxes:
+        box.crash()
+        box.start(RESUME)
+
+
 def _replace(client: Client, subnet: Subnet, index: int, steps: int = 100) -> tuple[Box, Box]:
     """Gives the sleeper and its successor, which has saved so many steps."""
     sleeper = subnet.boxes[index]
     sleeper.sleep()
     successor = subnet.replace(index)
     successor.start(RESUME)
-    if (
-        len(subnet.boxes) == 2
-    ):  # No second disk vouches for the other machine, so it needs the operator's word.
+    if len(subnet.boxes) == 2:  # No second disk vouches for the other machine.
         subnet.boxes[1 - index].command.finish()
-        subnet.boxes[1 - index].start(RESUME)
+        _resume_with_a_new_secret(client, subnet)
     _save_again(client, subnet, steps)
     return sleeper, successor
 
@@ -150,7 +155,7 @@ def waking_where_nobody_knows(client: Client) -> Claims:
     reason = re.compile("(cannot tell whether it was replaced|to a later command).* resume its successor")
     yield Claim("it says why, and what to do", sleeper.command.finish().words, reason)
     successor.take_address()
-    successor.start(RESUME)
+    _resume_with_a_new_secret(client, subnet)
     yield from _all_go_on(client, subnet, saved, successor)
 
 

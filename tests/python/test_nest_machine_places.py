@@ -74,6 +74,10 @@ def test_the_same_run_goes_on_when_all_other_machines_have_forgotten_it(count, f
                     shutil.rmtree(machines.folders[index] / "kept")
                 machines.start(index)
         assert machines.ends() == [alone(RESTING, tmp_path), *[SERVED] * (count - 1)]
+    if (count, fate) == (3, "new"):  # The replaced machines could later take further steps of run-1 back.
+        assert "replaced at once" in machines.errors(0) and runs[0].status().last_saved_step <= 700
+        assert_equals_reference(runs[0].folder.with_name("run-2"))
+        return
     assert [each.name for each in (machines.folders[0] / "kept").iterdir()] == ["run-1"]
-    assert (count, fate) == (3, "new") or "recomputing" not in machines.errors(0)
+    assert "recomputing" not in machines.errors(0)
     assert_equals_reference(runs[0].folder)

@@ -36,8 +36,3 @@ set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices 
                      simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor simulation.TrustsAMendedLink
                      simulation.OutlivesABadSectorInASentCopy simulation.OutlivesABadSectorInASentPart
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)
-
-# An expected failure, for bug 567: it passes only while some seed shows that loss.
-add_test(NAME simulation.OpenBugAReplacedMachineTakesStepsBack COMMAND fault_simulation --strict --count 3000 --max-failures 1 --jobs 2)
-set_tests_properties(simulation.OpenBugAReplacedMachineTakesStepsBack
-                     PROPERTIES LABELS simulation TIMEOUT 900 PASS_REGULAR_EXPRESSION "a replaced machine takes saved steps back")

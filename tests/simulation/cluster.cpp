@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "launch/agreement/rivals.hpp"
 #include "spikemux/hubs.hpp"
 #include "spikemux/take_in.hpp"
 
@@ -263,10 +264,9 @@ void Cluster::note_change_of_disks() {
 void Cluster::replace_machine(Machine machine, Duration downtime) {
   timeline_.trace(Detail::events, "FAULT c{} is replaced", place(machine).computer);
   had_sleepers_ = has_shared_disk_;
-  for (Process* process : processes()) {
-    process->notices.clear();
-    process->started_in_when_replaced = process->started_in;
-  }
+  // The launchers then demand a new secret.
+  if (!has_shared_disk_ && !launch::are_enough_to_stay(machines().count() - 1, machines().count()))
+    around_.network.shut_out(place(machine).computer);
   around_.network.retire(place(machine).computer);
   places_[machine] = new_place();
   relaunch(machine);
@@ -311,39 +311,13 @@ void Cluster::check_nothing_betrays(const Process& sleeper) {
   }
 }
 
-void Cluster::check_loss_is_said(const Process& sleeper, Step start) {
-  checkpoint::Mark newest;
-  Epoch last_started = 0;
-  Epoch newest_elsewhere = 0;
-  for (const Process& peer : all_processes_) {
-    const auto has_said = [&](const char* words) { return peer.notices.find(words) != std::string::npos; };
-    if (peer.computer == sleeper.computer && (has_said("is lost") || has_said("knows how far"))) return;
-    if (peer.epoch != sleeper.epoch) continue;
-    if (peer.computer == sleeper.computer)
-      last_started = std::max(last_started, peer.started_in_when_replaced);
-    if (!peer.mark) continue;
-    newest = std::max(newest, *peer.mark);
-    if (peer.computer != sleeper.computer) newest_elsewhere = std::max(newest_elsewhere, peer.mark->epoch);
-  }
-  // Otherwise all looks like a first start, or like a plain restart.
-  if (newest.saved <= start && newest_elsewhere >= last_started) return;
-  timeline_.fail(fmt::format("resume: the run goes back to step {} without a word", start));
-}
-
 void Cluster::on_start(const Process& process) {
   const Process* sleeper = replaced_member_of(process.epoch);
   for (const Process& member : all_processes_) {
     if (member.epoch == process.epoch && is_replaced(member)) check_nothing_betrays(member);
   }
   // A replaced machine that takes part again brings an old disk, and its successor's is not mended.
-  if (sleeper != nullptr && !has_shared_disk_) {
-    note_loss_of_files(machines().of(sleeper->rank));
-    // With the successor, the saved step must be back.
-    if (unmended_.size() > 1 && process.started_after < process.resume_floor) {
-      shows_open_bug_ = true;
-      return check_loss_is_said(*sleeper, process.started_after);
-    }
-  }
+  if (sleeper != nullptr && !has_shared_disk_) note_loss_of_files(machines().of(sleeper->rank));
   around_.checker.check_start(process.started_after, process.resume_floor);
   if (!may_have_lost_state_ && !had_sleepers_)
     around_.checker.check_room(*process.volume, process.epoch, process.started_after);

@@ -33,8 +33,6 @@ class Cluster {
   bool is_ending() const;
   /// Whether a recovery has completed since the last change of disks or machines.
   bool has_recovered() const { return has_recovered_; }
-  /// Whether a replaced machine has taken saved steps back beside a lost disk.
-  bool shows_open_bug() const { return shows_open_bug_; }
 
   void crash(Rank rank, Duration downtime);
   void lose_power(Machine machine, Duration downtime);
@@ -70,7 +68,6 @@ class Cluster {
   const Process* replaced_member_of(Epoch epoch) const;
   /// For a replaced process that takes part in an epoch.
   void check_nothing_betrays(const Process& sleeper);
-  void check_loss_is_said(const Process& sleeper, Step start);
   void on_stage(Process& process, Stage stage);
   void on_start(const Process& process);
   void on_exit(Process& process);
@@ -101,7 +98,6 @@ class Cluster {
   Duration news_lost_until_{};
   bool has_lost_files_ = false;
   bool may_have_lost_state_ = false;
-  bool shows_open_bug_ = false;
   std::set<Machine> unmended_;  ///< Those whose disks have lost files since the last recovery.
   bool had_sleepers_ = false;   ///< That could write into the folder of those that went on.
   bool has_recovered_ = false;

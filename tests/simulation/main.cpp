@@ -26,7 +26,6 @@ struct Settings {
   std::uint64_t max_failures = 20;
   Detail detail = Detail::none;
   bool twice = false;
-  bool is_strict = false;
 };
 
 struct Batch {
@@ -37,13 +36,12 @@ struct Batch {
 
 /// In memory that all batches share.
 struct Board {
-  std::atomic<std::uint64_t> seeds, failures, expected_failures, faults, outages_judged, virtual_ms;
+  std::atomic<std::uint64_t> seeds, failures, faults, outages_judged, virtual_ms;
   std::array<Batch, 256> batches;
 };
 
 void report(Board& board, std::uint64_t seed, const Outcome& outcome) {
   ++board.seeds;
-  board.expected_failures += outcome.shows_open_bug ? 1 : 0;
   board.faults += outcome.faults;
   board.outages_judged += outcome.outages_judged;
   board.virtual_ms += outcome.virtual_time / 1ms;
@@ -60,8 +58,6 @@ void report(Board& board, std::uint64_t seed, const Outcome& outcome) {
     if (settings.twice && simulate(batch.next, stacks, Detail::none).history != outcome.history) {
       outcome.violation = "replay: the seed took another course the second time";
     }
-    if (settings.is_strict && outcome.shows_open_bug && !outcome.violation)
-      outcome.violation = "resume: a replaced machine takes saved steps back";
     report(board, batch.next, outcome);
   }
   _exit(0);
@@ -108,8 +104,6 @@ int run_seeds(const Settings& settings) {
   fmt::print("{} of {} seeds failed; {} faults, {} standstills judged, {} s of virtual time\n",
              board.failures.load(), board.seeds.load(), board.faults.load(), board.outages_judged.load(),
              board.virtual_ms / 1000);
-  if (board.expected_failures > 0)
-    fmt::print("{} seeds lose saved steps by the open bug 567\n", board.expected_failures.load());
   if (board.failures > 0) fmt::print("Replay one with: --first SEED --trace events\n");
   return board.failures > 0 ? 1 : 0;
 }
@@ -131,7 +125,6 @@ int main(int argc, char** argv) {
   app.add_option("--trace", settings.detail, "Print what happens")
       ->transform(CLI::CheckedTransformer(details));
   app.add_flag("--twice", settings.twice, "Check that every seed replays exactly");
-  app.add_flag("--strict", settings.is_strict, "Count a loss by an open bug as a failure too");
   CLI11_PARSE(app, argc, argv);
   return spikemux::simulation::run_seeds(settings);
 }

@@ -209,6 +209,8 @@ Duration Network::heal(const std::vector<Route>& routes) {
 }
 
 bool Network::is_cut(const Node& from, const Node& to) const {
+  if (from.computer != to.computer && (shut_out_.contains(from.computer) || shut_out_.contains(to.computer)))
+    return true;
   return cuts_.contains({from.computer, to.computer});
 }
 

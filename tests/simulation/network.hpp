@@ -37,6 +37,8 @@ class Network {
   void detach(const Actor& actor, bool lost_power);
   /// Other computers now dial its successor. It can still dial them.
   void retire(Computer computer) { retired_.insert(computer); }
+  /// All others have a new secret, so nothing passes between it and them any more.
+  void shut_out(Computer computer) { shut_out_.insert(computer); }
 
   /// Whether one of its transports has a link to `peer`, or is opening one.
   static bool has_or_calls(const Transport& transport, Rank peer);
@@ -75,6 +77,7 @@ class Network {
   bool blocks_datagrams_ = false;
   std::multiset<Route> cuts_;
   std::set<Computer> retired_;
+  std::set<Computer> shut_out_;
 };
 
 }  // namespace spikemux::simulation

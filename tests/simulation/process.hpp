@@ -77,7 +77,6 @@ class Process final : public Actor, HostWitness, RunObserver {
   bool is_asked_to_stop = false;
   bool is_asked_to_move = false;
   bool fails_next_write = false;
-  Epoch started_in_when_replaced = 0;
   bool is_superseded = false;  ///< A longer run has taken its folder over, and may be recomputing the record.
   Duration next_compute_delay{};
 
@@ -87,10 +86,8 @@ class Process final : public Actor, HostWitness, RunObserver {
   Step resume_floor = 0;
   std::optional<checkpoint::Mark> mark;  ///< On its disk.
 
-  Epoch started_in = 0;  ///< The last epoch whose recovery it completed.
   Step started_after = 0;
   Step saved_step = 0;  ///< The last that it reported.
-  std::string notices;
   bool has_seen_disk_error = false;
   bool has_saved_since_start = false;
   std::optional<RunResult> result;

@@ -39,9 +39,8 @@ Outcome simulate(std::uint64_t seed, StackPool& stacks, Detail detail) {
   Timeline& timeline = world.timeline;
   timeline.after(time_limit, [&] { timeline.fail("stop: the faults have ended, but the run does not"); });
   timeline.run();
-  return {timeline.violation(),  timeline.history(),
-          world.faults.struck(), world.onlooker.outages_judged(),
-          timeline.now(),        world.cluster.shows_open_bug()};
+  return {timeline.violation(), timeline.history(), world.faults.struck(), world.onlooker.outages_judged(),
+          timeline.now()};
 }
 
 }  // namespace spikemux::simulation

@@ -11,7 +11,6 @@ struct Outcome {
   unsigned faults = 0;
   unsigned outages_judged = 0;
   Duration virtual_time{};
-  bool shows_open_bug = false;  ///< See Cluster.
 };
 
 /// What killed processes had allocated is never freed.

@@ -48,11 +48,6 @@ const char* describe(Dismissal dismissal) {
              "after a reboot or this machine's pause. So this machine cannot tell whether it was replaced "
              "while it waited. If it was, resume its successor instead, which may have saved later steps. If "
              "it was not, resume it";
-    case Dismissal::was_cut_off:
-      return "this machine could not reach the run's only other disk for a while, and that disk's machine "
-             "has "
-             "been resumed since. So this machine cannot tell whether it was replaced. If it was, resume its "
-             "successor instead, which may have saved later steps. If it was not, resume it";
     case Dismissal::no_answer:
       return "no answer";
     case Dismissal::no_progress:
@@ -71,7 +66,6 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       callbacks_(std::move(callbacks)),
       limits_(limits),
       vouching_(self_, own_, states_, callbacks_.shares_disk),
-      cut_watch_(self_, own_, callbacks_.shares_disk, callbacks_.knock, callbacks_.was_fellow),
       silences_(machine_count_),
       next_tick_(scheduler.now()) {
   own_.progress_timeout = limits.progress_timeout;
@@ -83,7 +77,7 @@ void Agreement::wait() {
 }
 
 void Agreement::turn() {
-  const Duration age = own_.age = callbacks_.age ? callbacks_.age() : Duration();
+  const Duration age = callbacks_.age ? callbacks_.age() : Duration();
   transport_.poll(*this);
   // Only now, since a message may tell of an epoch that the ranks have only just joined.
   if (callbacks_.look_at_ranks) look_at_ranks();
@@ -94,10 +88,6 @@ void Agreement::turn() {
   age_at_last_turn_ = age;
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
-  if (is_tick) {
-    const auto has_spoken = [&](Machine machine) { return silences_[machine].since_message <= 1; };
-    cut_watch_.on_tick(ranks_.intervals, has_spoken, scheduler_.now());
-  }
   if (is_tick) make_calls();
   if (is_tick || !senders.empty()) seek_voucher(is_tick);
   if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
@@ -228,7 +218,7 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   if (evicts(state, self_, own_)) return Dismissal::evicted;
   if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
   if (state.outdates(own_) || (own_.run != 0 && is_overtaken_by(state))) return Dismissal::outdated;
-  return cut_watch_.distrusts(from, state, scheduler_.now()) ? Dismissal::was_cut_off : Dismissal::none;
+  return Dismissal::none;
 }
 
 /// Whether the run has simulated without this member since its command began, and others are now starting

@@ -20,7 +20,6 @@
 #include <functional>
 #include <map>
 
-#include "launch/agreement/cut_watch.hpp"
 #include "launch/agreement/eviction.hpp"
 #include "launch/agreement/vouching.hpp"
 #include "spikemux/scheduler.hpp"
@@ -35,7 +34,6 @@ enum class Dismissal : std::uint8_t {
   outdated,      ///< It has missed an epoch, or its command has been followed by another.
   displaced,     ///< Another machine has its place in the others' list.
   only_witness,  ///< It may have been replaced while it waited, and no second disk would know.
-  was_cut_off,   ///< Likewise, and it was out of the other disk's reach.
   no_answer,     ///< The timeout has passed, and no majority can go on.
   no_progress,   ///< Likewise, the progress timeout.
 };
@@ -61,8 +59,6 @@ class Agreement final : private Receiver {
     /// For how long the member has stood still since the last call.
     std::function<Duration()> time_slept = {};
     Vouching::SharesDisk shares_disk = [](Machine /*machine*/) { return false; };
-    CutWatch::Knock knock = {};
-    CutWatch::WasFellow was_fellow = [](Machine /*machine*/) { return true; };
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
     /// For how long the member's command has been going, with all its sleeps.
@@ -153,7 +149,6 @@ class Agreement final : private Receiver {
   RankHealth ranks_;
   std::map<Machine, MemberState> states_;
   Vouching vouching_;
-  CutWatch cut_watch_;
   std::optional<Eviction> eviction_;  // while this member leads, and calls all
   std::vector<Silence> silences_;
   MachineSet unread_;  // the machines whose last message is yet to be considered, in any order

@@ -11,7 +11,7 @@ template <class State, class Visit>
 void for_each_number(State& state, Visit visit) {
   const auto each = [&](auto&... field) { (visit(field), ...); };
   each(state.run, state.phase, state.stop, state.revision, state.begun, state.attended, state.has_held_up,
-       state.progress_timeout, state.question, state.answer, state.slept, state.age, state.obstacle);
+       state.progress_timeout, state.question, state.answer, state.slept, state.obstacle);
 }
 
 template <class State>

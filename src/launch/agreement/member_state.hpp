@@ -105,11 +105,6 @@ struct MemberState {
   /// For how long it has stood still since its command began, or since its ranks last simulated with all.
   Duration slept = {};
 
-  // For CutWatch. Only the first is sent.
-  Duration age = {};                     ///< Of its command, until it starts its ranks.
-  bool had_two_disks = false;            ///< By its folder's mark.
-  std::optional<TimePoint> cut_at = {};  ///< When it found itself cut off, unless it has simulated since.
-
   bool has_slept() const { return slept > Duration(); }
   /// Its command has just been given, so the operator does not take it for replaced.
   bool is_operators_word() const { return phase < Phase::running && !has_slept(); }

@@ -1,38 +1,63 @@
-// Machines that are away may have evicted those that are here, and have saved steps that nobody here knows
-// of. So a list that leaves them out, or fills their places with empty disks, needs the user's word.
+// What the disks that a command lacks can have done, or can yet do. See journal/replaced-machines.md.
+//
+// They may have evicted those that are here, and have saved steps that nobody here knows of. Going on then
+// needs --accept-lost-steps. And they may come back after others have taken their places. That does no harm
+// while most disks stay, since one of those will know better. Otherwise a new secret must shut them out.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "launch/agreement/generation.hpp"
 #include "spikemux/communicator.hpp"
+#include "spikemux/digest.hpp"
 
 namespace spikemux::launch {
 
+/// See traces_of_secret().
+using SecretTraces = std::set<Digest>;
+
 /// What a folder knows of the last generation that it was in.
 struct Standing {
-  Machine listed = 0;       ///< The length of that list. 0 if the folder remembers none.
-  MachineSet places = {};   ///< Those of that list whose folder this is.
-  MachineSet evicted = {};  ///< Those that the generation lacks.
-  Epoch epoch = 0;          ///< Of the folder's mark. Without one, it has taken no part yet.
-  Machine disks = 0;        ///< Of that epoch. 0 if that is not known.
-  bool is_at_rest = false;  ///< Its command has ended in order, or nobody could yet vote in it.
+  Machine listed = 0;               ///< The length of that list. 0 if the folder remembers none.
+  MachineSet places = {};           ///< Those of that list whose folder this is.
+  MachineSet evicted = {};          ///< Those that the generation lacks.
+  std::set<MachineSet> tried = {};  ///< Likewise, for later generations that may have run.
+  Digest disk = 0;                  ///< Differs between the folders of a generation.
+  Epoch epoch = 0;                  ///< Of the folder's mark. Without one, it has taken no part yet.
+  Epoch joined = 0;                 ///< All folders note an epoch before any has a mark of it.
+  Epoch missed = 0;                 ///< One that it knows to have begun without it, since its mark.
+  Machine disks = 0;                ///< Of the mark's epoch. 0 if that is not known.
+  SecretTraces secret = {};         ///< Likewise.
+  bool is_at_rest = false;          ///< Its command has ended in order, or nobody could yet vote in it.
+  bool is_copy = false;             ///< Another folder did that work, and may still exist.
+  bool is_gathered = false;         ///< The user has put it into a member's folder.
+
+  /// Whether it has taken part in that epoch, or in a later one.
+  bool has_reached(Epoch wanted) const { return epoch >= wanted || (joined >= wanted && missed < wanted); }
 
   void put(ByteWriter& writer) const;
   static Standing get(ByteReader& reader);
 };
 
-/// Whether so many of a generation's machines, on so many disks, can evict the rest.
-inline bool can_go_on_alone(std::size_t machines, std::size_t disks, std::size_t of_machines) {
-  return 2 * machines > of_machines && disks > 1;
+void put_traces(ByteWriter& writer, const SecretTraces& traces);
+SecretTraces get_traces(ByteReader& reader);
+
+/// Whether so many of a generation's disks may take in others under the same secret.
+inline bool are_enough_to_stay(std::size_t staying, std::size_t disks) {
+  return staying > 1 && 2 * staying > disks;
 }
 
 /// What the folders that are here lack of the last generation that any of them was in.
 struct Absence {
   Machine listed = 0;
-  MachineSet machines = {};         ///< In a list of that length.
-  bool may_have_gone_on = false;    ///< If the run has --evict-after.
-  bool leaves_one_witness = false;  ///< Of several disks, only one is here.
+  MachineSet machines = {};       ///< In a list of that length.
+  std::size_t disks = 0;          ///< Of that generation.
+  std::size_t staying = 0;        ///< Of those, the ones that members work in.
+  bool may_have_gone_on = false;  ///< If the run has --evict-after.
+  bool have_gone_on = false;      ///< A folder knows of an epoch that none here was in.
+  bool needs_new_secret = false;
+  bool leaves_one_witness = false;  ///< Of several disks, only one is here, even as a gathered copy.
 };
 
 Absence find_absence(std::span<const Standing> folders);

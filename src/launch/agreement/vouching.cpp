@@ -5,6 +5,9 @@
 namespace spikemux::launch {
 namespace {
 
+/// Ranks that wake can finish an interval or two on what had come before.
+constexpr std::uint64_t intervals_from_buffers = 3;
+
 /// A shorter sleep leaves hardly any time to replace the machine and a second one, or to put one back whole.
 bool has_slept_long(const MemberState& state) { return state.slept > std::chrono::seconds(5); }
 

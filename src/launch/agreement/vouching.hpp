@@ -7,7 +7,7 @@
 // has an epoch that the waiting machine has missed, which dismisses that.
 //
 // A command that has not started its ranks needs no voucher, since it is the operator's word. That ends when
-// it stands still, and it then needs one even to take the terms. For a cut, see cut_watch.hpp.
+// it stands still, and it then needs one even to take the terms. Its folders are judged; see rivals.hpp.
 //
 // Nor does a script's run need one. It ends with its first machine's launcher, so that has been in every
 // epoch, and dismisses a machine that has missed one.
@@ -19,9 +19,6 @@
 #include "launch/agreement/member_state.hpp"
 
 namespace spikemux::launch {
-
-/// Ranks that wake can finish an interval or two on what had come before.
-inline constexpr std::uint64_t intervals_from_buffers = 3;
 
 class Vouching {
  public:

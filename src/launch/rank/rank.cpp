@@ -86,7 +86,7 @@ class RankRun {
                        origin_to_load(job_.manifest),
                        !job_.lacks_machines,
                        label_of(job_.manifest),
-                       job_.accepts_lost_steps,
+                       job_.accepts_lost_steps && context_.notes.started == 0,
                        /*needs_final_state=*/false,
                        job_.witness.get(),
                        job_.manifest.run};

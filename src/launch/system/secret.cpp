@@ -41,6 +41,12 @@ Bytes read_secret(const Path& file) {
   return {bytes.begin(), bytes.end()};
 }
 
+Digest few_bits_of(ByteView secret) { return checksum(secret) & 0xffff; }
+
+std::set<Digest> traces_of_secret(ByteView secret, const Path& file) {
+  return {few_bits_of(secret), checksum(text_bytes(absolute(file).lexically_normal().native()))};
+}
+
 bool is_readable_by_all(const Path& file) {
   using std::filesystem::perms;
   Path path = resolved(file);

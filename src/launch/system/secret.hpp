@@ -1,6 +1,9 @@
 // The run's secret, and ids from the system's randomness.
 #pragma once
 
+#include <set>
+
+#include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::launch {
@@ -13,6 +16,12 @@ Bytes random_secret();
 /// The file's bytes, without the white space at their end. Throws InputError if they are too few to withstand
 /// guessing, or if every user can read them.
 Bytes read_secret(const Path& file);
+
+/// For places that every user can see. So few bits cannot confirm a guessed secret.
+Digest few_bits_of(ByteView secret);
+
+/// What shows that a secret is not new: its text, or its file, which old machines may read again.
+std::set<Digest> traces_of_secret(ByteView secret, const Path& file);
 
 /// Judges by the file's permissions and those of all folders above it.
 bool is_readable_by_all(const Path& file);

@@ -8,6 +8,6 @@ add_test(NAME simulation.AgreesOnGenerations COMMAND generation_simulation 1 300
 # Of 3,000 seeds, only the first and last of these catch a launcher that forgets an unfinished vote.
 add_test(NAME simulation.RemembersUnfinishedVotes COMMAND generation_simulation 1947 11)
 add_test(NAME simulation.EvictsAmongManyMachines COMMAND generation_simulation large 150)
-add_test(NAME simulation.ReplacedMachinesLoseStepsOnlyByOpenBugs COMMAND generation_simulation ways 600)
+add_test(NAME simulation.ReplacedMachinesLoseNoStep COMMAND generation_simulation successions 600)
 set_tests_properties(simulation.AgreesOnGenerations simulation.RemembersUnfinishedVotes simulation.EvictsAmongManyMachines
-                     simulation.ReplacedMachinesLoseStepsOnlyByOpenBugs PROPERTIES LABELS simulation TIMEOUT 900 COST 200)
+                     simulation.ReplacedMachinesLoseNoStep PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

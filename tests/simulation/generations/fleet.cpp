@@ -143,7 +143,7 @@ void Fleet::begin_epoch(Machine machine, Epoch epoch) {
   Node& node = nodes_[machine];
   node.folder.epoch = epoch;
   node.snapshots.push_back(node.folder);
-  node.note = {epoch, epoch, node.note.value_or(Note()).probation};
+  node.note = {epoch, epoch};
   if (is_alive(machine)) node.process->notes->started = node.process->notes->joined = epoch;
 }
 
@@ -160,19 +160,8 @@ void Fleet::save(const Generation& generation) {
     Node& node = nodes_[machine];
     node.folder.saved_step = saved_step_;
     ++node.process->notes->intervals;
-    const bool was_broken =
-        timeline_.now() - std::exchange(node.process->lease_from, timeline_.now()) > rank_period;
-    if (Duration& left = node.note.value().probation; left > Duration())
-      left = was_broken ? node.limits.timeout + rank_period : left - rank_period;
   }
-  if (may_report(generation)) reported_step_ = saved_step_;
-}
-
-bool Fleet::may_report(const Generation& generation) const {
-  const auto is_past_probation = [&](Machine each) {
-    return nodes_[each].note.value().probation <= Duration();
-  };
-  return way_ != Way::leases || disks_of(those_of(generation.machines, is_past_probation)) > 1;
+  reported_step_ = saved_step_;
 }
 
 std::size_t Fleet::disks_of(const MachineSet& machines) const {

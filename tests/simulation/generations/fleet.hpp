@@ -8,10 +8,6 @@
 
 namespace spikemux::simulation {
 
-/// A way to keep replaced machines from taking steps back. The program has `knocks`, and the stand-ins add
-/// the later ones to that. journal/replaced-machines.md compares them.
-enum class Way : std::uint8_t { of_0_7_1, knocks, leases, new_secret };
-
 class Fleet {
  public:
   /// One start of a machine's launcher.
@@ -21,8 +17,7 @@ class Fleet {
     std::unique_ptr<launch::RankNotes> notes;
     bool had_other_disks = false;
     bool has_new_ranks = false;
-    Duration slept{};       ///< Since its SleepWatch was last asked.
-    Duration lease_from{};  ///< When it began, or last simulated with all.
+    Duration slept{};  ///< Since its SleepWatch was last asked.
 
     // Set by faults.
     Duration reads_for{};  ///< Before it meets the others.
@@ -41,7 +36,6 @@ class Fleet {
   struct Note {
     Epoch begun = 0;
     Epoch in_folder = 0;
-    Duration probation = {};  ///< With leases: for how long it must yet simulate without a break.
   };
 
   struct Folder {
@@ -62,9 +56,6 @@ class Fleet {
 
   Fleet(Timeline& timeline, Machine count, const launch::Limits& limits);
 
-  void set_way(Way way) { way_ = way; }
-  /// The next start waits for CutWatch::probation.
-  void rest_on_one_disk() { rests_on_one_disk_ = true; }
   /// As if that step had been reported.
   void expect_step(std::uint64_t step) { reported_step_ = std::max(reported_step_, step); }
   /// Without it, a loss fails the story.
@@ -101,7 +92,6 @@ class Fleet {
   void wait_in(const launch::Generation& generation, const launch::MachineSet& awake);
   void join(const launch::Generation& generation);
   void begin_epoch(Machine machine, Epoch epoch);
-  bool may_report(const launch::Generation& generation) const;
   void save(const launch::Generation& generation);
   std::vector<Route> cuts_in(const launch::Generation& generation) const;
 
@@ -116,8 +106,6 @@ class Fleet {
   std::uint64_t saved_step_ = 0;
   std::uint64_t reported_step_ = 0;
   unsigned generations_run_ = 0;
-  Way way_ = Way::knocks;
-  bool rests_on_one_disk_ = false;
 };
 
 std::string describe(const launch::Generation& generation);

@@ -52,17 +52,10 @@ class Fleet::Launcher final : Receiver {
     const Folder& folder = node_.folder;
     const bool has_note = folder.has_run && node_.note;
     const Note note = has_note ? *node_.note : Note();
-    return {
-        .history = History::blank(fleet_.machines_.count()),
-        .run = folder.has_run ? run_id : 0,
-        .begun = std::max(folder.epoch, note.begun),
-        .has_current_disk = has_note && folder.epoch >= note.in_folder,
-        .had_two_disks = folder.epoch != 0 && fleet_.disks_of(all_machines(fleet_.machines_.count())) == 2};
-  }
-
-  CutWatch::Knock knock() {
-    if (fleet_.way_ == Way::of_0_7_1) return {};
-    return [this](Machine other) { return !fleet_.cuts_.contains({machine_, other}); };
+    return {.history = History::blank(fleet_.machines_.count()),
+            .run = folder.has_run ? run_id : 0,
+            .begun = std::max(folder.epoch, note.begun),
+            .has_current_disk = has_note && folder.epoch >= note.in_folder};
   }
 
   std::optional<MemberState> start() {
@@ -74,7 +67,6 @@ class Fleet::Launcher final : Receiver {
                              },
                          .time_slept = [this] { return std::exchange(process_.slept, {}); },
                          .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_),
-                         .knock = knock(),
                          .age = [this, began = now()] { return now() - began; }});
     const MemberState& own = agreement.own();
     StartClock clock(now());
@@ -87,28 +79,20 @@ class Fleet::Launcher final : Receiver {
       return true;
     };
     bool goes_on = turn_until([&] { return own.terms.has_value(); });
-    const Duration delay = fleet_.rests_on_one_disk_ ? CutWatch::probation : process_.loads_for;
-    goes_on = goes_on && turn_until([&, end = now() + delay] { return now() >= end; });
+    goes_on = goes_on && turn_until([&, end = now() + process_.loads_for] { return now() >= end; });
     if (goes_on) agreement.set_phase(Phase::ready);
     goes_on = goes_on && turn_until([&] { return agreement.may_start(); });
     if (goes_on) agreement.set_phase(Phase::running);
     hang_up();
     if (!goes_on) return {};
     MemberState state = own;
-    const Duration probation = first_state().has_current_disk ? node_.note.value().probation
-                               : state.attended == 0          ? Duration()
-                                                              : node_.limits.timeout;
-    node_.note = {state.begun, node_.folder.epoch, probation};
+    node_.note = {state.begun, node_.folder.epoch};
     node_.folder.has_run = true;
     return state;
   }
 
   bool turn(Agreement& agreement) {
     agreement.wait();
-    if (fleet_.way_ == Way::leases && fleet_.timeline_.now() - process_.lease_from > node_.limits.timeout) {
-      process_.dismissal = Dismissal::no_answer;
-      return false;
-    }
     agreement.turn();
     process_.dismissal = agreement.dismissal();
     return process_.dismissal == Dismissal::none;
@@ -136,8 +120,7 @@ class Fleet::Launcher final : Receiver {
                           {.look_at_ranks = look,
                            .on_entering = [&](const History& history) { state.history = history; },
                            .time_slept = [this] { return std::exchange(process_.slept, {}); },
-                           .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_),
-                           .knock = knock()},
+                           .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_)},
                           node_.limits);
       while (goes_on() && !std::exchange(process_.agreement_process_dies, false)) turn(agreement);
       hang_up();
@@ -159,7 +142,6 @@ void Fleet::start(Machine machine) {
   Process& process = processes_.emplace_back();
   process.name = fmt::format("host {}", machine);
   process.scheduler = make_scheduler(timeline_, process);
-  process.lease_from = timeline_.now();
   nodes_[machine].process = &process;
   timeline_.start(process, [this, machine, &process] { Launcher(*this, machine, process).run(); });
 }

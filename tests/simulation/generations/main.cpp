@@ -28,30 +28,21 @@ Verdict tell_large_story(spikemux::Machine count, StackPool& stacks) {
   return large_story(timeline, count)->tell();
 }
 
-/// Prints what each way loses and costs. False unless the program's own loses steps by exactly its open bugs.
-bool compare_ways(std::uint64_t seeds, StackPool& stacks) {
-  constexpr std::array names{"0.7.1", "knocks", "leases", "new secret"};
-  const std::set<int> open_bugs{565, 566, 567};
-  std::set<int> shown;
-  for (const Way way : {Way::of_0_7_1, Way::knocks, Way::leases, Way::new_secret}) {
-    std::map<int, std::vector<std::uint64_t>> losses;
-    std::uint64_t words = 0;
-    spikemux::Duration longest{};
-    for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
-      const Succession played = play_succession(seed, way, stacks, Detail::none);
-      if (played.loses_steps) losses[played.bug].push_back(seed);
-      words += played.needs_word ? 1 : 0;
-      longest = std::max(longest, played.unreported);
-    }
-    fmt::print("{}: {} of {} need the user's word, and up to {:.1f} s pass before a report\n",
-               names.at(static_cast<std::size_t>(way)), words, seeds, spikemux::to_seconds(longest));
-    for (const auto& [bug, its_seeds] : losses) {
-      fmt::print("  bug {}: {} lose steps, such as seeds {}\n", bug, its_seeds.size(),
-                 fmt::join(std::span(its_seeds).first(std::min<std::size_t>(its_seeds.size(), 9)), " "));
-      if (way == Way::knocks) shown.insert(bug);
-    }
+/// False if any history loses steps, or if none would without a new secret.
+bool play_successions(std::uint64_t seeds, StackPool& stacks) {
+  std::vector<std::uint64_t> losses;
+  std::uint64_t words = 0, prevented = 0;
+  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+    const Succession played = play_succession(seed, true, stacks, Detail::none);
+    if (played.loses_steps) losses.push_back(seed);
+    if (!played.needs_word) continue;
+    ++words;
+    prevented += play_succession(seed, false, stacks, Detail::none).loses_steps ? 1 : 0;
   }
-  return shown == open_bugs;
+  fmt::print(
+      "{} of {} seeds failed: {}\n{} need the user's word, and {} would lose steps with the same secret\n",
+      losses.size(), seeds, losses, words, prevented);
+  return losses.empty() && prevented > 0;
 }
 
 /// What killed launchers had allocated is never freed.
@@ -64,15 +55,15 @@ bool compare_ways(std::uint64_t seeds, StackPool& stacks) {
 
 int main(int count, char** words) {
   if (count != 3) {
-    fmt::print(
-        stderr,
-        "usage: generation_simulation FIRST_SEED SEEDS | large MACHINES | ways SEEDS | succession SEED\n");
+    fmt::print(stderr,
+               "usage: generation_simulation FIRST_SEED SEEDS | large MACHINES | successions SEEDS | "
+               "succession SEED\n");
     return 2;
   }
   StackPool stacks;
-  if (words[1] == std::string_view("ways")) end(compare_ways(std::stoull(words[2]), stacks));
+  if (words[1] == std::string_view("successions")) end(play_successions(std::stoull(words[2]), stacks));
   if (words[1] == std::string_view("succession"))
-    end(!play_succession(std::stoull(words[2]), Way::knocks, stacks, Detail::events).loses_steps);
+    end(!play_succession(std::stoull(words[2]), true, stacks, Detail::events).loses_steps);
   const bool is_large = words[1] == std::string_view("large");
   const std::uint64_t first = is_large ? 1 : std::stoull(words[1]);
   const std::uint64_t seeds = is_large ? 1 : std::stoull(words[2]);

@@ -21,8 +21,11 @@ enum class Fate : std::uint8_t { intact, lost, put_back, put_back_with_memory };
 /// stay move between the two.
 class SuccessionStory final : public Story {
  public:
-  SuccessionStory(Timeline& timeline, Chance& plan, Way way)
-      : Story(timeline, plan.between(2, 5), 5s), plan_(plan), way_(way), later_(timeline, all_.size(), {}) {
+  SuccessionStory(Timeline& timeline, Chance& plan, bool demands_secret)
+      : Story(timeline, plan.between(2, 5), 5s),
+        plan_(plan),
+        demands_secret_(demands_secret),
+        later_(timeline, all_.size(), {}) {
     const Machine disks = plan_.between(2, all_.size()), first = plan_.pick(all_);
     const Machine replaced_disks = plan_.one_in(2) ? 1 : plan_.between(1, disks - 1);
     bad_disk_ = plan_.between(replaced_disks, disks - 1);
@@ -32,7 +35,6 @@ class SuccessionStory final : public Story {
         Fleet::Node& node = (*fleet)[(first + nth) % all_.size()];
         node.disk = disk;
         node.limits = {evicts_ ? std::optional(evict_after_) : std::nullopt, timeout, timeout};
-        fleet->set_way(way);
       }
     }
     replaced_ = those_of(all_, [&](Machine machine) { return fleet_[machine].disk < replaced_disks; });
@@ -56,6 +58,10 @@ class SuccessionStory final : public Story {
                     fmt::join(replaced_, ","), all_.size(), fleet_.disks_of(replaced_), fleet_.disks_of(all_),
                     are_paused_ ? "paused" : "cut off", static_cast<int>(old_), static_cast<int>(fate_),
                     evicts_);
+    for (const Machine machine : replaced_) {
+      if ((backed_up_disks_ >> fleet_[machine].disk.value() & 1) != 0)
+        later_[machine].folder = fleet_[machine].folder;
+    }
     fleet_.cut(routes_around(replaced_));
     for (const Machine machine : old_ == Old::simulating ? staying_ : all_) fleet_.crash(machine);
     if (old_ == Old::resuming) std::ranges::for_each(replaced_, std::bind_front(&Fleet::start, &fleet_));
@@ -67,32 +73,34 @@ class SuccessionStory final : public Story {
   }
 
   Absence absence() {
-    std::vector<Standing> folders;
-    for (const Machine machine : staying_) {
+    std::vector<Standing> folders(all_.size());
+    for (const Machine machine : all_) {
       const auto shares = [&](Machine other) { return fleet_[other].disk == fleet_[machine].disk; };
-      folders.push_back({.listed = static_cast<Machine>(all_.size()),
-                         .places = those_of(all_, shares),
-                         .epoch = fleet_[machine].folder.epoch,
-                         .disks = static_cast<Machine>(fleet_.disks_of(all_))});
+      const bool is_successor = contains(replaced_, machine);
+      const Fleet::Folder& folder = (is_successor ? later_ : fleet_)[machine].folder;
+      if (!folder.has_run) continue;
+      folders[machine] = {.listed = static_cast<Machine>(all_.size()),
+                          .places = those_of(all_, shares),
+                          .disk = fleet_[machine].disk.value(),
+                          .epoch = folder.epoch,
+                          .disks = static_cast<Machine>(fleet_.disks_of(all_)),
+                          .is_copy = is_successor};
     }
     return find_absence(folders);
   }
 
   void run_with_successors() {
     const Absence absent = absence();
-    const bool are_rivals = evicts_ && absent.may_have_gone_on;
-    const bool is_refused = are_rivals && way_ != Way::of_0_7_1;
-    has_new_secret_ = way_ == Way::new_secret && absent.leaves_one_witness;
-    result = {.bug = bug_of(are_rivals), .needs_word = is_refused || has_new_secret_};
+    const bool is_refused = evicts_ && absent.may_have_gone_on;
+    has_new_secret_ = demands_secret_ && absent.needs_new_secret;
+    result.needs_word = is_refused || has_new_secret_;
+    if (result.needs_word && fleet_.disks_of(replaced_) == 1 && fleet_.disks_of(all_) > 2)
+      timeline_.fail("one lost disk of three or more needs the user's word");
     // The refusal tells the user to end them, and to accept the loss of what they have saved.
     if (is_refused) std::ranges::for_each(replaced_, std::bind_front(&Fleet::crash, &fleet_));
-    if (absent.leaves_one_witness && way_ != Way::of_0_7_1) later_.rest_on_one_disk();
     for (const Machine machine : staying_) move(fleet_[machine], later_[machine]);
     std::ranges::for_each(all_, std::bind_front(&Fleet::start, &later_));
-    for (Duration left = plan_.spread(1s, 3 * timeout); left > Duration(); left -= 100ms) {
-      timeline_.sleep(100ms);
-      if (later_.reported_step() == 0) result.unreported += 100ms;
-    }
+    timeline_.sleep(plan_.spread(1s, 3 * timeout));
     std::ranges::for_each(all_, std::bind_front(&Fleet::crash, &later_));
     result.loses_steps |= !is_refused && later_.reported_step() > 0 && fleet_.reported_step() > step_at_cut_;
     fleet_.expect_step(later_.reported_step());
@@ -125,26 +133,19 @@ class SuccessionStory final : public Story {
     std::ranges::for_each(staying_, std::bind_front(&Fleet::start, &fleet_));
   }
 
-  int bug_of(bool are_rivals) const {
-    if (are_rivals && old_ == Old::simulating) return 563;
-    if (fleet_.disks_of(staying_) > 1 || fate_ == Fate::intact) return 0;
-    if (old_ == Old::switched_off) return 567;
-    if (fleet_.disks_of(replaced_) > 1) return 565;
-    return fate_ == Fate::put_back_with_memory ? 566 : old_ == Old::resuming ? 564 : 0;
-  }
-
   static void move(const Fleet::Node& from, Fleet::Node& to) {
     to.folder = from.folder;
     to.note = from.note;
   }
 
   Chance& plan_;
-  Way way_;
+  bool demands_secret_;
   Fleet later_;
   bool evicts_ = plan_.one_in(2);
   Old old_ = plan_.pick({Old::simulating, Old::resuming, Old::switched_off});
   bool are_paused_ = plan_.one_in(3) && old_ != Old::switched_off;
   Fate fate_ = plan_.pick({Fate::intact, Fate::lost, Fate::put_back, Fate::put_back_with_memory});
+  std::uint64_t backed_up_disks_ = plan_.bits();  // Their successors bring a copy of the folder.
   Machine bad_disk_ = 0;
   MachineSet replaced_;
   MachineSet staying_;
@@ -155,10 +156,10 @@ class SuccessionStory final : public Story {
 
 }  // namespace
 
-Succession play_succession(std::uint64_t seed, Way way, StackPool& stacks, Detail detail) {
+Succession play_succession(std::uint64_t seed, bool demands_secret, StackPool& stacks, Detail detail) {
   Timeline timeline(seed, stacks, detail);
   Chance plan(~seed);
-  SuccessionStory story(timeline, plan, way);
+  SuccessionStory story(timeline, plan, demands_secret);
   if (const Verdict verdict = story.tell(); verdict.violation)
     throw Error(fmt::format("seed {}: {}", seed, *verdict.violation));
   return story.result;

@@ -34,17 +34,6 @@ std::string name_for(Digest subject) { return fmt::format("{}{:016x}-", prefix, 
 
 Path own_file(const std::string& name) { return fmt::format("{}/{}{}", shared_memory, name, geteuid()); }
 
-/// Differs for any copy of the folder.
-Digest identity_of(const Path& folder, std::uint64_t run) {
-  struct statx status {};
-  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 && shows_broken_file(errno))
-    throw ReadFailure("examine", folder, errno);
-  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  const std::array<std::uint64_t, 3> words{
-      status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
-  return checksum(std::as_bytes(std::span(words)), run);
-}
-
 std::vector<Path> notes_named(std::string_view start) try {
   std::vector<Path> notes;
   for (const std::string& name : make_system_disk()->list(shared_memory)) {
@@ -98,6 +87,16 @@ bool is_superseded(const std::string& name, const Path& folder) {
 }
 
 }  // namespace
+
+Digest identity_of(const Path& folder, std::uint64_t run) {
+  struct statx status {};
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 && shows_broken_file(errno))
+    throw ReadFailure("examine", folder, errno);
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  const std::array<std::uint64_t, 3> words{
+      status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
+  return checksum(std::as_bytes(std::span(words)), run);
+}
 
 MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint64_t run)
     : folder_(std::move(folder)), identity_(identity_of(folder_, run)) {

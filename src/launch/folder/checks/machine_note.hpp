@@ -9,6 +9,9 @@
 
 namespace spikemux::launch {
 
+/// Differs for any copy of the folder.
+Digest identity_of(const Path& folder, std::uint64_t run = 0);
+
 class MachineNote {
  public:
   struct Memory {

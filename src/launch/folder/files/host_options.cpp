@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/reading.hpp"
+#include "launch/folder/checks/machine_note.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/system/files.hpp"
@@ -57,22 +58,43 @@ bool has_another_list(const Path& folder, const HostOptions& own) try {
   return false;
 }
 
-std::string text_for(const HostOptions& host_options, const Options& options, const MachineSet& evicted) {
-  Json json = {{"format", format_version},
-               {"hosts", host_options.hosts},
-               {"host_index", host_options.index.value()},
-               {"secret_file", json_of_path(absolute(host_options.secret_file))},
-               {"options", own_part(options)}};
-  if (!evicted.empty()) json["evicted"] = evicted;
-  return checked_text(json);
+/// Calls `visit` with each field that `earlier` has.
+template <class Each, class Visit>
+void for_each_key(Each& standing, Visit visit) {
+  visit("listed", standing.listed);
+  visit("places", standing.places);
+  visit("evicted", standing.evicted);
+  visit("tried", standing.tried);
+  visit("epoch", standing.epoch);
+  visit("joined", standing.joined);
+  visit("missed", standing.missed);
+  visit("secret", standing.secret);
+  visit("at_rest", standing.is_at_rest);
+  visit("copy", standing.is_copy);
 }
 
 /// Empty if the file is damaged.
-Standing standing_in(const Path& file) try {
+Standing standing_in(const Path& file, Epoch epoch) try {
   const Json json = parse_checked(read_file(file).value_or(""), format_version);
   const std::string hosts = json.at("hosts");
-  const auto listed = static_cast<Machine>(std::ranges::count(hosts, ',') + (hosts.ends_with(',') ? 0 : 1));
-  return {listed, {json.at("host_index").get<Machine>()}, json.value("evicted", MachineSet())};
+  const Digest identity = identity_of(file.parent_path());
+  Standing latest{
+      .listed = static_cast<Machine>(std::ranges::count(hosts, ',') + (hosts.ends_with(',') ? 0 : 1)),
+      .places = {json.at("host_index").get<Machine>()},
+      .evicted = json.value("evicted", MachineSet()),
+      .tried = json.value("tried", std::set<MachineSet>()),
+      .epoch = epoch,
+      .joined = json.value("joined", Epoch()),
+      .secret = json.value("secret", SecretTraces()),
+      .is_copy = json.value("folder", identity) != identity};
+  if (!json.contains("earlier") || json["earlier"].at("epoch") != epoch) return latest;
+  Standing earlier;
+  for_each_key(earlier, [&](const char* key, auto& field) { json["earlier"].at(key).get_to(field); });
+  earlier.joined = std::max(earlier.joined, latest.joined);
+  earlier.is_copy |= latest.is_copy;
+  if (!latest.evicted.empty()) latest.tried.insert(latest.evicted);
+  if (earlier.listed == latest.listed) earlier.tried.merge(latest.tried);
+  return earlier;
 } catch (const FormatError&) {
   return {};
 } catch (const Json::exception&) {
@@ -144,33 +166,63 @@ void forget_other_machines(const Path& folder, const HostOptions& host_options, 
   }
 }
 
-void remember_host_options(const Path& folder, const HostOptions& host_options, const Options& options,
+void remember_host_options(const Path& folder, const MachineCommand& command, const Standing& found,
                            EarlierFiles& earlier, Disk& disk) {
+  const HostOptions& host_options = command.host_options;
   if (has_another_list(folder, host_options)) forget_other_machines(folder, host_options, earlier, disk);
   if (host_options.hosts.empty()) return;
-  const std::string text = text_for(host_options, options, {});
+  Json json = {{"format", format_version},
+               {"hosts", host_options.hosts},
+               {"host_index", host_options.index.value()},
+               {"secret_file", json_of_path(absolute(host_options.secret_file))},
+               {"options", own_part(command.options)},
+               {"secret", command.secret},
+               {"folder", identity_of(folder)}};
+  if (found.disks > 1 || found.missed != 0)
+    for_each_key(found, [&](const char* key, const auto& field) { json["earlier"][key] = field; });
+  const std::string text = checked_text(json);
   const Path file = machine_file(folder, *host_options.index);
   if (is_known_to_hold(file, text)) return;
   earlier.keep(file);
   replace_file(file, text, disk);
 }
 
-void remember_eviction(Disk& disk, const Path& folder, const HostOptions& host_options,
-                       const Options& options, const MachineSet& evicted) {
-  replace_file(machine_file(folder, host_options.index.value()), text_for(host_options, options, evicted),
-               disk);
+void remember_generations(Disk& disk, const Path& folder, const HostOptions& host_options, Machine listed,
+                          const History& history, Epoch joined) try {
+  const Path file = machine_file(folder, host_options.index.value());
+  const std::string before = read_file(file).value_or("");
+  Json json = parse_checked(before, format_version);
+  for (const char* key : {"evicted", "tried"}) json.erase(key);
+  const auto evicted_in = [&](const Generation& each) {
+    return without(all_machines(listed), each.machines);
+  };
+  if (!evicted_in(history.ran).empty()) json["evicted"] = evicted_in(history.ran);
+  for (const Generation& each : history.entered) json["tried"].push_back(evicted_in(each));
+  if (joined != 0) json["joined"] = joined;
+  if (const std::string text = checked_text(json); text != before) replace_file(file, text, disk);
+} catch (const FormatError&) {  // A folder that has lost the file is judged more strictly.
 }
 
-Standing recall_standing(const Path& folder) {
+Standing recall_standing(const Path& folder, Epoch epoch) {
   const std::vector<Path> files = machine_files(folder);
-  Standing standing;
-  std::set<Machine> places;
+  std::vector<Standing> all;
   for (const Path& file : files) {
-    Standing each = standing_in(file);
+    Standing each = standing_in(file, epoch);
     // A folder that all share knows all, and a thousand machines must not each read a thousand files.
-    if (each.listed == files.size()) return {each.listed, all_machines(each.listed)};
+    if (each.listed == files.size() && each.joined == 0 && each.missed == 0 && each.tried.empty())
+      return {.listed = each.listed, .places = all_machines(each.listed), .epoch = epoch};
+    if (each.listed != 0 || each.missed != 0) all.push_back(std::move(each));
+  }
+  if (all.empty()) return {.epoch = epoch};
+  Standing standing = std::ranges::max(
+      all, {}, [](const Standing& each) { return std::tuple(each.joined, each.evicted.size()); });
+  std::set<Machine> places;
+  for (const Standing& each : all) {
+    standing.missed = std::max(standing.missed, each.missed);
+    standing.is_copy &= each.is_copy;  // Machines may see one folder differently.
+    if (each.listed != standing.listed) continue;
     places.insert(each.places.begin(), each.places.end());
-    if (standing.listed == 0 || each.evicted.size() > standing.evicted.size()) standing = std::move(each);
+    if (each.joined == standing.joined) standing.tried.insert(each.tried.begin(), each.tried.end());
   }
   standing.places.assign(places.begin(), places.lower_bound(standing.listed));
   return standing;

@@ -1,4 +1,5 @@
-// DIR/machine-N.json: a machine's place in --hosts, and its own options, kept for `resume`.
+// DIR/machine-N.json: a machine's place in --hosts, its own options and its folder's standing, kept for
+// `resume`.
 #pragma once
 
 #include <optional>
@@ -36,14 +37,22 @@ Options recall_own_options(const Path& folder, const HostOptions& host_options);
 void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier,
                            Disk& disk);
 
-/// Also forgets the files of other lists of machines.
-void remember_host_options(const Path& folder, const HostOptions& host_options, const Options& options,
+/// What a machine's file keeps of its command.
+struct MachineCommand {
+  HostOptions host_options;
+  Options options;
+  SecretTraces secret;
+};
+
+/// Also forgets the files of other lists of machines. The folder keeps the standing that the command has
+/// `found` until it has a mark of another epoch.
+void remember_host_options(const Path& folder, const MachineCommand& command, const Standing& found,
                            EarlierFiles& earlier, Disk& disk);
 
-/// Before this machine joins a generation that lacks the `evicted`.
-void remember_eviction(Disk& disk, const Path& folder, const HostOptions& host_options,
-                       const Options& options, const MachineSet& evicted);
-/// As much of it as these files tell.
-Standing recall_standing(const Path& folder);
+/// Before this machine joins the latest generation of `history`, and when it has `joined` an epoch.
+void remember_generations(Disk& disk, const Path& folder, const HostOptions& host_options, Machine listed,
+                          const History& history, Epoch joined = 0);
+/// As much of it as these files tell, if the folder's mark has that `epoch`.
+Standing recall_standing(const Path& folder, Epoch epoch);
 
 }  // namespace spikemux::launch

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,7 @@ struct Manifest {
   /// Of a run with a log of changes: its script's min_delay. Otherwise 0.
   Step slice_steps = 0;
   std::optional<ScriptEnd> script_end = {};  ///< Once such a run has been resumed. See parting.hpp.
+  std::set<Digest> used_secrets = {};        ///< Traces of those that earlier commands had on several disks.
 
   // Of a branch.
   std::optional<Origin> origin = {};       ///< Its folder may differ between machines.

@@ -5,7 +5,6 @@
 #include <csignal>
 #include <utility>
 
-#include "launch/start/members/knocker.hpp"
 #include "launch/start/session/model_transfer.hpp"
 #include "launch/status/console.hpp"
 #include "launch/system/signals.hpp"
@@ -44,8 +43,6 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
        .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
        .shares_disk = shares_disk,
-       .knock = make_knocker(launchers),
-       .was_fellow = was_fellow,
        .is_displaced = is_displaced},
       {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout, job.is_served});
   const MemberState& own = agreement.own();

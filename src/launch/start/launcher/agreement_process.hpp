@@ -22,8 +22,6 @@ struct AgreementProcess {
   pid_t launcher_pid = 0;
   std::function<bool()> is_displaced;
   Vouching::SharesDisk shares_disk;
-  std::vector<Endpoint> launchers;
-  CutWatch::WasFellow was_fellow;
 
   /// Returns why this machine must leave, or nothing once `memory` is in another generation.
   std::optional<Outcome> serve(Transport& transport) const;

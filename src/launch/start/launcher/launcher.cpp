@@ -7,8 +7,8 @@
 
 #include "launch/start/launcher/agreement_process.hpp"
 #include "launch/start/launcher/doorman.hpp"
+#include "launch/start/launcher/fence.hpp"
 #include "launch/start/launcher/rank_starter.hpp"
-#include "launch/start/launcher/successors.hpp"
 #include "launch/start/launcher/supervisor.hpp"
 #include "launch/start/members/status_keeper.hpp"
 #include "launch/start/session/fit.hpp"
@@ -107,6 +107,7 @@ class Launcher {
   }
 
   bool alone() const { return list_.count() == 1; }
+  SecretTraces secret_traces() const { return traces_of_secret(secret_, request_.host_options.secret_file); }
   MachineSet& evicted() { return session_.status().status().evicted; }
   std::string name(std::span<const Machine> machines) const {
     return name_machines(machines, list_.machines(list_.count()));
@@ -120,7 +121,9 @@ class Launcher {
     shorter.host_options.hosts = list_.only(rest).text();
     shorter.host_options.index = position_in(rest, machine_);
     shorter.options.merge(session_.unstored_options());
-    shorter.options.erase("shares");
+    if (const auto shares = shorter.options.find("shares");
+        shares != shorter.options.end() && shares->second != "equal" && shares->second != "auto")
+      shorter.options.erase(shares);  // Numbers are for the longer list.
     if (const std::size_t processes = session_.ranks_of_members()(rest).size())
       shorter.options["processes"] = std::to_string(processes);
     return fmt::format("to leave out {}, if the run has not gone further there: {}{}", name(lost),
@@ -129,13 +132,12 @@ class Launcher {
 
   Group group(const Request& request) {
     Group group = group_of(list_, machine_);
-    // The digest becomes a lock's position, which every user can see. So few bits cannot confirm a guessed
-    // secret.
-    group.command = alone() ? random_id() : mix(checksum(secret_, list_.count()) & 0xffff);
+    // The digest becomes a lock's position, which every user can see.
+    group.command = alone() ? random_id() : mix(mix(few_bits_of(secret_)) + list_.count());
     group.resume_command = resume_command(request);
     group.is_displaced = [this] { return is_displaced_.load(); };
     group.time_slept = [this] { return sleep_watch_->time_slept(); };
-    group.launchers = list_.launcher_endpoints();
+    if (!alone()) group.secret = secret_traces();
     group.end_now = [this](const Outcome& outcome) { _exit(hand_to_starter(end_with(outcome))); };
     if (!alone()) group.look_out = [this] { doorman_.turn(); };
     return group;
@@ -197,7 +199,7 @@ class Launcher {
     session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
     session_.status().status().generation = generation.number;
     evicted() = without(all_machines(list_.count()), generation.machines);
-    if (job.can_evict) guard_against_rivals(job);
+    if (!alone()) put_up_fence(job, state.history);
     RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status(),
                         list_.machines(session_.job().settings.processes).ranks_on(machine_));
     for (RankNotes& notes : starter.notes()) notes.stop = stop_;
@@ -220,9 +222,7 @@ class Launcher {
                                              starter.starved_machines(),
                                              getpid(),
                                              [this] { return is_displaced_.load(); },
-                                             shares_disk_,
-                                             list_.launcher_endpoints(),
-                                             std::bind_front(&Session::was_fellow, &session_)};
+                                             shares_disk_};
     if (!alone()) {
       children.agreement_process = [&] {
         session_.status().close();
@@ -239,21 +239,13 @@ class Launcher {
     return outcome;
   }
 
-  /// See rivals.hpp.
-  void guard_against_rivals(Job& job) {
-    if (!evicted().empty()) {
-      job.before_joining = [this, &job](Disk& disk) {
-        remember_eviction(disk, job.folder, request_.host_options, job.manifest.options, evicted());
-      };
-    }
-    if (job.is_served) return;  // It never goes on without its first machine.
-    job.on_join = [this](Communicator& communicator) {
-      const bool knows_run = session_.found_a_mark() || memory_->last_noted().epoch != 0;
-      const bool is_successor = !knows_run && session_.has_come_late() && !request_.accepts_lost_steps;
-      stop_beside_rivals(communicator,
-                         {knows_run, is_successor,
-                          is_successor && std::ranges::none_of(all_machines(machine_), shares_disk_)});
-    };
+  void put_up_fence(Job& job, const History& history) const {
+    const auto is_elsewhere = [&](Machine other) { return other != machine_ && !shares_disk_(other); };
+    const auto fence = std::make_shared<Fence>(
+        Fence{job, request_.host_options, list_.count(), history, secret_traces(), session_.is_unjudged(),
+              std::ranges::any_of(history.ran.machines, is_elsewhere)});
+    job.before_joining = std::bind_front(&Fence::before_joining, fence);
+    job.on_join = std::bind_front(&Fence::on_join, fence);
   }
 
   /// Each machine keeps its number of ranks, and their shares if the user gave any.

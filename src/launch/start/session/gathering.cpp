@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "launch/folder/checks/identity.hpp"
 #include "launch/folder/files/host_options.hpp"
+#include "launch/folder/files/room.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/start/members/machine_list.hpp"
 #include "launch/status/console.hpp"
@@ -15,72 +17,98 @@ namespace spikemux::launch {
 namespace {
 
 Standing standing_of(const Path& folder) {
-  Standing standing = recall_standing(folder);
   const StoredSteps mark = stored_steps(*make_system_disk(), folder);
-  standing.epoch = mark.epoch;
+  Standing standing = recall_standing(folder, mark.epoch);
   standing.disks = mark.epoch != 0 ? mark.disks : 0;
+  if (standing.listed == 0) {
+    standing.disk = record_identity(folder);
+    standing.is_at_rest = mark.epoch != 0 && mark.ended;
+    return standing;
+  }
+  standing.disk = checksum(std::as_bytes(std::span(standing.places)), standing.listed);
   // Only the machines of a script's run vote before all have a mark.
   const bool had_votes = mark.epoch != 0 || readable_manifest(folder).value_or(Manifest()).has_changes();
-  standing.is_at_rest = standing.listed > 0 && (!had_votes || read_ending(folder));
+  standing.is_at_rest |= !had_votes || read_ending(folder);
   return standing;
 }
 
 }  // namespace
 
-std::vector<Standing> standings_in(const Path& folder, bool needed) try {
-  std::vector<Standing> standings{standing_of(folder)};
-  if (standings[0].places.size() < standings[0].listed)
-    std::ranges::transform(copied_folders_in(folder), std::back_inserter(standings), standing_of);
+std::vector<Standing> standings_in(const Path& folder, bool needed) {
+  std::vector<Standing> standings;
+  try {
+    standings.push_back(standing_of(folder));
+    if (standings[0].places.size() == standings[0].listed && standings[0].disks <= 1) return standings;
+    for (const Path& copy : copied_folders_in(folder))
+      standings.emplace_back(standing_of(copy)).is_gathered = true;
+  } catch (const DiskError&) {
+    if (needed) throw;
+  }
   return standings;
-} catch (const DiskError&) {
-  if (needed) throw;
-  return {};
-}
-
-MachineSet last_generation_among(std::span<const Endpoint> launchers, const Path& folder) try {
-  if (launchers.empty()) return {};
-  const Standing standing = recall_standing(folder);
-  const MachineList list(recall_hosts(folder));
-  if (list.count() != standing.listed) return {};
-  const MachineSet generation = without(all_machines(standing.listed), standing.evicted);
-  return those_of(all_machines(launchers.size()), [&](Machine machine) {
-    return std::ranges::any_of(generation, [&](Machine earlier) {
-      const auto& [host, port] = list.launcher_endpoints()[earlier];
-      return host == launchers[machine].host && port == launchers[machine].port;
-    });
-  });
-} catch (const DiskError&) {
-  return {};
 }
 
 Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines, const Manifest& run)
-    : folders_(std::move(folders)), evicts_(settings_from(run.options).evict_after.has_value()) {
+    : folders_(std::move(folders)),
+      evicts_(settings_from(run.options).evict_after.has_value()),
+      used_secrets_(run.used_secrets) {
   for (Rank member = 0; machines != nullptr && member < folders_.size(); ++member)
     folders_[member].course.folder += " on " + machines->name(machines->of(member));
   std::erase_if(folders_, [&](const FolderState& each) {
     return each.manifest && each.manifest->run != 0 && each.manifest->run != run.run;
   });
-}
-
-Absence Gathering::absence() const {
   std::vector<Standing> standings;
-  for (const FolderState& folder : folders_)
+  for (const FolderState& folder : folders_) {
+    // A member with a wrong command is turned away, and the ranks judge the one that comes in its place.
+    const std::optional<Manifest>& its = folder.manifest;
+    if (its && its->run == 0 && its->salt == run.salt && !other_identity(*its, run).empty()) continue;
     std::ranges::copy(folder.standings, std::back_inserter(standings));
-  return find_absence(standings);
+    if (its) used_secrets_.merge(SecretTraces(its->used_secrets));
+  }
+  for (const Standing& each : standings) {
+    if (each.epoch != 0 && each.disks != 1) used_secrets_.merge(SecretTraces(each.secret));
+    marked_epoch_ = std::max(marked_epoch_, each.epoch);
+  }
+  absence_ = find_absence(standings);
 }
 
-void Gathering::refuse_rivals(const Path& folder) const {
-  if (!evicts_ || std::ranges::any_of(folders_, &FolderState::accepts_lost_steps)) return;
-  const Absence absent = absence();
-  if (!absent.may_have_gone_on) return;
+std::string Gathering::refusal(const Path& folder) const {
+  const std::string loss = unaccepted_loss(folder), secret = need_of_secret();
+  return loss + (loss.empty() || secret.empty() ? "" : ". Besides, ") + secret;
+}
+
+std::string Gathering::unaccepted_loss(const Path& folder) const {
+  if (std::ranges::any_of(folders_, &FolderState::accepts_lost_steps)) return {};
+  const std::string advice =
+      "keep them in the list, or copy their folders into one that stays; if they are lost, "
+      "end their processes and add --accept-lost-steps";
+  if (absence_.have_gone_on)
+    return "the run has gone on without the folders that are here, so other machines may have saved later "
+           "steps; " +
+           advice;
+  if (!evicts_ || !absence_.may_have_gone_on) return {};
   const MachineList list(recall_hosts(folder));
-  throw InputError(fmt::format(
+  const bool has_names = list.count() == absence_.listed;
+  return fmt::format(
       "the folders of {} are missing. With --evict-after, those machines may have gone on by themselves, and "
-      "saved later steps; keep them in the list, or copy their folders into one that stays; if they are "
-      "lost, "
-      "end their processes and add --accept-lost-steps",
-      list.count() == absent.listed ? name_machines(absent.machines, list.machines(list.count()))
-                                    : fmt::format("{} machines", absent.machines.size())));
+      "saved later steps; {}",
+      has_names ? name_machines(absence_.machines, list.machines(list.count())) : "several machines", advice);
+}
+
+std::string Gathering::need_of_secret() const {
+  const auto has_used_one = [&](const FolderState& folder) {
+    return std::ranges::any_of(folder.secret, [&](Digest trace) { return used_secrets_.contains(trace); });
+  };
+  if (!absence_.needs_new_secret || std::ranges::none_of(folders_, has_used_one)) return {};
+  const std::string cause = absence_.disks == 1 ? "it has gone on with one disk alone"
+                                                : fmt::format("it has kept only {} of its {} disks",
+                                                              absence_.staying, absence_.disks);
+  return fmt::format(
+      "the run needs a new secret to take in an empty, old or copied folder, since {}. If a machine of this "
+      "list was once replaced, resume its successor instead, which may have saved later steps. If not, make "
+      "a "
+      "secret in a new file, give it only to the machines of this list, and resume each with that as "
+      "--secret-file, so that no replaced machine can take saved steps back",
+      cause);
 }
 
 std::optional<ScriptEnd> Gathering::script_end() const {

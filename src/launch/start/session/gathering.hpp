@@ -2,34 +2,39 @@
 #pragma once
 
 #include "launch/start/session/terms.hpp"
-#include "spikemux/tcp_transport.hpp"
 
 namespace spikemux::launch {
 
-/// See FolderState::standings. Unless they are `needed`, a failed read gives none.
+/// See FolderState::standings. Unless they are `needed`, a failed read ends the list.
 std::vector<Standing> standings_in(const Path& folder, bool needed);
-
-/// The positions in `launchers` of the machines that the folder remembers in its last generation. A failed
-/// read gives none.
-MachineSet last_generation_among(std::span<const Endpoint> launchers, const Path& folder);
 
 class Gathering {
  public:
   /// `folders` are by member, and `machines` names those. `run` is the newest manifest of any.
   Gathering(std::vector<FolderState> folders, const Machines* machines, const Manifest& run);
 
-  /// Throws InputError if machines that are not here may have gone further, unless a member accepts that.
-  /// It takes their names from the list that `folder` remembers.
-  void refuse_rivals(const Path& folder) const;
+  /// What the members' commands lack for going on without the disks that are not here, if anything. It takes
+  /// machines' names from the list that `folder` remembers.
+  std::string refusal(const Path& folder) const;
+  const SecretTraces& used_secrets() const { return used_secrets_; }
+  Epoch marked_epoch() const { return marked_epoch_; }
   /// See common_end().
   std::optional<ScriptEnd> script_end() const;
-  bool rests_on_one_disk() const { return absence().leaves_one_witness; }
+  /// Whether the disks that are not here could take in others under the same secret.
+  bool lacks_most_disks() const {
+    return are_enough_to_stay(absence_.disks - std::min(absence_.disks, absence_.staying), absence_.disks);
+  }
+  bool rests_on_one_disk() const { return absence_.leaves_one_witness; }
 
  private:
-  Absence absence() const;
+  std::string unaccepted_loss(const Path& folder) const;
+  std::string need_of_secret() const;
 
   std::vector<FolderState> folders_;  // but those of other runs
   bool evicts_;
+  SecretTraces used_secrets_;
+  Epoch marked_epoch_ = 0;
+  Absence absence_;
 };
 
 }  // namespace spikemux::launch

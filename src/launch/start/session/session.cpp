@@ -138,8 +138,12 @@ void Session::enter(FolderLock& lock) {
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
   if (!held || (group_.member == 0 && !other_identity(*wanted_, *held).empty())) create_run();
-  remember_host_options(folder, request_.host_options, wanted_->options, earlier_,
-                        *disk_);  // in case the others do not come
+  remember_command(wanted_->options);  // in case the others do not come
+}
+
+void Session::remember_command(const Options& options) {
+  remember_host_options(job_.folder, {request_.host_options, options, group_.secret}, standing_, earlier_,
+                        *disk_);
 }
 
 void Session::create_run() {

@@ -28,11 +28,8 @@ class Session {
   const Job& job() const { return job_; }
   /// This member's state after agree().
   const MemberState& state() const { return state_; }
-  /// Whether the others had settled the job before this member came.
-  bool has_come_late() const { return has_come_late_; }
-  bool found_a_mark() const { return found_steps_.epoch != 0; }
-  /// See CutWatch::WasFellow.
-  bool was_fellow(Machine machine) const { return contains(last_fellows_, machine); }
+  /// Whether the others had settled the job before this member came with a new, old or copied folder.
+  bool is_unjudged() const { return has_come_late_ && (standing_.missed != 0 || standing_.is_copy); }
   /// Takes the status file over from the deputy, which looks after the process until this call or agree().
   StatusFile& status();
   Deputy& deputy() { return deputy_.value(); }
@@ -48,7 +45,10 @@ class Session {
   /// The request's options, for as long as a plain `resume` would not have them.
   Options unstored_options() const { return has_stored_options_ ? Options() : given_options_; }
   /// The ranks have loaded their state, so --accept-lost-steps must not carry over to later losses.
-  void note_recovery() { has_recovered_ = true; }
+  void note_recovery() {
+    has_recovered_ = true;
+    job_.accepts_lost_steps = false;
+  }
   Startup::RanksOf ranks_of_members() const;
 
  private:
@@ -68,8 +68,8 @@ class Session {
   void convert_folder();
   std::optional<Ending> own_finish() const;
   std::optional<Ending> start_with_others(Transport& transport, MemberState first);
-  FolderState folder_state() const;
-  MemberState first_state() const;
+  FolderState survey_folder();
+  MemberState first_state();
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
   Manifest decide(Manifest newest, const Gathering& gathering) const;
@@ -78,6 +78,7 @@ class Session {
   void fetch_model(Startup& startup, const Manifest& agreed);
   bool has_gone_on(const Manifest& agreed) const;
   void adopt(Manifest agreed, Step saved_elsewhere);
+  void remember_command(const Options& options);
   Settings own_settings() const;
   std::string describe_saved() const;
   std::string command_to_go_on(const Request& request, const Options& options) const;
@@ -106,7 +107,7 @@ class Session {
   Step saved_here_ = 0;               ///< Likewise.
   Course course_;
   bool has_come_late_ = false;
-  MachineSet last_fellows_;
+  Standing standing_;                    ///< Of the folder, as this command has found it.
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 
   // What a refusal goes back to.

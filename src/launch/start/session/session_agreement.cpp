@@ -27,9 +27,7 @@ Epoch own_epoch(const Path& folder) { return newest_epoch(*make_system_disk(), f
 void mention_single_witness() {
   mention(
       "only one of the run's disks is here, so no other confirms how far it was saved. If that disk's "
-      "machine "
-      "was once replaced, stop, and resume its successor instead. If you have just replaced the others, end "
-      "their processes, or use a new secret");
+      "machine was once replaced, stop, and resume its successor instead");
 }
 
 }  // namespace
@@ -37,7 +35,6 @@ void mention_single_witness() {
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
   convert_folder();
   if (group_.members > 1) {
-    last_fellows_ = last_generation_among(group_.launchers, job_.folder);
     MemberState first = first_state();  // it syncs, so the deputy must still answer for this member
     return start_with_others(*connect(), std::move(first));
   }
@@ -45,7 +42,7 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
     throw InputError(damage_ + "; a run goes on only with the model that it started with" +
                      how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
-  const Gathering gathering({folder_state()}, nullptr, *stored_);
+  const Gathering gathering({survey_folder()}, nullptr, *stored_);
   adopt(decide(*stored_, gathering), 0);
   if (gathering.rests_on_one_disk()) mention_single_witness();
   deputy_.reset();
@@ -116,19 +113,22 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
   return {};
 }
 
-FolderState Session::folder_state() const {
+FolderState Session::survey_folder() {
+  const auto standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after);
+  if (!standings.empty()) standing_ = standings.front();
   return {.manifest = damage_.empty() ? stored_ : std::nullopt,
           .saved = saved_here_,
           .doubt = doubt_,
           .cannot_begin = cannot_begin_,
           .accepts_lost_steps = request_.accepts_lost_steps,
           .course = course_,
-          .standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after)};
+          .secret = group_.secret,
+          .standings = standings};
 }
 
-MemberState Session::first_state() const {
+MemberState Session::first_state() {
   const std::uint64_t run = stored_ ? stored_->run : 0;
-  FolderState folder_state = this->folder_state();
+  FolderState folder_state = survey_folder();
   folder_state.newest_epoch = own_epoch(job_.folder);
   folder_state.launcher = std::max<std::uint64_t>(calendar_time().count(), folder_state.newest_epoch + 1);
   folder_state.record = record_identity(job_.folder);
@@ -142,8 +142,7 @@ MemberState Session::first_state() const {
       .begun = memory.begun,
       .begun_at = memory.age ? std::optional(std::chrono::steady_clock::now() - *memory.age) : std::nullopt,
       .serves_script = request_.is_served(),
-      .has_current_disk = memory.is_folder_current,
-      .had_two_disks = found_steps_.disks == 2};
+      .has_current_disk = memory.is_folder_current};
 }
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
@@ -152,7 +151,6 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
       check_agreement(*terms.manifest, terms.saved, machines.name(machines.of(terms.origin)), settled);
   };
   Agreement::Callbacks callbacks;
-  callbacks.was_fellow = std::bind_front(&Session::was_fellow, this);
   callbacks.draft = [this, check, &machines](const auto& states) {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
     check(terms, false);
@@ -163,6 +161,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
         const Gathering gathering(folders_of(states), &machines, *terms.manifest);
         terms.manifest = decide(*terms.manifest, gathering);
         terms.rests_on_one_disk = gathering.rests_on_one_disk();
+        terms.marked_epoch = gathering.marked_epoch();
       }
     } catch (const InputError& error) {
       terms.refusal = error.what();
@@ -200,6 +199,10 @@ void Session::take_terms(Startup& startup) {
   if (group_.role == Role::launcher) {
     job_.launchers = startup.launchers();
     has_come_late_ = terms.launchers.at(group_.member) != FolderState::of(startup.state()).launcher;
+    // Until the command has begun an epoch, `begun` may count an orderly end.
+    const bool has_begun = has_come_late_ && startup.state().begun > terms.newest_epoch + 1;
+    const Epoch known = has_begun ? startup.state().begun : terms.marked_epoch;
+    if (!standing_.has_reached(known)) standing_.missed = std::max(standing_.missed, known);
     epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
     job_.has_gone_on_since = [folder = job_.folder, at_terms = *epoch_at_terms_](Epoch epoch) {
       return own_epoch(folder) > std::max(epoch, at_terms);
@@ -211,19 +214,16 @@ void Session::take_terms(Startup& startup) {
   }
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved); });
-  if (terms.rests_on_one_disk) {
-    if (speaks() && !has_come_late_) mention_single_witness();
-    startup.while_busy([drafted = startup.state().terms.value().drafted] {
-      std::this_thread::sleep_until(drafted + CutWatch::probation);
-    });
-  }
+  if (terms.rests_on_one_disk && speaks() && !has_come_late_) mention_single_witness();
   startup.start_together();
 }
 
 Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
   if (newest.run != 0 && !request_.is_served()) {
-    gathering.refuse_rivals(job_.folder);
     if (newest.has_changes()) newest.script_end = gathering.script_end();
+    if (const std::string refusal = gathering.refusal(job_.folder); !refusal.empty())
+      throw InputError(refusal);
+    newest.used_secrets = gathering.used_secrets();
   }
   Options changes = request_.options;
   if (settings_from(newest.options).processes < group_.members)
@@ -363,7 +363,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
     remove_report(job_.folder, *disk_);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed, *disk_);
     if (!reference_) write_spare_manifest(job_.folder, agreed, *disk_);
-    remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_, *disk_);
+    remember_command(agreed.options);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_, *disk_);
   });
   has_stored_options_ = true;

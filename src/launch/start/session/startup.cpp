@@ -10,7 +10,6 @@
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/guards/folder_lock.hpp"
 #include "launch/rank/rank_notes.hpp"
-#include "launch/start/members/knocker.hpp"
 #include "launch/start/session/terms.hpp"
 #include "launch/status/facts.hpp"
 #include "launch/status/progress.hpp"
@@ -47,7 +46,6 @@ Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, const Pa
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
   callbacks.time_slept = group_.time_slept;
-  if (!group_.launchers.empty()) callbacks.knock = make_knocker(group_.launchers);
   callbacks.is_displaced = group_.is_displaced;
   callbacks.age = [this] { return time_since_boot() - group_.began; };
   return callbacks;

@@ -51,17 +51,19 @@ Bytes FolderState::encode() const {
   writer.put(record);
   writer.varint(accepts_lost_steps ? 1 : 0);
   course.put(writer);
+  put_traces(writer, secret);
   for (const Standing& standing : standings) standing.put(writer);
   return bytes;
 }
 
-FolderState FolderState::of(const MemberState& state) {
-  if (state.folder_state.empty()) return {};
-  ByteReader reader(state.folder_state);
-  FolderState folder{
-      get_manifest(reader), reader.get<std::uint64_t>(),         reader.get<Epoch>(),  reader.get<Step>(),
-      reader.text(),        {reader.text(), reader.get<Step>()}, reader.get<Digest>(), reader.varint() != 0,
-      Course::get(reader)};
+FolderState FolderState::decode(ByteView bytes) {
+  if (bytes.empty()) return {};
+  ByteReader reader(bytes);
+  FolderState folder{get_manifest(reader), reader.get<std::uint64_t>(),
+                     reader.get<Epoch>(),  reader.get<Step>(),
+                     reader.text(),        {reader.text(), reader.get<Step>()},
+                     reader.get<Digest>(), reader.varint() != 0,
+                     Course::get(reader),  get_traces(reader)};
   while (!reader.rest().empty()) folder.standings.push_back(Standing::get(reader));
   return folder;
 }
@@ -124,13 +126,14 @@ Terms RunTerms::encode() const {
   writer.put(saved);
   writer.array(refusal);
   writer.varint(rests_on_one_disk ? 1 : 0);
+  writer.put(marked_epoch);
   return terms;
 }
 
 RunTerms RunTerms::of(const Terms& terms) {
   ByteReader reader(terms.body);
   return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(), reader.get<Epoch>(),
-          reader.get<Step>(),   reader.text(),         reader.varint() != 0};
+          reader.get<Step>(),   reader.text(),         reader.varint() != 0,          reader.get<Epoch>()};
 }
 
 }  // namespace spikemux::launch

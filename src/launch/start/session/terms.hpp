@@ -24,10 +24,12 @@ struct FolderState {
   Digest record = 0;              ///< See record_identity().
   bool accepts_lost_steps = false;
   Course course = {};                    ///< Of a script's run.
+  SecretTraces secret = {};              ///< Of the member's command.
   std::vector<Standing> standings = {};  ///< Its own, and those of the leavers' folders in it.
 
   Bytes encode() const;
-  static FolderState of(const MemberState& state);
+  static FolderState decode(ByteView bytes);
+  static FolderState of(const MemberState& state) { return decode(state.folder_state); }
 };
 
 std::vector<FolderState> folders_of(const std::map<Machine, const MemberState*>& states);
@@ -41,6 +43,7 @@ struct RunTerms {
   Step saved = 0;                    ///< Likewise.
   std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
   bool rests_on_one_disk = false;    ///< Of the several that the run had.
+  Epoch marked_epoch = 0;            ///< The newest of any folder's mark.
 
   /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
   /// machines, the first counts.

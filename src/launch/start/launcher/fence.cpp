@@ -1,0 +1,47 @@
+#include "launch/start/launcher/fence.hpp"
+
+#include "launch/start/session/gathering.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+void judge_newcomers(const Fence& fence, Communicator& communicator) {
+  const Job& job = fence.job;
+  const bool has_simulated = job.witness->last_noted().epoch != 0;
+  const unsigned asks = fence.is_unjudged && !has_simulated ? 1 : 0;
+  if (all_reduce(communicator, Channel::main, {asks}, Reduction::max)[0] == 0) return;
+  const bool evicts = job.settings.evict_after.has_value();
+  FolderState own{.manifest = {}};
+  if (fence.disk != nullptr) {
+    own.accepts_lost_steps = job.accepts_lost_steps && !has_simulated;
+    own.secret = fence.secret;
+    own.standings = standings_in(job.folder, evicts);
+  }
+  std::vector<FolderState> folders;
+  for (const Bytes& each : communicator.all_gather(Channel::main, own.encode()))
+    folders.push_back(FolderState::decode(each));
+  const Gathering gathering(std::move(folders), nullptr, job.manifest);
+  // No replaced machine gets past a script's first one, so only a later resume is in danger. The script
+  // goes on in a new run.
+  if (job.is_served && gathering.lacks_most_disks())
+    throw Fault("more than half of the run's disks were replaced at once");
+  if (job.is_served) return;
+  if (const std::string refusal = gathering.refusal(job.folder); !refusal.empty()) throw Fault(refusal);
+}
+
+}  // namespace
+
+void Fence::before_joining(Disk& own_disk) {
+  disk = &own_disk;
+  if (has_other_disks) remember_generations(*disk, job.folder, host_options, listed, history);
+}
+
+// The collectives that follow keep all ranks from writing a mark until this is stored.
+void Fence::on_join(Communicator& communicator) const {
+  judge_newcomers(*this, communicator);
+  if (disk == nullptr || !has_other_disks) return;
+  remember_generations(*disk, job.folder, host_options, listed, {history.latest()},
+                       communicator.liveness().epoch);
+}
+
+}  // namespace spikemux::launch

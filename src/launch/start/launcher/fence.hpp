@@ -1,0 +1,27 @@
+// The ranks' part in the rules of agreement/rivals.hpp. They note each generation and epoch in the folder,
+// and judge the folders again when a new one joins a running command. No launcher sees all that do so, but
+// the ranks do, since an epoch needs all of them.
+#pragma once
+
+#include "launch/folder/files/host_options.hpp"
+#include "launch/rank/job.hpp"
+
+namespace spikemux::launch {
+
+struct Fence {
+  const Job& job;
+  const HostOptions& host_options;
+  Machine listed = 0;
+  History history;  ///< The ranks work in its latest generation.
+  SecretTraces secret;
+  bool is_unjudged = false;  ///< The machine came after the terms, with a new, old or copied folder.
+  bool has_other_disks = false;
+  Disk* disk = nullptr;  ///< Of the one rank that calls before_joining().
+
+  /// See Job.
+  void before_joining(Disk& own_disk);
+  /// Likewise. Throws Fault if a start with these folders would be refused.
+  void on_join(Communicator& communicator) const;
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,48 @@
+#include "launch/agreement/rivals.hpp"
+
+#include <gtest/gtest.h>
+
+#include "launch/folder.hpp"
+#include "launch/folder/files/host_options.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// The folder of one of five machines, whose mark has epoch 1.
+Standing after(Machine machine, std::initializer_list<History> histories) {
+  const TestFolder folder;
+  const HostOptions host_options{"a,b,c,d,e", machine, "secret"};
+  const auto disk = make_system_disk();
+  EarlierFiles earlier;
+  remember_host_options(folder.path(), {host_options, {}, {}}, {}, earlier, *disk);
+  for (const History& history : histories)
+    remember_generations(*disk, folder.path(), host_options, 5, history);
+  Standing standing = recall_standing(folder.path(), 1);
+  standing.disk = machine;
+  standing.disks = 5;
+  return standing;
+}
+
+TEST(Rivals, AnEvictionThatWasOnlyTriedMayHaveRunOrNot) {
+  const History tried{History::blank(5).ran, {{1, {0, 1, 2}}}};
+  EXPECT_TRUE(find_absence(std::array{after(0, {tried}), after(1, {tried})}).may_have_gone_on);
+  EXPECT_TRUE(find_absence(std::array{after(2, {tried}), after(3, {}), after(4, {})}).may_have_gone_on);
+  EXPECT_FALSE(find_absence(std::array{after(0, {tried}), after(1, {tried}), after(4, {})}).may_have_gone_on);
+}
+
+TEST(Rivals, AnEvictionThatWasTakenBackIsForgotten) {
+  const History all = History::blank(5), tried{all.ran, {{1, {0, 1, 2}}}};
+  EXPECT_FALSE(find_absence(std::array{after(2, {tried, all}), after(3, {}), after(4, {})}).may_have_gone_on);
+}
+
+TEST(Rivals, ACrashBetweenTwoMarksAndALostDiskOfThreeNeedNoWord) {
+  std::array folders{Standing{.listed = 3, .places = {0}, .disk = 1, .epoch = 9, .joined = 9, .disks = 3},
+                     Standing{.listed = 3, .places = {1}, .disk = 2, .epoch = 5, .joined = 9, .disks = 3},
+                     Standing()};
+  EXPECT_FALSE(find_absence(folders).needs_new_secret || find_absence(folders).may_have_gone_on);
+  folders[1].joined = 5;
+  EXPECT_TRUE(find_absence(folders).needs_new_secret && find_absence(folders).may_have_gone_on);
+}
+
+}  // namespace
+}  // namespace spikemux::launch
