@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 import time
 from pathlib import Path
@@ -41,4 +42,17 @@ def test_the_others_wait_for_a_script_that_lives_and_link_again(tmp_path):
                 for _ in range(20):
                     time.sleep(0.5)
                     wait_until(lambda: end_connections(serving))
+        assert machines.ends() == [alone(text, tmp_path), SERVED]
+
+
+def test_a_machine_that_hears_nothing_of_the_script_does_not_stop_its_run(tmp_path):
+    """The pause silences only the links to the script, like a cut of one that no spikes take."""
+    text = NETWORK + "trial()\nrest()\ntrial()"
+    with Machines(tmp_path, text, 2, late=[1]) as machines:
+        wait_until(lambda: machines.processes(0, "crew"))
+        machines.start(1, "--timeout", "12")
+        with machines.resting():
+            machines.signal(0, signal.SIGSTOP, "crew")
+            time.sleep(16)
+            machines.signal(0, signal.SIGCONT, "crew")
         assert machines.ends() == [alone(text, tmp_path), SERVED]

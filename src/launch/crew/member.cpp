@@ -83,7 +83,8 @@ class Member {
     const Duration silence = link_.clock() - heard_;
     if (silence < 2 * tick) reminder_.reset();
     const auto script = [&] { return "the script on " + link_.name({0}); };
-    if (silence > timeout_)
+    // A run may not need this link. It has its own timeouts, and leaving would stop it on all machines.
+    if (silence > timeout_ && !run_)
       return leave(fmt::format("no word from {} for {}", script(), time_text(timeout_)));
     if (reminder_.due(silence))
       mention(fmt::format("waiting for {}, {} so far", script(), time_text(silence)));
