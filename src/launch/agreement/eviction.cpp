@@ -13,6 +13,12 @@ constexpr Duration shortest_evict_after = std::chrono::seconds(1);
 /// Before it chooses an end of a cut link, they must also have called both, and told it.
 constexpr Duration time_to_find_cuts = std::chrono::seconds(3);
 
+MachineSet united(const MachineSet& some, const MachineSet& others) {
+  MachineSet all;
+  std::ranges::set_union(some, others, std::back_inserter(all));
+  return all;
+}
+
 bool can_all_follow(const History& history, const States& present) {
   return std::ranges::all_of(present, [&](const auto& entry) {
     return !contains(history.latest().machines, entry.first) ||
@@ -82,8 +88,12 @@ Eviction::Suspects Eviction::find_suspects(const Roll& roll) {
            cut_links_.count_at(machine) < cut_links_.count_at(at_cuts.all[0]);
   };
   if (!silent.empty()) {
-    if (!at_cuts.all.empty() && std::ranges::all_of(silent, has_fewer_cuts)) return at_cuts;
-    return among_silent(std::move(silent), at_cuts.all.empty() ? evict_after_ : cut_limit);
+    if (at_cuts.all.empty()) return among_silent(std::move(silent), evict_after_);
+    const MachineSet staying = those_of(silent, has_fewer_cuts);
+    Suspects lost = among_silent(without(silent, staying), cut_limit);
+    if (staying.empty()) return lost;
+    return {united(at_cuts.all, lost.all),
+            at_cuts.due.empty() ? MachineSet() : united(at_cuts.due, lost.due)};
   }
   if (working.size() < generation.machines.size())
     return {for_at_least(&Times::without_ranks, tick), for_at_least(&Times::without_ranks, timeout_)};
