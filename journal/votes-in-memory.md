@@ -13,7 +13,7 @@ The agreement of the launchers had 67 of the 326 bugs from 149 to 475, and 38 of
 ## The rules
 
 1. **A voter is a running launcher.** Its history is in shared memory, where only its own children reach it. The rule of
-   [dynamic voting](generations.md) is the same. A restarted launcher is what a machine with an empty disk was before.
+   [dynamic voting](generations.md) is the same. A restarted launcher is what a machine with an empty disk was before. Since 0.8.0, it [inherits the votes](bugs/599-restarted-machines-do-not-evict.md) unless its machine has rebooted.
 2. **A command begins with all machines of its list.** So its generations are nested. If all machines of one are there, so are all machines of every later one, and
    no vote is needed. That had been false while a resume could take machines back without all the others.
 3. **With `--evict-after`, only launchers give up,** and their clock stands still while the leader expects an eviction. A leader that takes over may then

@@ -1,16 +1,19 @@
 """A machine is lost or paused while something else is amiss with the others."""
 
 import re
+import subprocess
+import sys
 
+import pytest
 from cluster import Cluster, kill_all
 from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
 from lab import until
+from test_cut_copies import CableBetween
 from test_cut_links import evicts, first_evicted, happens_within
+from test_old_disks import reboot
 
 
 @needs_gates
-@open_bug(595, "between two generations a launcher answers nobody while it waits for its disk")
 def test_a_machine_whose_disk_stalls_during_an_eviction_stays(lab, monkeypatch):
     gates, cluster = Gates(lab, monkeypatch), Cluster(lab, 5)
     first, dead, *_ = cluster.start_endless(5, "--evict-after", 3)
@@ -18,11 +21,51 @@ def test_a_machine_whose_disk_stalls_during_an_eviction_stays(lab, monkeypatch):
         reached()
         dead.crash()
         assert 1 in first_evicted(first)
-        demand(not happens_within(20, lambda: 3 in first.status()["evicted"]), first.log)
+        assert not happens_within(20, lambda: 3 in first.status()["evicted"])
     assert first.when_saved_again()["evicted"] == [1]
 
 
-@open_bug(599, "a restarted machine has no vote, although its disk and its memory are intact")
+# A traced process cannot be collected until its tracer has looked, like one that the kernel holds in a sync.
+HOLD = """import ctypes, sys
+print(ctypes.CDLL(None).ptrace(0x4206, int(sys.argv[1]), None, None), flush=True)  # PTRACE_SEIZE
+sys.stdin.read()"""
+
+
+def test_a_machine_whose_old_rank_is_slow_to_end_in_an_eviction_stays(lab):
+    first, dead, _, slow, _ = Cluster(lab, 5).start_endless(5, "--evict-after", 3)
+    words = [sys.executable, "-c", HOLD, str(slow.status()["pids"][0])]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as tracer:
+        if int(tracer.stdout.readline()) != 0:
+            pytest.skip("tracing is not allowed")
+        dead.crash()
+        assert 1 in first_evicted(first)
+        assert not happens_within(12, lambda: 3 in first.status()["evicted"])
+        assert not evicts(slow)
+    assert first.when_saved_again()["evicted"] == [1]
+
+
+def test_a_first_machine_with_two_cut_links_is_evicted_although_another_is_dead(lab):
+    cluster = Cluster(lab, 7)
+    cables = [CableBetween(cluster, 0, far) for far in (4, 5)]
+    runs = cluster.start_endless(7, "--evict-after", 5)
+    for cable in cables:
+        cable.works.clear()
+    runs[1].crash()
+    until(lambda: len(runs[2].status().get("evicted", [])) > 1, "two evictions")
+    assert runs[2].status()["evicted"] == [0, 1]
+    assert runs[2].when_saved_again()["evicted"] == [0, 1]
+
+
+def test_rebooted_machines_make_no_majority(lab):
+    cluster = Cluster(lab, 4)
+    runs = cluster.start_endless(4, "--evict-after", 3, "--timeout", 15)
+    kill_all(runs[2:])
+    runs[2].end()
+    reboot(lab, cluster, [2])
+    cluster.resume(2)
+    assert runs[0].end() == 3 and not evicts(runs[0])
+
+
 def test_five_machines_evict_the_sixth_although_two_were_restarted(lab):
     cluster = Cluster(lab, 6)
     runs = cluster.start_endless(6, "--evict-after", 3, "--timeout", 20)
@@ -32,8 +75,7 @@ def test_five_machines_evict_the_sixth_although_two_were_restarted(lab):
         cluster.resume(machine)
     cluster.when_listening((3, 4))
     until(lambda: evicts(runs[0]) or runs[0].process.poll(), "an eviction or an end")
-    assert evicts(runs[0]) or (runs[0].end() == 3 and "no answer" in runs[0].log)
-    demand(evicts(runs[0]), runs[0].log)
+    assert evicts(runs[0])
     assert runs[0].when_saved_again()["evicted"] == [5]
 
 

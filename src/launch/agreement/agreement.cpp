@@ -273,6 +273,8 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (!state.terms || !contains(state.history.latest().machines, self_)) return;
   if (own_.terms ? !own_.has_command_of(state) : state.terms->body.empty()) return;
   History history = own_.history;
+  if (auto inherited = own_.inherited_history(state); inherited && inherited->follow(state.history, self_))
+    history = std::move(*inherited);
   if (!history.follow(state.history, self_) || !vouching_.admits(self_)) return;
   if (!own_.terms) {
     if (callbacks_.check) callbacks_.check(*state.terms);

@@ -6,9 +6,10 @@
 // knowing. So every generation that runs shares a machine with the one before, and that one can never run
 // again. No second round of messages is needed.
 //
-// None of this is on a disk. A launcher that is started anew has forgotten its predecessor's votes, so it has
-// none until its ranks have loaded their state together with all others. Only those that begin a script's run
-// vote at once.
+// None of this is on a disk. A launcher that is started anew inherits its predecessor's votes if the machine
+// remembers them, and no epoch has begun since. It is then like that one after a pause. Otherwise it has none
+// until its ranks have loaded their state together with all others. Only those that begin a script's run vote
+// at once.
 #pragma once
 
 #include <vector>

@@ -32,6 +32,13 @@ bool MemberState::outdates(const MemberState& settled) const {
   return revision > settled.terms->revision;
 }
 
+std::optional<History> MemberState::inherited_history(const MemberState& settled) const {
+  if (terms || !predecessor || !has_current_disk) return {};
+  if (predecessor->command != settled.terms.value().command) return {};
+  if (predecessor->started < std::max(settled.begun, settled.attended)) return {};
+  return History{predecessor->history.ran, predecessor->history.entered, true};
+}
+
 void MemberState::learn_from(const RankHealth& ranks, const Generation& generation) {
   if (ranks.joined != 0) history.learn_that_it_ran(generation);
   attended = std::max(attended, ranks.joined);

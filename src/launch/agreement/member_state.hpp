@@ -53,6 +53,13 @@ struct RankHealth {
   bool are_stuck() const { return are_held_up || !are_working || are_starved; }
 };
 
+/// What a machine remembers of the last launcher in a member's folder.
+struct Predecessor {
+  Epoch started = 0;  ///< The newest epoch in which its ranks have loaded their state.
+  std::uint64_t command = 0;
+  History history;
+};
+
 struct MemberState {
   History history;
   std::uint64_t run = 0;            ///< 0 for a new run or an empty disk.
@@ -86,6 +93,7 @@ struct MemberState {
   std::optional<Machine> evicting_leader = {};
   Obstacle obstacle = Obstacle::none;  ///< The last that its leader has met.
   bool gives_up = false;
+  std::optional<Predecessor> predecessor = {};  ///< Not sent.
 
   // For CutLinks.
   MachineSet to_call = {};      ///< A leader's followers call these too, which may be ends of cut links.
@@ -115,6 +123,8 @@ struct MemberState {
 
   /// Whether this member knows that the run has gone on without `settled`, or to a later command.
   bool outdates(const MemberState& settled) const;
+  /// Its predecessor's, with the vote, if that one could still take part beside `settled`.
+  std::optional<History> inherited_history(const MemberState& settled) const;
   /// `ranks` work in `generation`.
   void learn_from(const RankHealth& ranks, const Generation& generation);
 

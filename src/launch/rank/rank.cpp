@@ -51,6 +51,7 @@ class RankRun {
                  context.end_now, context.is_starved) {}
 
   Outcome run() {
+    monitor_.disk_watch().during("write", job_.folder / "status", context_.open_status);
     Outcome outcome = build_and_simulate();
     monitor_.finish(outcome);  // now, since closing the links to a silent peer takes a while
     return outcome;

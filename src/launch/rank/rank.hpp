@@ -16,6 +16,8 @@ struct RankContext {
   bool shows_progress = false;
   Monitor::EndNow end_now;
   MissingRanks::IsStarved is_starved;
+  /// Called once the rank answers and gives signs of life, so that a stalled disk does not pass for a pause.
+  std::function<void()> open_status = [] {};
 };
 
 /// An error ends the run on all processes, and becomes the outcome.

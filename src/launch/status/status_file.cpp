@@ -123,27 +123,38 @@ const char* name_of(State state) {
 }
 
 StatusFile::StatusFile(const Path& folder, ProcessStatus status, std::optional<Rank> first_number)
+    : StatusFile(Unopened(), folder, std::move(status), first_number) {
+  open(status_);
+}
+
+StatusFile::StatusFile(Unopened, const Path& folder, ProcessStatus status, std::optional<Rank> first_number)
     : folder_(folder),
       path_(path_of(folder, status.role, first_number.value_or(status.index))),
       status_(std::move(status)) {
   status_.pid = getpid();
   status_.boot = this_boot();
   status_.pid_namespace = this_pid_namespace();
-  status_.folder = Inode(folder).number;
-  require_no_link(folder, status_folder(folder));
-  make_system_disk()->make_folder(status_folder(folder));
-  status_.written = calendar_time();
+}
+
+void StatusFile::open(ProcessStatus first) {
+  first.folder = opened_->folder = Inode(folder_).number;
+  require_no_link(folder_, status_folder(folder_));
+  make_system_disk()->make_folder(status_folder(folder_));
+  first.written = calendar_time();
   Descriptor file = open_own_file(path_);
-  overwrite(file, encode(status_));  // before the lock, or the last process's words would pass for this one's
+  overwrite(file, encode(first));  // before the lock, or the last process's words would pass for this one's
   try_lock(file, sign_of_life, LockMode::shared);
-  writer_.emplace(std::move(file));
+  opened_->writer.emplace(std::move(file));
+  opened_->is_ready = true;
 }
 
 void StatusFile::refresh() {
+  if (!opened_->is_ready) return;
+  status_.folder = opened_->folder;
   status_.written = calendar_time();
-  writer_->post(encode(status_));
+  opened_->writer->post(encode(status_));
   // A launcher joins its threads before it forks. A rank never forks, and may exit at any moment.
-  if (status_.role == Role::rank) writer_->let_go();
+  if (status_.role == Role::rank) opened_->writer->let_go();
   written_ = status_;
 }
 
@@ -158,7 +169,7 @@ void StatusFile::refresh_sparingly() {
 
 void StatusFile::publish() {
   refresh();
-  writer_->wait(patience_with_disk);
+  if (opened_->is_ready) opened_->writer->wait(patience_with_disk);
 }
 
 void StatusFile::publish(State state) {

@@ -2,6 +2,7 @@
 // The lock, not the pid, says that it is alive: that stays true after a reboot and on a shared folder.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,6 +47,12 @@ class StatusFile {
   /// Takes over from the last process in this role. A rank whose number an eviction has changed gives its
   /// first one, so that no two machines ever use one file.
   StatusFile(const Path& folder, ProcessStatus status, std::optional<Rank> first_number = {});
+  struct Unopened {};
+  /// Touches no disk, and writes nothing until open().
+  StatusFile(Unopened, const Path& folder, ProcessStatus status, std::optional<Rank> first_number);
+
+  /// Takes over with `first` as the status. It is safe beside another thread's refresh() and publish().
+  void open(ProcessStatus first);
 
   ProcessStatus& status() { return status_; }
   /// Has another thread write the status, since a slow disk must not hold up whoever gives signs of life.
@@ -57,7 +64,7 @@ class StatusFile {
   void publish();
   void publish(State state);
   /// Closes the file in a forked child, which must not keep its parent's file locked.
-  void close() { writer_->close(); }
+  void close() { opened_->writer->close(); }
 
   /// Removes the files of all other processes. No other process may be alive.
   void supersede_others();
@@ -65,9 +72,15 @@ class StatusFile {
   void remove();
 
  private:
+  struct Opened {
+    std::optional<BackgroundWriter> writer;
+    std::uint64_t folder = 0;
+    std::atomic<bool> is_ready = false;
+  };
+
   Path folder_;
   Path path_;
-  std::optional<BackgroundWriter> writer_;
+  std::unique_ptr<Opened> opened_ = std::make_unique<Opened>();
   ProcessStatus status_;
   ProcessStatus written_;
 };

@@ -70,6 +70,18 @@ std::optional<Content> read_note(const std::string& name) {
   return pread(file.get(), &noted, sizeof noted, 0) == sizeof noted ? std::optional(noted) : std::nullopt;
 }
 
+void write_note(const std::string& name, std::size_t offset, ByteView bytes) {
+  const Path path = own_file(name);
+  Descriptor file = open_private(path, O_WRONLY);
+  if (!file) {
+    unlink(path.c_str());
+    remove_oldest_notes();
+    file = open_private(path, O_WRONLY | O_CREAT);
+  }
+  if (pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) != std::ssize(bytes))
+    unlink(path.c_str());
+}
+
 /// Whether another user who can write in `folder` has a note of that name which is at least as new.
 bool is_superseded(const std::string& name, const Path& folder) {
   struct stat of_folder {};
@@ -99,7 +111,9 @@ Digest identity_of(const Path& folder, std::uint64_t run) {
 }
 
 MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint64_t run)
-    : folder_(std::move(folder)), identity_(identity_of(folder_, run)) {
+    : folder_(std::move(folder)),
+      identity_(identity_of(folder_, run)),
+      name_of_votes_(name_for(mix(identity_) + host_options.index.value_or(0))) {
   const std::string& list = host_options.hosts;
   // A machine by itself only corrects what it has noted as one of several.
   if (!list.empty() || !notes_named(name_for(identity_)).empty()) names_.push_back(name_for(identity_));
@@ -127,16 +141,19 @@ MachineNote::Memory MachineNote::recall(Epoch in_folder) const {
 
 void MachineNote::write(Epoch begun, Epoch in_folder) const {
   const Content content{begun, in_folder, time_since_boot(), identity_};
-  for (const std::string& name : names_) {
-    const Path path = own_file(name);
-    Descriptor file = open_private(path, O_WRONLY);
-    if (!file) {
-      unlink(path.c_str());
-      remove_oldest_notes();
-      file = open_private(path, O_WRONLY | O_CREAT);
-    }
-    if (pwrite(file.get(), &content, sizeof content, 0) != sizeof content) unlink(path.c_str());
-  }
+  for (const std::string& name : names_) write_note(name, 0, bytes_of(content));
+}
+
+Bytes MachineNote::take_votes() const {
+  const Path path = own_file(name_of_votes_);
+  const Descriptor file = open_private(path, O_RDONLY);
+  Bytes bytes(std::max<off_t>(lseek(file.get(), 0, SEEK_END), 0));
+  const bool is_whole = pread(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes);
+  return unlink(path.c_str()) == 0 && is_whole ? bytes : Bytes();
+}
+
+void MachineNote::write_votes(std::size_t offset, ByteView bytes) const {
+  write_note(name_of_votes_, offset, bytes);
 }
 
 }  // namespace spikemux::launch

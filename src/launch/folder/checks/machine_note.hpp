@@ -28,9 +28,14 @@ class MachineNote {
   /// Touches no disk, and forgets everything if it fails.
   void write(Epoch begun, Epoch in_folder) const;
 
+  /// A further note, for VoteNote. Taking it removes it, and so does a write that fails.
+  Bytes take_votes() const;
+  void write_votes(std::size_t offset, ByteView bytes) const;
+
  private:
   Path folder_;
   Digest identity_;  // of the folder
+  std::string name_of_votes_;
   // The note is kept twice: a folder can change its list of machines, and a machine its folder.
   std::vector<std::string> names_;
 };

@@ -18,7 +18,7 @@ const char* reason_for(Obstacle obstacle) {
     case Obstacle::none:
       break;
     case Obstacle::no_majority:
-      return "that takes a majority, in which a newly started machine counts only once it has simulated";
+      return "that takes a majority, in which a new or rebooted machine counts only once it has simulated";
     case Obstacle::one_folder:
       return "the machines that are left all share one folder, so no second disk confirms how far the run "
              "was saved";
@@ -30,15 +30,19 @@ const char* reason_for(Obstacle obstacle) {
 
 }  // namespace
 
-std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
+std::optional<Outcome> AgreementProcess::serve(Transport& transport, const VoteNote& votes) const {
   const auto scheduler = make_system_scheduler();
   ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
   SleepWatch sleep_watch;
   RankWatch rank_watch = watch_ranks();
+  const auto keep = [&](const History& history) {
+    votes.keep(history);
+    memory.keep(history);
+  };
   Agreement agreement(
       transport, *scheduler, present_state(),
       {.look_at_ranks = [&] { return look(rank_watch); },
-       .on_entering = std::bind_front(&LauncherMemory::keep, &memory),
+       .on_entering = keep,
        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
        .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),

@@ -8,6 +8,7 @@
 #include "launch/agreement/rank_watch.hpp"
 #include "launch/rank/job.hpp"
 #include "launch/start/launcher/launcher_memory.hpp"
+#include "launch/start/launcher/vote_note.hpp"
 #include "launch/status/outcome.hpp"
 #include "spikemux/tcp_transport.hpp"
 
@@ -24,7 +25,7 @@ struct AgreementProcess {
   Vouching::SharesDisk shares_disk;
 
   /// Returns why this machine must leave, or nothing once `memory` is in another generation.
-  std::optional<Outcome> serve(Transport& transport) const;
+  std::optional<Outcome> serve(Transport& transport, const VoteNote& votes) const;
   /// With all that the ranks and any earlier agreement process have learned since `state`.
   MemberState present_state() const;
 

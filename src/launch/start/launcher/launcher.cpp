@@ -9,6 +9,7 @@
 #include "launch/start/launcher/doorman.hpp"
 #include "launch/start/launcher/fence.hpp"
 #include "launch/start/launcher/rank_starter.hpp"
+#include "launch/start/launcher/stand_in.hpp"
 #include "launch/start/launcher/supervisor.hpp"
 #include "launch/start/members/status_keeper.hpp"
 #include "launch/start/session/fit.hpp"
@@ -172,18 +173,20 @@ class Launcher {
     // A script's new run has nothing to lose, and cannot split, since it never goes on without its first
     // machine.
     state.history.votes |= session_.job().is_served && state.attended == 0;
-    for (;;) {
-      const std::optional<Outcome> outcome = run_generation(state);
+    if (!alone()) votes_.emplace(MachineNote(request_.folder, request_.host_options, state.run), state);
+    for (std::optional<StandIn> stand_in;;) {
+      const std::optional<Outcome> outcome = run_generation(state, stand_in);
       session_.job().check_folder();  // or the report may be another run's
       if (!outcome) continue;
       // A launcher that has missed this end must not give its terms to the next command.
       if (outcome->in_order) session_.job().note_epochs(state.begun + 1, state.begun);
+      if (outcome->in_order && votes_) votes_->remove();
       return *outcome;
     }
   }
 
   /// Gives no outcome if the agreement process has entered another generation.
-  std::optional<Outcome> run_generation(MemberState& state) {
+  std::optional<Outcome> run_generation(MemberState& state, std::optional<StandIn>& stand_in) {
     const Generation generation = state.history.latest();
     const MachineList members = list_.only(generation.machines);
     const Machine machine = position_in(generation.machines, machine_);
@@ -196,6 +199,13 @@ class Launcher {
              (state.had_other_disks || memory_->last_noted().epoch != 0);
     };
     memory_->keep(state.history);
+    if (votes_) {
+      votes_->keep(state.history);
+      job.note_epochs = [this](Epoch begun, Epoch in_folder) {
+        session_.job().note_epochs(begun, in_folder);
+        votes_.value().note_start(begun);
+      };
+    }
     session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
     session_.status().status().generation = generation.number;
     evicted() = without(all_machines(list_.count()), generation.machines);
@@ -223,14 +233,17 @@ class Launcher {
                                              getpid(),
                                              [this] { return is_displaced_.load(); },
                                              shares_disk_};
+    // A newcomer displaces the ranks of its place in the list, so it must really be there.
+    const auto connect = [&] { return connect_launchers(CallsBack::all, job.manifest, evicted()); };
     if (!alone()) {
+      children.on_end_of_generation = [&] { stand_in.emplace(connect); };
       children.agreement_process = [&] {
         session_.status().close();
-        // A newcomer displaces the ranks of its place in the list, so it must really be there.
-        return agreement_process.serve(*connect_launchers(CallsBack::all, job.manifest, evicted()));
+        return agreement_process.serve(*connect(), votes_.value());
       };
     }
     session_.status().publish(State::running);
+    stand_in.reset();
     std::optional<Outcome> outcome = supervise(children);
     if (highest_in(starter.notes(), &RankNotes::started) != 0) session_.note_recovery();
     stop_ = highest_in(starter.notes(), &RankNotes::stop);
@@ -285,6 +298,7 @@ class Launcher {
   Doorman doorman_;
   Session session_;
   Vouching::SharesDisk shares_disk_;
+  std::optional<VoteNote> votes_;
   Stop stop_ = Stop::none;  // outlives the ranks that were asked for it
   std::shared_ptr<LauncherMemory> memory_ = std::make_shared<LauncherMemory>(list_.count());
 };

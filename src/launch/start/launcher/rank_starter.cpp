@@ -28,14 +28,17 @@ RankStarter::RankStarter(const Job& job, const MachineList& list, Machine machin
 Outcome RankStarter::be_rank(Rank position, const Monitor::EndNow& end_now) {
   const Rank rank = machines().ranks_on(machine_)[position];
   launcher_.close();
-  job_.check_folder();
   StatusFile status(
-      job_.folder,
+      StatusFile::Unopened(), job_.folder,
       {.index = rank, .launcher = launcher_.status().launcher, .generation = launcher_.status().generation},
       first_numbers_[position]);
+  const auto open_status = [&, first = status.status()] {
+    job_.check_folder();
+    status.open(first);
+  };
   const auto transport = connect(rank);
   return run_rank(job_, {*transport, status, notes_[position], cores_, position, position == 0, end_now,
-                         std::bind_front(&RankStarter::is_starved, this)});
+                         std::bind_front(&RankStarter::is_starved, this), open_status});
 }
 
 bool RankStarter::is_starved(Rank rank) const {

@@ -55,7 +55,10 @@ class Supervisor {
         pass_on(*signal);
       }
     }
-    if (generation_is_over_) return {};
+    if (generation_is_over_) {
+      children_.on_end_of_generation();
+      return {};
+    }
     // With the report written, whatever went wrong afterwards came too late to matter.
     const auto ending = has_reported() ? read_ending(children_.folder) : std::nullopt;
     if (!ending && !outcome_)

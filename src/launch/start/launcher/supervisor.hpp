@@ -19,6 +19,8 @@ struct Children {
   std::function<Outcome(Rank position, const Monitor::EndNow& end_now)> rank;
   /// If set, runs beside the ranks, which end when it returns; see AgreementProcess::serve.
   std::function<std::optional<Outcome>()> agreement_process = {};
+  /// Comes before the wait for the ranks to end, which their disk can hold up.
+  std::function<void()> on_end_of_generation = [] {};
 };
 
 /// Passes SIGINT, SIGTERM and SIGUSR1 on to the ranks. The caller must have no other thread.

@@ -11,6 +11,7 @@
 #include "launch/folder/files/room.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/intake.hpp"
+#include "launch/start/launcher/vote_note.hpp"
 #include "launch/start/session/fit.hpp"
 #include "launch/start/session/gathering.hpp"
 #include "launch/start/session/session.hpp"
@@ -132,7 +133,8 @@ MemberState Session::first_state() {
   folder_state.newest_epoch = own_epoch(job_.folder);
   folder_state.launcher = std::max<std::uint64_t>(calendar_time().count(), folder_state.newest_epoch + 1);
   folder_state.record = record_identity(job_.folder);
-  const auto memory = MachineNote(job_.folder, request_.host_options, run).recall(found_steps_.epoch);
+  const MachineNote note(job_.folder, request_.host_options, run);
+  const auto memory = note.recall(found_steps_.epoch);
   return {
       .history = History::blank(group_.members),
       .run = run,
@@ -141,6 +143,7 @@ MemberState Session::first_state() {
       .begins_run = wanted_ && found_no_run_,
       .begun = memory.begun,
       .begun_at = memory.age ? std::optional(std::chrono::steady_clock::now() - *memory.age) : std::nullopt,
+      .predecessor = VoteNote::take(note, group_.members),
       .serves_script = request_.is_served(),
       .has_current_disk = memory.is_folder_current};
 }

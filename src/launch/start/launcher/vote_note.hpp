@@ -1,0 +1,29 @@
+// Hands a launcher's votes to the next launcher of its folder, through the machine's memory.
+#pragma once
+
+#include "launch/agreement/member_state.hpp"
+#include "launch/folder/checks/machine_note.hpp"
+
+namespace spikemux::launch {
+
+class VoteNote {
+ public:
+  /// Removes what it finds, so that a launcher which votes without noting it leaves nothing outdated.
+  static std::optional<Predecessor> take(const MachineNote& note, Machine machine_count);
+
+  /// `state` has terms.
+  VoteNote(MachineNote note, const MemberState& state);
+
+  /// Call it before another machine hears of `history`. Neither call touches a disk.
+  void keep(const History& history) const;
+  /// For a rank that has loaded its state together with all others.
+  void note_start(Epoch epoch) const;
+  void remove() const { note_.take_votes(); }
+
+ private:
+  MachineNote note_;
+  std::uint64_t command_;
+  std::uint64_t writer_;  // Two processes write the two parts, and both must be of one launcher.
+};
+
+}  // namespace spikemux::launch
