@@ -1,4 +1,7 @@
 // Whatever a run has gone through, a lost rack, or any one lost file, costs it no saved step.
+#include <fstream>
+
+#include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/stored_runs.hpp"
 
 namespace spikemux::test {
@@ -111,6 +114,44 @@ TEST_P(SavedSteps, OnOneDiskOutlastAnyLostOrBrokenFolderOfEarlierState) {
     disk.is_broken = [](const Path&) { return false; };
     put_back();
   }
+}
+
+// As releases up to 0.7.1 put them, and as the merged folders of several disks have them.
+TEST_P(SavedSteps, OnOneDiskOutlastALostFolderThoughTheirCopiesLayBesideTheParts) {
+  store(2, 1);
+  finish(2, 1, 90);
+  back_up();
+  const Path top = folder() / "checkpoints";
+  for (const bool can_link : {true, false}) {
+    put_back();
+    disk.can_link = can_link;
+    const std::size_t files = files_below(top).size();
+    std::vector<std::vector<Path>> folders;
+    for (const auto& [copies, states] : {std::pair("copies", ""), std::pair("copied-slices", "slices")}) {
+      for (const std::string& name : disk.list(top / copies)) {
+        folders.push_back({top / states / name});
+        fs::copy(top / copies / name, top / states / name);
+      }
+      fs::remove_all(top / copies);
+    }
+    finish(2, 1, 90);
+    EXPECT_EQ(files_below(top).size(), files);
+    expect_to_outlast(folders, 1, 90);
+  }
+}
+
+using SavedSlices = SavedSteps;
+INSTANTIATE_TEST_SUITE_P(Kinds, SavedSlices, testing::Values("slices"), name_of_kind);
+
+TEST_P(SavedSlices, OnOneDiskOutlastAPartWhoseCopyWasMendedInTheSameCall) {
+  store(1, 1);
+  const Path copy = files_below(folder() / "checkpoints/copied-slices").front();
+  // In an item, so that the damage shows only beside the replay.
+  std::fstream(copy, std::ios::in | std::ios::out).seekp(checkpoint::body_offset) << "damage";
+  after_interval = [&](Communicator&, Step step) {
+    if (step == 90) disk.remove(folder() / "checkpoints/slices" / copy.parent_path().filename() / "part0.state");
+  };
+  EXPECT_THAT(finish(1, 1, 90).starts, testing::ElementsAre(80, 90));
 }
 
 TEST_P(SavedSteps, OnOneDiskHaveTheirCopiesAgainAfterAnyFileWasHarmedInTheRun) {

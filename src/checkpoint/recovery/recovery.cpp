@@ -196,6 +196,19 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
   host.load_brief(id.step, items);
 }
 
+/// A link's file is mended under its old name. On one site, so is every other that has a copy.
+void trust_mended_files(const Context& context, const StartingPoint& start, std::set<Path>& distrusted) {
+  for (const NeededState& state : states_needed_by(start.checkpoint, start.reserve)) {
+    const bool is_link = start.checkpoint && start.checkpoint->chain.contains(state.id, state.kind);
+    if (!is_link && (context.sites.count() > 1 || state.has_fallback)) continue;
+    for (const Path& states : states_and_copies_in(context.folder, state.kind)) {
+      const Path folder = states / state.id.name();
+      std::erase_if(distrusted,
+                    [&](const Path& file) { return file == folder || file.parent_path() == folder; });
+    }
+  }
+}
+
 struct FoundStart {
   StartingPoint start;
   ReplayStart first;  ///< A branch's first checkpoint, if it is whole and the start is a later one.
@@ -284,13 +297,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
     sync_names_of_states(context);
   }
   auto [start, first, links] = find_start(context, simulation, options, newest, mark.held, observer);
-  // A link's file is mended under its old name.
-  for (const Link& link : start.checkpoint ? start.checkpoint->chain.links : std::vector<Link>()) {
-    std::erase_if(options.distrusted, [&](const Path& file) {
-      const Path folder = context.folder_of(link.id, link.kind());
-      return file == folder || file.parent_path() == folder;
-    });
-  }
+  trust_mended_files(context, start, options.distrusted);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   const bool has_sample_digests =
       start.counts.sample_digest && start.repeats_from.value_or(Counts()).sample_digest;
@@ -308,6 +315,8 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
   const CleanUp clean_up(context, simulation, options, observer);
   clean_up.remove_outdated(start);
   if (start.reserve.first && !first.parts.is_twice_and_apart) restore_first(context, clean_up, first, start);
+  for (const NeededState& state : states_needed_by(start.checkpoint, start.reserve))
+    move_copies_apart(context, state.id, state.kind);
   if (start.checkpoint)
     start.close_links = spread_chain(context, start.checkpoint->chain, std::move(links), observer);
   return std::move(start);

@@ -14,6 +14,11 @@ std::optional<Damage> damage_of(Disk& disk, const Path& part) try {
   return damage;
 }
 
+void sync_names(const Context& context, const Path& folder) {
+  for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
+    context.disk.sync_folder(each);
+}
+
 void copy_file(const Context& context, const Path& from, const Path& to) {
   const SealedFile source(context.disk, from, FileKind::part);
   const Path folder = to.parent_path();
@@ -27,8 +32,13 @@ void copy_file(const Context& context, const Path& from, const Path& to) {
   }
   PartReader(context.disk, copy.unfinished_path()).verify();
   copy.replace();
-  for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
-    context.disk.sync_folder(each);
+  sync_names(context, folder);
+}
+
+/// A second name takes neither time nor room.
+void link_or_copy(const Context& context, const Path& from, const Path& to) {
+  context.disk.make_folder(to.parent_path());
+  context.disk.link(from, to) ? sync_names(context, to.parent_path()) : copy_file(context, from, to);
 }
 
 bool is_broken(Disk& disk, const Path& folder) try {
@@ -60,6 +70,22 @@ void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank 
       return copy_file(context, intact[0], each.file);
   }
   lacking.front().throw_if_unread();
+}
+
+void move_copies_apart(const Context& context, const CheckpointId& id, StateKind kind) {
+  if (context.sites.count() > 1 || !context.leads()) return;
+  Disk& disk = context.disk;
+  const Path own = context.folder_of(id, kind);
+  const Path twin = copies_in(context.folder, kind) / id.name();
+  const std::vector<std::string> names = list_unless_broken(disk, own);
+  for (const PartName& copy : parse_all<PartName>(names)) {
+    const std::string part = PartName{copy.part}.name();
+    if (!copy.copy || !std::ranges::binary_search(names, part) || is_broken(disk, twin)) continue;
+    // Then the mending may have counted on just this file of its folder.
+    if (!damage_of(disk, twin / copy.name()) || !damage_of(disk, twin / part)) continue;
+    link_or_copy(context, own / copy.name(), twin / copy.name());
+    discard(disk, own / copy.name());
+  }
 }
 
 }  // namespace spikemux::checkpoint

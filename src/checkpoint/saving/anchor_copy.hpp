@@ -10,4 +10,9 @@ namespace spikemux::checkpoint {
 void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number,
                        StateKind kind = StateKind::checkpoint);
 
+/// On one site, its leader moves copies that lie beside their parts to their own folder. Releases up to 0.7.1
+/// put them there, and so does a merging of several disks. Only once they are mended, and no process reads
+/// them.
+void move_copies_apart(const Context& context, const CheckpointId& id, StateKind kind);
+
 }  // namespace spikemux::checkpoint

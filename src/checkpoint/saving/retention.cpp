@@ -61,6 +61,13 @@ std::vector<NeededState> states_needed_by(const SavedCheckpoint& saved) {
   return states;
 }
 
+std::vector<NeededState> states_needed_by(const std::optional<SavedCheckpoint>& newest,
+                                          const Reserve& reserve) {
+  std::vector<NeededState> states = newest ? states_needed_by(*newest) : std::vector<NeededState>();
+  if (reserve.first) states.push_back({*reserve.first});
+  return states;
+}
+
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
   remove_earlier_checkpoints(
@@ -85,12 +92,6 @@ void remove_before(const Context& context, const SavedCheckpoint& newest,
 Retention::Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve)
     : context_(context), newest_(start), reserve_(std::move(reserve)) {
   if (start && start->id.epoch == context.epoch) own_.push_back(start->id);
-}
-
-std::vector<NeededState> Retention::needed_states() const {
-  std::vector<NeededState> states = newest_ ? states_needed_by(*newest_) : std::vector<NeededState>();
-  if (reserve_.first) states.push_back({*reserve_.first});
-  return states;
 }
 
 void Retention::keep(const SavedCheckpoint& newest) {

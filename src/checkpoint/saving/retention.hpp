@@ -41,6 +41,10 @@ struct Reserve {
   std::vector<OtherCheckpoint> later = {};
 };
 
+/// By the newest checkpoint, and by a branch.
+std::vector<NeededState> states_needed_by(const std::optional<SavedCheckpoint>& newest,
+                                          const Reserve& reserve);
+
 /// Removes what earlier epochs left, but for `newest` and its base, `older`, what they build on, the
 /// `reserve`, and all later checkpoints.
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
@@ -57,8 +61,7 @@ class Retention {
   Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve);
 
   const std::optional<SavedCheckpoint>& newest() const { return newest_; }
-  /// By the newest checkpoint, and by a branch.
-  std::vector<NeededState> needed_states() const;
+  std::vector<NeededState> needed_states() const { return states_needed_by(newest_, reserve_); }
   /// On all processes, once `newest` counts as saved.
   void keep(const SavedCheckpoint& newest);
 
