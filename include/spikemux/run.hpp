@@ -81,6 +81,8 @@ class Simulation {
   /// For an application that learns on the way where its run ends: the run finishes at this step, if that is
   /// before RunOptions::last_step. It may change in reset(), load() and advance(), alike on all processes. An
   /// advance() in which it falls makes only the steps up to it, and at least one.
+  /// SortedDispatcher::deliver() asks for it too, so it must not change beside that. If it falls only after
+  /// deliveries were left waiting, the run goes back to its last save once.
   virtual Step last_step() const { return max_step; }
 
  private:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "checkpoint/epoch/failure.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/recovery/final_check.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
@@ -25,6 +26,7 @@ enum Vote : std::uint32_t {
   // Each process casts one of these, so that no ballot passes for a tally.
   vote_of_first = 8,
   vote_of_others = 16,
+  vote_may_end = 32,  // the run has ended here before, without warning
 };
 
 /// What every tally has.
@@ -88,6 +90,10 @@ Counts IntervalLoop::run() {
     }
     const Counts counts = end();
     return start_.repeats_from ? repeat(*start_.repeats_from, counts) : counts;
+  } catch (const DeliveriesWaiting&) {
+    // Only advance() can deliver them. So it makes those steps again, this time with a warning.
+    error = ends_unannounced_ ? go_back(context_, "the run has ended while deliveries were waiting")
+                              : std::current_exception();
   } catch (...) {
     error = std::current_exception();
   }
@@ -101,13 +107,10 @@ Ballot IntervalLoop::simulate_interval() {
       (step_ / options_.interval_steps + std::uint64_t{1}) * options_.interval_steps;
   Interval interval = {step_ + 1, static_cast<Step>(std::min<std::uint64_t>(boundary, last_step()))};
   const Ballot ballot = cast_ballot();
-  const When when = options_.checkpoints.when;
-  const bool is_due =
-      interval.last == last_step() || (when == When::periodic && interval.last % period_steps_ == 0);
-  context_.communicator.impl().save_guard.set_rule([when, is_due](const Ballot& tally) {
-    return is_due || (tally.any & vote_stop) != 0 ||
-           (when == When::automatic && (tally.any & vote_not_yet) == 0);
+  context_.communicator.impl().save_guard.set_rule([this, step = interval.last](const Ballot& tally) {
+    return step >= last_step() || (tally.any & (vote_stop | vote_may_end)) != 0 || saves_at(step, tally);
   });
+  const bool was_last = interval.last == last_step();
   const TimePoint began = forms_ ? scheduler_.now() : TimePoint();
   fired_.clear();
   const Ballot tally = simulation_.advance(interval, ballot, fired_);
@@ -116,6 +119,8 @@ Ballot IntervalLoop::simulate_interval() {
   if (forms_) forms_->on_simulated(scheduler_.now() - began);
   if (const std::uint32_t cast = ballot.any | roll_call_of(context_.communicator); (tally.any & cast) != cast)
     throw UsageError("advance() must pass its ballot to the exchange, and return the tally");
+  ends_unannounced_ = !was_last && interval.last >= last_step() && (tally.any & vote_may_end) == 0;
+  if (ends_unannounced_) so_far_.before_sudden_end = step_;
   interval.last = std::min(interval.last, last_step());
   samples_.take_from(simulation_, interval);
   if (log_) log_->add(simulation_.replayer()->fired());
@@ -128,12 +133,18 @@ bool IntervalLoop::is_last(const Ballot& tally) const {
   return (tally.any & vote_stop) != 0 || step_ == last_step();
 }
 
+bool IntervalLoop::saves_at(Step step, const Ballot& tally) const {
+  const When when = options_.checkpoints.when;
+  return (when == When::periodic && step % period_steps_ == 0) ||
+         (when == When::automatic && (tally.any & vote_not_yet) == 0);
+}
+
 bool IntervalLoop::advance() {
   const Ballot tally = simulate_interval();
   report_saved();
   if (is_last(tally)) return false;
 
-  const bool saves = context_.communicator.impl().save_guard.saves_after(tally);
+  const bool saves = saves_at(step_, tally);
   if (!saves && (tally.any & vote_spill) == 0) return true;
   const TimePoint began = scheduler_.now();
   if (saves) {
@@ -190,6 +201,7 @@ Ballot IntervalLoop::cast_ballot() {
   Ballot ballot{context_.rank() == 0 ? vote_of_first : vote_of_others};
   if (observer_.stop_requested()) so_far_.stop_requested = true;
   if (so_far_.stop_requested) ballot.any |= vote_stop;
+  if (so_far_.before_sudden_end == step_) ballot.any |= vote_may_end;
   if (is_spill_due()) ballot.any |= vote_spill;
   if (options_.checkpoints.when == When::automatic) {
     // A save that hangs must not put the next off for good: only a wait for it meets the timeouts.

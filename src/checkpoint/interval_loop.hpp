@@ -16,6 +16,8 @@ struct RunSoFar {
   TimePoint unsaved_since;  ///< When the state of the last saved checkpoint was taken.
   Duration build{};         ///< The first Simulation::connect().
   bool stop_requested = false;
+  /// The application has learned of its end in the interval after this step.
+  std::optional<Step> before_sudden_end;
   double told_percent = 0;      ///< The cost of saving, as the user has last heard it.
   Duration told_replay{};       ///< Likewise.
   std::uint64_t told_lack = 0;  ///< Likewise, of room.
@@ -38,6 +40,7 @@ class IntervalLoop {
   /// Returns the tally.
   Ballot simulate_interval();
   bool is_last(const Ballot& tally) const;
+  bool saves_at(Step step, const Ballot& tally) const;
   Counts repeat(Counts own, const Counts& finished);
   void require_repeated(bool is_equal) const;
   Ballot cast_ballot();
@@ -69,6 +72,7 @@ class IntervalLoop {
   Cadence cadence_;
   std::uint64_t brief_bytes_;  // a guess until one is written
   Step step_;
+  bool ends_unannounced_ = false;  // the last interval's deliveries may not have known
   std::vector<Spike> record_;
   std::vector<Spike> fired_;  // of one interval, so that the application cannot touch earlier spikes
   SamplePacker samples_;

@@ -8,14 +8,20 @@
 #include <vector>
 
 #include "spikemux/ballot.hpp"
+#include "spikemux/errors.hpp"
 
 namespace spikemux {
+
+/// What a check throws for spikes that it has let wait, since the rule foresaw no save.
+struct DeliveriesWaiting : UsageError {
+  using UsageError::UsageError;
+};
 
 class SaveGuard {
  public:
   /// Throws if its owner holds spikes that the application's state lacks.
   using Check = std::function<void()>;
-  /// Whether the state is saved, or the run ends, after an interval with this tally.
+  /// Whether the state is saved, or the run ends, after an interval with this tally. Workers ask at once.
   using Rule = std::function<bool(const Ballot&)>;
 
   /// The check counts for as long as the caller keeps the result. `owner` stands for the exchange that it is

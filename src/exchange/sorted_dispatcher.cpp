@@ -84,7 +84,7 @@ SortedDispatcher::SortedDispatcher(Exchange& exchange, Step min_delay)
   if (min_delay == 0) throw UsageError("the shortest delay is at least one step");
   save_check_ = exchange.communicator().impl().save_guard.add(&exchange, [this] {
     if (std::ranges::all_of(workers_, [](const WorkerState& state) { return state.waiting.empty(); })) return;
-    throw UsageError(
+    throw DeliveriesWaiting(
         "deliveries are waiting for their deadline: call deliver_waiting() before the state is saved, and "
         "before close()");
   });

@@ -6,7 +6,6 @@
 #include "spikemux/input_sums.hpp"
 #include "spikemux/run.hpp"
 #include "spikemux/sorted_dispatcher.hpp"
-#include "support/known_bugs.hpp"
 #include "support/local_network.hpp"
 
 namespace spikemux::test {
@@ -24,6 +23,7 @@ struct Plan {
   Step stop_after = max_step;
   Step end_epoch_after = max_step;
   Step sudden_end = max_step;  ///< The host learns of it in the interval that ends there.
+  bool learns_late = false;    ///< Only after its deliveries.
   CheckpointPolicy checkpoints = {CheckpointPolicy::When::periodic, 30};
   SortedDispatcher::Then then = SortedDispatcher::Then::next_interval;
 };
@@ -52,6 +52,7 @@ class Host final : public Simulation, public RunObserver {
     input_.restart_after(0);
   }
   void load(Step step, ItemReader& items) override {
+    end_ = max_step;
     if (plan_.omission != Omission::restart_after) input_.restart_after(step);
     for (SourceId id = 0; id < neurons; ++id) {
       Bytes item;
@@ -78,10 +79,11 @@ class Host final : public Simulation, public RunObserver {
     } else {
       record.insert(record.end(), fired.begin(), fired.end());
     }
-    if (interval.last == plan_.sudden_end) end_ = interval.last;
+    if (interval.last == plan_.sudden_end && !plan_.learns_late) end_ = interval.last;
     const Ballot tally =
         exchange_.exchange(interval, fired, plan_.omission == Omission::ballot ? Ballot() : ballot);
     if (plan_.omission != Omission::deliver) deliver();
+    if (interval.last == plan_.sudden_end) end_ = interval.last;
     return tally;
   }
   void take_samples(std::vector<Sample>& samples) override {
@@ -170,9 +172,13 @@ TEST(ForgetfulHost, LosesNoSpikesByAssigningThemToTheRecord) {
 
 TEST(ForgetfulHost, FinishesAtASuddenEndWhileDeliveriesAreWaiting) {
   ASSERT_EQ(run_host({}, {.sudden_end = 99, .then = SortedDispatcher::Then::anything}).last_saved_step, 99U);
-  const auto finish = [] { EXPECT_EQ(run_host({}, {.sudden_end = 99}).last_saved_step, 99U); };
-  SKIP_AS_OPEN_BUG(586, finish,
-                   testing::ThrowsMessage<UsageError>(testing::HasSubstr("waiting for their deadline")));
+  for (const bool learns_late : {false, true}) {
+    const Scratch folder;
+    const RunResult result = run_host(folder, {.sudden_end = 99, .learns_late = learns_late});
+    EXPECT_EQ(result.last_saved_step, 99U);
+    EXPECT_EQ(result.recoveries, learns_late ? 1U : 0U);
+    EXPECT_EQ(run_host(folder, {}).record_digest, right_record());
+  }
 }
 
 TEST(ForgetfulHost, ResumesFromAStop) {

@@ -149,7 +149,8 @@ TEST_P(SavedSlices, OnOneDiskOutlastAPartWhoseCopyWasMendedInTheSameCall) {
   // In an item, so that the damage shows only beside the replay.
   std::fstream(copy, std::ios::in | std::ios::out).seekp(checkpoint::body_offset) << "damage";
   after_interval = [&](Communicator&, Step step) {
-    if (step == 90) disk.remove(folder() / "checkpoints/slices" / copy.parent_path().filename() / "part0.state");
+    if (step == 90)
+      disk.remove(folder() / "checkpoints/slices" / copy.parent_path().filename() / "part0.state");
   };
   EXPECT_THAT(finish(1, 1, 90).starts, testing::ElementsAre(80, 90));
 }

@@ -9,8 +9,7 @@ namespace {
 /// Null unless the folder shows a later epoch. Then it ends this one, and gives the EpochEnded to throw.
 std::exception_ptr give_way_to_later_epoch(const checkpoint::Context& context) try {
   if (checkpoint::newest_epochs_in(context.disk, context.folder).named <= context.epoch) return nullptr;
-  context.communicator.end_epoch();
-  return std::make_exception_ptr(EpochEnded("a later epoch has begun in the folder"));
+  return go_back(context, "a later epoch has begun in the folder");
 } catch (const std::exception&) {  // a disk that cannot even be listed
   return nullptr;
 }
@@ -21,6 +20,11 @@ int exit_status_of(const std::exception& error) {
   if (const auto* aborted = dynamic_cast<const PeerAborted*>(&error)) return aborted->code;
   if (dynamic_cast<const InputError*>(&error) != nullptr) return 2;
   return dynamic_cast<const Fault*>(&error) != nullptr ? 3 : 1;
+}
+
+std::exception_ptr checkpoint::go_back(const Context& context, const std::string& why) {
+  context.communicator.end_epoch();
+  return std::make_exception_ptr(EpochEnded(why));
 }
 
 std::exception_ptr checkpoint::unless_overtaken(const Context& context, const std::exception_ptr& error) {

@@ -12,6 +12,9 @@ namespace spikemux::checkpoint {
 /// otherwise with PeerAborted.
 void spread_failure(Communicator& communicator, const std::exception_ptr& error);
 
+/// Ends the epoch, so that all go back to the last save. Gives the EpochEnded to throw.
+std::exception_ptr go_back(const Context& context, const std::string& why);
+
 /// A later epoch in a shared folder removes this one's files, and merges its segments. For a DiskError or
 /// Damage beside such an epoch, this ends the own one and returns EpochEnded, so the next join decides who
 /// keeps the rank. Else `error`.
