@@ -27,6 +27,7 @@ enum Vote : std::uint32_t {
   vote_of_first = 8,
   vote_of_others = 16,
   vote_may_end = 32,  // the run has ended here before, without warning
+  vote_overdue = 64,  // wait for the save that is under way
 };
 
 /// What every tally has.
@@ -145,10 +146,14 @@ bool IntervalLoop::advance() {
   if (is_last(tally)) return false;
 
   const bool saves = saves_at(step_, tally);
-  if (!saves && (tally.any & vote_spill) == 0) return true;
+  if (!saves && (tally.any & (vote_spill | vote_overdue)) == 0) return true;
   const TimePoint began = scheduler_.now();
   if (saves) {
     checkpoint();
+    checkpoint_work_ = work_until(began);
+  } else if ((tally.any & vote_overdue) != 0) {
+    saver_->await_commit(checkpoint_step_);
+    report_saved();
   } else {
     saver_->submit(cut_record());
   }
@@ -210,6 +215,10 @@ Ballot IntervalLoop::cast_ballot() {
         std::min(Cadence::longest, context_.communicator.impl().member.options().progress_timeout);
     const bool still_saving = so_far_.result.last_saved_step < checkpoint_step_;
     if ((still_saving && now - checkpoint_time_ < patience) || !cadence_.due(now)) ballot.any |= vote_not_yet;
+    // Until it is complete, a fault goes back to the save before it.
+    if (still_saving && forms_ && bounds_recovery(options_.checkpoints) &&
+        work_until(now) - saved_work_ >= FormChoice::longest_period)
+      ballot.any |= vote_overdue;
   }
   return ballot;
 }
@@ -349,6 +358,7 @@ void IntervalLoop::report_saved() {
   result.last_saved_step = saved;
   result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - so_far_.unsaved_since);
   so_far_.unsaved_since = checkpoint_time_;
+  saved_work_ = checkpoint_work_;
   count_cost();
   observer_.on_saved(saved);
 }
@@ -363,10 +373,12 @@ void IntervalLoop::count_cost() {
   so_far_.result.saving_cost += cadence_.total_cost();
   if (!forms_) return;
   forms_->on_saved(std::chrono::duration_cast<Duration>(cost * share));
+  forms_->on_link_stored(saver_->link_time());
 
   if (!bounds_recovery(options_.checkpoints) || !is_first_on_machine(context_.communicator)) return;
   tell_of_cost(now - so_far_.first_interval.value());
   tell_of_long_replay();
+  if (context_.sites.count() > 1) tell_of_slow_copies();
 }
 
 void IntervalLoop::tell_of_cost(Duration age) {
@@ -387,6 +399,16 @@ void IntervalLoop::tell_of_long_replay() {
   observer_.on_notice(fmt::format(
       "storing what is learned does not keep up, so a recovery would now replay for about {} minutes",
       minutes.count()));
+}
+
+void IntervalLoop::tell_of_slow_copies() {
+  const Duration time = forms_->excessive_recovery_of_a_disk();
+  if (time <= 2 * so_far_.told_lost_disk) return;
+  so_far_.told_lost_disk = time;
+  observer_.on_notice(
+      fmt::format("the disks or the network are too slow to make up for a lost disk within two minutes; "
+                  "that would take about {} s",
+                  std::chrono::ceil<std::chrono::seconds>(time).count()));
 }
 
 void IntervalLoop::tell_of_lack_of_room() {

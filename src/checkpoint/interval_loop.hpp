@@ -20,6 +20,7 @@ struct RunSoFar {
   std::optional<Step> before_sudden_end;
   double told_percent = 0;      ///< The cost of saving, as the user has last heard it.
   Duration told_replay{};       ///< Likewise.
+  Duration told_lost_disk{};    ///< Likewise.
   std::uint64_t told_lack = 0;  ///< Likewise, of room.
 };
 
@@ -35,6 +36,8 @@ class IntervalLoop {
 
  private:
   Step last_step() const { return std::min(options_.last_step, simulation_.last_step()); }
+  /// A clock that stands while the simulation waits for a save, since a recovery does not repeat that.
+  TimePoint work_until(TimePoint now) const { return now - so_far_.result.checkpoint; }
   /// False if the processes agreed to stop.
   bool advance();
   /// Returns the tally.
@@ -58,6 +61,7 @@ class IntervalLoop {
   void count_cost();
   void tell_of_cost(Duration age);
   void tell_of_long_replay();
+  void tell_of_slow_copies();
   void tell_of_lack_of_room();
 
   const Context& context_;
@@ -79,6 +83,8 @@ class IntervalLoop {
   Step cut_step_;         // after which record_ begins
   Step checkpoint_step_;  // of the latest one begun
   TimePoint checkpoint_time_;
+  TimePoint checkpoint_work_ = work_until(scheduler_.now());
+  TimePoint saved_work_ = checkpoint_work_;
   std::optional<SpikeLog> log_;                      // unless all checkpoints are whole
   std::optional<FormChoice> forms_;                  // likewise
   FormChoice::Form form_ = FormChoice::Form::whole;  // of the latest one begun

@@ -248,6 +248,18 @@ TEST_F(Forms, CatchUpOnALongLogWithoutAWholeCheckpointThoughEachRunIsShort) {
   EXPECT_EQ(std::popcount(choice->chosen_slices()), 12);
 }
 
+TEST_F(Forms, ForeseeALongRecoveryFromSlowCopiesButNotFromAHiccup) {
+  host.is_sliced = true;
+  policy.slices_at_once = 8;
+  begin(8700);
+  for (const auto& [link, recovery] :
+       {std::pair(60s, 0s), std::pair(5s, 0s), std::pair(5s, 0s), std::pair(11s, 0s), std::pair(11s, 216s)}) {
+    after(9s);
+    choice->on_link_stored(link);
+    EXPECT_EQ(choice->excessive_recovery_of_a_disk(), recovery);
+  }
+}
+
 TEST_F(Forms, CountABaseOnlyOnceItIsStored) {
   policy.base_period = 9;
   begin(7000);

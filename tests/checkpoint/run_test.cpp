@@ -235,20 +235,48 @@ TEST_F(Running, SavesWhatItLearnsOftenOnASlowDiskAndSaysWhatThatCosts) {
   EXPECT_THAT(outcome.notices, testing::HasSubstr("saving takes about"));
 }
 
-TEST_F(Running, GoesOnLearningBesideASaveThatTakesMinutes) {
+TEST_F(Running, LearnsBesideASlowSaveUntilHalfAMinuteIsUnsaved) {
   using namespace std::chrono_literals;
   model.replays = true;
   policy = {When::automatic, 0, CheckpointPolicy::Replayable::replayed};
+  const TimePoint began = scheduler.now();
   std::atomic<Step> reached = 0;
   after_interval = [&](Communicator&, Step step) {
     scheduler.skip(1s);
     reached = step;
   };
+  Step reached_unsaved = 0;
   before_disk = [&](std::string_view operation, const Path& path) {
-    if (operation != "rename" || !path.filename().string().starts_with("part0.state")) return;
-    while (reached < 130 * model.interval_steps) std::this_thread::sleep_for(1ms);
+    if (operation != "rename" || !path.filename().string().starts_with("part0.state") || reached_unsaved > 0)
+      return;
+    while (scheduler.now() - began < 30s) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(300ms);  // in which it would go on
+    reached_unsaved = reached;
   };
   EXPECT_LE(finish(1, 1, 140 * model.interval_steps).saved.front(), 10 * model.interval_steps);
+  EXPECT_LE(reached_unsaved, 31 * model.interval_steps);  // The vote takes an interval.
+}
+
+TEST_F(Running, SaysSoIfCopiesAreTooSlowToMakeUpForALostDiskInTime) {
+  using namespace std::chrono_literals;
+  model.replays = model.has_slices = true;
+  policy.replayable = CheckpointPolicy::Replayable::replayed;
+  policy.slices_at_once = 1;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation == "sync" && path.parent_path().parent_path().filename() == "slices")
+      std::this_thread::sleep_for(700ms);  // for each of a disk's 64 links and their copies
+  };
+  EXPECT_THAT(finish(2, 2, 40).notices, testing::HasSubstr("too slow to make up for a lost disk"));
+}
+
+TEST(Cadence, BeginsASlowSaveEarlyEnoughToEndWithinAShortBound) {
+  using namespace std::chrono_literals;
+  checkpoint::Cadence cadence({}, 9'000'000'000, 30s);
+  const TimePoint began = TimePoint() + 30s;
+  cadence.on_begun({began, 30}, 1s);
+  cadence.on_saved({began + 9s, 38});
+  EXPECT_FALSE(cadence.due(began + 17s));
+  EXPECT_TRUE(cadence.due(began + 18s));
 }
 
 TEST(Cadence, CountsTheTimeThatCopyingTakesFromTheSimulationButNotASingleHiccup) {

@@ -111,7 +111,6 @@ def gets_beyond(run, step, seconds):
 
 
 @needs_gates
-@open_bug(477, "beside a slow save, more is unsaved than a recovery's plan allows")
 def test_a_learning_run_leaves_at_most_half_a_minute_unsaved(lab, monkeypatch):
     with Gates(lab, monkeypatch).closed("sync", "/slices/") as reached:
         run = lab.start_endless(1, "--weights-every", "8checkpoints", every="auto")

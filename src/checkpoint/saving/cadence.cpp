@@ -26,6 +26,11 @@ Duration Cadence::on_saved(Moment now, double fixed_share) {
   const Duration cost = std::max(held_, lost);
   cost_.add(std::chrono::duration_cast<Duration>(cost * fixed_share));
   due_ = begun.time + period();
+  if (longest_period_ < longest) {
+    // The simulation waits for a save that is not complete by then.
+    const Duration head_start = (now.time - begun.time - held_) * 3 / 2;
+    due_ = std::min(due_, begun.time + std::max(shortest, longest_period_ - head_start));
+  }
   // Slices may take longer than a period, and without a rest no pace would show what they cost.
   if (fixed_share < 1) due_ = std::max(due_, now.time + shortest / 3);
   return cost;

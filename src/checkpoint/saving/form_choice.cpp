@@ -109,6 +109,7 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       sizes_(takes_slices_ ? sizes_of_slices(context, host) : SliceSizes({})),
       least_width_(std::clamp(static_cast<int>(std::lround(sizes_.widest())), least_width, slice_count / 2)),
       longest_replay_(longest_replay_on(context.communicator.machines().count(), build)),
+      build_(build),
       whole_cost_(replayable_bytes_ * cost_per_byte),
       timed_replay_time_(host.replay_time().value_or(Duration())),
       timed_step_(start.step),
@@ -147,6 +148,18 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   }
   if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
   return count_ == slice_count ? Form::whole : Form::brief;
+}
+
+void FormChoice::on_link_stored(Duration time) {
+  if (chosen_slices() != 0 && width_ >= 1)
+    copying_time_.add(std::chrono::duration_cast<Duration>(time * (slice_count / width_)));
+}
+
+/// Beside the replay, a new disk fetches its own slices and its copy of another's.
+Duration FormChoice::excessive_recovery_of_a_disk() const {
+  const Duration fetching = 2 * copying_time_.value();
+  return fetching > longest_replay_on(1, build_) ? time_to_notice + build_ + fetching + longest_period
+                                                 : Duration();
 }
 
 std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) const {

@@ -54,6 +54,10 @@ class FormChoice {
   void on_saved(Duration cost) {
     if (width_ >= 1) whole_cost_.add(std::chrono::duration_cast<Duration>(cost * (slice_count / width_)));
   }
+  /// After on_saved(), with what its new link took if it has one.
+  void on_link_stored(Duration time);
+  /// What a lost disk would cost, if fetching its files takes longer than the replay may. Else 0.
+  Duration excessive_recovery_of_a_disk() const;
 
  private:
   /// What the processes have found together. See SliceSizes for widths.
@@ -90,7 +94,9 @@ class FormChoice {
   const SliceSizes sizes_;
   const int least_width_;
   const Duration longest_replay_;
+  const Duration build_;
   UsualCost whole_cost_;
+  UsualCost copying_time_{Duration()};  // for all slices
   std::optional<Duration> replay_time_;
   Duration timed_replay_time_;  // at timed_step_
   Duration expected_replay_{};

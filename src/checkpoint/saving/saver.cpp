@@ -238,7 +238,12 @@ void Saver::commit(Commit commit) {
     if (!await(committer, has_short_tail)) return;
     const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : ChunkWindow::with_slices;
     Copying copying{job.ends_run ? ChunkWindow::full_speed : beside};
-    if (job.link) store_link(context_, *job.link, job.step, copying.window);
+    if (job.link) {
+      Scheduler& scheduler = context_.communicator.scheduler();
+      const TimePoint began = scheduler.now();
+      store_link(context_, *job.link, job.step, copying.window);
+      link_time_ = scheduler.now() - began;
+    }
     holders = context_.ring.holders();
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =

@@ -46,6 +46,8 @@ class Saver {
   /// Puts off what only tidies up: all now wait for the last jobs.
   void expect_end();
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
+  /// What it took to store and copy the latest link.
+  Duration link_time() const { return link_time_; }
   /// After finish(): the size of this process's file of the last checkpoint.
   std::uint64_t part_bytes() const { return part_bytes_; }
   /// Until the checkpoint of that step is saved or given up, and all processes have removed what that
@@ -109,6 +111,7 @@ class Saver {
   const Step held_at_start_;
   const SegmentLists lists_at_start_;
   std::atomic<Step> saved_step_;
+  std::atomic<Duration> link_time_{};
   std::array<std::unique_ptr<Signal>, task_count> signals_;
 
   Step submitted_step_;           // the simulation's
