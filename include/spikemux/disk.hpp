@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,11 @@ struct DiskError : Fault {
 /// A file or folder cannot be opened, read, listed, renamed or removed because it is broken. A lack of
 /// descriptors, memory or permission says nothing about the file, and is a plain DiskError.
 struct BrokenFile : DiskError {
+  using DiskError::DiskError;
+};
+
+/// The user may store no more, though the disk may have room.
+struct OverQuota : DiskError {
   using DiskError::DiskError;
 };
 
@@ -63,6 +69,11 @@ class Disk {
   virtual bool leads_elsewhere(const Path& /*path*/) { return false; }
   /// What may yet be written in a folder. The largest number if the disk does not tell.
   virtual std::uint64_t free_bytes(const Path& /*folder*/) { return ~std::uint64_t{0}; }
+  /// What the user's quota has left, if that is found to be less than `wanted`. It takes that room for a
+  /// moment.
+  virtual std::optional<std::uint64_t> room_in_quota(const Path& /*folder*/, std::uint64_t /*wanted*/) {
+    return {};
+  }
   /// Gives a file a second name, which must be free. False if the disk cannot do that.
   virtual bool link(const Path& /*file*/, const Path& /*name*/) { return false; }
   /// Atomic, and replaces `to`.

@@ -72,12 +72,28 @@ def test_with_a_count_and_no_room_a_run_says_so_and_stores_no_slices(lab, monkey
 
 
 @needs_gates
-@open_bug(618, "a quota that is too small for the slices stops the run")
-def test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for(lab, monkeypatch):
-    with Gates(lab, monkeypatch).closed("write", "/slices/", error=errno.EDQUOT):
-        done = run_layers(lab, "8checkpoints", expect=None)
-    assert done.returncode == 0 or "quota exceeded" in done.stderr
-    demand(done.returncode == 0, done.stderr)
+@pytest.mark.parametrize(("call", "passes", "processes"), [("write", 0, 1), ("sync", 9, 3)])
+def test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for(
+    lab, monkeypatch, call, passes, processes
+):
+    with Gates(lab, monkeypatch).closed(call, "/slices/*.tmp", passes, error=errno.EDQUOT):
+        done = run_layers(lab, "8checkpoints", "--processes", processes)
+    assert "make room in your quota" in done.stderr
+    lab.call("resume", "run", "--duration", 330)
+    assert list(lab.path.glob("run/checkpoints/slices/step0000003300*"))
+    lab.call("run", "m.toml", "--out", "whole", "--duration", 330, "--weights-every", "checkpoint")
+    assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
+
+
+@needs_gates
+@pytest.mark.parametrize("factor", [1.5, 3])
+def test_a_run_begins_no_slices_that_its_quota_could_not_complete(lab, monkeypatch, factor):
+    (lab.path / "reservable").symlink_to(str(int(factor * WEIGHT_BYTES)))
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libbad_disk.so"))
+    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
+    assert ("lacks about" in run_layers(lab, "8checkpoints").stderr) == (factor < 2.5)
+    assert any(lab.path.glob("run/checkpoints/slices/*")) == (factor > 2.5)
+    assert lab.report()["recoveries"] == 0
 
 
 @needs_gates

@@ -87,6 +87,11 @@ double shares_on_disk(const Context& context) {
   return sources / std::max<double>(1, context.placement.count_on(context.rank()));
 }
 
+/// Its room, in slices with their copies. A single disk gets its copy only once slices build on it.
+int width_of_whole(const Context& context) {
+  return static_cast<int>(1 + context.ring.spacings().size()) * slice_count / 2;
+}
+
 }  // namespace
 
 bool needs_log(const Context& context, const CheckpointPolicy& policy, const Replayer* host) {
@@ -120,6 +125,18 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       kept_slices_(slices_in(stored_, sizes_)),
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
+
+void FormChoice::find_quota(std::uint64_t& failures) {
+  if (!heeds_room()) return;
+  failures = all_reduce(context_.communicator, Channel::main, {failures}, Reduction::max)[0];
+  if (!context_.leads()) return;
+  const bool may_be_whole = given_count(0) == 0 && whole_cost_.value() <= Cadence::harmless_cost;
+  const int width = may_be_whole ? 3 * width_of_whole(context_)
+                                 : slice_count + 2 * std::max(least_width_, given_count(0)) + spare_margin;
+  const double bytes =
+      shares_on_disk(context_) * static_cast<double>(replayable_bytes_) * width / slice_count;
+  quota_ = Quota(context_, static_cast<std::uint64_t>(bytes), failures);
+}
 
 FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base,
                                     std::uint64_t brief_bytes) {
@@ -171,17 +188,15 @@ std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) cons
 /// Beside all slices, a disk holds the link that only the older checkpoint needs, and the new one. So a cycle
 /// that could not be completed is not begun, and leaves the room to the record.
 FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
-  if (!takes_slices_ || given_count(0) == slice_count || !context_.leads() || replayable_bytes_ == 0)
-    return {};
+  if (!heeds_room() || !context_.leads() || replayable_bytes_ == 0) return {};
   const double shares = shares_on_disk(context_);
   const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
   // One slice is held back, since a link also has spikes, and its slices may be larger than the mean.
-  const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) - slice_bytes -
+  const double free = static_cast<double>(quota_.free_bytes(context_)) - slice_bytes -
                       (3 - kept_checkpoints_) * shares * static_cast<double>(brief_bytes);
   const Machine sites = context_.sites.count();
-  // From here on, room is counted in slices. A single disk gets a whole checkpoint's copy only once slices
-  // build on it.
-  const int whole = static_cast<int>(1 + context_.ring.spacings().size()) * slice_count / 2;
+  // From here on, room is counted in slices.
+  const int whole = width_of_whole(context_);
   const double beside_chain = free / slice_bytes + kept_slices_ - slice_count;
   const double beside_chain_and_whole = beside_chain + kept_wholes_ * whole - std::max(whole, slice_count);
   const double spare = kept_wholes_ > 0 ? beside_chain_and_whole : beside_chain;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "checkpoint/saving/cadence.hpp"
+#include "checkpoint/saving/quota.hpp"
 #include "checkpoint/saving/slice_sizes.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
@@ -27,6 +28,13 @@ class FormChoice {
   /// Collective. `build` is what a new process takes until it can replay.
   FormChoice(const Context& context, const CheckpointPolicy& policy, Replayer& host,
              const StartingPoint& start, Duration build = {});
+
+  /// Collective, before anything is saved. `failures` counts the saves that a quota has failed, and becomes
+  /// the most that any process has counted.
+  void find_quota(std::uint64_t& failures);
+  bool has_quota() const { return quota_.is_known(); }
+  /// Whether it would have chosen less, had it known of less room.
+  bool could_choose_less() const { return heeds_room() && count_ > 0; }
 
   /// What an interval took.
   void on_simulated(Duration time) { simulated_ += time; }
@@ -80,6 +88,7 @@ class FormChoice {
   Votes vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const;
   /// For so many steps, at the latest pace.
   std::chrono::duration<double> replay_of(double steps, Step now) const;
+  bool heeds_room() const { return takes_slices_ && given_count(0) < slice_count; }
   Room find_room(std::uint64_t brief_bytes);
   Room room_for_given_counts(double free, double spare, double slice_bytes);
   /// How many slices the policy puts into a link that begins with that one. 0 if it leaves the choice.
@@ -107,6 +116,7 @@ class FormChoice {
   int kept_checkpoints_;
   int kept_wholes_;     // of those, since the last brief one
   double kept_slices_;  // in their links
+  Quota quota_;
   std::uint64_t lacking_bytes_ = 0;
   int count_ = 0;     // of the chosen slices
   double width_ = 0;  // likewise

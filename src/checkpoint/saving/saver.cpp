@@ -29,6 +29,14 @@ Bytes pack_checked(std::vector<Spike> spikes, StepRange range) {
   return pack(std::move(spikes));
 }
 
+bool is_over_quota(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const OverQuota&) {
+  return true;
+} catch (...) {
+  return false;
+}
+
 }  // namespace
 
 template <class Ready>
@@ -131,7 +139,11 @@ Counts Saver::finish() {
 }
 
 std::exception_ptr Saver::fail(const std::exception_ptr& cause) {
-  const std::exception_ptr error = unless_overtaken(context_, cause);
+  std::exception_ptr error = unless_overtaken(context_, cause);
+  if (outlasts_quota_ && is_over_quota(error)) {
+    has_met_quota_ = true;
+    error = go_back(context_, "the quota has no room for this save");
+  }
   std::exception_ptr first;
   update([&] { first = error_ = error_ ? error_ : error; });
   spread_failure(context_.communicator, error);

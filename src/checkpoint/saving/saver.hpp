@@ -59,6 +59,10 @@ class Saver {
   void verify_record(Step through) const { archive_.verify(through); }
   /// After finish().
   std::vector<NeededState> needed_states() const { return retention_.needed_states(); }
+  /// Whether a full quota ends only the epoch from now on, and not the run.
+  void set_outlasts_quota(bool outlasts) { outlasts_quota_ = outlasts; }
+  /// After fail(): whether it has done so.
+  bool has_met_quota() const { return has_met_quota_; }
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
   std::exception_ptr fail(const std::exception_ptr& cause);
 
@@ -112,6 +116,8 @@ class Saver {
   const SegmentLists lists_at_start_;
   std::atomic<Step> saved_step_;
   std::atomic<Duration> link_time_{};
+  std::atomic<bool> outlasts_quota_ = false;
+  std::atomic<bool> has_met_quota_ = false;
   std::array<std::unique_ptr<Signal>, task_count> signals_;
 
   Step submitted_step_;           // the simulation's

@@ -3,6 +3,7 @@
 //   open-INODE, read-INODE   the errno with which that call fails on that file
 //   quota                    how many files of checkpoints a folder may hold
 //   free                     the bytes that every disk says are free
+//   reservable               the bytes of a file beyond which a quota fails fallocate()
 #include <fcntl.h>
 #include <glob.h>
 #include <sys/stat.h>
@@ -71,6 +72,12 @@ extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
   static const auto real = systems<ssize_t(int, void*, size_t, off_t)>("pread");
   const int error = error_of("read", fd);
   return error != 0 ? fail_with(error) : real(fd, buf, nbytes, offset);
+}
+
+extern "C" int fallocate(int fd, int mode, off_t offset, off_t len) {
+  if (const std::string most = setting("reservable"); !most.empty())
+    return offset + len > std::stoll(most) ? fail_with(EDQUOT) : 0;
+  return systems<int(int, int, off_t, off_t)>("fallocate")(fd, mode, offset, len);
 }
 
 extern "C" int statvfs(const char* file, struct statvfs* buf) noexcept {
