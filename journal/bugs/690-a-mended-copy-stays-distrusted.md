@@ -1,4 +1,4 @@
-# Bug 679: on one disk, a mended copy stayed distrusted
+# Bug 690: on one disk, a mended copy stayed distrusted
 
 **Found** by a model that read the recovery while it finished the fix of [bug 647](647-one-folder-holds-both-copies.md).
 
