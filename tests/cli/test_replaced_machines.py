@@ -6,6 +6,7 @@ import time
 
 import pytest
 from cluster import Cable, Cluster, kill_all
+from known_bugs import demand, open_bug
 from lab import until
 from test_cut_off_witness import begin, first_step_of, waiting_resume
 from test_identity import ends
@@ -88,6 +89,36 @@ def test_resuming_it_takes_no_step_back(lab):
     later = replace_and_forget(lab, cluster, runs[0], "lost")
     assert not resume_unless_refused(cluster)  # even if the first machine has the old secret again
     expect_saved_step(cluster, [waiting_resume(cluster, 1)], *later)
+
+
+def demand_saved_step(runs, saved):
+    until(lambda: any(run.process.poll() for run in runs) or "going on from" in runs[0].log, "an outcome")
+    demand("going on from" not in runs[0].log or first_step_of(runs[0]) >= saved, runs[0].log)
+
+
+@open_bug(565, "two replaced machines go on if the machine that stayed gets the old secret again")
+def test_two_of_them_take_no_step_back_even_with_the_old_secret(lab):
+    cluster, runs = begin(lab, "abc")
+    cluster.stop(runs)
+    _, saved = replace_and_forget(lab, cluster, runs[0], "lost")
+    demand_saved_step([cluster.resume(machine) for machine in cluster.all], saved)
+
+
+@open_bug(566, "a replaced machine goes on with a snapshot that has the old secret")
+def test_a_snapshot_with_the_old_secret_takes_no_step_back(lab):
+    cluster, runs = begin(lab, "ab")
+    cluster.stop(runs)
+    _, saved = replace_and_forget(lab, cluster, runs[0], "put back")
+    demand_saved_step([cluster.resume(machine) for machine in cluster.all], saved)
+
+
+@open_bug(567, "a replaced machine goes on if the user gives it a new secret")
+def test_it_takes_no_step_back_even_with_a_new_secret(lab):
+    cluster, runs = begin(lab, "ab")
+    cluster.stop(runs)
+    _, saved = replace_and_forget(lab, cluster, runs[0], "lost")
+    cluster.renew_secret()
+    demand_saved_step([cluster.resume(machine) for machine in cluster.all], saved)
 
 
 def test_machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other(lab):

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "launch/folder.hpp"
+#include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/host_options.hpp"
 
 namespace spikemux::launch {
@@ -42,6 +43,14 @@ TEST(Rivals, ACrashBetweenTwoMarksAndALostDiskOfThreeNeedNoWord) {
   EXPECT_FALSE(find_absence(folders).needs_new_secret || find_absence(folders).may_have_gone_on);
   folders[1].joined = 5;
   EXPECT_TRUE(find_absence(folders).needs_new_secret && find_absence(folders).may_have_gone_on);
+}
+
+TEST(Rivals, AFolderOfAnEarlierReleaseStillKnowsTheFileOfItsSecret) {
+  const TestFolder folder;
+  folder.write(
+      "machine-0.json",
+      checked_text({{"format", 2}, {"hosts", "a,b"}, {"host_index", 0}, {"secret_file", "/secret"}}));
+  EXPECT_EQ(recall_standing(folder.path(), 1).secret, SecretTraces{trace_of_secret_file("/secret")});
 }
 
 }  // namespace

@@ -43,8 +43,12 @@ Bytes read_secret(const Path& file) {
 
 Digest few_bits_of(ByteView secret) { return checksum(secret) & 0xffff; }
 
+Digest trace_of_secret_file(const Path& file) {
+  return checksum(text_bytes(absolute(file).lexically_normal().native()));
+}
+
 std::set<Digest> traces_of_secret(ByteView secret, const Path& file) {
-  return {few_bits_of(secret), checksum(text_bytes(absolute(file).lexically_normal().native()))};
+  return {few_bits_of(secret), trace_of_secret_file(file)};
 }
 
 bool is_readable_by_all(const Path& file) {

@@ -20,6 +20,7 @@ Bytes read_secret(const Path& file);
 /// For places that every user can see. So few bits cannot confirm a guessed secret.
 Digest few_bits_of(ByteView secret);
 
+Digest trace_of_secret_file(const Path& file);
 /// What shows that a secret is not new: its text, or its file, which old machines may read again.
 std::set<Digest> traces_of_secret(ByteView secret, const Path& file);
 

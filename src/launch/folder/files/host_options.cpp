@@ -10,6 +10,7 @@
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -85,7 +86,7 @@ Standing standing_in(const Path& file, Epoch epoch) try {
       .tried = json.value("tried", std::set<MachineSet>()),
       .epoch = epoch,
       .joined = json.value("joined", Epoch()),
-      .secret = json.value("secret", SecretTraces()),
+      .secret = json.value("secret", SecretTraces{trace_of_secret_file(path_from(json.at("secret_file")))}),
       .is_copy = json.value("folder", identity) != identity};
   if (!json.contains("earlier") || json["earlier"].at("epoch") != epoch) return latest;
   Standing earlier;
