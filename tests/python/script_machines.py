@@ -72,6 +72,7 @@ class Machines(contextlib.ExitStack):
         (folder / "script.py").write_text(text)
         (folder / "secret").touch(0o600)
         (folder / "secret").write_text("the secret of this test\n")
+        self.secret = folder / "secret"
         self.hosts = [f"127.0.0.1:{reserve_ports(5, self)}" for _ in range(count)]
         self.folders = [folder / f"machine-{index}" for index in range(count)]
         self.commands = {}
@@ -80,6 +81,12 @@ class Machines(contextlib.ExitStack):
             own.mkdir(exist_ok=True)
             if index not in late:
                 self.start(index)
+
+    def renew_secret(self):
+        """For a `resume` that replaces half of the disks or more."""
+        self.secret = self.secret.with_name(f"{self.secret.name}+")
+        self.secret.touch(0o600)
+        self.secret.write_text(f"the {self.secret.name} of this test\n")
 
     def start(self, index, *options):
         own, count = self.folders[index], len(self.hosts)

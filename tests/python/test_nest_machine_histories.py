@@ -54,10 +54,9 @@ def test_two_histories_stay_apart_even_if_one_loses_its_log(duration, is_script_
         assert stored_files(runs) == before
         for index in given_up:
             shutil.rmtree(runs[index])
-        (tmp_path / "new").touch(0o600)
-        (tmp_path / "new").write_text("the new secret of this test")
-        secret = "new" if len(given_up) > 1 else "secret"
-        assert [each.returncode for each in resume(machines, [0, 1, 2], 140, secret)] == [0] * 3
+        if len(given_up) > 1:
+            machines.renew_secret()
+        assert [each.returncode for each in resume(machines, [0, 1, 2], 140)] == [0] * 3
     assert_equals_reference(runs[0], "--duration", "140")
 
 
