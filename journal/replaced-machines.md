@@ -3,9 +3,9 @@
 ## The problem
 
 A machine is replaced, its successor saves further steps and goes down, and the old machine comes back. If two other disks have stayed in the run, one of them still knows better, whatever befalls the other.
-So every loss begins with a start that *rests on one disk*: one of two disks is replaced, or two of three. Release 0.7.1 called those losses limits, and a test demanded them. They are bugs 563 to 567.
+If only one has stayed, and that is then lost or put back, the run goes on from the old step. Release 0.7.1 called those losses limits, and a test demanded them. They are bugs 563 to 567.
 
-[An earlier proof](votes-in-memory.md#three-limits-that-stay) says that nothing can end them. Its third step is too strong: a cut and a peer that is down do not always look alike. And a history that cannot be recognised can still be prevented.
+[An earlier proof](votes-in-memory.md#three-limits-that-stay) shows that such a history cannot be recognised afterwards. But it can be prevented.
 
 ## The ways
 
@@ -15,9 +15,9 @@ So every loss begins with a start that *rests on one disk*: one of two disks is 
 | Leases | A launcher ends after `--timeout` without simulating, and pauses count. A new or rebooted machine is on probation for one unbroken `--timeout`. A step is reported only while two disks are past probation. |
 | New secret | A start that rests on one disk is refused unless the secret is new. The old machines can then talk to nobody. |
 
-All three include the rule of [bug 563](bugs/563-replaced-majority-goes-on.md), and the last two include the knocks.
+All three include the rule of [bug 563](bugs/563-replaced-majority-goes-on.md), and the last two included the knocks.
 
-`generation_simulation ways 10000` plays the same histories under each. They have 2 to 5 machines on 2 or more disks, with and without `--evict-after`, and a timeout of 60 s. The replaced machines were simulating, resuming or switched off,
+`generation_simulation` played the same 10,000 histories under each. They have 2 to 5 machines on 2 or more disks, with and without `--evict-after`, and a timeout of 60 s. The replaced machines were simulating, resuming or switched off,
 and are cut off or paused. Their successors work for 1 to 180 s. Then one other disk is intact, lost, put back, or put back with its memory. The table counts the histories that lose a reported step, or have two sides that save.
 
 | | 0.7.1 | Knocks | Leases | New secret |
@@ -31,33 +31,62 @@ and are cut off or paused. Their successors work for 1 to 180 s. Then one other 
 | Replacements that need an option or a new secret | 0 | 537 | 537 | 6,243 |
 | Longest wait for the first report | 1.9 s | 3.6 s | 63.6 s | 3.6 s |
 
-The launchers' agreement, the knocks' rule and the count of missing disks are the program's own code. Leases and secrets exist only in the stand-ins. The user always obeys a refusal, and a new secret is a cut that never ends.
-So the last column shows that the rule asks in all cases that need it, and no more. Not simulated: shorter lists, scripts, clocks that drift, successors with a copied disk, and a snapshot that brings processes or the old secret back.
+**The knocks were built first, and are deleted again.** They left three bugs open. They also dismissed a healthy `resume` that waited for a machine that was switched off, and caused bugs [667](bugs/667-late-third-machine-dismisses-two-disks.md) and [683](bugs/683-late-fellow-of-a-shared-folder.md).
+They did end one case that is now open: a replaced machine that still runs meets a snapshot with the old secret and `/dev/shm`, but without its processes.
 
-## What was chosen
+**Leases were never built.** After every reboot of all machines, nothing would count as saved for 300 s, and a short run could not finish sooner. They also leave 567 open.
 
-**The knocks are built.** They store nothing, and leave every single crash or cut to heal by itself. They cost one more `resume` on two disks in two cases: the other machine crashes after a cut and before the run has simulated again,
-or a `resume` waits while the other machine is still rebooting.
+## The rule
 
-A simpler rule would let no waiting `resume` go on with a later, empty or rebooted machine. That would dismiss every start by hand with a new disk, also on a healthy network. The knocks first began only when the ranks named a missing peer.
-That takes a second, and the script of bug 566 replaces its machine within two, so it still failed. They now begin as soon as no interval passes, and the wait of 2 s closes the rest.
+A command takes in a new, old or copied folder under an earlier secret only if **at least two disks of the last generation stay, and more than half** (`launch/agreement/rivals`).
+The leader of a start checks that. When such a folder joins a running command, the ranks check it with the same code, since no launcher sees all who come.
 
-**Leases are not built.** After every reboot of all machines, nothing would count as saved for 300 s, and a short run could not finish sooner. They also leave 567 open.
+So replaced disks are either too few to pass this check themselves, or have another secret than every machine that stayed.
 
-**The new secret is the way to end the rest,** and is not enforced yet. It changes the documented command for one lost disk of two, and so most fault tests. The start already says when it rests on one disk, and advises a new secret. Enforcing that needs:
+| Question | Answer | What was wrong with the simpler one |
+| --- | --- | --- |
+| How many must stay? | More than half, and two | With "two", five machines can be replaced two at a time. The four old ones then go on beside the fifth's lost disk. |
+| Which folders stay? | Those that have joined the epoch of the newest mark. Each notes that in `machine-N.json` before any disk has the mark. | Any mark at all: bug 665, and two of three that are replaced one by one. The newest mark itself: a crash between two marks would ask for a person. |
+| Does a copy stay? | No. The file has a digest of the folder's inode and time of birth. If all folders are copies, they count. | A long run has one epoch, so last night's backup has the newest. |
+| When is a secret new? | If `run.json` has neither 16 bits of its text nor its path. More bits would let a reader confirm a guess. | Users overwrite a file in a shared home folder, and the old machine's boot script reads it. |
+| When is it used up? | When a mark is written under it. Until then `machine-N.json` keeps its earlier facts. | After a failed start, the user would need a third secret. |
+| And a shorter list? | It needs none, since nobody is replaced. But a run that has gone on with one disk needs one when it takes others in. | Going alone first would be a way round the rule. |
+| And a script? | It needs none, since its first machine knows every epoch. If more than half of its disks are replaced at once, it starts anew in another run. | We first demanded a new secret for a kept run without the first machine's disk. That is one lost disk of three. |
 
-1. A few bits of each secret that the run has had, in `run.json`. More bits would let a reader confirm a guess.
-2. A refusal where `Gathering::rests_on_one_disk()` holds for a list of several machines, and the secret is among those.
-3. An answer for a successor that brings a *copy* of the old folder, since that counts as a second disk.
+`--accept-lost-steps` does not stand for a new secret. It accepts a past loss, and the secret prevents a later one.
 
-A user who gives the new secret to the old machine still takes steps back, but no boot script does.
+## What it shows, and costs
+
+| Check | Result |
+| --- | --- |
+| `generation_simulation successions 10000`, in which half of the successors now bring a backup | No loss. 6,409 histories need the user's word, and never for one lost disk of three. With the same secret, 2,671 lose steps. |
+| `fault_simulation`, which no longer excuses any loss | None in 6,000 seeds. |
+| `tests/python/test_drawn_successions.py`: the real programs, on model files and kept runs | No loss in its six histories. All six failed before. |
+
+The simulations use the program's count of the disks, but a new secret is just a cut that never ends. So they show that the rule asks in all cases that need it. The drawn histories replace machines only between two commands.
+
+- One lost or old disk of two costs a new secret on both machines, and one refused `resume` unless the user knows that. So does the loss of half of the disks of a longer list, which used to heal by itself.
+- Nothing waits. A start that rests on one disk is 2 s quicker than with the knocks.
+- On several disks, each machine writes and syncs `machine-N.json` at each start, and once more in each epoch. Each epoch on a list of machines has one more collective.
+- One new secret in 65,536 passes for a given old one, and is refused. A file system that changes a folder's inode makes it look like a copy, which costs a new secret on two disks.
+
+Two gaps are known. A folder of an earlier release knows only its secret's path. And if the only staying disk has lost `machine-N.json` or cannot read it, its last secret is not known. The start then only says that it rests on one disk.
 
 ## What no rule can end
 
-These arguments have not been checked by a second reader.
+These arguments have not been checked by a second reader. Each has a bad history H, and a twin T in which the run must go on. They share three steps.
 
-- **The user chooses the old machine.** Machine B is replaced by B', and A then loses its disk and memory. The user gives A and B whatever a rightful `resume` after the loss of A's disk needs. B was off since before B' existed,
-  so both have the same disks, memory and commands as if B' had never been. They must go on there, and so go on here.
-- **A snapshot brings a whole running machine back, with its secret and its clock,** and the other machine's clock has stood still too. Both are then exactly as they were when the cut began.
+1. A fact about the successors' steps can only be on a machine that has taken part with them, or has since heard from one that did.
+2. In H the successors are down. Every machine that is up has either been away since before they came, or has lost all that it had since then. So no machine that is up has such a fact, whatever we store.
+3. In T those machines have the same disks, memory, secrets and commands. T can last as long as H, so their clocks agree too. They must go on in T, and so they go on in H.
 
-Only a witness outside the list could tell these apart.
+| Bug | H | T | Why T must go on |
+| --- | --- | --- | --- |
+| 565 | B and C are replaced, with a new secret. A loses its disk and memory, and **is given the old secret again**. A, B and C are resumed. | All three were down, and A has lost its disk. | One lost disk of three must heal. |
+| 566 | B is replaced, with a new secret. A is put back to a snapshot from before, **with the old secret**. A and B are resumed, or still run. | Both were down or paused, or A has crashed. | A crash must heal. |
+| 567 | B is replaced, and A loses its disk and memory. The user passes over the refusal's warning, and **gives a new secret to A and B**. | A has lost its disk, and the user does what the refusal says. | Promise 6. |
+
+The same holds where no new secret was due: B and C of three are replaced one by one, A is put back to the time between, and all three are resumed. The twin is one old disk of three.
+
+Only in 567 does the run rest on one disk's word, and it says so in the refusal and again at the start. Only a witness outside the list could tell any H from its T.
+`tests/cli/test_replaced_machines.py` has the table's three as expected failures.

@@ -75,4 +75,4 @@ That ends the case of two machines that were left out and vouched for each other
 One way round is to make H impossible: successors save nothing until their predecessors must have given up. That takes a whole `--timeout`, after which the survivors have given up too.
 Another is to let a waiting `resume` count only for a few seconds. It would narrow the first case without closing it, and machines that are started by hand would dismiss each other in turn. Neither was built.
 
-Release 0.8.0 counts these as bugs, and [ends some of them](replaced-machines.md): step 3 overlooks that a machine without a launcher still refuses calls.
+Release 0.8.0 counts these as bugs, and [prevents H by a new secret](replaced-machines.md).

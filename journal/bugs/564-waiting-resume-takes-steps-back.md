@@ -6,8 +6,8 @@
 
 **Cause.** A `resume` counted as the user's word that its machine was not replaced, however long it had been cut off.
 
-**Fix.** [The knocks](../replaced-machines.md) (`launch/agreement/cut_watch`). A machine that could not reach the only other disk does not go on with an empty or rebooted machine whose command came later.
+**Fix.** The replacement needs [a new secret](../replaced-machines.md), so the old machine reaches nobody. A first fix, the knocks, is described there too.
 
-**Cost.** A `resume` that is given while the only other machine is still down must be given again. A start that rests on one disk takes 2 s longer. A firewall that imitates the other machine's refusals hides a cut.
+**Cost.** A new secret for one lost disk of two. The bug's script gives none, so it is refused in its set-up.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `its_waiting_resume_takes_no_step_back`, and `generation_simulation ways`.
+**Test.** `tests/cli/test_replaced_machines.py`: `its_waiting_resume_takes_no_step_back`, and `generation_simulation successions`.

@@ -1,11 +1,14 @@
 # Bug 565: two replaced machines vouch for each other
 
-**Open.** **Found** in the manual's limits, and shown on 0.7.1 by a model that had not written the code.
+**Found** in the manual's limits, and shown on 0.7.1 by a model that had not written the code.
 
 **How it shows.** Two of three machines are cut off together and replaced. Their successors save and go down, and the third machine loses its disk. When the cut ends, the run goes on from the old machines' step.
 
-**Cause.** To the old two, that is one lost disk of three, which must heal by itself. Knocks do not help, since a machine that is being repaired is silent too.
+**Cause.** To the old two, that is one lost disk of three, which must heal by itself.
 
-**What was tried.** Leases and a new secret each end it [in simulation](../replaced-machines.md), and neither is built. With `--evict-after`, the replacement is now refused until the user accepts it. Without, it prints a notice.
+**Fix.** Replacing two of three needs [a new secret](../replaced-machines.md). The bug's script gives none, so it is refused in its set-up.
+Two that were replaced one by one are refused when they come back, since only one of them was in their last epoch.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `two_of_them_take_no_step_back`, an expected failure.
+**What remains.** The run still goes back if the third machine is given the old secret again, which [no rule can end](../replaced-machines.md#what-no-rule-can-end).
+
+**Test.** `tests/cli/test_replaced_machines.py`: `two_of_them_take_no_step_back` and `machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other`. The expected failure is `two_of_them_take_no_step_back_even_with_the_old_secret`.

@@ -7,7 +7,9 @@ Their `resume` with the first machine is not refused. That went from saved step 
 
 **Cause.** The fix of [bug 563](563-replaced-majority-goes-on.md) passes over empty folders only. `find_absence` counts any folder with a mark as a disk of the last generation. By reading, the count of late successors has the same gap.
 
-**Open, not tried.** Counting only folders of the newest epoch would refuse a plain `resume` after a crash between two machines' marks. It would also miss a backup from the same epoch.
-A fix needs a fact that tells a disk from its copy, such as the machine's memory or [a new secret](../replaced-machines.md).
+**Fix.** A folder counts only if it has joined the epoch of the newest mark, and is no copy. `machine-N.json` stores [both facts](../replaced-machines.md#the-rule). Late successors are judged by the same code.
+Folders that were gathered inside another count only if they are of that epoch too. A folder that has lost the file takes two missing disks for a majority.
 
-**Test.** `tests/cli/test_rivals.py`: `an_old_folder_does_not_stand_for_a_replaced_machine`, an expected failure.
+**Cost.** One synced file on each machine in each epoch. A majority that is restored from backups needs `--accept-lost-steps`.
+
+**Test.** `tests/cli/test_rivals.py`: `an_old_folder_does_not_stand_for_a_replaced_machine`, `a_backup_from_the_last_epoch_does_not_stand_for_its_machine`, and the three after that.

@@ -6,6 +6,8 @@
 
 **Cause.** `standing_of` takes a folder without a mark for one of a run in which nobody could vote yet. A successor's folder looks the same, since nothing stores that the run had begun.
 
-**Open, not tried.** The folder must store that it stands for no place until it has a mark. That belongs in one change of format with [bug 674](674-failed-resume-forgets-evictions.md).
+**Fix.** A folder that is behind when it takes the terms stores the epoch that it has `missed`. A list in which no folder has reached that epoch needs `--accept-lost-steps`. That holds without `--evict-after` too, where the bug also showed.
 
-**Test.** `tests/cli/test_rivals.py`: `a_successor_that_has_not_joined_does_not_go_on_alone`, an expected failure.
+**Cost.** One key in `machine-N.json`.
+
+**Test.** `tests/cli/test_rivals.py`: `a_successor_that_has_not_joined_does_not_go_on_alone`.

@@ -7,9 +7,6 @@ and said that they could not reach the only other disk. No release had this bug:
 
 **Cause.** The folder's mark says that the run had two disks, but not where. `CutWatch` knocked at the first other machine of the new list.
 
-**Fix.** It knocks at a machine that `machine-N.json` names in the last generation. Nothing new is stored or sent. Believing any machine that answers was rejected: it may know nothing of the last steps.
-
-**What stays.** If the new list has no other machine of that generation under its old name, the first other machine still stands for the second disk.
-The same follows a `resume` that [failed after it had taken the terms](674-failed-resume-forgets-evictions.md). Either costs one more `resume`.
+**Fix.** It first knocked at a machine of the last generation, which left [bug 683](683-late-fellow-of-a-shared-folder.md). The knocks are now deleted, since [a new secret](../replaced-machines.md) does their job.
 
 **Test.** `tests/cli/test_replaced_machines.py`: `two_disks_wait_for_a_third_machine_that_is_switched_off`.

@@ -7,7 +7,11 @@ The shorter list that the evicted pair prints is not refused, and takes those st
 
 **Cause.** `machine-N.json` holds both the list for the next `resume` and the last generation. A command rewrites it when it takes the terms, though the folder's mark still belongs to the earlier generation.
 
-**Open, not tried.** The file could keep the earlier standing with its mark's epoch, to count for as long as the mark has that epoch. It must keep whether the run had stopped in order too,
-since the command removes the report. Machines that come late and scripts' runs need their own thought, since their generations vote before all have a mark.
+**Fix.** The file keeps the `earlier` standing with its mark's epoch, and that counts until the mark has another. It includes whether the run had stopped in order, since the command removes the report.
+The evicted pair also learns that it is behind, as in [bug 666](666-unjoined-successor-goes-on-alone.md).
 
-**Test.** `tests/cli/test_rivals.py`: `a_resume_that_fails_does_not_forget_an_eviction`, an expected failure.
+The file had a like mistake: an eviction that was only tried counted as done, so two machines of five could take themselves for a majority of three. It now keeps the last generation that ran and each later one, and a start must be safe for all.
+
+**Cost.** Every start on several disks rewrites the file.
+
+**Test.** `tests/cli/test_rivals.py`: `a_resume_that_fails_does_not_forget_an_eviction`, and `tests/launch/rivals_test.cpp`.
