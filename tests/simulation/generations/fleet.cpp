@@ -143,7 +143,8 @@ void Fleet::begin_epoch(Machine machine, Epoch epoch) {
   Node& node = nodes_[machine];
   node.folder.epoch = epoch;
   node.snapshots.push_back(node.folder);
-  node.note = {epoch, epoch};
+  node.note = {epoch, epoch, node.note.value_or(Note()).votes};
+  if (node.note->votes) node.note->votes->started = epoch;
   if (is_alive(machine)) node.process->notes->started = node.process->notes->joined = epoch;
 }
 

@@ -36,6 +36,7 @@ class Fleet {
   struct Note {
     Epoch begun = 0;
     Epoch in_folder = 0;
+    std::optional<launch::Predecessor> votes = {};  ///< See VoteNote.
   };
 
   struct Folder {

@@ -48,13 +48,15 @@ class Fleet::Launcher final : Receiver {
     transport_->send(from, std::array{ByteView(answer)});
   }
 
-  MemberState first_state() const {
+  MemberState first_state() {
     const Folder& folder = node_.folder;
     const bool has_note = folder.has_run && node_.note;
     const Note note = has_note ? *node_.note : Note();
+    if (node_.note) node_.note->votes.reset();
     return {.history = History::blank(fleet_.machines_.count()),
             .run = folder.has_run ? run_id : 0,
             .begun = std::max(folder.epoch, note.begun),
+            .predecessor = note.votes,
             .has_current_disk = has_note && folder.epoch >= note.in_folder};
   }
 
@@ -86,7 +88,9 @@ class Fleet::Launcher final : Receiver {
     hang_up();
     if (!goes_on) return {};
     MemberState state = own;
-    node_.note = {state.begun, node_.folder.epoch};
+    node_.note = {
+        state.begun, node_.folder.epoch,
+        Predecessor{state.history.votes ? state.attended : 0, state.terms.value().command, state.history}};
     node_.folder.has_run = true;
     return state;
   }
@@ -111,6 +115,11 @@ class Fleet::Launcher final : Receiver {
       ranks.had_other_disks = process_.had_other_disks;
       return ranks;
     };
+    const auto keep = [&](const History& history) {
+      if (node_.note && node_.note->votes) node_.note->votes->history = history;
+      state.history = history;
+    };
+    keep(state.history);
     const auto goes_on = [&] {
       return process_.dismissal == Dismissal::none && state.history.latest() == generation;
     };
@@ -118,7 +127,7 @@ class Fleet::Launcher final : Receiver {
       connect();
       Agreement agreement(*transport_, *process_.scheduler, state,
                           {.look_at_ranks = look,
-                           .on_entering = [&](const History& history) { state.history = history; },
+                           .on_entering = keep,
                            .time_slept = [this] { return std::exchange(process_.slept, {}); },
                            .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_)},
                           node_.limits);
