@@ -24,8 +24,9 @@ class MpiSession {
   Rank size() const { return size_; }
   /// mpi_network_warning() as it was at the start.
   const std::string& network_warning() const { return network_warning_; }
-  /// Collective: each process exchanges a message with rank 0. Unlike MPI's own collectives, it can tell whom
-  /// it cannot reach, and gives them to `on_missing` whenever they change. It returns after `limit` at last.
+  /// Collective: each process exchanges a message with rank 0, and with those a power of two away. Unlike
+  /// MPI's own collectives, it can tell whom it cannot reach, and gives them to `on_missing` whenever they
+  /// change. It returns after `limit` at last.
   void call_roll(Duration limit, const std::function<void(const std::vector<Rank>&)>& on_missing) const;
   /// Collective: every process's value, by rank.
   std::vector<std::uint64_t> gather(std::uint64_t own) const;

@@ -104,6 +104,14 @@ def test_only_the_node_that_mpi_cannot_reach_is_left_out(lab, node):
     Job(lab, "--timeout", 20, plugin="pmix").goes_on_without(node)
 
 
+@needs_mpi
+def test_an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out(lab):
+    for node, far in (("b", 3), ("d", 1)):
+        mock = f"LD_PRELOAD={MOCKS}/libmpi_cut.so MOCK_CUT_FROM={far}"
+        (lab.path / f"on-{node}").write_text(f"rm on-{node}; export {mock}")
+    Job(lab, "--timeout", 20, nodes="abcd", plugin="pmix").goes_on_without("d")
+
+
 def test_a_spare_replaces_the_node_that_cannot_execute_the_program(lab):
     (lab.path / "on-b").write_text("exit 2")  # Slurm gives the errno.
     job = Job(lab, SPIKEMUX_SPARE_NODES="1")

@@ -1,8 +1,9 @@
 #include "spikemux/mpi_session.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <cstdlib>
 #include <exception>
-#include <numeric>
 #include <thread>
 
 #include "spikemux/mpi_transport.hpp"
@@ -10,6 +11,22 @@
 #include "transport/mpi/communicator_handle.hpp"
 
 namespace spikemux {
+namespace {
+
+/// Rank 0, and the peers that MPI's collectives usually have: in rings, trees and butterflies. It is mutual.
+std::vector<Rank> partners_of(Rank rank, Rank size) {
+  const auto is_partner = [&](Rank other) {
+    const Rank ahead = (other + size - rank) % size;
+    return rank == 0 || other == 0 || std::has_single_bit(ahead) || std::has_single_bit(size - ahead);
+  };
+  std::vector<Rank> partners;
+  for (Rank other = 0; other < size; ++other) {
+    if (other != rank && is_partner(other)) partners.push_back(other);
+  }
+  return partners;
+}
+
+}  // namespace
 
 MpiSession::MpiSession() {
   int started = 0;
@@ -39,14 +56,13 @@ void MpiSession::call_roll(Duration limit,
               "MPI_Isend");
     MPI_Request_free(sent.data());
   };
-  std::vector<Rank> missing(rank_ == 0 ? size_ - 1 : 1);
-  std::iota(missing.begin(), missing.end(), rank_ == 0 ? 1 : 0);
+  std::vector<Rank> missing = partners_of(rank_, size_);
   std::vector<MPI_Request> answers(size_, MPI_REQUEST_NULL);
   for (const Rank peer : missing)
     check_mpi(MPI_Irecv(nullptr, 0, MPI_BYTE, static_cast<int>(peer), 0, MPI_COMM_WORLD, &answers[peer]),
               "MPI_Irecv");
   on_missing(missing);
-  if (rank_ != 0) call(0);
+  if (rank_ != 0) std::ranges::for_each(missing, call);
   const auto has_answered = [&](Rank peer) {
     int is_there = 0;
     check_mpi(MPI_Test(&answers[peer], &is_there, MPI_STATUS_IGNORE), "MPI_Test");
