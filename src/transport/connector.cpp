@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 constexpr Duration first_backoff = 2ms;
 constexpr Duration max_backoff = 250ms;
 constexpr Duration unanswered_retry = 500ms;
+constexpr Duration quickest_retry = 50ms;
+/// So that a machine which is cut off from hundreds does not dial faster for that.
+constexpr Duration time_for_a_dial = 2ms;
 constexpr Duration attempt_limit = 20s;
 constexpr unsigned max_local_failures = 3;
 constexpr std::size_t spare_incoming = 64;  // beyond one for each rank
@@ -71,10 +74,22 @@ void Connector::on_timer(TimePoint now) {
   }
   std::erase_if(dialling_, [&](const auto& entry) { return !owner_.needs_link(entry.first, now); });
   for (auto& [peer, dialling] : dialling_) {
-    if (dialling.next <= now) dial(peer, dialling, now);
-    poller_.remind_at(dialling.next);
+    if (next_dial(peer, dialling) <= now) dial(peer, dialling, now);
+    poller_.remind_at(next_dial(peer, dialling));
   }
   if (!attempts_.empty()) poller_.remind_at(attempts_.begin()->second.started + attempt_limit);
+}
+
+// A cut link that comes back only between two dials would go unnoticed, and its two cuts count as one.
+TimePoint Connector::next_dial(Rank peer, const Dialling& dialling) const {
+  const auto last = attempts_.find(std::max(dialling.first_attempt, dialling.renewed_attempt));
+  if (last == attempts_.end() || last->second.is_local || last->second.stage != Stage::connecting)
+    return dialling.next;
+  const std::optional<Duration> round_trip = owner_.round_trip(peer);
+  if (!round_trip) return dialling.next;
+  const Duration patience =
+      std::max<Duration>({quickest_retry, 4 * *round_trip, time_for_a_dial * std::ssize(dialling_)});
+  return std::min(dialling.next, dialling.last + patience);
 }
 
 bool Connector::was_refused_by(Rank peer) const {
@@ -140,6 +155,7 @@ void Connector::back_off(Dialling& dialling, TimePoint now) {
 
 void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
   if (dialling.renewed_attempt != 0) end(dialling.renewed_attempt, now);
+  dialling.last = now;
   dialling.next = now + unanswered_retry;
   if (dialling.first_attempt != 0 && attempts_.at(dialling.first_attempt).is_local)
     return;  // a local connection cannot be cut

@@ -23,6 +23,8 @@ class LinkOwner {
   /// Whether there is no link, or only one that has been stuck from `time` until now.
   virtual bool needs_link(Rank peer, TimePoint time) = 0;
   virtual bool has_link_newer_than(Rank peer, TimePoint time) const = 0;
+  /// Of the TCP link that a new one would replace, if there is one.
+  virtual std::optional<Duration> round_trip(Rank peer) const = 0;
   virtual std::size_t next_ring_capacity() const = 0;
   virtual void adopt(std::unique_ptr<TcpLink> link) = 0;
   virtual void adopt(std::unique_ptr<SharedLink> link) = 0;
@@ -74,6 +76,7 @@ class Connector {
     unsigned tcp_dials = 0;
     unsigned local_failures = 0;
     bool was_refused = false;
+    TimePoint last = {};
   };
 
   /// Of a rank whose callers must be verified.
@@ -89,6 +92,7 @@ class Connector {
   AttemptId begin(Descriptor socket, bool is_local, std::optional<Rank> dialled, TimePoint now);
   void end(AttemptId id, TimePoint now);
   void dial(Rank peer, Dialling& dialling, TimePoint now);
+  TimePoint next_dial(Rank peer, const Dialling& dialling) const;
   void back_off(Dialling& dialling, TimePoint now);
   Descriptor dial_locally(Rank peer, const Dialling& dialling) const;
   bool switch_to_local(Rank peer, TimePoint now);

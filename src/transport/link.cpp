@@ -61,6 +61,8 @@ void TcpLink::tell_of_piece(std::size_t size, Receiver& receiver) {
 
 bool TcpLink::is_flushed() const { return Link::is_flushed() && unsent_bytes(fd()) == 0; }
 
+Duration TcpLink::round_trip() const { return round_trip_time(fd()); }
+
 TcpLink::SendProgress TcpLink::check_progress(TimePoint now) {
   const bool was_open = progress_.acknowledged_bytes < written_bytes_;
   // The kernel's count may include the end of the handshake.

@@ -63,6 +63,7 @@ class TcpLink final : public Link {
   bool is_flushed() const override;
   /// Asks the kernel, unless all is acknowledged already.
   SendProgress check_progress(TimePoint now);
+  Duration round_trip() const;
 
  private:
   std::size_t write(std::span<const ByteView> parts) override;

@@ -235,4 +235,11 @@ BytesMoved receive_with(int socket, std::span<std::byte> buffer, std::vector<Des
 std::size_t unacknowledged_bytes(int tcp_socket) { return queue_size(tcp_socket, SIOCOUTQ); }
 std::size_t unsent_bytes(int tcp_socket) { return queue_size(tcp_socket, SIOCOUTQNSD); }
 
+Duration round_trip_time(int tcp_socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(tcp_socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_rtt + info.tcpi_rttvar);
+}
+
 }  // namespace spikemux

@@ -54,5 +54,7 @@ BytesMoved receive_with(int socket, std::span<std::byte> buffer, std::vector<Des
 /// What the kernel still holds of the bytes given to a TCP socket.
 std::size_t unacknowledged_bytes(int tcp_socket);
 std::size_t unsent_bytes(int tcp_socket);
+/// The kernel's estimate, with its usual spread.
+Duration round_trip_time(int tcp_socket);
 
 }  // namespace spikemux

@@ -219,6 +219,11 @@ class TcpTransport final : public Transport, LinkOwner {
     return peers_[rank].link && peers_[rank].linked_at >= time;
   }
 
+  std::optional<Duration> round_trip(Rank rank) const override {
+    const TcpLink* link = peers_[rank].tcp;
+    return link == nullptr ? std::nullopt : std::optional(link->round_trip());
+  }
+
   /// Large for the first links and ever smaller for the next, so that a process makes at most 11 MiB of rings
   /// for its first 256 links and one page for each further one.
   std::size_t next_ring_capacity() const override {

@@ -1,10 +1,8 @@
 """Several cut links, or cuts that come and go: whom they cost, and when."""
 
-import threading
 import time
 
 from cluster import Cluster
-from known_bugs import demand, open_bug
 from lab import ENDLESS, until
 from test_cut_copies import CableBetween
 
@@ -76,40 +74,3 @@ def test_short_cuts_of_different_links_do_not_add_up_to_an_eviction(lab):
     done = runs[0].status()["done_step"]
     runs[0].when(lambda status: status["done_step"] > done + 300, "further steps")
     assert not evicts(runs[0])
-
-
-class FlappingCable(CableBetween):
-    """TCP hardly retransmits after seconds of a cut, so only a new connection can notice a short return."""
-
-    def __init__(self, *arguments):
-        self._dialled = threading.Event()
-        super().__init__(*arguments)
-
-    def _carry(self, *arguments):
-        self._dialled.set()
-        super()._carry(*arguments)
-
-    def come_back_for(self, seconds):
-        """At the worst moment: a gap between two dials, in which there is nothing to carry, if one comes."""
-        end = time.monotonic() + 2
-        while time.monotonic() < end:
-            self._dialled.clear()
-            if not self._dialled.wait(seconds):
-                return
-        self.works.set()
-        time.sleep(seconds)
-        self.works.clear()
-
-
-@open_bug(598, "a link that comes back between two dials is not noticed")
-def test_two_cuts_with_a_short_return_between_them_are_not_one_timeout(lab):
-    cluster = Cluster(lab, 2)
-    cable = FlappingCable(cluster, 0, 1)
-    runs = cluster.start_endless(2, "--timeout", 16)
-    cable.works.clear()
-    time.sleep(12)
-    cable.come_back_for(0.15)
-    gives_up = happens_within(14, lambda: any("no answer" in run.log for run in runs))
-    cable.works.set()
-    demand(not gives_up, runs[0].log)
-    runs[0].when_saved_again()

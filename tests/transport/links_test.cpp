@@ -203,6 +203,33 @@ TEST_P(SilentLink, IsReplacedAfterATwoWayCut) {
   expect_recovery();
 }
 
+TEST_P(SilentLink, IsReplacedInAShortReturnBetweenTwoCuts) {
+  const Rank sender = GetParam();
+  const auto cut_new_connections = [&] {
+    for (const Rank rank : {0, 1}) {
+      std::vector<int> sockets = sockets_with(getsockname, pair.loopback.port(rank));
+      std::erase_if(sockets, std::not_fn(is_listening));
+      ASSERT_TRUE(drop_packets(sockets));
+    }
+  };
+  for (const Duration phase : {50ms, 200ms, 350ms}) {
+    const int links = pair.links(sender);
+    const std::size_t idle = open_descriptors().size();
+    send(*pair.ends[sender], 1 - sender, {});
+    ASSERT_TRUE(pair.serve([&] { return open_descriptors().size() > idle; })) << "the first dial";
+    pair.serve_for(phase);
+    for (const Rank rank : {0, 1}) heal_listener(pair.loopback.port(rank));
+    pair.serve_for(100ms);
+    pair.serve([polls = 0]() mutable { return ++polls > 10; });  // in case this thread got no core
+    cut_new_connections();
+    ASSERT_TRUE(pair.serve([&] { return pair.links(sender) > links; }));
+    ASSERT_TRUE(pair.passes(sender) && pair.passes(1 - sender));
+    for (const Rank rank : {0, 1}) heal_listener(pair.loopback.port(rank));
+    pair.ends = {};
+    SetUp();
+  }
+}
+
 TEST_P(SilentLink, IsReplacedWhenThePeersMachineIs) {
   const std::unique_ptr<Transport> without_power = std::move(pair.ends[1]);
   pair.start(1, [&](TcpOptions& options) {
