@@ -258,7 +258,8 @@ class Exchange {
   /// their spikes in place of giving them to the exchange, so that none has to wait for the slowest before it
   /// reads.
   bool may_post() const;
-  /// Every worker calls it once before an exchange, which then needs to carry only the ballot.
+  /// Every worker calls it once before an exchange, which then needs to carry only the ballot. All of a
+  /// source's spikes of the interval must come from one worker.
   void post(Worker worker, Interval interval, std::span<const Spike> fired);
   /// Reads the worker's rows of all spikes that have been posted since its last call. It may run beside
   /// exchange(). Call it at least once after all workers have posted.
@@ -286,6 +287,9 @@ class Exchange {
   void begin_reading(Worker worker);
   /// `handover` may be null.
   void read_all(Worker worker, RowReader& reader, detail::Handover* handover);
+  /// A worker keeps its exception until the others have ended the hand-over, so they must not wait for
+  /// frames.
+  void cancel_if_under_way(Worker worker, std::exception_ptr reason);
   /// After a delivery with a hand-over: waits for all workers.
   void meet(Worker worker);
   Duration end_delivery(Worker worker);
@@ -313,6 +317,7 @@ Duration Exchange::deliver(Worker worker, Visitor& visitor) {
     read_all(worker, reader, handover);
   } catch (...) {
     error = std::current_exception();
+    cancel_if_under_way(worker, error);
   }
   handover->finish(worker, error);
   return end_delivery(worker);

@@ -59,13 +59,14 @@ Step verify_record(Disk& disk, const Path& folder);
 /// How far a run has come, as far as one machine's folder knows. A power loss takes neither step back; only a
 /// recovery that finds files lost does.
 struct StoredSteps {
-  Step saved = 0;           ///< The last saved step, or 0.
-  Step recorded = 0;        ///< The folder must hold the record up to here. At most three disks hold any.
-  bool ended = false;       ///< The run finished, or stopped on request.
-  Digest label = 0;         ///< From RunOptions, or 0 if it is not known.
-  std::uint64_t id = 0;     ///< Likewise.
-  std::uint64_t epoch = 0;  ///< The newest in which the folder shows that all processes have worked.
-  std::uint32_t disks = 0;  ///< How many the run had in that epoch, or 0 if that is not known.
+  Step saved = 0;             ///< The last saved step, or 0.
+  Step recorded = 0;          ///< The folder must hold the record up to here. At most three disks hold any.
+  bool ended = false;         ///< The run finished, or stopped on request.
+  Digest label = 0;           ///< From RunOptions, or 0 if it is not known.
+  std::uint64_t id = 0;       ///< Likewise.
+  std::uint64_t epoch = 0;    ///< The newest in which the folder shows that all processes have worked.
+  std::uint32_t disks = 0;    ///< How many the run had in that epoch, or 0 if that is not known.
+  bool keeps_record = false;  ///< Then only the newest saved steps may be missing from the folder's record.
 };
 
 StoredSteps stored_steps(Disk& disk, const Path& folder);

@@ -46,6 +46,7 @@ bool differ_only_in_names(const Path& a, const Path& b) {
 }  // namespace
 
 int compare(const Arguments& arguments) {
+  launch::allow_many_descriptors();  // Each weight_sampler has a reader of its own.
   const std::array runs{Recorded(arguments.request.folder), Recorded(arguments.second_folder)};
   const sim::Comparison comparison = sim::compare_runs(runs[0].folder(), runs[1].folder());
   for (const Recorded& run : runs) {

@@ -86,7 +86,7 @@ Recorded::Recorded(const Path& folder) : folder_(folder) {
   if (only_mark_has_ended && held == 0 && stored.saved == 0)
     throw InputError(fmt::format("{} holds no record; {}", folder.string(), where_the_record_is));
   // A live run may go back between the two looks, so there the mark itself must show what the disk lacks.
-  const bool must_hold_saved = stored.ended || stored.recorded < stored.saved;
+  const bool must_hold_saved = stored.ended || !stored.keeps_record;
   const Step needed = ending_ ? ending_->last_step : must_hold_saved ? stored.saved : 0;
   if (held < needed) {
     throw InputError(fmt::format(

@@ -175,11 +175,11 @@ bool Driver::try_to_drive(Worker worker, std::uint64_t exchange, Job job) {
 
 void Driver::poll(Worker worker, std::uint64_t exchange, bool admit) {
   if (is_over(exchange)) return;
-  if (begun() < exchange) return look_for_failure({});
   try_to_drive(worker, exchange, [&] {
     router_.relay(false);
     if (admit && !router_.is_complete()) inbox_.admit();
   });
+  if (!is_over(exchange)) look_for_failure({});
 }
 
 template <class Done>

@@ -207,6 +207,10 @@ tables::RowBatch Exchange::Impl::next_batch(Worker worker) {
   return reader.take_until_poll();
 }
 
+void Exchange::cancel_if_under_way(Worker worker, std::exception_ptr reason) {
+  if (!impl_->driver->is_over(impl_->readers[worker].delivered)) cancel_exchange(std::move(reason));
+}
+
 void Exchange::meet(Worker worker) { impl_->handover->meet(worker); }
 
 Duration Exchange::end_delivery(Worker worker) {

@@ -207,3 +207,12 @@ def test_a_run_of_another_seed_is_not_the_origin_even_without_a_checkpoint(lab, 
         shutil.rmtree(lab.path / origin, ignore_errors=True)
         lab.call("run", "m.toml", "--out", origin, "--duration", first_ms, *options)
         lab.call("branch", origin, "--out", "run", "--resume", "--duration", 50, expect=status)
+
+
+@pytest.mark.parametrize("first_ms, second_ms", [(20, 10), (20, 30), (0, 10), (10, 0)])
+def test_an_origin_that_was_made_anew_with_another_length_is_not_the_origin(lab, first_ms, second_ms):
+    (lab.path / "m.toml").write_text(NOISY + BACKGROUND)
+    for duration, status in (first_ms, 0), (second_ms, 2):
+        shutil.rmtree(lab.path / "warm", ignore_errors=True)
+        lab.call("run", "m.toml", "--out", "warm", "--duration", duration)
+        lab.call("branch", "warm", "--out", "run", "--resume", "--duration", 50, expect=status)

@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 from cluster import Cluster, kill_all
+from gates import Gates, needs_gates
+from lab import ENDLESS
 from test_sampled_records import LEARNING, run
 
 
@@ -55,3 +57,21 @@ def test_a_disk_without_the_record_is_refused_while_the_run_lives_and_after_a_cr
     check()
     kill_all(commands)
     check()
+
+
+@needs_gates
+@pytest.mark.parametrize("segments", [0, 1])
+def test_the_first_machine_is_read_while_its_record_lags(lab, monkeypatch, segments):
+    def held():
+        return max([0, *(int(each.name.split("-")[1]) for each in lab.path.glob("run/record/*.spikes"))])
+
+    cluster = Cluster(lab, 3)
+    with Gates(lab, monkeypatch).closed("sync", "run/record/*steps", passes=segments) as when_reached:
+        commands = [
+            cluster.run(each, *ENDLESS, "--threads", 1, "--checkpoint-every", 30) for each in cluster.all
+        ]
+        when_reached()
+        commands[0].when(lambda status: status["last_saved_step"] > held(), "a save ahead of the record")
+        assert f"record up to step {held()}" in lab.call("spikes", "run").stderr
+        kill_all(commands)
+    assert f"record up to step {held()}" in lab.call("spikes", "run").stderr

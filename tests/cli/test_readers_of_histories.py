@@ -137,3 +137,37 @@ def test_a_plot_draws_the_neurons_that_were_sampled_last(lab):
     for window, drawn in ((), "678"), (("--to", 100), "12345"):
         lab.call("plot", "branch", "--output", "p.svg", *window)
         assert re.findall(r"neuron (\d+)", (lab.path / "p.svg").read_text()) == list(drawn)
+
+
+def test_compare_takes_more_samplers_than_the_usual_limit_of_open_files(lab):
+    text = """
+        simulation.duration_ms = 30
+        synapse_type = [{ name = "L", model = "stdp_synapse" }]
+        population = [{ name = "E", size = 40, model = "iaf_psc_exp", params.I_e = 600 }]
+        projection = [{ source = "E", target = "E", rule = "all_to_all", synapse_type = "L" }]
+        """
+    for neuron in range(1, 41):
+        text += f'[[recorder]]\nname = "W{neuron}"\nmodel = "weight_sampler"\nsynapse_type = "L"\n'
+        text += f'target = "E"\nneurons = [{neuron}]\ninterval = 15\n'
+    (lab.path / "m.toml").write_text(text)
+    lab.call("run", "m.toml", "--out", "run")
+    assert lab.start("compare", "run", "run", through=("prlimit", "--nofile=64:")).end() == 0
+
+
+def test_compare_pairs_an_origins_samples_after_a_branch_has_added_a_quantity(lab):
+    (lab.path / "m.toml").write_text("""
+        simulation.duration_ms = 30
+        population = [{ name = "E", size = 3, model = "iaf_psc_exp", params.tau_syn_ex = 0.1 }]
+        stimulus = [{ model = "spike_generator", target = "E", spike_times = [5], weight = 1e6 }]
+        recorder = [{ name = "V", model = "multimeter", target = "E", record_from = ["V_m"] }]
+        """)
+    both = ("--set", 'recorder.V.record_from=["I_syn_ex", "V_m"]')
+    lab.call("run", "m.toml", "--out", "origin", "--duration", 10)
+    lab.call("branch", "origin", "--out", "child", "--duration", 20, *both)
+    lab.call("branch", "child", "--out", "grandchild", "--duration", 30)
+    lab.call("resume", "child", "--duration", 30)
+    lab.call("run", "m.toml", "--out", "same", *both)
+    lab.call("run", "m.toml", "--out", "other", *both, "--set", "population.E.params.V_m=-60")
+    for branch in "child", "grandchild":
+        assert f"leaves out 0 of {branch}" in lab.call("compare", branch, "same").stdout
+        assert "at step 10 " in lab.call("compare", branch, "other", expect=1).stdout

@@ -66,6 +66,15 @@ TEST(Posting, AWorkerReadsEachListOnceAndNoneOfALaterInterval) {
   });
 }
 
+TEST(Posting, RefusesASourceInTwoListsOfOneInterval) {
+  with_exchange(1, Sharing::by_target, [](Exchange& exchange) {
+    for (Worker worker = 0; worker < workers; ++worker) exchange.post(worker, {1, 5}, Spikes{{2, worker}});
+    for (Worker worker = 0; worker < workers; ++worker) read_posted(exchange, worker);
+    exchange.post(1, {6, 10}, Spikes{{8, 0}, {9, 0}});
+    EXPECT_THROW(exchange.post(0, {6, 10}, Spikes{{7, 0}}), UsageError);
+  });
+}
+
 TEST(Posting, ABurstComesWholeAndInEachSourcesOrder) {
   with_exchange(1, Sharing::by_target, [](Exchange& exchange) {
     Spikes burst;

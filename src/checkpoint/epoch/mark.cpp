@@ -24,6 +24,7 @@ Bytes describe(const Mark& mark, const MarkContent& content) {
   output.varint(0);  // pairs of neighbours
   output.varint(content.lists.size());
   for (const SegmentList& list : content.lists) list.write(output);
+  if (content.awaits_record) output.varint(1);
   return encode_description(fixed, content.run, {}, content.whereabouts);
 }
 
@@ -38,6 +39,7 @@ MarkContent read_content(ByteReader& input, const Mark& mark, const Description&
   for (std::size_t left = input.count(); left > 0; --left)
     content.lists.push_back(SegmentList::read(input, mark.epoch));
   if (content.lists.empty()) content.lists.emplace_back(mark.epoch);
+  content.awaits_record = !input.empty() && input.varint() != 0;
   return content;
 }
 
@@ -223,7 +225,8 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
           file.content.label,
           file.content.run.id,
           newest.mark.epoch,
-          newest.format != 0 ? newest.content.disks : 0};
+          newest.format != 0 ? newest.content.disks : 0,
+          file.mark.held > 0 || file.content.awaits_record};
 }
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }

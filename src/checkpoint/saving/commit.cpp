@@ -141,7 +141,8 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
       where.sites.push_back(context.sites.name(site));
     put_mark(context.disk, context.folder, mark,
              {context.run(), context.label, context.sites.count(),
-              is_alone ? Bytes() : context.communicator.attendance(), std::move(where), std::move(lists)});
+              is_alone ? Bytes() : context.communicator.attendance(), std::move(where), std::move(lists),
+              context.keeps_record() && mark.held == 0 && mark.saved > 0});
   }
   context.communicator.barrier(checkpoint_channel);
 }

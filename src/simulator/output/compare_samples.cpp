@@ -55,7 +55,7 @@ class NeuronValues {
   struct Key {
     std::uint32_t id = 0;
     std::string_view quantity;
-    /// If neither model tells the quantity: Sample::recorder and Sample::index, which fix it too.
+    /// If nothing tells the quantity: Sample::recorder and Sample::index, which fix it too.
     std::pair<std::uint32_t, std::uint32_t> unnamed;
 
     friend auto operator<=>(const Key&, const Key&) = default;
@@ -69,6 +69,9 @@ class NeuronValues {
   NeuronValues(const Selection& run, const Model& other, std::span<const Recorder> samplers)
       : reader_(run.open_record()), ids_(run.model()) {
     for (const Recorder& sampler : samplers) known_.emplace(sampler.id, &sampler);
+    for (const Recording& past : run.recordings()) {
+      for (const auto& [id, names] : past.quantities) earlier_.emplace(id, names);
+    }
     for (const Model* model : {&run.model(), &other}) {
       for (const Recorder& recorder : model->recorders) {
         if (std::holds_alternative<Multimeter>(recorder.model)) known_.emplace(recorder.id, &recorder);
@@ -92,10 +95,17 @@ class NeuronValues {
   }
 
  private:
+  Key earlier_key(const Sample& sample) const {
+    const auto names = earlier_.find(sample.recorder);
+    if (names == earlier_.end() || sample.index >= names->second.size())
+      return {ids_(sample.source), "value", {sample.recorder, sample.index}};
+    return {ids_(sample.source), names->second[sample.index], {}};
+  }
+
   void add(const Sample& sample) {
     const auto known = known_.find(sample.recorder);
     if (known == known_.end()) {
-      values_.push_back({{ids_(sample.source), "value", {sample.recorder, sample.index}}, sample.value, {}});
+      values_.push_back({earlier_key(sample), sample.value, {}});
     } else if (const auto* meter = std::get_if<Multimeter>(&known->second->model)) {
       if (sample.index >= meter->recordables.size()) refuse_samples_of(*known->second);
       values_.push_back({{ids_(sample.source), meter->recordables[sample.index]->name, {}},
@@ -107,6 +117,8 @@ class NeuronValues {
   std::unique_ptr<RecordReader> reader_;
   NeuronIds ids_;
   std::unordered_map<std::uint32_t, const Recorder*> known_;
+  std::unordered_map<std::uint32_t, std::vector<std::string>>
+      earlier_;  // the quantities of origins' multimeters
   std::span<const Sample> rest_;
   bool has_ended_ = false;
   std::vector<Value> values_;

@@ -1,5 +1,7 @@
 #include "exchange/tables/inbox/postings.hpp"
 
+#include <fmt/format.h>
+
 namespace spikemux::tables {
 
 Postings::Postings(const Tables& tables, std::uint64_t sources)
@@ -7,9 +9,23 @@ Postings::Postings(const Tables& tables, std::uint64_t sources)
       sources_(sources),
       order_(order_for(tables)),
       spikes_per_lookup_(spikes_per_lookup(tables)),
-      workers_(tables.workers) {}
+      workers_(tables.workers),
+      last_lists_(sources) {}
+
+/// Lists are read as they come, so only one list can keep a source's spikes in order.
+void Postings::claim_sources(Worker worker, std::span<const Spike> fired) {
+  const std::uint64_t first = (workers_[worker].round + 1) * workers_.size();
+  for (const Spike spike : fired) {
+    const std::uint64_t last = last_lists_[spike.source].exchange(first + worker, std::memory_order_relaxed);
+    if (last >= first && last != first + worker) {
+      throw UsageError(fmt::format("workers {} and {} have both posted spikes of source {} in one interval",
+                                   last - first, worker, spike.source));
+    }
+  }
+}
 
 void Postings::post(Worker worker, Interval interval, std::span<const Spike> fired) {
+  if (interval.first != interval.last) claim_sources(worker, fired);
   PerWorker& own = workers_[worker];
   const std::size_t turn = ++own.round % 2;
   List& list = own.lists[turn];
@@ -84,7 +100,7 @@ std::size_t Postings::bytes() const {
   for (const PerWorker& own : workers_)
     spikes += own.lists[0].many.capacity() + own.lists[1].many.capacity() + own.spikes.capacity() +
               own.reader.scratch.capacity();
-  return spikes * sizeof(Spike);
+  return spikes * sizeof(Spike) + last_lists_.size() * sizeof(std::uint64_t);
 }
 
 }  // namespace spikemux::tables

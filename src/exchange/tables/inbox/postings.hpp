@@ -41,6 +41,7 @@ class Postings {
     InboxReader reader;
   };
 
+  void claim_sources(Worker worker, std::span<const Spike> fired);
   void read_copies(Worker worker, Batcher& batcher, RowReader& rows);
 
   const Tables& tables_;
@@ -48,6 +49,8 @@ class Postings {
   SpikeOrder order_;
   std::size_t spikes_per_lookup_;
   std::vector<PerWorker> workers_;
+  std::vector<std::atomic<std::uint64_t>>
+      last_lists_;  // by source: the round times the workers, plus the worker
 };
 
 }  // namespace spikemux::tables

@@ -118,15 +118,14 @@ bool is_origin(const Request& request, const std::optional<Manifest>& there, con
   const bool is_another_run = there && branch.origins_run != 0;
   const bool is_in_place = is_origins_place(request, branch, there.has_value());
   if (!branch.origin)
-    return there ? !is_another_run || is_in_place || settings_from(there->options).duration_ms == 0
-                 : is_in_place;
+    return there ? !is_another_run || settings_from(there->options).duration_ms == 0 : is_in_place;
   const Path& folder = request.origin.value();
   const Origin& origin = *branch.origin;
   if (has_other_changes(folder, branch)) return false;
   try {
     const Origin found = origin_in(*make_system_disk(), folder);
-    return found.model == origin.model &&
-           (is_in_place || found.step == origin.step || found.doubtful_step == origin.step);
+    return found.model == origin.model && ((is_in_place && !is_another_run) || found.step == origin.step ||
+                                           found.doubtful_step == origin.step);
   } catch (const DiskError&) {
     if (is_another_run || !is_in_place) throw;
     return true;

@@ -35,6 +35,16 @@ toml::table table_of(const Recorder& sampler) {
                      {"stop", sampler.stop}};
 }
 
+toml::array meters_of(const Recording& recording) {
+  toml::array meters;
+  for (const auto& [id, quantities] : recording.quantities) {
+    toml::array names;
+    for (const std::string& name : quantities) names.push_back(name);
+    meters.push_back(toml::table{{"id", id}, {"record_from", std::move(names)}});
+  }
+  return meters;
+}
+
 Recorder read_sampler(const Table& table) {
   const auto count = [&](std::string_view key) { return read_count(table.get(key)); };
   Recorder sampler;
@@ -56,6 +66,10 @@ std::vector<Recording> read_recordings(const Path& file) {
     recordings.push_back({read_count(table.get("until")), read_counts(table.get("recorded")), {}});
     for (const Field& sampler : table.get("samplers").elements())
       recordings.back().samplers.push_back(read_sampler(sampler.table()));
+    for (const Table& meter : table.tables("meters")) {
+      for (const Field& name : meter.get("record_from").elements())
+        recordings.back().quantities[read_count(meter.get("id"))].emplace_back(name.text());
+    }
   }
   return recordings;
 }
@@ -70,6 +84,12 @@ Recording recording_of(const Model& model, Step until) {
   for (const Population& population : model.populations) recording.recorded.push_back(population.recorded);
   std::ranges::copy_if(model.recorders, std::back_inserter(recording.samplers),
                        [&](const Recorder& recorder) { return samples_fixed_weights(model, recorder); });
+  for (const Recorder& recorder : model.recorders) {
+    if (const auto* meter = std::get_if<Multimeter>(&recorder.model)) {
+      for (const Recordable* each : meter->recordables)
+        recording.quantities[recorder.id].emplace_back(each->name);
+    }
+  }
   return recording;
 }
 
@@ -96,6 +116,7 @@ void write_recordings(std::span<const Recording> recordings, const Path& file) {
     toml::table table{{"until", recording.until},
                       {"recorded", array_of(recording.recorded)},
                       {"samplers", std::move(samplers)}};
+    if (!recording.quantities.empty()) table.insert("meters", meters_of(recording));
     if (!tables.empty()) {
       toml::table before = *tables.back().as_table();
       before.insert_or_assign("until", recording.until);

@@ -17,6 +17,8 @@ struct Recording {
   std::vector<std::uint32_t> recorded;  ///< By population.
   std::vector<Recorder> samplers;       ///< Those of weights that do not learn, which leave no samples.
   bool is_known = true;  ///< If not, `recorded` is that of later steps, and `samplers` is empty.
+  std::map<std::uint32_t, std::vector<std::string>> quantities =
+      {};  ///< Of the multimeters, by Recorder::id.
 };
 
 bool samples_fixed_weights(const Model& model, const Recorder& recorder);
