@@ -25,7 +25,7 @@ With 12 machines and `--evict-after 2`, the run went on from its last save 4.5 s
 ## One rule for all files
 
 Tests of 0.7.1 lost saved steps with a rack in five ways (bugs 511 to 513, 515 and 516). "Far enough" was half of the list minus one for a checkpoint, a quarter for the record, a fifth for a mended slice, and anything for
-a slice of an earlier list. Now `Ring` places all copies and judges them: no half of the hosts in a row may hold all files of a part.
+a slice of an earlier list. Now `Ring` places all copies and judges them: no half of the list in a row may hold all files of a part. A shared folder [has the places of all its machines](bugs/679-a-rack-beside-a-shared-folder.md).
 
 That leaves a part one place for its copy, so one pair of machines would take both checkpoints again.
 

@@ -92,6 +92,43 @@ TEST_P(SavedSteps, OutlastAHostThatIsListedTwice) {
   expect_to_outlast({{folder(0), folder(2), folder(3)}, {folder(1)}}, 4, 100);
 }
 
+TEST_P(SavedSteps, OutlastARackBesideOneThatSharesAFolder) {
+  store(4, 4);
+  folder_of = [](Machine machine) { return std::max<Machine>(machine, 2) - 2; };
+  for (const Step step : {80, 100}) {
+    finish(6, 6, step);
+    expect_to_outlast({{folder(3), folder(4), folder(5)}, {folder(0)}}, 6, step);
+  }
+}
+
+// Releases up to 0.7.1 made no third copy.
+TEST_P(SavedSteps, OutlastTwoOppositeDisksOnceARunWithoutThirdCopiesIsResumed) {
+  store(6, 6);
+  for (Machine machine = 0; machine < 6; ++machine) {
+    for (const Path& file : files_below(folder((machine + 4) % 6))) {
+      if (file.filename() == "copy" + std::to_string(machine) + ".state") fs::remove(file);
+    }
+  }
+  finish(6, 6, 80);
+  const Machine other = model.has_slices ? 2 : 4;  // Slices have no third.
+  expect_to_outlast({{folder(1), folder(other)}}, 6, 80);
+}
+
+using ThirdCopy = ToyRun;
+
+TEST_F(ThirdCopy, IsBackAtTheEndOfARunThatHasLostIt) {
+  std::atomic<bool> is_lost = false;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation == "sync_folder" && path.parent_path() == folder(3) / "checkpoints" &&
+        !is_lost.exchange(true)) {
+      EXPECT_TRUE(fs::remove(path / "copy0.state"));
+    }
+  };
+  finish(4, 4, 20);
+  for (const Machine machine : {0, 2}) fs::remove_all(folder(machine));
+  EXPECT_EQ(finish(4, 4, 20).result.first_step, 20U);
+}
+
 TEST_P(SavedSteps, OutlastADiskAfterAnyFileWasHarmedInTheRun) {
   store(2, 2);
   harm_each_file(2, [&] { expect_to_outlast(racks(2), 2, 90); });

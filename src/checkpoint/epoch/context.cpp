@@ -129,7 +129,7 @@ void find_sites(Context& context) {
   if (first != probe.machine || held > 0) sightings.push_back({probe.machine, first, held});
   sightings = concatenate_all(communicator, sightings);
   context.sites = group_by_sightings(machines, sightings);
-  context.ring = Ring(context.sites);
+  context.ring = Ring(context.sites, machines);
   while (context.keepers.size() <= context.ring.spacings().size())
     context.keepers.push_back(next_keeper(context, sightings));
 }

@@ -25,6 +25,11 @@ Machines hosts_of(const Machines& sites) {
   return names.size() == 1 ? sites : Machines(std::move(names), std::move(host_of_rank));
 }
 
+void sort_without_repeats(std::vector<Machine>& numbers) {
+  std::ranges::sort(numbers);
+  numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
+}
+
 std::size_t position_in_group(const Machines& groups, Rank rank) {
   const std::span<const Rank> ranks = groups.ranks_on(groups.of(rank));
   return std::ranges::lower_bound(ranks, rank) - ranks.begin();
@@ -32,19 +37,32 @@ std::size_t position_in_group(const Machines& groups, Rank rank) {
 
 }  // namespace
 
-Ring::Ring(const Machines& sites) : sites_(sites), hosts_(hosts_of(sites)) {}
+Ring::Ring(const Machines& sites, const Machines& machines)
+    : sites_(sites), hosts_(hosts_of(sites)), places_(hosts_.count()) {
+  const Machines list = hosts_of(machines);
+  list_length_ = list.count();
+  for (Machine host = 0; host < hosts_.count(); ++host) {
+    std::vector<Machine>& places = places_[host];
+    for (const Rank rank : hosts_.ranks_on(host)) places.push_back(list.of(rank));
+    sort_without_repeats(places);
+    const Machine opposite = hosts_.of(list.ranks_on((places[0] + list_length_ / 2) % list_length_).front());
+    // A folder that reaches so far is apart from any other.
+    opposites_.push_back(opposite != host ? opposite : (host + hosts_.count() / 2) % hosts_.count());
+  }
+}
 
 std::span<const Spacing> Ring::spacings() const {
   static constexpr std::array all = {Spacing::opposite, Spacing::beyond};
   return std::span(all).first(std::min<std::size_t>(all.size(), hosts_.count() / 2));
 }
 
-Machine Ring::distance_of(Spacing spacing) const {
-  return hosts_.count() / 2 + (spacing == Spacing::beyond ? 1 : 0);
+Machine Ring::distance_of(Machine host, Spacing spacing) const {
+  const Machine opposite = (opposites_[host] + hosts_.count() - host) % hosts_.count();
+  return spacing == Spacing::opposite ? opposite : std::max<Machine>(1, (opposite + 1) % hosts_.count());
 }
 
 Rank Ring::holder_for(Rank rank, Spacing spacing) const {
-  return rank_at(hosts_, rank, distance_of(spacing));
+  return rank_at(hosts_, rank, distance_of(hosts_.of(rank), spacing));
 }
 
 Machine Ring::site_for(Machine site, Spacing spacing) const {
@@ -53,11 +71,14 @@ Machine Ring::site_for(Machine site, Spacing spacing) const {
 
 std::vector<Rank> Ring::copied_to(Rank rank, Spacing spacing) const {
   const Machine host = hosts_.of(rank);
-  const std::span<const Rank> senders =
-      hosts_.ranks_on((host + hosts_.count() - distance_of(spacing)) % hosts_.count());
   std::vector<Rank> ranks;
-  for (std::size_t i = position_in_group(hosts_, rank); i < senders.size(); i += hosts_.ranks_on(host).size())
-    ranks.push_back(senders[i]);
+  for (Machine other = 0; other < hosts_.count(); ++other) {
+    if ((other + distance_of(other, spacing)) % hosts_.count() != host) continue;
+    const std::span<const Rank> senders = hosts_.ranks_on(other);
+    for (std::size_t i = position_in_group(hosts_, rank); i < senders.size();
+         i += hosts_.ranks_on(host).size())
+      ranks.push_back(senders[i]);
+  }
   return ranks;
 }
 
@@ -71,16 +92,28 @@ std::vector<Holders> Ring::holders() const {
   return holders;
 }
 
-bool Ring::are_apart(std::span<const Machine> sites) const {
-  if (sites.empty()) return false;
+std::vector<Machine> Ring::hosts_among(std::span<const Machine> sites) const {
   std::vector<Machine> hosts;
   for (const Machine site : sites) hosts.push_back(hosts_.of(sites_.ranks_on(site).front()));
-  std::ranges::sort(hosts);
+  sort_without_repeats(hosts);
+  return hosts;
+}
+
+bool Ring::are_apart(std::span<const Machine> sites) const {
+  const std::vector<Machine> hosts = hosts_among(sites);
+  if (hosts.size() < 2) return hosts.size() == hosts_.count();
+  std::vector<Machine> places;
+  for (const Machine host : hosts) places.insert(places.end(), places_[host].begin(), places_[host].end());
+  std::ranges::sort(places);
   // Those that are left lie in one gap between two of these.
-  const Machine left = hosts_.count() - hosts_.count() / 2;
-  hosts.push_back(hosts.front() + hosts_.count());
-  return std::ranges::adjacent_find(hosts, [&](Machine one, Machine next) { return next - one > left; }) ==
-         hosts.end();
+  const Machine left = list_length_ - list_length_ / 2;
+  places.push_back(places.front() + list_length_);
+  return std::ranges::adjacent_find(places, [&](Machine one, Machine next) { return next - one > left; }) ==
+         places.end();
+}
+
+bool Ring::are_enough(std::span<const Machine> sites) const {
+  return hosts_among(sites).size() > spacings().size();
 }
 
 Rank rank_at(const Machines& groups, Rank rank, Machine distance) {

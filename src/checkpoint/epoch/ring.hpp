@@ -12,10 +12,12 @@ namespace spikemux::checkpoint {
 enum class Spacing { opposite, beyond };
 
 /// The hosts in the order of the list, which wraps around. Sites whose names differ only in the port are on
-/// one host, and may be on one disk. If all are, each counts as a host of its own.
+/// one host, and may be on one disk. If all are, each counts as a host of its own. A shared folder is one
+/// host, but has the places of all its machines in the list.
 class Ring {
  public:
-  explicit Ring(const Machines& sites);
+  explicit Ring(const Machines& sites) : Ring(sites, sites) {}
+  Ring(const Machines& sites, const Machines& machines);
 
   /// Of a checkpoint's and the record's copies. The first outlasts a rack. From four hosts on there is a
   /// second, so that any two may be lost. Slices have only the first.
@@ -28,14 +30,21 @@ class Ring {
   std::vector<Rank> copied_to(Rank rank, Spacing spacing) const;
   /// By part, for a checkpoint that these sites write. Empty on a single site.
   std::vector<Holders> holders() const;
-  /// Whether one of these sites is left when any half of the hosts in a row is lost.
+  /// Whether one of these sites is left when any half of the list in a row is lost.
   bool are_apart(std::span<const Machine> sites) const;
+  /// Whether they are on as many hosts as a checkpoint and its copies should be.
+  bool are_enough(std::span<const Machine> sites) const;
 
  private:
-  Machine distance_of(Spacing spacing) const;
+  /// Ascending, and each once.
+  std::vector<Machine> hosts_among(std::span<const Machine> sites) const;
+  Machine distance_of(Machine host, Spacing spacing) const;
 
   Machines sites_;
   Machines hosts_;
+  Machine list_length_;
+  std::vector<std::vector<Machine>> places_;  // by host
+  std::vector<Machine> opposites_;            // likewise
 };
 
 /// The process that stands for `rank` in the group that comes so many later in the list, which wraps around.

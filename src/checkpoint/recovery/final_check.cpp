@@ -14,8 +14,8 @@ void verify_states(const Context& context, std::span<const NeededState> states,
     const bool needs_no_copy = state.has_fallback && context.sites.count() == 1;
     const bool stays_close = std::ranges::any_of(
         close_links, [&](const Link& link) { return link.id == state.id && link.kind() == state.kind; });
-    if ((needs_no_copy || stays_close ? parts.is_safe : parts.is_twice_and_apart) || context.rank() != 0)
-      continue;
+    const bool has_copies = state.is_link ? parts.is_twice_and_apart : parts.has_all_copies;
+    if ((needs_no_copy || stays_close ? parts.is_safe : has_copies) || context.rank() != 0) continue;
     throw Damage(context.folder_of(state.id, state.kind), "one of its files lacks an intact copy");
   }
 }

@@ -113,7 +113,7 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
   holdings = merge_over_processes(context, holdings);
 
   PartSurvey survey;
-  survey.at_hand = survey.is_safe = survey.is_twice_and_apart = true;
+  survey.at_hand = survey.is_safe = survey.is_twice_and_apart = survey.has_all_copies = true;
   survey.can_come_home = std::ranges::count(holdings, 0U, &Holding::supplier) > 0;
   for (Rank part = 0; part < id.parts; ++part) {
     const Holding& holding = holdings[part];
@@ -125,6 +125,8 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     survey.is_safe = survey.is_safe && safe;
     survey.is_twice_and_apart =
         survey.is_twice_and_apart && holding.own_files > 1 && context.ring.are_apart(holding.sites.all());
+    survey.has_all_copies = survey.has_all_copies && survey.is_twice_and_apart &&
+                            (holding.links > 0 || context.ring.are_enough(holding.sites.all()));
     const Rank supplier = holding.supplier == 0 ? part : holding.supplier - 1;
     if (context.sites.count() > 1) survey.places.push_back({holding.sites, supplier});
     if (!safe || holding.own_files < 2) survey.lone.push_back({part, supplier});
@@ -136,7 +138,7 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     survey.chain = Chain::from_bytes(
         any_of_all(context.communicator, files.empty() ? Bytes() : files[0].chain.to_bytes()));
   }
-  survey.in_place = survey.at_hand && (context.sites.count() == 1 || survey.is_twice_and_apart);
+  survey.in_place = survey.at_hand && (context.sites.count() == 1 || survey.has_all_copies);
   for (const PartFile& file : files) {
     std::uint32_t& supplier = holdings[file.part].supplier;
     if (supplier != holding_of(context, file).supplier) continue;

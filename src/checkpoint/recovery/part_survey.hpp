@@ -33,11 +33,12 @@ struct PartSurvey {
   std::optional<Step> anchor;  ///< If the checkpoint is brief.
   bool at_hand = false;        ///< Every process has its own part.
   bool is_safe = false;        ///< The run's own folders have every part, on two sites if there are two.
-  bool in_place = false;       ///< Both, and those sites are far apart in today's list.
+  bool in_place = false;       ///< Both, and several sites have all copies.
   /// They have two files of every part, and a lost rack leaves one if there are several sites.
   bool is_twice_and_apart = false;
-  std::vector<Path> supplied;  ///< Over all processes, one file for each part.
-  std::optional<Path> own;     ///< That of them which has just this process's sources, if any has.
+  bool has_all_copies = false;  ///< Also a third, where a save makes one. A chain's links need none.
+  std::vector<Path> supplied;   ///< Over all processes, one file for each part.
+  std::optional<Path> own;      ///< That of them which has just this process's sources, if any has.
   Chain chain;
   std::vector<PartPlace> places;  ///< By part, on several sites.
   std::vector<LonePart> lone;

@@ -199,8 +199,7 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
 /// A link's file is mended under its old name. On one site, so is every other that has a copy.
 void trust_mended_files(const Context& context, const StartingPoint& start, std::set<Path>& distrusted) {
   for (const NeededState& state : states_needed_by(start.checkpoint, start.reserve)) {
-    const bool is_link = start.checkpoint && start.checkpoint->chain.contains(state.id, state.kind);
-    if (!is_link && (context.sites.count() > 1 || state.has_fallback)) continue;
+    if (!state.is_link && (context.sites.count() > 1 || state.has_fallback)) continue;
     for (const Path& states : states_and_copies_in(context.folder, state.kind)) {
       const Path folder = states / state.id.name();
       std::erase_if(distrusted,
@@ -314,7 +313,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
   if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);
   const CleanUp clean_up(context, simulation, options, observer);
   clean_up.remove_outdated(start);
-  if (start.reserve.first && !first.parts.is_twice_and_apart) restore_first(context, clean_up, first, start);
+  if (start.reserve.first && !first.parts.has_all_copies) restore_first(context, clean_up, first, start);
   for (const NeededState& state : states_needed_by(start.checkpoint, start.reserve))
     move_copies_apart(context, state.id, state.kind);
   if (start.checkpoint)

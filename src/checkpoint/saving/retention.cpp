@@ -56,7 +56,7 @@ std::vector<NeededState> states_needed_by(const SavedCheckpoint& saved) {
   std::vector<NeededState> states = {{.id = saved.id, .has_fallback = true}};
   if (saved.anchor) states.push_back({*saved.anchor});
   for (const Link& link : saved.chain.links) {
-    if (link.id.step > 0) states.push_back({link.id, link.kind()});
+    if (link.id.step > 0) states.push_back({.id = link.id, .kind = link.kind(), .is_link = true});
   }
   return states;
 }

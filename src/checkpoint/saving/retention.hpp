@@ -21,6 +21,7 @@ struct NeededState {
   CheckpointId id;
   StateKind kind = StateKind::checkpoint;
   bool has_fallback = false;  ///< The checkpoint before does without it, so a single disk holds it only once.
+  bool is_link = false;
 };
 
 /// The checkpoint, and all that it builds on. A base only spares time.
