@@ -22,5 +22,7 @@ struct StoredCheckpoint {
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder);
 /// Likewise that of `step`, whether or not the folder's mark has reported it as saved.
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, Step step);
+/// Reads all that the checkpoint of the last saved step needs. Throws as opening it and reading its items do.
+void verify_checkpoint(Disk& disk, const Path& folder);
 
 }  // namespace spikemux

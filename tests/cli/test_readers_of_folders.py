@@ -7,7 +7,7 @@ import pytest
 from cluster import Cluster, kill_all
 from gates import Gates, needs_gates
 from lab import ENDLESS
-from test_sampled_records import LEARNING, run
+from test_sampled_records import LEARNING, MODEL, run
 
 
 @pytest.mark.parametrize(("source", "merged"), [("run", "backup"), ("backup", "run")])
@@ -75,3 +75,20 @@ def test_the_first_machine_is_read_while_its_record_lags(lab, monkeypatch, segme
         assert f"record up to step {held()}" in lab.call("spikes", "run").stderr
         kill_all(commands)
     assert f"record up to step {held()}" in lab.call("spikes", "run").stderr
+
+
+@pytest.mark.parametrize("every", ["checkpoint", "4checkpoints"])
+def test_weights_take_a_gathered_copy_in_for_a_damaged_part(lab, every):
+    def weights():
+        return lab.call("weights", "run", "--synapse-type", "own").stdout
+
+    (lab.path / "m.toml").write_text(MODEL)
+    lab.call("run", "m.toml", "--out", "run", "--set", LEARNING, "--weights-every", every)
+    expected = weights()
+    shutil.copytree(lab.path / "run", lab.path / "other")
+    states = "step*" if every == "checkpoint" else "*slices/*"
+    for file in lab.path.glob(f"run/checkpoints/{states}/*.state"):
+        stored = file.read_bytes()
+        file.write_bytes(stored[:24] + b"x" * 200 + stored[224:])  # Its items, so that it still opens.
+    (lab.path / "other").rename(lab.path / "run/other")
+    assert weights() == expected

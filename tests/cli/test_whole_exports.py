@@ -1,5 +1,6 @@
 """An export replaces a file only when it is whole, and is right whenever the run ends."""
 
+import errno
 import fcntl
 import os
 import resource
@@ -7,6 +8,7 @@ import signal
 import subprocess
 from contextlib import contextmanager
 
+from gates import Gates, needs_gates
 from lab import MODEL, PATIENCE_S, PROGRAM, until
 
 
@@ -36,6 +38,32 @@ def test_an_export_to_a_descriptor_reaches_the_open_file(lab):
             [PROGRAM, "spikes", lab.path / "run", "--output", "/dev/stdout"], stdout=file, check=True
         )
         assert file.read() == lab.call("spikes", "run").stdout
+
+
+def test_an_export_to_a_descriptor_keeps_what_its_file_has(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 100)
+    (lab.path / "all").write_text("earlier\n")
+    with (lab.path / "all").open("a") as file:
+        subprocess.run(
+            [PROGRAM, "spikes", lab.path / "run", "--output", "/dev/stdout"], stdout=file, check=True
+        )
+    assert (lab.path / "all").read_text() == "earlier\n" + lab.call("spikes", "run").stdout
+
+
+def test_an_export_may_have_the_longest_name(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 100)
+    name = "x" * os.pathconf(lab.path, "PC_NAME_MAX")
+    lab.call("spikes", "run", "--output", name)
+    assert (lab.path / name).read_text() == lab.call("spikes", "run").stdout
+
+
+@needs_gates
+def test_an_export_fails_unless_its_name_is_durable(lab, monkeypatch):
+    lab.call("run", MODEL, "--out", "run", "--duration", 100)
+    (lab.path / "results").mkdir()
+    # The first sync is that of the content.
+    with Gates(lab, monkeypatch).closed("sync", "/results", passes=1, error=errno.EIO):
+        assert "cannot sync" in lab.call("spikes", "run", "--output", "results/spikes", expect=1).stderr
 
 
 @contextmanager

@@ -69,9 +69,13 @@ class AllItems final : public ItemReader {
                         [](const PartFiles& part) { return part.files.empty(); });
   }
 
-  bool is_intact() try {
+  void verify() {
     Bytes item;
     for (const LocatedItem& each : items_) read(each.entry.id, item);
+  }
+
+  bool is_intact() try {
+    verify();
     return true;
   } catch (const Damage&) {
     return false;
@@ -233,14 +237,17 @@ class BriefItems final : public ItemReader {
   std::shared_ptr<BriefCheckpoint> brief_;
 };
 
-std::optional<StoredCheckpoint> try_to_open(const RunFiles& run, const CheckpointId& id) {
+std::optional<StoredCheckpoint> try_to_open(const RunFiles& run, const CheckpointId& id,
+                                            bool verifies = false) {
   auto items = std::make_unique<AllItems>(run, id, StateKind::checkpoint);
   if (!items->has_all_parts()) return std::nullopt;
+  if (verifies) items->verify();
   if (!items->anchor()) return StoredCheckpoint{id.step, run.model, std::move(items)};
   const auto brief = std::make_shared<BriefCheckpoint>();
   brief->stored = std::move(items);
   brief->step = id.step;
   if (!(brief->stored->chain().empty() ? brief->find_base(run) : brief->find_links(run))) return std::nullopt;
+  if (verifies) std::ranges::for_each(brief->earlier, &AllItems::verify);
   return StoredCheckpoint{
       id.step, run.model, std::make_unique<BriefItems>(brief), {brief, &brief->stages.front().past}};
 }
@@ -254,9 +261,7 @@ std::optional<StoredCheckpoint> try_to_open(const RunFiles& run, const Checkpoin
   throw InputError(fmt::format("{} holds no saved checkpoint", folder.string()));
 }
 
-}  // namespace
-
-StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
+StoredCheckpoint open_last_saved(Disk& disk, const Path& folder, bool verifies) {
   // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
   for (Step saved = last_saved_step(disk, folder);;) {
     if (saved == 0) refuse_as_unsaved(disk, folder);
@@ -265,7 +270,7 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
     std::vector<CheckpointId> ids = candidates(*run.disk, folder, {saved, max_step});
     std::ranges::stable_sort(ids, {}, &CheckpointId::step);
     for (const CheckpointId& id : ids) {
-      std::optional<StoredCheckpoint> stored = try_to_open(run, id);
+      std::optional<StoredCheckpoint> stored = try_to_open(run, id, verifies);
       if (stored && (id.step == saved || id.step <= last_saved_step(disk, folder))) return std::move(*stored);
     }
     if (const Step now = last_saved_step(disk, folder); std::exchange(saved, now) != now) continue;
@@ -276,6 +281,14 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
                     saved, folder.string()));
   }
 }
+
+}  // namespace
+
+StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
+  return open_last_saved(disk, folder, false);
+}
+
+void verify_checkpoint(Disk& disk, const Path& folder) { open_last_saved(disk, folder, true); }
 
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, Step step) {
   const RunFiles run(disk, folder);

@@ -40,6 +40,7 @@ Destination::Destination(const std::filesystem::path& file) try : file_(target_o
   // Others may write in this folder. So the draft is a new file, which is never opened by its name again.
   const bool replaces = status.type() == std::filesystem::file_type::regular;
   constexpr mode_t for_owner = S_IRUSR | S_IWUSR, for_all = 0666;
+  if (draft_.filename().native().size() > 100) draft_.replace_filename("export");  // so that the suffix fits
   draft_ += fmt::format(".{:08x}.part", std::random_device()());
   opened_ = Descriptor(
       open(draft_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, replaces ? for_owner : for_all));
@@ -72,6 +73,11 @@ void Destination::commit() {
     throw Error(fmt::format("cannot write {}: {}", file_.string(), errno_text()));
   if (const int error = rename_or_error(draft_, file_); error != 0)
     throw Error(fmt::format("cannot write {}: {}", file_.string(), std::strerror(error)));
+  try {
+    make_system_disk()->sync_folder(absolute(file_).parent_path());
+  } catch (const DiskError& error) {
+    throw Error(fmt::format("cannot write {}: {}", file_.string(), error.what()));
+  }
 }
 
 OutputStream::OutputStream(const std::filesystem::path& file)
@@ -79,7 +85,8 @@ OutputStream::OutputStream(const std::filesystem::path& file)
   if (file.empty()) return;
   name_ = file.string();
   destination_ = std::make_unique<Destination>(file);
-  stream_ = {std::fopen(destination_->path_to_write().c_str(), "wb"), &std::fclose};
+  // A draft is empty, and what an open descriptor's file has is the caller's.
+  stream_ = {std::fopen(destination_->path_to_write().c_str(), "ab"), &std::fclose};
   if (!stream_) fail();
 }
 

@@ -129,6 +129,13 @@ bool holds_saved_state(const Path& folder) try {
   return false;
 }
 
+bool holds_intact_state(const Path& folder) try {
+  verify_checkpoint(*make_system_disk(), folder);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 /// Until then, the subfolder can make up for what the run has lost since it was taken in.
 bool has_left_behind(const Path& folder, const Subfolder& subfolder) {
   return steps_in(folder).second > steps_in(subfolder.path).second && holds_saved_state(folder);
@@ -251,7 +258,7 @@ void take_in_for_reading(const Path& folder, const FolderLock::Patience& patienc
   const std::vector<Subfolder> subfolders = subfolders_of(folder);
   if (subfolders.empty()) return;
   const bool is_behind = later_subfolder(folder, subfolders).has_value();
-  if (!is_behind && holds_saved_state(folder)) return;
+  if (!is_behind && holds_intact_state(folder)) return;
   try {
     refuse_links(folder);  // before the lock's file is made
     FolderLock::if_unused(folder, patience,
