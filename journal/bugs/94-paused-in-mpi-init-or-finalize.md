@@ -20,5 +20,19 @@ Two parts have been mended since. Under the job script, each waiting rank [gives
 And once `MPI_Init_thread` has returned, a roll call names a rank that does not answer. Under a plain `mpirun` or `srun`, one that is missing inside MPI's own calls stays
 unnamed, and `status` shows nothing: `status_shows_a_job_that_waits_for_mpi_to_start` is the expected failure.
 
+This program shows the cause. Under `mpirun -n 2 ./a.out : -n 1 ./a.out pause`, neither Open MPI nor MPICH ended the job or named the paused rank in 15 s.
+
+```c
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+int main(int argc, char** argv) {
+  if (argc > 1) raise(SIGSTOP);
+  MPI_Init(NULL, NULL);
+  fputs("started\n", stderr);
+  return MPI_Finalize();
+}
+```
+
 **Test.** `tests/cli/test_job_starts.py`: `a_rank_that_never_starts_mpi_ends_the_job`, `a_signal_is_heard_while_mpi_starts` and
 `a_rank_that_never_leaves_mpi_ends_the_job`.

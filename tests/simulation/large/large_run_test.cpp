@@ -141,11 +141,10 @@ TEST(LargeRuns, NameThePausedRankSoonAfterTheirOwnPauses) {
 }
 
 TEST(LargeRuns, NameThePausedRankInTimeAfterAShortPauseOfAll) {
-  for (const auto& [from, to] :
-       {std::pair(900ms, 1600ms), std::pair(1000ms, 1750ms), std::pair(600ms, 1200ms)}) {
+  for (const auto& pause : {std::pair(900ms, 1600ms), std::pair(1000ms, 1750ms), std::pair(600ms, 1200ms)}) {
     const LargeRun whole(make_machines(8, 8), {}, [&](LargeRun& run) {
       run.start();
-      const Phase phase = run.pause_beside_paused(7, from, to);
+      const Phase phase = run.pause_beside_paused(7, pause.first, pause.second);
       EXPECT_TRUE(phase.has_settled);
       EXPECT_LE(to_seconds(phase.took), 1.9) << "status is refreshed within 0.1 s";
     });
