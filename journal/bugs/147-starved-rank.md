@@ -18,12 +18,13 @@ whole alarm, which a status now says. Aging the signs only while awake was rejec
 send nothing, and both kernels acknowledge packets. Promise 4 has the first named within 2 s, so the second is too. The same holds for the
 10 s after which a SIGTERM gives a paused rank up: under `srun` or `mpirun`, a node's only rank has no other process to speak for it.
 
-**Not done.** A launcher that does get a core could strike its starved rank from the others' `waiting_for`. But the run does wait for that
+**Tried, and taken back.** A launcher that does get a core can strike its starved rank from the others' `waiting_for`, if the launchers call each other in every wait.
+With that, the test still failed in 3 of 4 runs. The likely reason is that the launcher needs 0.5 s to notice and up to 0.5 s to tell, while a name takes 0.8 s. Besides, the run does wait for that
 rank, and one that is only slow is named too. Under `srun` or `mpirun`, what a rank sees of its neighbour in `/proc` does not reach other nodes.
 
 **Evictions** do not look at names: they need a launcher, or one rank, to be silent for all of `--evict-after` (bugs 106, 179 and 243).
 
 **Tests.** `tests/cli/test_starved_ranks.py`, in which busy loops take a rank's core, with the expected failure
-`a_rank_that_gets_no_core_is_not_named_beside_a_paused_one`, which shows the case under "Not done", as the launcher keeps its core;
+`a_rank_that_gets_no_core_is_not_named_beside_a_paused_one`, which shows the case that was tried, as the launcher keeps its core;
 `LargeRuns.NameThePausedRankSoonAfterTheirOwnPauses`.
 `the_silences_of_different_ranks_cost_no_save` failed in one of two tries without the fix.

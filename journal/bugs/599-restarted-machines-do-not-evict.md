@@ -12,4 +12,6 @@ if the command is the same, the folder is no copy or old one, and the machine th
 Votes on disks had caused 28 bugs, since a disk can be put back alone. This note can come back only with the machine's whole memory, as a running launcher can. A launcher removes the note as it reads it, and so does a write that fails,
 so no launcher votes beside an outdated one. The price is that a second crash during the start, or a reboot, still loses the vote. It costs a page of memory for each machine until the command ends in order.
 
+`generation_simulation` hands the votes on too, and passed 2,300 seeds. But 1,500 of them also passed with an heir that kept the vote and forgot the generations, so `InheritedVotes.*` test that rule directly.
+
 **Test.** `rebooted_machines_make_no_majority` and `five_machines_evict_the_sixth_although_two_were_restarted` in `tests/cli/test_second_faults.py`.
