@@ -8,7 +8,11 @@
 
 **Fix.** The processes count each slice's synapses once in an epoch, which is one pass over their learning rows. Links, room and the replay's length are reckoned in bytes. `slice_of` is part of the format, and stays.
 So a slice cannot be split: if fewer slices than checkpoints hold most weights, the factor is still higher, up to 4. The run then [says what it lacks](616-a-count-ignores-the-room.md).
-That still happens to this model with `auto`, on a disk of a tenth more than the stated room: it stored eight links, and then none.
 
-**Test.** `test_weights_that_lie_in_few_slices_take_the_stated_room`. Its factor was 3.99.
-What remains is the expected failure `test_automatic_slices_fit_into_the_stated_room[128]`. Its control has the same weights from 4,096 neurons, on the same disk.
+That first left this model short of room with `auto`, which asked for two of the widest links beside the chain. One is enough, since a link can wait for the save that frees the older checkpoint's.
+A link is now also cut to the room that is counted, where rounding to whole slices could exceed it. So `auto` needs twice the weights and twice the largest slice, which is the stated room while no slice has more than a seventh of them.
+
+**What is open.** Two equal slices still need a factor of 3, and a single one 4. Only a finer cut can end that. It would have to be stored with each link, be read by the replay and by `weights`, and change in the middle of a chain of 0.7.1. That was not built.
+
+**Test.** `test_weights_that_lie_in_few_slices_take_the_stated_room`. Its factor was 3.99. Also `Forms.StoreLargeSlicesInTheRoomOfOneMore`.
+What remains is the expected failure `test_automatic_slices_fit_into_the_stated_room[64]`. Its control has the same weights from 4,096 neurons, on the same disk.

@@ -13,7 +13,8 @@
 - So a save of weights that meets the quota ends only the epoch. The next one reserves as much as it can. If that tells nothing, or a second save fails, it stores no more weights.
   By itself, this would come too late for the case above: the first whole checkpoint fits, and every later one needs either as much again, or that one's copy.
 
-**What is left.** That case still stops on a single disk that cannot reserve. A raised quota counts only from the next `resume`, since reserving beside the run's own writes could fail them.
+**What is open.** That case still stops on a single disk that cannot reserve, which the expected failure `test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint` shows.
+To go on, the run would have to rest on an anchor without a copy. A raised quota counts only from the next `resume`, since reserving beside the run's own writes could fail them.
 The tests mock the quota. None has run on a real one.
 
 **Tests.** `test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for` and `test_a_run_begins_no_slices_that_its_quota_could_not_complete`.

@@ -22,9 +22,11 @@ struct SizedHost final : Replayer {
   void make_whole(ItemReader& /*brief*/, ItemWriter& /*whole*/) override { FAIL(); }
 
   bool has_slices() const override { return is_sliced; }
+  std::vector<std::uint64_t> slice_bytes() override { return shares; }
 
   std::uint64_t bytes = 0;
   bool is_sliced = false;
+  std::vector<std::uint64_t> shares;
 };
 
 /// One process, which takes itself for one of two sites.
@@ -58,8 +60,10 @@ class Forms : public testing::Test {
   /// In the links of the two kept checkpoints. Call it once before each checkpoint.
   int kept_slices() {
     std::map<Step, int> kept;
+    const checkpoint::SliceSizes sizes(host.shares);
     for (const checkpoint::Chain& chain : {std::exchange(older, choice->chain()), choice->chain()}) {
-      for (const auto& [id, slices] : chain.links) kept[id.step] = id.step > 0 ? std::popcount(slices) : 0;
+      for (const auto& [id, slices] : chain.links)
+        kept[id.step] = id.step > 0 ? static_cast<int>(sizes.width_of(slices)) : 0;
     }
     int count = 0;
     for (const auto& [link, slices] : kept) count += slices;
@@ -155,6 +159,30 @@ TEST_F(Forms, KeepToTheRoomOfTheDisk) {
       ASSERT_EQ(choice->lacking_bytes(), room == 72 ? 9 * slice_bytes : 0);
     }
     EXPECT_EQ(mean_age_s() < 200, room > 72);
+  }
+}
+
+TEST_F(Forms, StoreLargeSlicesInTheRoomOfOneMore) {
+  host.is_sliced = true;
+  constexpr std::uint64_t slice_bytes = 2 * 6'400'000'000 / slice_count;
+  context.placement = Placement::round_robin(2, 2);
+  using Widths = std::vector<std::uint64_t>;
+  for (const Widths& widths : {Widths(8, 8), Widths{32, 32}, Widths{64}, Widths{10, 20, 4, 20, 10}}) {
+    (host.shares = widths).resize(slice_count);
+    for (int room = slice_count + static_cast<int>(std::ranges::max(widths)) + 1; room < 200; room += 7) {
+      SCOPED_TRACE(testing::Message() << testing::PrintToString(widths) << " in " << room);
+      log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+      begin(6400);
+      older = {};
+      for (int turn = 0; turn < 100; ++turn) {
+        const int free = room - kept_slices();
+        disk.room = free * slice_bytes;
+        after(9s);
+        ASSERT_LT(2 * choice->chosen_bytes(), disk.room);
+        ASSERT_EQ(choice->lacking_bytes(), 0U);
+      }
+      for (const checkpoint::Link& link : choice->chain().links) EXPECT_GT(link.id.step, step / 2);
+    }
   }
 }
 

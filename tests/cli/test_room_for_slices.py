@@ -86,6 +86,19 @@ def test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for(
 
 
 @needs_gates
+@open_bug(618, "a run cannot go on from a whole checkpoint without room for its copy")
+def test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint(lab, monkeypatch):
+    # Of all weights, only those of the first checkpoint fit. Reserving room shows nothing.
+    (lab.path / "large").symlink_to("step0000000150")
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libbad_disk.so"))
+    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
+    done = run_layers(lab, "auto", "--duration", 45, indegree=25000, expect=None)
+    assert lab.status()["last_saved_step"] >= 150
+    assert done.returncode == 0 or "quota exceeded" in done.stderr
+    demand(done.returncode == 0, done.stderr)
+
+
+@needs_gates
 @pytest.mark.parametrize("factor", [1.5, 3])
 def test_a_run_begins_no_slices_that_its_quota_could_not_complete(lab, monkeypatch, factor):
     (lab.path / "reservable").symlink_to(str(int(factor * WEIGHT_BYTES)))
@@ -98,7 +111,8 @@ def test_a_run_begins_no_slices_that_its_quota_could_not_complete(lab, monkeypat
 
 @needs_gates
 @pytest.mark.parametrize(
-    "sources", [4096, pytest.param(128, marks=open_bug(615, "large slices need more than the stated room"))]
+    "sources",
+    [4096, 128, pytest.param(64, marks=open_bug(615, "large slices need more than the stated room"))],
 )
 def test_automatic_slices_fit_into_the_stated_room(lab, monkeypatch, sources):
     indegree = 80000  # With few weights, `auto` takes no slices.

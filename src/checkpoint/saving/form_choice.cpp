@@ -201,12 +201,14 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   const double beside_chain_and_whole = beside_chain + kept_wholes_ * whole - std::max(whole, slice_count);
   const double spare = kept_wholes_ > 0 ? beside_chain_and_whole : beside_chain;
   if (given_count(0) > 0) return room_for_given_counts(free / slice_bytes + 1, spare + 1, slice_bytes);
+  // A wide link can wait for one more save, which frees the link that only the older checkpoint needs.
+  const double needed = std::max<double>(2 * least_width, std::ceil(sizes_.widest()));
   // Each link also holds the neurons' own state, so the least room by this count may not last for a cycle.
-  lacking_bytes_ = spare < 2 * least_width_
-                       ? static_cast<std::uint64_t>((2 * least_width_ + spare_margin - spare) * slice_bytes)
-                       : 0;
+  lacking_bytes_ =
+      spare < needed ? static_cast<std::uint64_t>((needed + spare_margin - spare) * slice_bytes) : 0;
+  const double utmost = free < least_width * slice_bytes ? 0 : std::min(spare, free / slice_bytes);
   // Wider links leave half of the spare room to a recovery on fewer machines.
-  const double width = std::min({spare / 2, std::max<double>(least_width_, spare / 4), free / slice_bytes});
+  const double width = spare < needed ? 0 : std::max<double>(least_width_, std::min(spare / 4, utmost));
   // Unless they are owed, they leave all that it takes to go on without one disk.
   const double growth = sites > 2 ? 1 + 2.0 / sites : 1;
   const double unowed = std::max<double>(least_width_, ((spare + slice_count) / growth - slice_count) / 2);
@@ -216,7 +218,8 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   // Whole checkpoints may become dear, or the record may take their room. So they end while slices still fit.
   return {in_slices(width), in_slices(std::min(width, unowed)),
           free >= (3 - kept_wholes_) * whole * slice_bytes &&
-              beside_chain_and_whole >= 2 * least_width_ + spare_margin};
+              beside_chain_and_whole >= 2 * least_width_ + spare_margin,
+          in_slices(utmost)};
 }
 
 /// Narrower links would break what the policy says, so it is all or nothing.
@@ -249,6 +252,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
                                      ? slice_count
                                      : std::min(room.unowed_width, width_of(simulated_ * cheap_share / cost)),
                   .fitting_width = room.width,
+                  .utmost_width = room.utmost_width,
                   .storing_bases = is_storing_base ? 1U : 0U};
   return reduce_lists(context_.communicator, Channel::main, std::vector{own},
                       [](auto& total, const auto& other) {
@@ -259,6 +263,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
                                     std::max(a.owed_width, b.owed_width),
                                     std::min(a.cheap_width, b.cheap_width),
                                     std::min(a.fitting_width, b.fitting_width),
+                                    std::min(a.utmost_width, b.utmost_width),
                                     a.storing_bases + b.storing_bases};
                       })[0];
 }
@@ -281,7 +286,11 @@ int FormChoice::count_for(const Votes& votes, bool ends_run) const {
     width = std::min(width, std::max(most_owed_width, least_width_));
   if (is_free && !ends_run) width = std::max(width, votes.cheap_width);
   width = std::min(width, votes.fitting_width);
-  return width < least_width_ ? 0 : sizes_.count_for_width(stored_.next_slice(), width);
+  if (width < least_width_) return 0;
+  const int first = stored_.next_slice();
+  int count = sizes_.count_for_width(first, width);
+  while (sizes_.width_of(slices_from(first, count)) > votes.utmost_width) --count;
+  return count;
 }
 
 /// True if one is to be written at this step.

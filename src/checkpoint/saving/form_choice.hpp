@@ -75,6 +75,7 @@ class FormChoice {
     int owed_width;
     int cheap_width;
     int fitting_width;
+    int utmost_width;
     std::uint64_t storing_bases;
   };
 
@@ -83,6 +84,7 @@ class FormChoice {
     int width = slice_count;
     int unowed_width = slice_count;  ///< For slices that are merely cheap.
     bool for_whole_checkpoints = true;
+    int utmost_width = slice_count;  ///< A link has whole slices, so it may be wider than was meant.
   };
 
   Votes vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const;
