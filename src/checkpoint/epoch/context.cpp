@@ -6,6 +6,7 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/epoch/hosts.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/files/sealed_file.hpp"
 
@@ -129,7 +130,7 @@ void find_sites(Context& context) {
   if (first != probe.machine || held > 0) sightings.push_back({probe.machine, first, held});
   sightings = concatenate_all(communicator, sightings);
   context.sites = group_by_sightings(machines, sightings);
-  context.ring = Ring(context.sites, machines);
+  context.ring = Ring(context.sites, context.sites.count() > 1 ? agree_on_hosts(communicator) : machines);
   while (context.keepers.size() <= context.ring.spacings().size())
     context.keepers.push_back(next_keeper(context, sightings));
 }

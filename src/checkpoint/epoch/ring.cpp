@@ -1,29 +1,11 @@
 #include "checkpoint/epoch/ring.hpp"
 
 #include <algorithm>
-#include <map>
-#include <utility>
+
+#include "checkpoint/epoch/hosts.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
-
-/// Of HOST, HOST:PORT or [IPV6]:PORT.
-std::string_view host_in(std::string_view name) {
-  if (name.starts_with('[')) return name.substr(1, name.find(']') - 1);
-  return std::ranges::count(name, ':') == 1 ? name.substr(0, name.find(':')) : name;
-}
-
-Machines hosts_of(const Machines& sites) {
-  std::map<std::string_view, Machine> numbers;
-  std::vector<std::string> names;
-  std::vector<Machine> host_of_rank(sites.processes());
-  for (Machine site = 0; site < sites.count(); ++site) {
-    const auto [host, is_new] = numbers.emplace(host_in(sites.name(site)), names.size());
-    if (is_new) names.emplace_back(host->first);
-    for (const Rank rank : sites.ranks_on(site)) host_of_rank[rank] = host->second;
-  }
-  return names.size() == 1 ? sites : Machines(std::move(names), std::move(host_of_rank));
-}
 
 void sort_without_repeats(std::vector<Machine>& numbers) {
   std::ranges::sort(numbers);
@@ -37,10 +19,11 @@ std::size_t position_in_group(const Machines& groups, Rank rank) {
 
 }  // namespace
 
-Ring::Ring(const Machines& sites, const Machines& machines)
-    : sites_(sites), hosts_(hosts_of(sites)), places_(hosts_.count()) {
-  const Machines list = hosts_of(machines);
-  list_length_ = list.count();
+Ring::Ring(const Machines& sites, const Machines& list)
+    : sites_(sites),
+      hosts_(joined_by(sites, [&](Machine site) { return list.of(sites.ranks_on(site).front()); })),
+      list_length_(list.count()),
+      places_(hosts_.count()) {
   for (Machine host = 0; host < hosts_.count(); ++host) {
     std::vector<Machine>& places = places_[host];
     for (const Rank rank : hosts_.ranks_on(host)) places.push_back(list.of(rank));

@@ -11,13 +11,13 @@ namespace spikemux::checkpoint {
 /// Half way round, and one place beyond that.
 enum class Spacing { opposite, beyond };
 
-/// The hosts in the order of the list, which wraps around. Sites whose names differ only in the port are on
-/// one host, and may be on one disk. If all are, each counts as a host of its own. A shared folder is one
-/// host, but has the places of all its machines in the list.
+/// The hosts in the order of the list, which wraps around. A shared folder counts as one host, but has the
+/// places of all its machines.
 class Ring {
  public:
   explicit Ring(const Machines& sites) : Ring(sites, sites) {}
-  Ring(const Machines& sites, const Machines& machines);
+  /// `list` is from agree_on_hosts().
+  Ring(const Machines& sites, const Machines& list);
 
   /// Of a checkpoint's and the record's copies. The first outlasts a rack. From four hosts on there is a
   /// second, so that any two may be lost. Slices have only the first.
