@@ -176,6 +176,7 @@ void Process::on_state(Step step, SourceId id, std::uint64_t state) {
 
 void Process::on_start(Step step) {
   timeline_.trace(Detail::events, "goes on after step {}", step);
+  started_in = epoch;
   started_after = step;
   reach(Stage::started);
 }
@@ -194,6 +195,9 @@ void Process::on_rollback() {
   reach(Stage::rollback);
 }
 
-void Process::on_notice(const std::string& text) { timeline_.trace(Detail::events, "notice: {}", text); }
+void Process::on_notice(const std::string& text) {
+  timeline_.trace(Detail::events, "notice: {}", text);
+  notices += text + "\n";
+}
 
 }  // namespace spikemux::simulation

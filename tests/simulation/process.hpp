@@ -86,8 +86,10 @@ class Process final : public Actor, HostWitness, RunObserver {
   Step resume_floor = 0;
   std::optional<checkpoint::Mark> mark;  ///< On its disk.
 
+  Epoch started_in = 0;  ///< The last epoch whose recovery it completed.
   Step started_after = 0;
   Step saved_step = 0;  ///< The last that it reported.
+  std::string notices;
   bool has_seen_disk_error = false;
   bool has_saved_since_start = false;
   std::optional<RunResult> result;

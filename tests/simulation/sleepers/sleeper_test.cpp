@@ -3,6 +3,7 @@
 
 #include "exchange/group/plan.hpp"
 #include "simulation/sleepers/scene.hpp"
+#include "support/known_bugs.hpp"
 
 // Killed processes run no destructors.
 extern "C" int __lsan_is_turned_off() { return 1; }  // NOLINT(bugprone-reserved-identifier)
@@ -123,6 +124,19 @@ TEST(Sleeper, DoesNotTakePartThoughAnotherWakesWithIt) {
     scene.launch(scene[0]);
     expect_successor_restores(scene, 5, second.saved);
   });
+}
+
+TEST(Sleeper, TakesNoStepBackBesideAnEmptyDiskThoughTheSecretIsTheSame) {
+  Step saved = 0, start = 0;
+  Scene::play(2, 1, [&](Scene& scene) {
+    const Past past = replace_and_go_on(scene, 1);
+    scene.switch_off(scene[1]);
+    reboot_neighbours(scene, 1);
+    scene.wake(past.sleeper);
+    saved = past.saved;
+    start = scene.await_start(scene[0]);
+  });
+  SKIP_AS_OPEN_BUG(710, start, testing::Lt(saved));
 }
 
 /// Of two machines, one comes back empty. Nothing shows that the other was replaced, so it takes part.
