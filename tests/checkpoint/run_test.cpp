@@ -214,19 +214,9 @@ TEST_F(Running, SavesWhatItLearnsOftenOnASlowDiskAndSaysWhatThatCosts) {
   using namespace std::chrono_literals;
   model.replays = true;
   policy = {When::automatic, 0, CheckpointPolicy::Replayable::replayed};
-  std::atomic<bool> is_saving = false;
-  after_interval = [&](Communicator&, Step) {
-    while (is_saving) std::this_thread::sleep_for(1ms);  // or this clock would leave the save far behind
-    scheduler.skip(1s);
-  };
-  disk.is_broken = [&](const Path& path) {
-    if (path.filename() == "slices") is_saving = false;  // It looks for what is outdated.
-    return false;
-  };
+  after_interval = [&](Communicator&, Step) { scheduler.skip(1s); };
   before_disk = [&](std::string_view operation, const Path& path) {
-    if (operation != "create" || path.filename() != "part0.state.tmp") return;
-    is_saving = true;
-    scheduler.skip(3s);
+    if (operation == "create" && path.filename() == "part0.state.tmp") scheduler.skip(3s);
   };
   const Outcome outcome = finish(1, 1, 300 * model.interval_steps);
   for (Step before = 0; const Step saved : outcome.saved)

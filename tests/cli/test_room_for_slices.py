@@ -1,11 +1,13 @@
 """Slices take the room that the manual states, and a run goes on without them if that is lacking."""
 
 import errno
+import subprocess
 
 import pytest
 from gates import Gates, needs_gates
 from known_bugs import demand, open_bug
 from lab import MOCKS
+from test_tight_disks import PRIVATE
 
 LAYERS = """
 simulation = {{ seed = 7, duration_ms = 300 }}
@@ -123,3 +125,41 @@ def test_automatic_slices_fit_into_the_stated_room(lab, monkeypatch, sources):
     # Only one checkpoint before the last, since the mock's free room does not shrink.
     done = run_layers(lab, "auto", "--duration", 30, others=4096, sources=sources, indegree=indegree)
     demand("lacks about" not in done.stderr, done.stderr)
+
+
+RECURRENT = """
+simulation = { seed = 1, duration_ms = 1000 }
+synapse_type = [{ name = "learning", model = "stdp_synapse", params = { Wmax = 0.2 } }]
+
+[[population]]
+name = "E"
+size = 4000
+record = 500
+model = "iaf_psc_exp"
+params = { I_e = "uniform(400, 450)", V_m = "uniform(-70, -55)" }
+
+[[projection]]
+source = "E"
+target = "E"
+rule = "fixed_indegree"
+indegree = 2200
+synapse_type = "learning"
+weight = 0.1
+delay = 1.5
+"""
+
+
+@pytest.mark.parametrize(
+    "neuron_bytes", [10_000, pytest.param(0, marks=open_bug(700, "every link repeats the neurons' state"))]
+)
+def test_a_whole_chain_fits_on_a_disk_of_little_more_than_twice_the_weights(lab, neuron_bytes):
+    (lab.path / "m.toml").write_text(RECURRENT)
+    (lab.path / "disk").mkdir()
+    mount = f"mount -t tmpfs -o size={int(4000 * (2.3 * 8 * 2200 + neuron_bytes) + 8e6)} tmpfs disk"
+    if subprocess.run([*PRIVATE, mount], cwd=lab.path, check=False).returncode != 0:
+        pytest.skip("mount namespaces are not allowed")
+    options = ("--out", "disk/run", "--threads", 1)
+    options += ("--checkpoint-every", 24, "--weights-every", "16checkpoints")
+    run = lab.start("run", "m.toml", *options, through=(*PRIVATE, f'{mount}; exec "$@"', "sh"))
+    assert run.end() == 0
+    demand("lacks about" not in run.log, run.log)
