@@ -6,6 +6,7 @@ import resource
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 from lab import ENDLESS, MODEL, ROOT, SANITIZED, is_gone, send, until
@@ -224,3 +225,25 @@ def test_workers_that_cannot_start_end_the_run(lab):
 
     run = lab.start("run", MODEL, "--out", "run", "--threads", 1000, "--workers", 1000, preexec_fn=limit)
     assert run.end() == 1 and "cannot start worker" in run.log
+
+
+def bytes_read(pid):
+    return int(Path(f"/proc/{pid}/io").read_text().split()[1])
+
+
+def test_only_the_restarted_rank_builds_its_network_again(lab):
+    rows = "".join(f"{1 + i % 9},{1 + i % 8},0.001,1.5\n" for i in range(100_000))
+    (lab.path / "e.csv").write_text("source,target,weight,delay\n" + rows)
+    (lab.path / "m.toml").write_text(
+        'simulation.duration_ms = 1\npopulation = [{ name = "E", size = 9, model = "iaf_psc_exp" }]\n'
+        'projection = [{ rule = "from_file", file = "e.csv" }]\n'
+    )
+    run = lab.start("run", "m.toml", "--out", "run", *ENDLESS, "--processes", 2, "--checkpoint-every", 1e8)
+    survivor = run.when_running(2)["pids"][0]
+    for_a_build = bytes_read(survivor)
+    assert for_a_build > 24 * 50_000
+    restarted = kill(run, [1])["pids"][1]
+    until(lambda: bytes_read(restarted) > 24 * 50_000, "its build")
+    done = run.when_running(2)["done_step"]
+    run.when(lambda status: status["done_step"] > done, "further steps")
+    assert bytes_read(survivor) - for_a_build < 24 * 50_000

@@ -1,5 +1,6 @@
 """The end of a command: a stop is seen through, and what is then said is true."""
 
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import MODEL, send, until
+from lab import ENDLESS, MODEL, send, until
 
 
 @needs_gates
@@ -114,3 +115,63 @@ def test_a_machine_that_rejoins_helps_to_complete_a_stop(lab, monkeypatch):
     assert "stopped on request at" in runs[2].log
     assert [run.end() for run in runs] == [3, 3, 3]
     cluster.finish()
+
+
+@needs_gates
+def test_a_machine_that_misses_only_the_last_message_has_finished(lab, monkeypatch):
+    cluster = Cluster(lab, 2)
+    with Gates(lab, monkeypatch).closed("sync", "/run/report.json") as reached:
+        first, second = (cluster.run(each, "--timeout", 600) for each in cluster.all)
+        reached()
+        until((lab.path / "disk1/report.json").exists, "the second machine's report")
+        pids = first.status()["pids"]
+        send(pids, signal.SIGSTOP)
+        second.when_waiting_for([0])  # So it has told of its report,
+        send(pids, signal.SIGCONT)
+        second.when(lambda status: not status["waiting_for"], "an answer")  # and that has arrived.
+        second.crash()
+    assert first.end() == 0  # long before its timeout
+    assert first.status()["state"] == "finished"
+    cluster.resume_until(200)
+    assert lab.report()["first_step"] == 2000
+    lab.check()
+
+
+ENDLESS_BUILD = """
+simulation.duration_ms = 1
+population = [{ name = "E", size = 300_000, model = "parrot_neuron" }]
+projection = [{ source = "E", target = "E", rule = "pairwise_bernoulli", p = "uniform() ** 100000" }]
+"""
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
+def test_a_stop_does_not_wait_for_the_build(lab, number):
+    (lab.path / "m.toml").write_text(ENDLESS_BUILD)
+    run = lab.start("run", "m.toml", "--out", "run", "--threads", 1)
+    run.when(lambda status: status["pids"], "the rank")
+    time.sleep(1)
+    assert run.status()["state"] == "building"
+    run.process.send_signal(number)
+    assert run.process.wait(20) == 3  # The check of the promises times the 2 s, on a quiet machine.
+    assert run.status()["state"] == "stopped"
+
+
+def test_a_resumed_run_has_no_report_and_its_readers_say_that_it_is_unfinished(lab):
+    shutil.copy(MODEL.with_name("swept.toml"), lab.path)
+    (lab.path / "edges.csv").write_text("source,target,weight,delay\n1,2,30,1\n")
+    lab.call("run", "swept.toml", "--out", "run", "--checkpoint-every", 30, "--set", "population.E.record=8")
+    run = lab.start("resume", "run", *ENDLESS)
+    run.when_running()
+    run.when_saved_again()
+    assert not (lab.path / "run/report.json").exists()
+    run.crash()
+    for command, *options in (
+        ("spikes",),
+        ("stats",),
+        ("traces", "--recorder", "V"),
+        ("weights", "--synapse-type", "learning"),
+        ("plot", "--output", "run.svg"),
+        ("compare", "run"),
+        ("verify",),
+    ):
+        assert "has not finished" in lab.call(command, "run", *options).stderr, command

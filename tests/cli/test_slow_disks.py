@@ -131,3 +131,21 @@ def test_a_lost_disk_costs_no_wait_for_its_copy_of_another_machines_weights(lab,
         runs = [cluster.resume(each, *ENDLESS) for each in cluster.all]
         reached()
         demand(gets_beyond(runs[0], 1500, 5))
+
+
+MANY_SAMPLES = """
+simulation.duration_ms = 1200
+population = [{ name = "E", size = 1000, model = "iaf_psc_exp", params.I_e = "uniform(300, 500)" }]
+recorder = [{ name = "v", model = "multimeter", target = "E", record_from = ["V_m"], interval = 0.1 }]
+"""
+
+
+@needs_gates
+def test_the_simulation_waits_for_a_disk_that_falls_behind_with_the_record(lab, monkeypatch):
+    (lab.path / "m.toml").write_text(MANY_SAMPLES)
+    with Gates(lab, monkeypatch).closed("write", "/record/") as reached:
+        run = lab.start("run", "m.toml", "--out", "run", "--checkpoint-every", "never")
+        reached()
+        run.when(lambda status: status["state"] == "waiting", "a wait")
+        assert not gets_beyond(run, 10_000, 3)
+    assert run.end() == 0
