@@ -40,7 +40,7 @@ TEST_F(Copies, OutlastAnyHalfOfTheListInOnePiece) {
 }
 
 TEST_F(Copies, OutlastAnyTwoOfFourOrMoreMachines) {
-  for (const Machine machines : {4, 5, 7}) {
+  for (const Machine machines : {4, 5, 6, 7}) {
     fs::remove_all(scratch.path());
     folder_of = std::identity();
     finish(machines, machines, 40);
@@ -133,6 +133,12 @@ TEST_F(Copies, OfSlicesWithoutRoomToMoveApartLetTheRunFinish) {
     EXPECT_THAT(outcome.notices, HasSubstr("lack the room to move"));
     EXPECT_EQ(outcome.result.recoveries, 0U) << outcome.notices;
   }
+}
+
+TEST_F(Copies, OutlastTwoEmptiedDisksOfTheSameList) {
+  finish(6, 6, 60);
+  for (const Machine machine : {2, 5}) fs::remove_all(folder(machine));
+  EXPECT_EQ(finish(6, 6, 100).result.first_step, 60U);
 }
 
 TEST_F(Copies, OnEmptiedDisksOfTheSameListAreRecomputed) {

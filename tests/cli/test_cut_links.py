@@ -53,7 +53,7 @@ def test_a_machine_with_two_cut_links_goes_although_the_run_uses_only_one(lab):
 def test_a_first_machine_with_two_cut_links_is_evicted(lab):
     cluster = Cluster(lab, 5)
     cables = [CableBetween(cluster, 0, far) for far in (1, 3)]
-    runs = cluster.start_endless(5, "--evict-after", 5)
+    runs = cluster.start_endless(5, "--evict-after", 2)
     for cable in cables:
         cable.works.clear()
     assert first_evicted(runs[2]) == [0]

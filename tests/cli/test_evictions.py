@@ -96,14 +96,29 @@ def test_no_saved_step_is_given_up_when_all_copies_are_missing(lab: Lab) -> None
     cluster.finish()
 
 
-def test_fewer_machines_resume_from_the_copies(lab: Lab) -> None:
-    cluster = Cluster(lab, 4)
-    cluster.stop(cluster.start_endless(4))
+@pytest.mark.parametrize("machines, staying", [(4, [1, 3]), (6, [1, 2, 3, 4])])
+def test_fewer_machines_resume_from_the_copies(lab: Lab, machines: int, staying: list[int]) -> None:
+    cluster = Cluster(lab, machines)
+    cluster.stop(cluster.start_endless(machines))
     saved = lab.report()["last_saved_step"]
-    fewer = Cluster(lab, 2)
-    fewer.folders = ["disk1", "disk3"]
-    finish(lab, fewer, [0, 1])
+    fewer = Cluster(lab, len(staying))
+    fewer.folders = [cluster.folders[each] for each in staying]
+    finish(lab, fewer, [*fewer.all])
     assert lab.report("disk1")["first_step"] == saved
+
+
+def test_two_holders_of_a_part_may_leave_after_an_eviction(lab: Lab) -> None:
+    cluster = Cluster(lab, 5)
+    runs = cluster.start_endless(5, *EVICT)
+    runs.pop(2).crash()
+    go_on(runs)
+    cluster.stop(runs)
+    saved = lab.report()["last_saved_step"]
+    copy = min(lab.path.glob(f"*/checkpoints/step{saved:010}-*/copy1.state"))
+    holder = cluster.folders.index(copy.parents[2].name)
+    cluster.renew_secret()  # to take the evicted one back
+    finish(lab, cluster, [each for each in cluster.all if each not in (1, holder)])
+    assert lab.report()["first_step"] == saved
 
 
 @pytest.mark.parametrize("remedy", ["copy", "accept"])

@@ -32,6 +32,19 @@ def test_machines_convert_a_run_alike_and_go_on_to_the_record_of_0_5_1(lab, shar
         assert manifest_of(lab.path / folder) == manifest_of(lab.path / "run")
 
 
+@pytest.mark.parametrize("shared_folder", [False, True])
+def test_machines_convert_a_safe_run_unasked(lab, shared_folder):
+    cluster = Cluster(lab, 3 if shared_folder else 2, shared_folder)
+    stored(lab, "0.5.1/static")
+    saved = lab.report()["last_step"]
+    cluster.resume_until(450, "--processes", 3)
+    assert not any(DOUBT in command.log for command in lab.commands)
+    for folder in cluster.folders:
+        assert lab.report(folder)["first_step"] == saved
+        assert CONTINUED["0.5.1/static"].items() <= lab.report(folder).items()
+        assert manifest_of(lab.path / folder) == manifest_of(lab.path / "run")
+
+
 def test_machines_of_0_6_0_may_leave_unless_they_are_neighbours(lab):
     for each in range(4):
         stored(lab, f"0.6.0/host{each}", f"host{each}")
@@ -43,14 +56,15 @@ def test_machines_of_0_6_0_may_leave_unless_they_are_neighbours(lab):
     assert CONTINUED_BY_OWN_RELEASE["0.6.0/host0"].items() <= lab.report("host0").items()
 
 
-@pytest.mark.parametrize("release", ["0.5.1", "0.6.0"])
-def test_another_list_loses_no_earlier_releases_save_unasked(lab, release):
+@pytest.mark.parametrize("release, accept", [("0.5.1", [ACCEPT]), ("0.6.0", [])])
+def test_another_list_loses_no_earlier_releases_save_unasked(lab, release, accept):
     for copy in list(stored(lab, f"{release}/host0").glob("checkpoints/*/copy*")):
         copy.unlink()
     cluster = Cluster(lab, 4)
     for options, status in ([], 2), (["--accept-lost-steps"], 0):
         runs = [
-            cluster.resume(each, "--duration", 30, "--processes", 4, ACCEPT, *options) for each in cluster.all
+            cluster.resume(each, "--duration", 30, "--processes", 4, *accept, *options)
+            for each in cluster.all
         ]
         assert set(ends(runs)) == {status}
     assert lab.report()["first_step"] == 0

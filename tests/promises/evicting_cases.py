@@ -35,11 +35,19 @@ def _finish(client: Client, boxes: list[Box], has_shorter_list: bool = False) ->
 
 
 def evicting_across_a_cut(client: Client) -> Claims:
-    boxes = Subnet(client, 5).boxes
+    yield from _evict_across_cuts(client, 5, [[0, 2], [1]])
+
+
+def evicting_across_three_cuts(client: Client) -> Claims:
+    yield from _evict_across_cuts(client, 6, [[0, 1], [2], [3]])
+
+
+def _evict_across_cuts(client: Client, count: int, cuts: list[list[int]]) -> Claims:
+    boxes = Subnet(client, count).boxes
     for box in boxes:
         box.start(f"{RUN} --processes 8")
     _save_again(client, boxes)
-    for minority in ([boxes[0], boxes[2]], [boxes[1]]):
+    for minority in [[boxes[each] for each in cut] for cut in cuts]:
         boxes = [box for box in boxes if box not in minority]
         saved, begin = _saved(client, boxes), time.monotonic()
         for box in minority:
@@ -114,9 +122,17 @@ def too_few_to_evict(client: Client) -> Claims:
 
 
 def rival_majorities(client: Client) -> Claims:
-    """Machines 0 and 2 are evicted, then 4. Later these three, a majority of the list, are resumed alone."""
+    yield from _resume_the_evicted(client, [[0, 2], [4]])
+
+
+def rivals_of_three_evictions(client: Client) -> Claims:
+    yield from _resume_the_evicted(client, [[0], [2], [4]])
+
+
+def _resume_the_evicted(client: Client, evictions: list[list[int]]) -> Claims:
+    """Machines 0, 2 and 4 are evicted. Later these three, a majority of the list, are resumed alone."""
     commands = _begin(client, 5)
-    for lost in ([0, 2], [4]):
+    for lost in evictions:
         for machine in lost:
             send([commands[machine].process.pid], signal.SIGKILL)
         time.sleep(1)
@@ -149,8 +165,10 @@ def missing_at_a_resume(client: Client) -> Claims:
 
 CASES = (
     evicting_across_a_cut,
+    evicting_across_three_cuts,
     evicting_without_room,
     too_few_to_evict,
     rival_majorities,
+    rivals_of_three_evictions,
     missing_at_a_resume,
 )

@@ -105,6 +105,16 @@ def damaged_marks(client: Client) -> Claims:
     yield from client.is_right("run0", 300)
 
 
+def two_lost_disks(client: Client) -> Claims:
+    client.do_everywhere(f"{RUN} --out run{{}}", 4)
+    for folder in ("run0", "run2"):
+        shutil.rmtree(client.root / folder)
+    client.renew_secret()
+    client.do_everywhere("resume run{} --duration 300 --audit", 4)
+    yield Claim("no saved step is lost", client.report("run0")["first_step"], 2000)
+    yield from client.is_right("run0", 300)
+
+
 def three_lost_disks(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}}", 4)
     for folder in ("run0", "run2", "run3"):
@@ -174,6 +184,7 @@ CASES = (
     later_format,
     damage_on_the_only_disk,
     damaged_marks,
+    two_lost_disks,
     three_lost_disks,
     other_machines,
     fewer_machines,
