@@ -162,6 +162,35 @@ def test_a_branchs_own_command_keeps_its_earlier_meaning(lab, name, options):
     assert lab.report("child")["record_digest"] == CONTINUED[name]
 
 
+def weights_of(lab, folder):
+    tables = (
+        lab.call("weights", folder, "--synapse-type", kind) for kind in ("static_synapse", "stdp_synapse")
+    )
+    return [float(row.split(",")[2]) for table in tables for row in table.stdout.splitlines()[1:]]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_gain_acts_on_a_scripts_weights_in_an_old_branch_of_its_run(lab, is_resumed):
+    before = files_of(folder := stored(lab, "script-set-longer"))
+    if is_resumed:
+        lab.call("resume", "run")
+    gains = ("--set", "projection.0.gain=0.5", "--set", "projection.1.gain=0.5")
+    for _ in range(2):
+        lab.call("branch", "run", "--out", "halved", "--resume", *gains)
+    assert min(weights_of(lab, "run")) > 70
+    assert weights_of(lab, "halved") == [each / 2 for each in weights_of(lab, "run")]
+    lab.call("branch", "run", "--out", "plain", *LONGER)
+    assert lab.report("plain")["record_digest"] == CONTINUED["script-set-longer"]
+    assert is_resumed or files_of(folder) == before
+
+
+@pytest.mark.parametrize("projection, reason", [(0, "undid the weights"), (1, "divided learned weights")])
+def test_a_gain_that_met_a_scripts_weights_is_found_behind_a_plain_branch(lab, projection, reason):
+    shutil.copytree(FOLDERS / "script-set-longer", lab.path / "script-set-longer")
+    stored(lab, f"script-set-{projection}")
+    assert reason in lab.status().get("earlier_results", "")
+
+
 def test_a_branch_that_070_made_of_a_lost_script_is_doubted(lab):
     stored(lab, "script-070-branch")
     assert "at another step" in lab.call("resume", "run", *LONGER, expect=2).stderr

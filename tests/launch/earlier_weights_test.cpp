@@ -35,15 +35,16 @@ sim::Model learning(const std::string& keys = "") {
 }
 
 TEST(EarlierWeights, AnIdleGainCountsOnceABranchHasChangedIt) {
-  EXPECT_TRUE(divided_by_an_idle_gain(as_branch(learning(), learning("gain = 40"))));
-  EXPECT_FALSE(divided_by_an_idle_gain(as_branch(learning("gain = 40"), learning("gain = 40"))));
-  EXPECT_FALSE(divided_by_an_idle_gain(as_branch(learning("gain = 0.5"), learning())));
+  EXPECT_TRUE(divided_by_an_idle_gain(as_branch(learning(), learning("gain = 40")), {0}));
+  EXPECT_FALSE(divided_by_an_idle_gain(as_branch(learning("gain = 40"), learning("gain = 40")), {0}));
+  EXPECT_FALSE(divided_by_an_idle_gain(as_branch(learning("gain = 0.5"), learning()), {0}));
 }
 
 TEST(EarlierWeights, AScriptsWeightsAreUndoneByAGainThatDoesNotBuildOnThem) {
   const auto undid = [](const std::string& scripts, const std::string& own) {
     const std::string key = "indegree = 1\ngain = ";
-    return undid_a_scripts_weights(as_branch(with_projection(key + own), with_projection(key + scripts)));
+    return undid_a_scripts_weights(as_branch(with_projection(key + own), with_projection(key + scripts)),
+                                   {0});
   };
   const std::string raise = "{ source = 1, target = 1, weight = 25 }";
   const std::string cut = "{ source = 1, target = 1, weight = 0 }";

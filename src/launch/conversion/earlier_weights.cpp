@@ -50,8 +50,8 @@ bool has_too_few_rows(const sim::Model& model, std::size_t projection, const sim
 
 }  // namespace
 
-bool divided_by_an_idle_gain(const sim::Model& model) {
-  for (std::size_t at = 0; model.origin && at < model.projections.size(); ++at) {
+bool divided_by_an_idle_gain(const sim::Model& model, const Positions& of_script) {
+  for (const std::size_t at : of_script) {
     const sim::Projection& own = model.projections[at];
     const sim::Gain& before = model.origin->model.projections[at].gain;
     if (learns(model.synapse_types[own.type]) && before != 1 && own.gain != before && !own.rescaling)
@@ -60,8 +60,8 @@ bool divided_by_an_idle_gain(const sim::Model& model) {
   return false;
 }
 
-bool undid_a_scripts_weights(const sim::Model& model) {
-  for (std::size_t at = 0; model.origin && at < model.projections.size(); ++at) {
+bool undid_a_scripts_weights(const sim::Model& model, const Positions& of_script) {
+  for (const std::size_t at : of_script) {
     const sim::Gain& own = model.projections[at].gain;
     const sim::Gain& before = model.origin->model.projections[at].gain;
     if (learns(model.synapse_types[model.projections[at].type]) || before == 1 || own == 0) continue;

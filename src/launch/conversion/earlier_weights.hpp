@@ -6,12 +6,15 @@
 
 namespace spikemux::conversion {
 
+/// Of the projections whose gain in the origin is a script's.
+using Positions = std::set<std::size_t>;
+
 /// For a branch of a script's run: whether it divided learned weights by a gain that had never multiplied
 /// them.
-bool divided_by_an_idle_gain(const sim::Model& model);
+bool divided_by_an_idle_gain(const sim::Model& model, const Positions& of_script);
 
 /// For a branch of a script's run: whether its gain undid static weights that the script had set.
-bool undid_a_scripts_weights(const sim::Model& model);
+bool undid_a_scripts_weights(const sim::Model& model, const Positions& of_script);
 
 /// Whether it has a `rescale` for its own time that does not act.
 bool ignores_a_rescale(const sim::Model& model);

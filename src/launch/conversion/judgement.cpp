@@ -31,6 +31,16 @@ struct StoredRun {
   std::optional<Manifest> origin;  ///< Judged, if the very run that it branched from is still in its place.
 
   bool has_scripts_origin() const { return manifest.origins_log || (origin && origin->has_changes()); }
+
+  /// A branch passes on those that it has left alone.
+  Positions origins_scripts_gains() const {
+    Positions found;
+    for (std::size_t at = 0; model.origin && at < model.projections.size(); ++at) {
+      const bool is_scripts = has_scripts_origin() || (origin && origin->scripts_gains.contains(at));
+      if (is_scripts && model.origin->model.projections[at].gain != 1) found.insert(at);
+    }
+    return found;
+  }
 };
 
 sim::Model model_as_run(const StoredText& text, const Manifest& manifest) {
@@ -40,14 +50,17 @@ sim::Model model_as_run(const StoredText& text, const Manifest& manifest) {
   return launch::as_stored(std::move(model), text.copy, manifest);
 }
 
-std::optional<Manifest> judged_origin(const Manifest& branch) try {
+std::optional<Manifest> judged_origin(const Path& own_folder, const Manifest& branch) try {
   if (!branch.origin || branch.origins_run == 0) return {};
-  const Path& folder = branch.origin->folder;
-  return unless_denied([&]() -> std::optional<Manifest> {
-    const std::optional<Manifest> found = launch::readable_manifest(folder);
-    if (!found || found->run != branch.origins_run) return {};
-    return judged(folder, *found);
-  });
+  for (const Path& folder : {branch.origin->folder, own_folder / ".." / branch.origin->folder.filename()}) {
+    auto origin = unless_denied([&]() -> std::optional<Manifest> {
+      const std::optional<Manifest> found = launch::readable_manifest(folder);
+      if (!found || found->run != branch.origins_run) return {};
+      return judged(folder, *found);
+    });
+    if (origin) return origin;
+  }
+  return {};
 } catch (const InputError&) {  // A branch needs no intact origin.
   return {};
 }
@@ -140,10 +153,10 @@ constexpr Mistake mistakes[] = {
     {"release 0.7.0 may have given this branch the model that its origin's script had at another step",
      may_have_model_of_another_step},
     {"in releases up to 0.7.1, a branch's gain undid the weights that its origin's script had set",
-     [](const StoredRun& run) { return run.has_scripts_origin() && undid_a_scripts_weights(run.model); }},
+     [](const StoredRun& run) { return undid_a_scripts_weights(run.model, run.origins_scripts_gains()); }},
     {"in releases up to 0.7.1, a branch of a script's run divided learned weights by a gain that they never "
      "had",
-     [](const StoredRun& run) { return run.has_scripts_origin() && divided_by_an_idle_gain(run.model); }},
+     [](const StoredRun& run) { return divided_by_an_idle_gain(run.model, run.origins_scripts_gains()); }},
     {"in releases up to 0.7.1, a branch that changed a gain's factor or its set lost the other",
      [](const StoredRun& run) {
        return run.manifest.has_file(sim::origin_name) && !run.has_scripts_origin() &&
@@ -215,7 +228,7 @@ std::string reason_of(const sim::QuirkText& quirk) {
 void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest) {
   constexpr std::string_view of_redraws = "0.7.0 drew biased values from a redraw inside a redraw";
   const Manifest stored = manifest;
-  const StoredRun run = {folder, stored, text, model_as_run(text, stored), judged_origin(stored)};
+  const StoredRun run = {folder, stored, text, model_as_run(text, stored), judged_origin(folder, stored)};
   const auto is_origins = [&](std::string_view reason) {
     return run.origin && run.origin->earlier_results.find(reason) != std::string::npos;
   };
@@ -242,6 +255,11 @@ void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest
   for (const Mistake& mistake : mistakes) {
     if (is_origins(mistake.reason) || mistake.has_touched(run)) add_reason(mistake.reason, true, manifest);
   }
+  manifest.scripts_gains = run.origins_scripts_gains();
+  std::erase_if(manifest.scripts_gains, [&](std::size_t at) {
+    return undid_a_scripts_weights(run.model, {at}) || divided_by_an_idle_gain(run.model, {at}) ||
+           run.model.projections[at].gain == 0;
+  });
   manifest.judged_for = launch::known_mistakes;
 }
 

@@ -105,6 +105,13 @@ SCRIPTS = {
         "nest.Connect(neurons, neurons, syn_spec={'synapse_model': 'stdp_synapse', 'weight': 2.0})",
         "nest.GetConnections(neurons[0], neurons[1]).weight = 80.0",
     ),
+    "script-set": (
+        9,
+        "sink = nest.Create('iaf_psc_exp'); nest.Connect(neurons, sink, syn_spec={'weight': 10.0}); "
+        "nest.Connect(neurons, neurons, syn_spec={'synapse_model': 'stdp_synapse', 'weight': 2.0})",
+        "nest.GetConnections(neurons, sink).weight = [100.0 + i for i in range(9)]; "
+        "nest.GetConnections(synapse_model='stdp_synapse').weight = 80.0",
+    ),
     "script-reset": (9, ADAPTING, "more.set(V_reset=-46.0, Delta_T=0.2)"),
     "script-series": (9, ADAPTING, "more[70].tau_syn_ex = 0.1; nest.Simulate(2); more[70].tau_syn_ex = 0.2"),
     "script-current": (9, ADAPTING, "more.I_e = 900.0; more[70].tau_syn_ex = 3.0"),
@@ -171,6 +178,13 @@ def make_all():
     script("070", "script-070", SCRIPT.format(9, "", "neurons.I_e = 800.0"))
     call("070", "branch", "script-070", "--duration", "30", out="script-070-branch")
     del made_by["script-070"]
+    call("071", "branch", "script-set", "--duration", "30", out="script-set-longer")
+    del made_by["script-set"]
+    for at in 0, 1:
+        change = f"projection.{at}.gain=0.5"
+        call(
+            "071", "branch", "script-set-longer", "--duration", "40", "--set", change, out=f"script-set-{at}"
+        )
 
 
 with tempfile.TemporaryDirectory() as scratch:

@@ -58,6 +58,7 @@ Json json_of(const Manifest& manifest) {
     json["recordings_unknown_until"] = manifest.recordings_unknown_until;
   if (manifest.sum_keys != sim::SumKeys())
     json["sum_keys"] = {manifest.sum_keys.own, manifest.sum_keys.origins};
+  if (!manifest.scripts_gains.empty()) json["scripts_gains"] = manifest.scripts_gains;
   if (manifest.copy_digest) json["copy_digest"] = hex(*manifest.copy_digest);
   if (manifest.origins_gains) json["origins_gains"] = hex(*manifest.origins_gains);
   return json;
@@ -126,6 +127,7 @@ Manifest manifest_from(std::string_view text) try {
   manifest.recordings_unknown_until = json.value("recordings_unknown_until", Step());
   if (const auto keys = json.find("sum_keys"); keys != json.end())
     manifest.sum_keys = {keys->at(0), keys->at(1)};
+  manifest.scripts_gains = json.value("scripts_gains", manifest.scripts_gains);
   manifest.copy_digest = digest_under("copy_digest", json);
   manifest.other_keys = other_keys_in(json, manifest);
   return manifest;

@@ -67,6 +67,8 @@ struct Manifest {
       {};  ///< Why the results may be wrong. In run.json, the user has accepted that.
   Step recordings_unknown_until = 0;  ///< No file tells what the origins recorded up to this step.
   sim::SumKeys sum_keys = {};
+  std::set<std::size_t> scripts_gains =
+      {};  ///< The projections whose plain gain stands for weights that a script set.
   std::optional<Digest> copy_digest = {};    ///< What the model's digest is today, if that is not `model`.
   std::optional<Digest> origins_gains = {};  ///< If the machines of a branch have not compared their origins.
   std::uint32_t judged_for = known_mistakes;  ///< Those that it is free of, or has in `earlier_results`.

@@ -16,6 +16,8 @@
 #include "simulator/engine/state/stored_input.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/recordings.hpp"
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/temporary_folder.hpp"
 #include "spikemux/record.hpp"
@@ -178,6 +180,37 @@ void StoredModel::copy_with_changes(const Path& folder, Step step) try {
     if (changed.learned_ranges.contains(each.type)) each.past_range = changed.learned_ranges.at(each.type);
   }
   if (!changed.idle_gains.empty()) manifest_.sum_keys.own = plane_bits_with(changed.idle_gains, model_);
+} catch (const std::filesystem::filesystem_error& error) {
+  throw DiskError(error.what());
+}
+
+void StoredModel::set_scripts_gains_apart() try {
+  if (manifest_.scripts_gains.empty()) return;
+  if (scratch_.path.empty()) {
+    const Path stored = absolute(std::exchange(copy_, scratch_.path = new_scratch_folder()));
+    for (const StoredFile& file : manifest_.files) create_symlink(stored / file.name, copy_ / file.name);
+  }
+  for (const char* name : {model_name, sim::given_name, sim::origin_name, sim::origin_given_name}) {
+    if (!manifest_.has_file(name)) continue;
+    toml::table document = sim::load_document(copy_ / name, {});
+    const std::vector<toml::table*> projections = sim::sections_of(document, "projection");
+    for (const std::size_t at : manifest_.scripts_gains) {
+      toml::table& projection = *projections.at(at);
+      if (learns(model_.synapse_types[model_.projections.at(at).type]))
+        projection.erase("gain");  // It was idle.
+      if (projection.contains("gain"))
+        projection.insert_or_assign("gain", toml::table{{"script", projection["gain"]}});
+    }
+    remove(copy_ / name);  // a link to the run's own file
+    sim::write_document(document, copy_ / name);
+  }
+  if (manifest_.sum_keys.own == 0) manifest_.sum_keys.own = plane_bits_with({}, model_);
+  sim::Model model = sim::load_model(copy_ / model_name, overrides_of(manifest_), model_.projections);
+  manifest_.copy_digest = model.digest;
+  sim::keep_learned_ranges(model_);  // An idle gain was the room for the script's weights.
+  const sim::Model before = std::exchange(model_, as_stored(std::move(model), copy_, manifest_));
+  for (const std::size_t at : manifest_.scripts_gains)
+    model_.projections[at].past_range = before.projections[at].past_range;
 } catch (const std::filesystem::filesystem_error& error) {
   throw DiskError(error.what());
 }

@@ -55,6 +55,10 @@ class StoredModel {
   StoredModel(const StoredModel&) = delete;
   StoredModel& operator=(const StoredModel&) = delete;
 
+  /// Makes Manifest::scripts_gains what they are in a script's own run, so that a new gain acts on their
+  /// result.
+  void set_scripts_gains_apart();
+
   const sim::Model& model() const { return model_; }
   /// Both in today's form.
   const Manifest& manifest() const { return manifest_; }

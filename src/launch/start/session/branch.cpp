@@ -153,6 +153,7 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
   const auto read = [&] {
     const Manifest manifest = intact_manifest(folder);
     auto point = std::make_unique<BranchPoint>(folder, manifest, request.from_step);
+    if (!request.model_file) point->stored_.set_scripts_gains_apart();  // A file shows them as gains.
     point->doubt_ = doubt_about_duration(folder, manifest);
     point->find_last_step(request, members, reservation);
     return point;
