@@ -3,12 +3,14 @@
 import os
 import shutil
 import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 import spikemux
 import spikemux.nest as nest
 from script_machines import NETWORK, SERVED, Machines, alone, wait_until
-from spikemux.program import attempt
+from spikemux.program import attempt, call, program_path
 from test_nest_live import assert_equals_reference, driven_neuron, no_program_is_left, ranks  # noqa: F401
 from test_nest_machines import resume
 
@@ -84,3 +86,36 @@ def test_a_checkpoint_is_refused_with_the_log_of_another_script(tmp_path):
     done = attempt("resume", tmp_path / "own/run-1", "--duration", "300")
     assert done.returncode == 2 and "was saved with other changes" in done.stderr
     assert sorted(tmp_path.glob("own/run-1/checkpoints/*/*")) == parts
+    done = attempt("branch", tmp_path / "own/run-1", "--out", tmp_path / "branch", "--duration", "300")
+    assert done.returncode == 2 and "was saved with other changes" in done.stderr
+
+
+@pytest.mark.parametrize("held", ["changes.log", "run.json"])
+def test_a_log_that_loses_its_unsynced_end_in_a_resume_ends_the_run_earlier(tmp_path, held):
+    text = NETWORK + "nest.Simulate(110)\nrest()\nneurons.I_e = 900.0\nnest.Simulate(80)\nrest()"
+    with Machines(tmp_path, text, 1, "--out", "kept", "--checkpoint-every", "100") as machines:
+        run = spikemux.Run(machines.folders[0] / "kept/run-1")
+        with machines.resting():
+            wait_until(lambda: run.status().last_saved_step == 1000)
+            synced = (run.folder / "model/changes.log").stat().st_size
+        with machines.resting():
+            machines.lose(0)
+        wait_until(lambda: run.status().state == "failed")
+        (gate := tmp_path / "sync").symlink_to(held)
+        mock = Path(program_path()).parents[1] / "tests/cli/mocks/libgates.so"
+        variables = os.environ | {"LD_PRELOAD": str(mock), "MOCK_GATES": str(tmp_path)}
+        first = subprocess.Popen(
+            [program_path(), "resume", run.folder], cwd=machines.folders[0], env=variables
+        )
+        wait_until((tmp_path / "sync.reached").is_symlink)
+        if (
+            held == "changes.log"
+        ):  # The power fails. Otherwise, this resume finds the log shorter than before.
+            machines.lose(0)
+        for name in "changes.log", "changes.log.spare":
+            os.truncate(run.folder / "model" / name, synced)
+        gate.unlink()
+        assert first.wait() == (-signal.SIGKILL if held == "changes.log" else 2)
+        wait_until(lambda: run.status().state == "failed")
+        call("resume", run.folder)
+    assert run.status().last_saved_step == 1100

@@ -264,3 +264,26 @@ def test_a_sigterm_of_a_serving_machine_ends_the_run_of_a_resting_script(tmp_pat
             assert machines.end(1) == FAILED
         assert machines.ends()[0][0] == 3
     assert_equals_reference(machines.folders[0] / "kept/run-1")
+
+
+def test_a_killed_rank_joins_others_whose_engines_were_built_for_new_weights(tmp_path):
+    """A weight that is no float32 gives these engines other types of rows."""
+    text = f"""{NETWORK}
+nest.ResetKernel()
+neurons, recorder = nest.Create("iaf_psc_delta", 40, {{"I_e": 400.0}}), nest.Create("spike_recorder")
+values = dict(weight=nest.random.uniform(0.05, 0.2), delay=nest.random.uniform(1.0, 4.0))
+nest.Connect(neurons, neurons, dict(rule="fixed_indegree", indegree=8), values)
+nest.Connect(neurons, recorder)
+nest.Simulate(50)
+nest.GetConnections(neurons[:10], neurons).weight = 0.3
+nest.Simulate(50)
+rest()
+nest.Simulate(50)
+print(recorder.events["times"].tolist(), neurons.V_m)
+"""
+    with Machines(tmp_path, text, 2) as machines:
+        with machines.resting():
+            [run] = machines.runs(1)
+            wait_until(lambda: run.status().pids)
+            os.kill(run.status().pids[0], signal.SIGKILL)
+        assert machines.ends() == [alone(text, tmp_path), SERVED]

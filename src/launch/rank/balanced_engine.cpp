@@ -5,6 +5,7 @@
 
 #include "launch/folder/checks/label.hpp"
 #include "launch/rank/calibration.hpp"
+#include "launch/rank/saved_changes.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "spikemux/hubs.hpp"
 
@@ -73,6 +74,8 @@ std::optional<Placement> BalancedEngine::placement() const {
 }
 
 void BalancedEngine::load(Step step, ItemReader& items) {
+  if (const auto& origin = job_.manifest.origin; origin && job_.manifest.origins_log && step == origin->step)
+    require_same_changes(communicator_, step, items, job_.manifest.origins_log, origin->folder);
   if (!sim::BranchItems::are_needed(job_.model, step)) return engine_->load(step, items);
   sim::BranchItems changed(job_.model, placement().value(), communicator_, items);
   engine_->load(step, changed);
@@ -151,6 +154,11 @@ void BalancedEngine::drop_engine() {
   if (!engine_) return;
   if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
     monitor_.on_notice("moving neurons to balance the load");
+  forget_engine();
+}
+
+void BalancedEngine::forget_engine() {
+  if (!engine_) return;
   add_times_and_counts(earlier_, engine_->stats());
   engine_.reset();
 }
@@ -169,8 +177,7 @@ void BalancedEngine::build(Shares shares) {
 
 void BalancedEngine::rebuild(const std::function<void()>& edit) {
   communicator_.barrier(Channel::main);  // No rank needs the old exchange any more.
-  add_times_and_counts(earlier_, engine_->stats());
-  engine_.reset();
+  forget_engine();
   edit();
   engine_.emplace(job_.model, communicator_, workers_, options_).connect();
 }

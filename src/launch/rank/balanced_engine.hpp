@@ -32,6 +32,8 @@ class BalancedEngine final : public PortionedSimulation {
   sim::Engine& engine() { return *engine_; }
   /// Collective, within an epoch: lets `edit` give the job's model other weights.
   void rebuild(const std::function<void()>& edit);
+  /// Before connect(), which then builds for the job's model as it is by then.
+  void forget_engine();
 
   /// With the times and counts of the engines before the present one.
   sim::EngineStats stats() const;

@@ -6,6 +6,7 @@
 
 #include "launch/folder/checks/label.hpp"
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/rank/saved_changes.hpp"
 #include "launch/serving/items_in_memory.hpp"
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input/input_grid.hpp"
@@ -20,10 +21,6 @@ constexpr std::uint32_t vote_to_send = 1U << 30;
 constexpr std::uint64_t most_exchanges_in_an_interval = 10;
 /// How often a run that advances looks whether its script is still there.
 constexpr std::chrono::milliseconds look_period(100);
-
-/// After the engine's totals: the step of a checkpoint, and the digest of the changes that it includes.
-enum SteeredTotal : std::size_t { total_step = sim::total_count, total_changes, steered_total_count };
-static_assert(total_step == 3, "checkpoints store these positions");
 
 sim::Model changeable(sim::Model model, Step slice_steps) {
   model.is_branch = true;
@@ -99,8 +96,17 @@ Digest SteeredEngine::connect() {
   if (director_) director_->connect();
   log_copies_.update(director_ ? &director_->log() : nullptr, false);
   model().origin = nullptr;
+  agree_on_build();
   balanced_.connect();  // Its digest follows the gains.
   return as_begun(job_.manifest, mix(mix(first_.digest + sim::numerics_version) + job_.manifest.slice_steps));
+}
+
+void SteeredEngine::agree_on_build() {
+  const auto most = all_reduce(communicator_, Channel::main, {builds_, ~builds_}, Reduction::max);
+  if (most[0] == ~most[1] || builds_ == 0) return;
+  balanced_.forget_engine();
+  model() = changeable(first_, job_.manifest.slice_steps);
+  builds_ = 0;
 }
 
 void SteeredEngine::reset() {
@@ -110,21 +116,11 @@ void SteeredEngine::reset() {
 
 void SteeredEngine::load(Step step, ItemReader& items) {
   go_to(step);
-  require_same_changes(step, items);
-  balanced_.load(step, items);
-}
-
-void SteeredEngine::require_same_changes(Step step, const ItemReader& items) {
+  require_same_changes(communicator_, step, items,
+                       director_ ? std::optional(director_->changes_so_far()) : std::nullopt, job_.folder);
   loaded_totals_ = items.totals();
   loaded_totals_.resize(steered_total_count);
-  const auto stored = all_reduce(communicator_, Channel::main, loaded_totals_, Reduction::sum);
-  // Releases up to 0.7.1 stored neither number.
-  if (!director_ || stored[total_step] != step || stored[total_changes] == director_->changes_so_far())
-    return;
-  throw InputError(
-      fmt::format("the checkpoint of step {} was saved with other changes than {} has; put back the log that "
-                  "belongs to it",
-                  step, (model_folder(job_.folder) / sim::change_log_name).string()));
+  balanced_.load(step, items);
 }
 
 void SteeredEngine::go_to(Step step) {

@@ -42,6 +42,9 @@ class SteeredEngine final : public Simulation {
   sim::Model& model() { return job_.model; }
   sim::Engine& engine() { return balanced_.engine(); }
 
+  /// Only engines for the same weights can be connected, and a restarted rank knows only the first model. So
+  /// if the ranks differ, all go back to that.
+  void agree_on_build();
   /// Gives the model the edits that the state of that step includes.
   void go_to(Step step);
   Order next_order();
@@ -65,8 +68,6 @@ class SteeredEngine final : public Simulation {
   void send_events();
   void share_stop();
   void secure_log(bool checks_all);
-  /// Throws InputError unless the checkpoint was saved with the changes that go_to() has just made.
-  void require_same_changes(Step step, const ItemReader& items);
 
   const sim::Model& first_;
   Job job_;  // with the edited model

@@ -76,6 +76,12 @@ sim::FoundLog LogCopies::settle(const Manifest& manifest) {
   refuse_parted_logs(source, own);
   require_changes_until(static_cast<Step>(highest(std::max(stored.saved, stored.recorded))), folder_,
                         manifest, end);
+  if (manifest.script_end && end.entries < manifest.script_end->entries) {
+    throw InputError(fmt::format(
+        "{} has lost some of the script's changes up to step {} since the run was resumed; put it back, or "
+        "resume again, which goes on without them unless saved steps rest on them",
+        file_.string(), manifest.script_end->step));
+  }
   if (source != 0) {
     std::optional<LogDraft> draft;
     if (rank == 0) draft.emplace(*disk_, own.files.front());

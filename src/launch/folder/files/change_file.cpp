@@ -49,13 +49,6 @@ void store_duration(const Path& folder, const Manifest& manifest, Disk& disk) {
   write_spare_manifest(folder, manifest, disk);
 }
 
-void extend_to_end_of_log(const Path& folder, Manifest& manifest, bool others_have_copies) {
-  const Path copy = model_folder(folder);
-  const sim::FoundLog found(copy);
-  if (!others_have_copies) found.require_no_more_than(found.end.bytes);
-  lengthen(manifest, found.end.last_step, sim::load_populations(copy / model_name).step_ms);
-}
-
 LogDraft::LogDraft(Disk& disk, Path file)
     : disk_(disk), file_(std::move(file)), draft_(draft_name(file_)), opened_(disk.create(draft_)) {}
 

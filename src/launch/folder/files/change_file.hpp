@@ -20,8 +20,6 @@ std::optional<Digest> digest_of_changes_in(const Path& folder, Step step);
 void lengthen(Manifest& manifest, Step last_step, double step_ms);
 /// Writes the manifest, unless the folder's is at least as long.
 void store_duration(const Path& folder, const Manifest& manifest, Disk& disk);
-/// A run whose script was killed goes on at least to where that wanted it.
-void extend_to_end_of_log(const Path& folder, Manifest& manifest, bool others_have_copies);
 
 /// A copy of the log that is being written. It takes the place of `file` only when it is whole and synced.
 class LogDraft {

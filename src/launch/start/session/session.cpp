@@ -7,7 +7,6 @@
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/checks/identity.hpp"
-#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
@@ -186,7 +185,6 @@ void Session::inspect_folder() {
   saved_here_ = std::max(saved_here_, reached);
   if (!stored_ || stored_->has_changes()) course_ = Course::of(folder, stored_, reached, group_.members > 1);
   if (!damage_.empty()) return;
-  if (stored_->has_changes()) extend_to_end_of_log(folder, *stored_, group_.members > 1);
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
 }
 

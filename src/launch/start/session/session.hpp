@@ -77,7 +77,7 @@ class Session {
   void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
   bool has_gone_on(const Manifest& agreed) const;
-  void adopt(Manifest agreed, Step saved_elsewhere);
+  void adopt(Manifest agreed, Step saved_elsewhere, Step logged);
   void remember_command(const Options& options);
   Settings own_settings() const;
   std::string describe_saved() const;

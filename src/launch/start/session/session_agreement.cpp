@@ -44,7 +44,7 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
                      how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
   const Gathering gathering({survey_folder()}, nullptr, *stored_);
-  adopt(decide(*stored_, gathering), 0);
+  adopt(decide(*stored_, gathering), 0, course_.logged.step);
   if (gathering.rests_on_one_disk()) mention_single_witness();
   deputy_.reset();
   return {};
@@ -216,7 +216,7 @@ void Session::take_terms(Startup& startup) {
     wanted_.reset();
   }
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
-  startup.while_busy([&] { adopt(*terms.manifest, terms.saved); });
+  startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.logged); });
   if (terms.rests_on_one_disk && speaks() && !has_come_late_) mention_single_witness();
   startup.start_together();
 }
@@ -311,7 +311,7 @@ bool Session::has_gone_on(const Manifest& agreed) const {
          (!held->is_earlier() && own_epoch(job_.folder) > *epoch_at_terms_);
 }
 
-void Session::adopt(Manifest agreed, Step saved_elsewhere) {
+void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   require_first_step(request_, agreed);
   const Options own = changed(stored_->options, request_.options);
   agreed.options = changed(own, common_part(agreed.options));
@@ -331,17 +331,24 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   has_model_ = true;
   const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});
-  if (saved > job_.model.last_step && !request_.is_served() && !request_.options.contains("duration")) {
-    // As when a backup has brought an older run.json back.
+  const Step needed = std::max(saved, logged);
+  const bool is_too_short =
+      needed > job_.model.last_step && !request_.is_served() && !request_.options.contains("duration");
+  if (is_too_short && saved > job_.model.last_step) {  // As when a backup has brought an older run.json back.
     lengthen(agreed, saved, job_.model.step_ms);
-    if (speaks())
+    if (speaks() && saved > logged)
       say(fmt::format("run.json is older than the saved steps, so its duration becomes {} ms",
                       agreed.options.at("duration")));
-    job_.settings = settings_from(agreed.options);
-    job_.model = load_model_copy(job_.folder, agreed);
   }
   if (speaks()) mention_earlier_results(job_.folder, agreed);
   job_.manifest = agreed;
+  if (is_too_short) {
+    // A killed script's run goes to where that wanted it. The log may yet lose its end, so run.json gets this
+    // duration only from the ranks, once they have secured every copy.
+    lengthen(job_.manifest, needed, job_.model.step_ms);
+    job_.settings = settings_from(job_.manifest.options);
+    job_.model = load_model_copy(job_.folder, job_.manifest);
+  }
   job_.is_served = request_.is_served();
   job_.note_epochs =
       std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));

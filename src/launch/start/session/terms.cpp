@@ -104,6 +104,7 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
       terms.refusal = folder.cannot_begin.reason;
     if (manifest.run == 0 || (folder.manifest && folder.manifest->run != manifest.run)) continue;
     terms.saved = std::max(terms.saved, folder.saved);  // also beside a damaged copy of the model
+    terms.logged = std::max(terms.logged, folder.course.logged.step);
     if (!folder.manifest) continue;
     witnesses += folder.manifest->options.at("duration") == manifest.options.at("duration") ? 1 : 0;
   }
@@ -124,6 +125,7 @@ Terms RunTerms::encode() const {
   writer.array(launchers);
   writer.put(newest_epoch);
   writer.put(saved);
+  writer.put(logged);
   writer.array(refusal);
   writer.varint(rests_on_one_disk ? 1 : 0);
   writer.put(marked_epoch);
@@ -132,8 +134,9 @@ Terms RunTerms::encode() const {
 
 RunTerms RunTerms::of(const Terms& terms) {
   ByteReader reader(terms.body);
-  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(), reader.get<Epoch>(),
-          reader.get<Step>(),   reader.text(),         reader.varint() != 0,          reader.get<Epoch>()};
+  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(),
+          reader.get<Epoch>(),  reader.get<Step>(),    reader.get<Step>(),
+          reader.text(),        reader.varint() != 0,  reader.get<Epoch>()};
 }
 
 }  // namespace spikemux::launch

@@ -41,6 +41,7 @@ struct RunTerms {
   Launchers launchers = {};          ///< By machine.
   Epoch newest_epoch = 0;            ///< On any disk.
   Step saved = 0;                    ///< Likewise.
+  Step logged = 0;                   ///< Where the longest log of a script ends.
   std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
   bool rests_on_one_disk = false;    ///< Of the several that the run had.
   Epoch marked_epoch = 0;            ///< The newest of any folder's mark.

@@ -1,0 +1,23 @@
+#include "launch/rank/saved_changes.hpp"
+
+#include <fmt/format.h>
+
+#include "launch/folder/files/model_copy.hpp"
+#include "simulator/changes/change_log.hpp"
+
+namespace spikemux::launch {
+
+void require_same_changes(Communicator& communicator, Step step, const ItemReader& items,
+                          std::optional<Digest> changes, const Path& folder) {
+  Totals own = items.totals();
+  own.resize(steered_total_count);
+  const auto stored = all_reduce(communicator, Channel::main, own, Reduction::sum);
+  // Releases up to 0.7.1 stored neither number.
+  if (!changes || stored[total_step] != step || stored[total_changes] == changes) return;
+  throw InputError(
+      fmt::format("the checkpoint of step {} was saved with other changes than {} has; put back the log that "
+                  "belongs to it",
+                  step, (model_folder(folder) / sim::change_log_name).string()));
+}
+
+}  // namespace spikemux::launch
