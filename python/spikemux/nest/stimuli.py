@@ -5,7 +5,7 @@ So a changed generator's old section stops at the change, and a new one starts t
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from copy import copy
 from dataclasses import dataclass
 from functools import cache
@@ -30,6 +30,7 @@ NOISE = "noise_generator"
 NOISES = (NOISE, OU_NOISE)
 WINDOW = ("start", "stop")
 ALWAYS = Window(0)
+FIRST_IDLE_STREAM = 2**31  # Far from the streams of `draws`, which count up from 0 and down from 2**32.
 
 
 @dataclass(eq=False, slots=True)
@@ -42,6 +43,11 @@ class Section:
     draws_start: int = 0
     is_held: bool = False  # It only goes on with a generator's last draw.
     name: str = ""
+    stream: int | None = None  # In place of `draws`, in case that a user lets it draw.
+
+    def lineage(self) -> Hashable:
+        """Equal for those that follow each other as their generators change."""
+        return self.reach.link, self.reach.rows.tobytes(), self.is_held
 
     def table(self, window: Window, settings: Settings) -> Table:
         head = {COMMENT: f"{self.feed.values['line']}, {self.reach.link.line}"}
@@ -61,7 +67,7 @@ def signals(sections: list[Section], windows: list[Window], settings: Settings) 
     columns["stop"] = times([each.stop for each in windows], NEVER)
     draws: list[Any] = [each.draws for each in sections]
     if not all(draws):
-        return columns | {"draws": draws}
+        return columns | {"draws": draws, "stream": [each.stream for each in sections]}
     starts = times([min(each.draws_start, MOST_STEPS) for each in sections], 0)
     named = {key: list(map(attrgetter(key), draws)) for key in draws[0].table()}
     return columns | {"draws": named | {"start": starts}}
@@ -72,10 +78,13 @@ def _only_row(columns: Table) -> Table:
 
 
 def with_stimulus_tables(document: Table, settings: Settings) -> Table:
-    """In place of the `sections` of Stimuli."""
-    return document | {
-        "stimulus": [each.table(window, settings) for each, window in document["stimulus"].items()]
-    }
+    """In place of the `sections` of Stimuli. If some share a name, all are numbered by their position."""
+    sections = document["stimulus"]
+    tables = [each.table(window, settings) for each, window in sections.items()]
+    if len({each.name for each in sections}) < len(sections):
+        for number, (section, table) in enumerate(zip(sections, tables, strict=True), 1):
+            table["name"] = f"{section.feed.name}_{number}"
+    return document | {"stimulus": tables}
 
 
 class Stimuli:
@@ -88,14 +97,12 @@ class Stimuli:
         self._held = HeldNoise(settings)
         self._ou_noise = OuNoise(settings)
         self._names_given = 0
-        # Taking a name again spares a branch the search for the most similar stimulus.
-        self._free_names: dict[str, list[str]] = defaultdict(list)
+        self._idle_streams_given = 0
 
     def successor(self) -> "Stimuli":
         """A copy that can be updated. It shares only the sections, whose windows `reopen` puts back."""
         other = copy(self)
         other._open, other._held, other._ou_noise = dict(self._open), self._held.copy(), self._ou_noise.copy()
-        other._free_names = defaultdict(list, {stem: list(names) for stem, names in self._free_names.items()})
         return other
 
     def reopen(self) -> None:
@@ -184,9 +191,13 @@ class Stimuli:
             yield Section(feed, own, feed.keys, window if draw is None else window.after(draw.next_step))
 
     def _give_names(self, sections: list[Section]) -> None:
+        """A section takes the name of the one that it follows, so a name stays with its generator."""
+        names: dict[Hashable, dict[str, None]] = defaultdict(dict)
+        for old in reversed(self.sections):
+            names[old.lineage()][old.name] = None
         for section in sections:
-            if free := self._free_names[section.feed.name]:
-                section.name = free.pop()
+            if passed_on := names.get(section.lineage()):
+                section.name, _ = passed_on.popitem()
             else:
                 self._names_given += 1
                 section.name = f"{section.feed.name}_{self._names_given}"
@@ -198,6 +209,9 @@ class Stimuli:
             if not section.is_held and (first := self._first_draw(section.keys, section.window)) is not None:
                 section.draws_start = first
                 drawing.append(section)
+            elif section.draws is None and section.keys["model"].endswith(("poisson_generator", NOISE)):
+                section.stream = FIRST_IDLE_STREAM + self._idle_streams_given
+                self._idle_streams_given += 1
         for section in sorted(drawing, key=attrgetter("draws_start")):
             if shares_train(section.keys):
                 train = settings.train(int(section.reach.link.sources[section.reach.rows[0]]))
@@ -233,6 +247,4 @@ class Stimuli:
             start, stop = section.window
             if start < stop and stop + 1 + section.reach.longest_delay > first_step:
                 kept.append(section)
-            else:
-                self._free_names[section.feed.name].append(section.name)
         return kept

@@ -1,6 +1,7 @@
 #include "simulator/changes/changed_model.hpp"
 
 #include <deque>
+#include <set>
 #include <sstream>
 
 #include "simulator/changes/change_log.hpp"
@@ -86,6 +87,15 @@ void apply(toml::table& edit, toml::table& document) {
   for (const Table& values : table.tables("values")) apply_values(values, document);
 }
 
+/// A changed generator's new stimulus comes last, and takes the name from the one that has ended.
+void leave_names_to_latest_stimuli(toml::table& document) {
+  std::set<std::string> taken;
+  const std::vector<toml::table*> stimuli = sections_of(document, "stimulus");
+  for (auto at = std::ssize(stimuli); at-- > 0;) {
+    if (!taken.insert((*stimuli[at])["name"].value_or("")).second) stimuli[at]->erase("name");
+  }
+}
+
 std::vector<SynapseTypeSpec> synapse_types_in(const toml::table& document) {
   ModelDraft draft;
   read_synapse_types({document, "the model"}, draft);
@@ -139,6 +149,7 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     for (std::size_t type = 0; type < types.size(); ++type) note_range(type, learned_range(types[type]));
     types = synapse_types_in(document);
   }
+  leave_names_to_latest_stimuli(document);
   changed.text = text_of(document);
   return changed;
 }

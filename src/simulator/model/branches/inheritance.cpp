@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/streams.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/gain_parts.hpp"
@@ -73,37 +72,6 @@ void keep_edge_file(const toml::table& ran, const toml::table& given, const Path
   now.insert_or_assign("file", absolute(folder / copy).string());
   now.erase("part");
   if (const toml::table* part = ran["part"].as_table()) now.insert("part", *part);
-}
-
-/// A stimulus's draws go by its `stream`, which is its position unless it is given. So one that has moved
-/// gets its old position as that, and a new one gives way to it.
-void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& ran,
-                  const std::vector<toml::table*>& now) {
-  std::set<std::int64_t> taken;
-  for (const toml::table* stimulus : now) {
-    if (const auto stream = (*stimulus)["stream"].value<std::int64_t>()) taken.insert(*stream);
-  }
-  std::vector<std::size_t> open;
-  for (const auto& [before, at] : pairs) {
-    if (!at || now[*at]->contains("stream")) continue;
-    if (!before || ran[*before]->contains("stream")) {
-      open.push_back(*at);
-      continue;
-    }
-    const auto stream = static_cast<std::int64_t>(*before);
-    if (!taken.insert(stream).second) {
-      throw InputError(fmt::format(
-          "{}: this stimulus keeps the stream {} that it had in the origin, so no other may have it",
-          origin_of(now[*at]->source()), stream));
-    }
-    if (before != at) now[*at]->insert("stream", stream);
-  }
-  std::erase_if(open, [&](std::size_t at) { return taken.insert(static_cast<std::int64_t>(at)).second; });
-  auto unused = static_cast<std::int64_t>(ran.size());
-  for (const std::size_t at : open) {
-    while (!taken.insert(unused).second) ++unused;
-    now[at]->insert("stream", unused);
-  }
 }
 
 /// Brings what the origin's options did to the sections of one kind into the branch's document.

@@ -7,6 +7,7 @@
 
 #include "base/reading.hpp"
 #include "simulator/model/branches/inheritance.hpp"
+#include "simulator/model/branches/streams.hpp"
 #include "simulator/model/document/overrides.hpp"
 #include "simulator/model/document/toml_text.hpp"
 #include "spikemux/disk.hpp"
@@ -38,6 +39,7 @@ toml::table parse_document(std::string_view text, const Path& file, const ModelO
   } else {
     apply_overrides(overrides, document);
   }
+  if (overrides.inheritance) pass_new_streams_to_draws(overrides.inheritance->model, document);
   return document;
 }
 

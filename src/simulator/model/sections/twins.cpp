@@ -30,6 +30,15 @@ bool has_one_delay(const Stimulus& each) {
 }
 bool takes_sections_stream(const Distribution& value) { return !is_constant(value) && !value.draws; }
 
+bool draws_spikes(const StimulusSignal& signal) {
+  const auto exceeds = [](const Stretches& rates, double least) {
+    return std::ranges::any_of(rates, [&](const Stretch& each) { return each.value > least; });
+  };
+  if (const auto* spikes = std::get_if<PoissonSpikes>(&signal)) return exceeds(spikes->rate_hz, 0);
+  const auto* spikes = std::get_if<ModulatedSpikes>(&signal);
+  return spikes != nullptr && exceeds(spikes->rate_hz, -std::abs(spikes->wave.amplitude));
+}
+
 StreamUse use_of(const Model& model, std::size_t position, Stream own, const std::optional<Draws>& given,
                  NeuronRange neurons, unsigned purposes) {
   const Draws draws = given.value_or(Draws{.stream = own});
@@ -47,8 +56,7 @@ std::vector<StreamUse> uses_of_stimuli(const Model& model) {
   for (const Stimulus& each : model.stimuli) {
     const auto* current = std::get_if<Current>(&each.signal);
     const unsigned purposes =
-        bit_if(current == nullptr && !std::holds_alternative<ListedSpikes>(each.signal),
-               Purpose::stimulus_spikes) |
+        bit_if(draws_spikes(each.signal), Purpose::stimulus_spikes) |
         bit_if(current != nullptr && current->has_noise(), Purpose::stimulus_noise) |
         bit_if(each.listed_weights.empty() && takes_sections_stream(each.weight), Purpose::stimulus_weight) |
         bit_if(each.listed_delays_ms.empty() && takes_sections_stream(each.delay_ms),

@@ -84,8 +84,8 @@ class Quirks {
   std::uint32_t bits_ = 0;
 };
 
-/// A script gets NEST's connections and charges, and numbers its streams and their steps itself.
-inline constexpr Quirks script_quirks = {Quirk::nest_masks, Quirk::undelayed_twins, Quirk::shared_streams,
+/// A script gets NEST's connections and charges, and numbers the steps of its draws itself.
+inline constexpr Quirks script_quirks = {Quirk::nest_masks, Quirk::undelayed_twins,
                                          Quirk::weights_of_either_sign, Quirk::nest_alpha_charge};
 
 }  // namespace spikemux::sim

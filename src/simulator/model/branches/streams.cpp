@@ -1,0 +1,86 @@
+#include "simulator/model/branches/streams.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "simulator/model/document/document.hpp"
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+std::optional<std::int64_t> stream_of_draws(const toml::table& stimulus) {
+  return stimulus["draws"]["stream"].value<std::int64_t>();
+}
+
+std::set<std::int64_t> streams_of_draws(const std::vector<toml::table*>& stimuli) {
+  std::set<std::int64_t> streams;
+  for (const toml::table* each : stimuli) {
+    if (const auto stream = stream_of_draws(*each)) streams.insert(*stream);
+  }
+  return streams;
+}
+
+/// Not one that keep_streams() has given.
+bool has_written_stream_beside_draws(const toml::table* stimulus) {
+  const toml::node* stream = stimulus->get("stream");
+  return stream != nullptr && stream->source().path != nullptr && stream_of_draws(*stimulus);
+}
+
+}  // namespace
+
+void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& ran,
+                  const std::vector<toml::table*>& now) {
+  std::set<std::int64_t> taken;
+  for (const toml::table* stimulus : now) {
+    if (const auto stream = (*stimulus)["stream"].value<std::int64_t>()) taken.insert(*stream);
+  }
+  std::vector<std::size_t> open;
+  for (const auto& [before, at] : pairs) {
+    if (!at || now[*at]->contains("stream")) continue;
+    if (!before || ran[*before]->contains("stream")) {
+      open.push_back(*at);
+      continue;
+    }
+    const auto stream = static_cast<std::int64_t>(*before);
+    if (!taken.insert(stream).second) {
+      throw InputError(fmt::format(
+          "{}: this stimulus keeps the stream {} that it had in the origin, so no other may have it",
+          origin_of(now[*at]->source()), stream));
+    }
+    if (before != at) now[*at]->insert("stream", stream);
+  }
+  const std::set<std::int64_t> drawn = streams_of_draws(now);
+  const auto takes = [&](std::size_t at, std::int64_t stream) {
+    return (now[at]->contains("draws") || !drawn.contains(stream)) && taken.insert(stream).second;
+  };
+  std::erase_if(open, [&](std::size_t at) { return takes(at, static_cast<std::int64_t>(at)); });
+  auto unused = static_cast<std::int64_t>(ran.size());
+  for (const std::size_t at : open) {
+    while (!takes(at, unused)) ++unused;
+    now[at]->insert("stream", unused);
+  }
+}
+
+void pass_new_streams_to_draws(const Path& origins_model, toml::table& document) {
+  const std::vector<toml::table*> now = sections_of(document, "stimulus");
+  if (std::ranges::none_of(now, has_written_stream_beside_draws)) return;
+  toml::table origin = load_document(origins_model, {});
+  const std::vector<toml::table*> ran = sections_of(origin, "stimulus");
+  const std::set<std::int64_t> drawn = streams_of_draws(now);
+  for (const auto& [before, at] : pair_sections("stimulus", ran, now)) {
+    if (!before || !at || !has_written_stream_beside_draws(now[*at])) continue;
+    toml::table& stimulus = *now[*at];
+    const std::int64_t old = (*ran[*before])["stream"].value_or(static_cast<std::int64_t>(*before));
+    const std::int64_t stream = stimulus["stream"].value<std::int64_t>().value_or(old);
+    if (stream == old || stream_of_draws(stimulus) != stream_of_draws(*ran[*before])) continue;
+    if (drawn.contains(stream)) {
+      throw InputError(fmt::format("{}: the draws of a stimulus have stream {} already; choose another",
+                                   origin_of(stimulus.get("stream")->source()), stream));
+    }
+    stimulus["draws"].as_table()->insert_or_assign("stream", stream);
+  }
+}
+
+}  // namespace spikemux::sim

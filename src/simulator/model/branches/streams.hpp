@@ -1,0 +1,18 @@
+// Which random numbers a branch's stimuli get.
+#pragma once
+
+#include "simulator/model/document/document_difference.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::sim {
+
+/// A stimulus's draws go by its `stream`, which is its position unless it is given. So one that has moved
+/// gets its old position as that, and a new one gives way to it, and to the streams of all `draws`.
+void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& ran,
+                  const std::vector<toml::table*>& now);
+
+/// Another `stream` asks for other noise, but `draws` would take its place. So they get it too, unless the
+/// branch has changed their stream as well. Throws InputError if other `draws` have it.
+void pass_new_streams_to_draws(const Path& origins_model, toml::table& document);
+
+}  // namespace spikemux::sim
