@@ -118,7 +118,7 @@ void require_whole(const HostOptions& host_options, Machine count) {
   }
 }
 
-HostOptions recall_host_options(const Path& folder, HostOptions given) {
+HostOptions recall_host_options(const Path& folder, HostOptions given) try {
   if (!given.hosts.empty() && given.index && !given.secret_file.empty()) return given;
   const std::vector<Path> files = machine_files(folder);
   const auto earlier = files.empty() ? std::nullopt : read_host_options(files.front());
@@ -139,11 +139,18 @@ HostOptions recall_host_options(const Path& folder, HostOptions given) {
   if (given.hosts.empty()) given.hosts = earlier->hosts;
   if (given.secret_file.empty()) given.secret_file = earlier->secret_file;
   return given;
+} catch (const ReadFailure& failure) {
+  const bool is_alone = !given.hosts.empty() && given.hosts.find(',') == std::string::npos;
+  if (is_alone) return given;
+  throw DiskError(
+      fmt::format("{}; if that lasts, give --hosts, --host-index and --secret-file", failure.what()));
 }
 
-std::string recall_hosts(const Path& folder) {
+std::string recall_hosts(const Path& folder) try {
   const std::vector<Path> files = machine_files(folder);
   return files.empty() ? "" : read_host_options(files.front()).value_or(HostOptions()).hosts;
+} catch (const ReadFailure&) {
+  return {};
 }
 
 Options recall_own_options(const Path& folder, const HostOptions& host_options) try {
@@ -153,9 +160,10 @@ Options recall_own_options(const Path& folder, const HostOptions& host_options) 
   return json.at("hosts") == host_options.hosts ? json.value("options", Options()) : Options();
 } catch (const FormatError&) {
   return {};
-} catch (const ReadFailure&) {
-  if (machine_files(folder).size() > 1) throw;
-  return {};  // The folder is this machine's alone, so run.json has the same.
+} catch (const ReadFailure& failure) {
+  if (machine_files(folder).size() <= 1) return {};  // run.json then has the same.
+  throw DiskError(fmt::format("{}; if that lasts, remove the file, and give this machine's own options again",
+                              failure.what()));
 }
 
 void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier,

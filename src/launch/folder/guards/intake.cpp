@@ -151,6 +151,13 @@ void take_log(const Path& folder, const Path& subfolder, Disk& disk) {
   for (const Path& file : own.files) copy_log(disk, {theirs.files, theirs.end}, file);
 }
 
+void take_report(const Path& folder, const Path& subfolder, Disk& disk) try {
+  if (read_ending(subfolder))
+    replace_file(report_file(folder), read_file(report_file(subfolder)).value_or(""), disk);
+} catch (const ReadFailure& failure) {  // A resume writes a new one.
+  say(fmt::format("{}; going on without that", failure.what()));
+}
+
 std::string cannot_take_in(const Path& folder, const Path& subfolder, std::string_view why) {
   return fmt::format("{} cannot be taken in: {}; mend that, or move it out of {}", subfolder.string(), why,
                      folder.string());
@@ -201,8 +208,7 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk,
   }
   if (!subfolder.manifest && taken.files == 0) return;
   if (!subfolder.manifest) take_log(folder, subfolder.path, disk);  // Only its files have shown it to be kin.
-  if (was_ahead && steps_in(folder) == steps_in(subfolder.path) && read_ending(subfolder.path))
-    replace_file(report_file(folder), read_file(report_file(subfolder.path)).value_or(""), disk);
+  if (was_ahead && steps_in(folder) == steps_in(subfolder.path)) take_report(folder, subfolder.path, disk);
   disk.make_folder(note.parent_path());
   if (!is_noted) disk.create(note);
 } catch (const Error& error) {

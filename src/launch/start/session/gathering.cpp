@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/reading.hpp"
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/files/host_options.hpp"
 #include "launch/folder/files/room.hpp"
@@ -16,19 +17,34 @@
 namespace spikemux::launch {
 namespace {
 
+bool has_ended_in_order(const Path& folder, const StoredSteps& mark) try {
+  return read_ending(folder).has_value();
+} catch (const ReadFailure&) {  // A command removes the report before it simulates, so the name tells enough.
+  return mark.ended && std::ranges::count(names_in(folder), report_file({}).native()) > 0;
+}
+
+std::optional<Standing> readable_standing(const Path& folder, Epoch epoch) try {
+  return recall_standing(folder, epoch);
+} catch (const ReadFailure& failure) {
+  say(fmt::format("{}; judging without that file", failure.what()));
+  return {};
+}
+
 Standing standing_of(const Path& folder) {
   const StoredSteps mark = stored_steps(*make_system_disk(), folder);
-  Standing standing = recall_standing(folder, mark.epoch);
+  const std::optional<Standing> recalled = readable_standing(folder, mark.epoch);
+  Standing standing = recalled.value_or(Standing{.epoch = mark.epoch});
   standing.disks = mark.epoch != 0 ? mark.disks : 0;
   if (standing.listed == 0) {
     standing.disk = record_identity(folder);
-    standing.is_at_rest = mark.epoch != 0 && mark.ended;
+    // An unread file may tell of a later command, so only other folders can say that the run rests.
+    standing.is_at_rest = recalled && mark.epoch != 0 && mark.ended;
     return standing;
   }
   standing.disk = checksum(std::as_bytes(std::span(standing.places)), standing.listed);
   // Only the machines of a script's run vote before all have a mark.
   const bool had_votes = mark.epoch != 0 || readable_manifest(folder).value_or(Manifest()).has_changes();
-  standing.is_at_rest |= !had_votes || read_ending(folder);
+  standing.is_at_rest |= !had_votes || has_ended_in_order(folder, mark);
   return standing;
 }
 
