@@ -20,8 +20,8 @@ Only the first cause of an attempt's end counts, with the waits of the 4 s befor
 
 | First cause | Who is left out |
 | --- | --- |
-| A timeout, and an awaited rank was not heard | Its node. If the rank had stated a failure of its own, only at the second time. |
-| A timeout, and all awaited ranks wait for others | The node that most others miss, and so on until none is missed. |
+| A timeout, and an awaited rank was not heard | Its node. If the rank had stated a failure of its own, only at the second time, and never if that was a full disk. |
+| A timeout, and all awaited ranks wait for others | The node that most others miss, and so on until none is missed. Nobody if no two nodes reach each other. |
 | A task died without a word, or ended with status 1 | Its node, at the second time. |
 | A task exited before it began, while another began | Its node. |
 | Any other error, such as a full disk | Nobody. |

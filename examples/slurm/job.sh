@@ -40,6 +40,7 @@ set -- --timeout 30 --threads "$((cores < most_threads ? cores : most_threads))"
 warning_s=300 # as in --signal above
 # Enough to outlast the five minutes for which a file server may keep a lost node's locks.
 most_fruitless_attempts=10
+attempts_of_a_pair=2
 # A rank that waits says so every second.
 heard_within_s=4
 
@@ -154,13 +155,26 @@ blame_silent_ranks() {
     for rank in "${ranks[@]}"; do [[ -v awaited_by[rank] ]] || silent[rank]=yes; done
   done
   for rank in "${!silent[@]}"; do
-    if [[ ${failed_early[rank]} ]]; then
-      note_failure_of "${node_of_rank[rank]}"
-    else
-      leave_out "${node_of_rank[rank]}" "does not answer"
-    fi
+    case ${failed_early[rank]} in
+      '') leave_out "${node_of_rank[rank]}" "does not answer" ;;
+      disk-full) ;; # The others were only quicker to take the last blocks.
+      *) note_failure_of "${node_of_rank[rank]}" ;;
+    esac
   done
   ((${#silent[@]} > 0))
+}
+
+# Whether two nodes reach each other, by the caller's `misses`. While MPI starts, a node is sure to call only its
+# neighbours and the first node, so other pairs prove nothing.
+network_works() {
+  local i node other
+  for ((i = 1; i < ${#chosen[@]}; i++)); do
+    node=${chosen[i]}
+    for other in "${chosen[0]}" "${chosen[i - 1]}"; do
+      [[ " ${misses[$node]}" == *" $other "* || " ${misses[$other]}" == *" $node "* ]] || return 0
+    done
+  done
+  return 1
 }
 
 # All ranks live, so those on either side of a cut miss each other. The node that most others miss goes first, and
@@ -178,6 +192,11 @@ blame_cut_off_nodes() {
       misses[$node]+="$other " missed_by[$other]=$((${missed_by[$other]:-0} + 1))
     done
   done
+  if ! network_works; then
+    echo "job.sh: no node reaches another" >&2
+    # Of two nodes, one that is cut off looks the same, and only time tells it from an outage.
+    ((${#chosen[@]} == 2 && fruitless >= attempts_of_a_pair)) || return
+  fi
   while :; do
     worst=${chosen[0]}
     for node in "${chosen[@]}"; do
@@ -194,7 +213,7 @@ blame_cut_off_nodes() {
 blame_nodes() {
   case $cause in
     timed-out) blame_silent_ranks || blame_cut_off_nodes ;;
-    crashed) note_failure_of "$node_of_cause" ;;
+    crashed) ((${#failed_early[@]} == ${#node_of_rank[@]})) || note_failure_of "$node_of_cause" ;;
   esac
 }
 

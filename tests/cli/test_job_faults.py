@@ -1,10 +1,12 @@
 """Which node examples/slurm/job.sh leaves out, if any, by what real ranks state. srun.py starts them."""
 
+import errno
 import os
 import re
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -89,12 +91,23 @@ def test_a_healthy_node_stays_although_most_are_silent(lab):
     job.goes_on_without("a", "c")
 
 
-@pytest.mark.parametrize("node", "ac")
-def test_only_the_node_that_is_cut_off_at_the_start_is_left_out(lab, node):
+def cut_off():
+    """The prelude of a node that has no network."""
     if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
         pytest.skip("needs a private network")
-    (lab.path / f"on-{node}").write_text('exec unshare --map-root-user --net "$@"')
+    return 'exec unshare --map-root-user --net "$@"'
+
+
+@pytest.mark.parametrize("node", "ac")
+def test_only_the_node_that_is_cut_off_at_the_start_is_left_out(lab, node):
+    (lab.path / f"on-{node}").write_text(cut_off())
     Job(lab, nodes="abcd").goes_on_without(node)
+
+
+def test_an_outage_of_the_whole_network_is_no_nodes_fault(lab):
+    for node in "abc":
+        (lab.path / f"on-{node}").write_text(f"rm on-{node}; {cut_off()}")
+    Job(lab).goes_on_without()
 
 
 @needs_mpi
@@ -139,6 +152,25 @@ def test_a_full_disk_is_no_nodes_fault(lab, monkeypatch):
     with gates.closed("sync", "run/checkpoints", error=28):
         job.when_gone_on(4)
     job.goes_on_without()
+
+
+@pytest.mark.parametrize("error", [errno.ENOSPC, errno.EDQUOT])
+def test_a_node_that_comes_too_late_for_the_disks_last_blocks_stays(lab, monkeypatch, error):
+    with Gates(lab, monkeypatch).closed("write", "rendezvous/notes/2", error=error):
+        job = Job(lab)
+        job.when_gone_on(2)
+    job.goes_on_without()
+
+
+def test_a_disk_that_hangs_for_all_costs_not_the_node_that_comes_last(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    (lab.path / "on-c").write_text("until [[ -L gates/write ]]; do sleep 0.1; done")
+    job = Job(lab, "--timeout", 10)
+    until(lambda: all((lab.path / f"run/rendezvous/notes/{rank}").exists() for rank in (0, 1)))
+    with gates.closed("write", "run/"):
+        time.sleep(15)
+    job.when_saved_again()
+    assert job.left_out() == []
 
 
 def test_a_node_is_left_out_at_its_second_crash(lab):

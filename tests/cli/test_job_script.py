@@ -182,6 +182,39 @@ def test_a_failed_step_is_followed_by_one_without_the_node_to_blame(lab, failure
     assert job.steps() == ["a,b,c,d 7", *later_steps] and job.requeues() == []
 
 
+def cut_into(*sides, distances=range(7)):
+    """With one rank on each node. A rank calls rank 0, and those at these distances round the ring."""
+    ranks = range(sum(map(len, sides)))
+
+    def missed(rank, side):
+        return [
+            str(other)
+            for other in ranks
+            if other not in side and (0 in (rank, other) or (other - rank) % len(ranks) in distances)
+        ]
+
+    return gave_up({rank: " ".join(missed(rank, side)) for side in sides for rank in side})
+
+
+@pytest.mark.parametrize(
+    "failures, before, after",
+    [
+        ([cut_into([0], [1], [2], [3])] * 5, "abcd", "abcd"),
+        ([cut_into([0], [1], [2], [3], [4], [5], distances=(1, 2, 4, 5))] * 5, "abcdef", "abcdef"),
+        ([cut_into([0], [1], [2], [3, 4])], "abcde", "de"),
+        ([cut_into([0, 2], [1], [3])], "abcd", "ac"),
+        ([cut_into([0], [1])], "ab", "ab"),
+        ([cut_into([0], [1])] * 2, "ab", "a"),
+        ([facts("0 ended crashed", "1 ended crashed")] * 3, "ab", "ab"),
+    ],
+    ids=["outage", "in MPI's start", "most cut off", "two cut off", "pair", "pair for long", "all fail"],
+)
+def test_a_node_is_left_out_only_if_others_fare_better(lab, failures, before, after):
+    fail_steps(lab, *failures)
+    job = Job(lab, SLURM_JOB_NODELIST=",".join(before), SLURM_TASKS_PER_NODE=f"1(x{len(before)})")
+    assert job.steps()[len(failures) :] == [f"{','.join(after)} {len(after)}"]
+
+
 def test_a_spare_replaces_the_node_that_real_ranks_name(lab):
     words = ("run", MODEL, "--out", "first", *ENDLESS, "--threads", 1, "--timeout", 5)
     ranks = [start_task(lab, task, 3, *words, SPIKEMUX_FACTS=1) for task in range(3)]

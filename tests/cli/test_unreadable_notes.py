@@ -30,7 +30,9 @@ def test_all_machines_go_on(lab, monkeypatch, name):
     lab.check()
 
 
-@pytest.mark.parametrize("name", ["report.json", "machine-0.json", "disk2/report.json", "disk2/machine-2.json"])
+@pytest.mark.parametrize(
+    "name", ["report.json", "machine-0.json", "disk2/report.json", "disk2/machine-2.json"]
+)
 def test_a_gathered_folder_goes_on(lab, monkeypatch, name):
     Cluster(lab, 3).run_until(50, *EVICTING)
     gather(lab)

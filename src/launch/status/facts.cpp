@@ -4,9 +4,12 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdio>
 #include <mutex>
 #include <set>
+#include <system_error>
 
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
@@ -63,11 +66,19 @@ class Facts {
 /// Never destroyed, since other threads may outlive main().
 Facts* facts = nullptr;
 
+/// By the system's words, which outlast any wrapping of the error and its way from another process.
+bool is_for_lack_of_room(const Outcome& outcome) {
+  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int error) {
+    return outcome.message.find(std::generic_category().message(error)) != std::string::npos;
+  });
+}
+
 const char* word_for(const Outcome& outcome) {
   if (outcome.exit_status == exit_finished) return "finished";
   if (outcome.exit_status == exit_bad_input) return "refused";
   if (outcome.state == State::stopped) return "stopped";
   if (outcome.timed_out) return "timed-out";
+  if (is_for_lack_of_room(outcome)) return "disk-full";
   return outcome.exit_status == exit_other && outcome.first_hand ? "crashed" : "failed";
 }
 

@@ -59,6 +59,11 @@ extern "C" int fallocate(int fd, int mode, off_t offset, off_t len) {
   return pass("write", path_of(fd)) ? real(fd, mode, offset, len) : -1;
 }
 
+extern "C" int utimensat(int fd, const char* path, const timespec* times, int flags) noexcept {
+  static const auto real = systems<int(int, const char*, const timespec*, int)>("utimensat");
+  return pass("write", path) ? real(fd, path, times, flags) : -1;
+}
+
 extern "C" int remove(const char* filename) noexcept {
   pass("remove", filename);
   return systems<int(const char*)>("remove")(filename);

@@ -89,6 +89,7 @@ std::string await_table(const Path& folder, const TaskEnvironment& task, const S
   std::filesystem::file_time_type last_arrival;
   std::filesystem::file_time_type last_sign;
   std::optional<TimePoint> sign_seen;
+  TimePoint written = std::chrono::steady_clock::now();
   for (Duration pause = 1ms;; pause = std::min<Duration>(2 * pause, 100ms)) {
     const std::vector<Rank> missing = missing_ranks(folder, task);
     StopWord(folder, task).heed();
@@ -107,6 +108,11 @@ std::string await_table(const Path& folder, const TaskEnvironment& task, const S
     if (sign != std::exchange(last_sign, sign)) {
       if (pause > 1ms) sign_seen = now;
       wait.start_anew();
+    }
+    // A disk that holds up everybody's writes then stops this wait too, and no rank is blamed for it.
+    if (now - written > 1s) {
+      utimensat(AT_FDCWD, note_of(folder, task.rank).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+      written = now;
     }
     const bool is_loading = sign_seen && now - *sign_seen < 1s;
     state_wait(missing);
