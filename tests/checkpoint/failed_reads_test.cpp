@@ -135,6 +135,31 @@ TEST_F(FailedReads, ThatLastCostStepsOnlyIfTheUserAcceptsThat) {
   EXPECT_EQ(finish(1, 1, 100).result.first_step, 40U);
 }
 
+TEST_F(FailedReads, OfALinkThatIsBeingSentCostOnlyAcceptedSteps) {
+  model.replays = model.has_slices = true;
+  policy = {When::periodic, 20, CheckpointPolicy::Replayable::replayed, 0, 4};
+  accepts_lost_steps = disk.counts_reads = true;
+  for (const char* name : {"part0.state", "copy1.state"}) {
+    std::atomic<int> reads = 0;
+    for (int nth = 0; nth <= reads && !HasFailure(); ++nth) {
+      SCOPED_TRACE(testing::Message() << name << " from read " << nth);
+      for (const Machine machine : {0, 1}) fs::remove_all(folder(machine));
+      finish(2, 2, 40);
+      fs::remove_all(folder(1));
+      const Path link = files_in(folder() / "checkpoints/slices", ".state").front().parent_path();
+      const Path bad = folder() / "bad";  // A mended file has the same name, but is good.
+      fs::create_hard_link(link / name, bad);
+      reads = 0;
+      disk.before_read = [&](const Path& path) {
+        if (std::error_code gone; fs::equivalent(path, bad, gone) && reads++ >= nth) fail_on(path);
+      };
+      for (const Outcome& outcome : run_all(2, 2, 60)) EXPECT_EQ(outcome.status, 0) << outcome.error;
+      disk.before_read = [](const Path&) {};
+      EXPECT_EQ(finish(2, 2, 60).result.first_step, 60U);
+    }
+  }
+}
+
 TEST_F(FailedReads, OfAnEarlierReleaseHaveSetAsideSegmentsThatCountAgain) {
   finish(1, 1, 60);
   for (const char* extension : {".spikes", ".copy"}) {

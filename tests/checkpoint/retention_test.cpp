@@ -277,6 +277,26 @@ TEST_F(Retention, ARecoveryBehindALostCheckpointMayBeInterrupted) {
   EXPECT_EQ(finish(2, 1, 240).result.first_step, 180U);
 }
 
+TEST_F(Retention, TheOlderCheckpointStaysWhileAnUnsavedOneBuildsOnTheNewer) {
+  model.replays = true;
+  policy = {When::periodic, 20, Replayable::copied};
+  finish(2, 1, 40);
+  const Path newer = checkpoints().back();
+  policy = {When::periodic, 20, Replayable::replayed, 1000};
+  const auto crash_at = [&](const char* name, Rank processes) {
+    before_disk = [name](std::string_view, const Path& path) {
+      if (path.filename().native().starts_with(name)) throw Fault("killed");
+    };
+    EXPECT_THAT(run_all(processes, 1, 60)[0].error, testing::HasSubstr("killed"));
+    before_disk = [](std::string_view, const Path&) {};
+  };
+  crash_at("saved60-", 2);
+  crash_at("part", 3);  // The recovery has made room to store step 60 anew.
+  fs::remove_all(newer);
+  fs::remove_all(folder() / "checkpoints/copies" / newer.filename());
+  EXPECT_EQ(finish(3, 1, 80).result.first_step, 20U);
+}
+
 TEST_F(Retention, OnOneDiskNoDamagedPartCostsBothCheckpoints) {
   run_on_an_anchor(2, 1, 100);
   for_each_stored([](const Path& path) { return path.extension() == ".state"; },
