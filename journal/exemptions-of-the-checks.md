@@ -19,6 +19,7 @@ The checks of 0.4.0 let through more than the promises allow. `test_checker.py` 
 | Parts rotted only once they were saved, which hid [bug 297](bugs/297-part-damaged-before-it-is-copied.md) | On several disks, also while they are written. |
 | `finished` passed after any exit status, at any step | Only at the last step. |
 | On a machine but the first, any failure of a reader or of `status` passed if its message had the word "machine" | Only a reader's status 2. |
+| In the simulation, a replaced machine that woke could take a saved step back, if the run voiced a doubt | Every start must reach the saved step. |
 | Any `--weights-every`, also `checkpoint`, allowed a third checkpoint | Only one that makes checkpoints brief. |
 
 ## Kept
@@ -39,7 +40,11 @@ A model that had not written these rules judged each reason, but for the first t
 | The record at the end is not checked on a disk that was damaged since the last recovery, nor its length once a longer run has taken the folder over | Damage can come after the run's own last reading. | Sound (2 seeds). A blind spot for damage before it, which `test_drawn_endings.py` covers. |
 | A reader may fail on a disk that is damaged or loses power meanwhile | It must still give nothing wrong. | Sound. |
 | Files rot on one disk at a time. A part that is being saved only gets a flipped bit, and a segment rots only once it is saved | A save whose own file vanishes or cannot be opened ends the run with 3, like a failed write. | Sound for parts (9 of 15,000 seeds). A blind spot for segments, which `test_drawn_endings.py` covers in the last save. |
-| A replaced machine that wakes may take a saved step back if two disks have lost files, and then must mostly say so | Bug 54, and two faults. | It excuses that bug, and must go with it. |
+| A replaced machine of two reaches nobody | The launchers would demand a new secret. | Sound for the program. For the library it hides [bug 710](bugs/710-library-demands-no-new-secret.md), which `sleepers/` shows. |
+| Every job accepts lost steps | No user is there to be asked. | Sound, since the checker judges where the run goes on. `tests/checkpoint` has the refusals. |
+| Once files were lost on all disks, a run may stop for a failed read | It must not give up further saved steps unasked. | Sound, but wider than its reason: it holds for the rest of the seed. Without it, none of 14,000 seeds failed on `d2b019cb`. |
+| `take_in` may throw for a file that cannot be read | It has then taken the rest. | Sound. The next start must still reach the saved step. |
+| With slices, the links of the two kept checkpoints do not count as further checkpoints | They are part of those. | Sound. Each link must have two synced copies after a recovery. |
 | Whom a wait names is judged for one fault or two, from 2 s after the standstill until 2 s before the timeout, and not once a process has finished | With more, the right answer is not clear. | A blind spot. |
 | `generations/` empties one disk at a time, and has one command and one list | The promises cover one lost disk. | Sound. `test_drawn_commands.py` has several commands and lists. |
 
@@ -56,6 +61,10 @@ A model that had not written these rules judged each reason, but for the first t
 | Whom a wait names, the 2 s and the timeout are judged only for a lone fault, and only with `--long` | A second fault's edges are not known exactly, and wall time does not hold on a loaded machine (bug 147). | A blind spot of CI, which the simulation covers for the library but not for the launcher. |
 | A cut link is not judged if both its ends go on | A routed run does not use every link. | Sound. A run that went on without its spikes would fail the record. |
 | Status 3 passes after a fault of 3 s less than the timeout | Silence counts from the last answer, and a restart takes time. | Wider than its reason, but idle: a scenario's faults are far shorter than the timeout, or longer. |
+| On two machines, status 3 passes if the other has just come back with a bad disk, and the message says that no second disk vouches | The manual says so. | Sound, and narrow. |
+| On two machines, an empty or old disk restarts both | It takes a new secret. | Sound. `test_cut_off_witness.py` has the machine that waits. |
+| Runs without `--audit` compare no `delivery_digest` | They take the users' path of delivery, which computes none. | Sound. Their records are compared. |
+| `least_room_for_slices` has 10 kB more for each neuron | The manual asks for them. | It excuses [bug 700](bugs/700-links-repeat-the-neurons-state.md), and must go with it. |
 | Status 3 passes in a command during which a stop was asked for | It was asked for. | Sound. `a_stop_saves_one_step` judges the outcome. |
 | Under MPI, any status but 0 passes after a kill, stop or timeout, and neither last words nor addresses are judged | They are that library's. | Sound. `test_tasks.py` asks for 3 after a stop. |
 | An evicted machine may show one more interval | It may have received one that the others have not. | Sound. |
@@ -68,7 +77,18 @@ A model that had not written these rules judged each reason, but for the first t
 | Exemption | Reason | Judgement |
 | --- | --- | --- |
 | `test_syncs.py` runs on one machine, without faults | The order of syncs in recoveries and between disks is the library's, which the simulation runs on disks that lose power. | Sound for the library. The launcher's files on several machines are a blind spot, but for the votes in `generations/`. |
+| Tests of small disks, slow opens, held processes and MPICH skip themselves without mount namespaces, file leases, tracing or that `mpirun` | They cannot set up their fault. | Sound, but on such a machine the expected failure of bug 700 is skipped too. |
+| An expected failure in C++ ends as skipped | GoogleTest has no other mark. | Sound. It fails unless it sees the bug's own symptom. |
+| `test_failed_calls.py` does not compare the keys that hold a try's own ids, inodes, epochs and used secrets | They differ between two right tries. | A blind spot for a failed call that loses one of the last three. |
+| Many files of `tests/cli` do not run under the sanitizers | They mostly wait, or start the program hundreds of times. | A blind spot for races that only their faults reach. |
 | Tests that need NEST are skipped without it | The scripts of `tests/data/pynest` have NEST's output stored beside them, and are compared with that. | Sound for those scripts. The tests that call NEST itself do not run in CI. |
+
+## What had become looser since 0.5.1
+
+[The second check of changed tests](second-check-of-changed-tests.md) has those verdicts.
+
+One rule of the simulation may be too strict. A machine that no longer keeps the record holds on to a segment that cannot be opened, also after a recovery, and a reader there fails with that error.
+The checker objects to that. One of 24,000 seeds met it, in a build with three unrelated fixes taken out. The rule is unchanged.
 
 ## What had become looser since 0.5.0
 

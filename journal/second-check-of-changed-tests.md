@@ -1,0 +1,56 @@
+# A second check of the tests that changed after 0.7.1
+
+A fault test's limits, timing, workload and seed may not be changed to make it pass. A test that was itself wrong is replaced by one as strict, and someone else checks that.
+A model that had written none of the changes read them, from `5655f286` to `84fd26be`. Nobody has checked its own changes, which are listed here too.
+
+## What had become looser
+
+| Change | What was done |
+| --- | --- |
+| The test of a first machine with two cut links had `--evict-after 5` in place of 2. | It has 2 again, and passed 23 of 23 runs on a busy machine. |
+| Tests of two lost machines now lose three, since there is a third copy. That is right for their subject, which is a refusal. But their old cases were gone. | Those are back, and must now lose nothing: `two_lost_disks`, `two_holders_of_a_part_may_leave_after_an_eviction`, and six machines in the tests of `Copies`. |
+| The restored cases of five machines had displaced those with three evictions, and the case of four staying machines among six. | Both kinds run now. |
+| No test converted a safe run of 0.5.1 unasked on several machines. A safe run of 0.6.0 got a needless `--accept-earlier-results`. | `machines_convert_a_safe_run_unasked` is new, and the option is gone. |
+| The fault simulation shuts a replaced machine of two out, as the launchers do. But it simulates the library, which has no launchers. | The library's loss is [bug 710](bugs/710-library-demands-no-new-secret.md), with an expected failure. |
+| The four tests of single seeds no longer reach their cases. With their fixes taken out, three passed, and some commits later the fourth did too. | Each fix has a scripted test now, which fails without it. See below. |
+
+Any change of the library's disk calls or messages shifts a seed's history, so a single seed is a poor guard for a fix. These tests are the guards now:
+
+| Seed's test | Scripted test |
+| --- | --- |
+| `KeepsTheSaveBeforeAnUnsavedOnesAnchor` | `Retention.TheOlderCheckpointStaysWhileAnUnsavedOneBuildsOnTheNewer` |
+| `OutlivesABadSectorInASentCopy`, `OutlivesABadSectorInASentPart` | `FailedReads.OfALinkThatIsBeingSentCostOnlyAcceptedSteps` |
+| `TrustsAMendedLink` | `SavedSlices.OnOneDiskOutlastAPartWhoseCopyWasMendedInTheSameCall`, which has only one disk |
+
+## What had become looser before 0.7.1
+
+| Change | Verdict |
+| --- | --- |
+| The cases of small disks got 48 MB beside the weights, in place of 8 MB. | Three of the four have their first sizes again. `least_room_for_slices` fails with its own, which is [bug 700](bugs/700-links-repeat-the-neurons-state.md). |
+| `SavesWhatItLearnsOftenOnASlowDisk…` held the simulation during each save. | The two overlap again. Since [bug 477](bugs/477-unsaved-beside-a-slow-save.md) was fixed, that passes: 300 of 300 runs on two cores. |
+| That test allowed 30 s between saves, in place of 18 s. | It stays. With 18 s it fails, by gaps of up to 27 s. The 18 s were those of a design that was never released, and the manual promises 30 s. |
+| The slices' mean age may be 90 s, in place of 65 s. | It stays. The 65 s were of that design too. The manual says "about 80 s", and the age does pass 82 s. With this test's gaps of up to 18 s, and 10 s to notice a fault, 90 s keep a recovery within 120 s. |
+| The simulation excused a woken machine that took steps back, if the run had voiced a doubt. | The excuse is gone. Bug 710 is what remains of it. |
+
+## Sound changes
+
+| Change | Why it is sound |
+| --- | --- |
+| `a_list_that_loses_the_last_save…` dropped `0 < first_step`, and `Copies` recomputes from step 0. | Both checkpoints have the same three holders. Losing all three cost both in 0.7.1 too, and losing two now costs nothing. |
+| Many tests give a new secret where half of the disks are replaced. | That is a stated change with an upgrade step, and they make the same checks of saved steps. `a_new_secret_is_needed_unless_most_disks_stay` pins where it applies. |
+| `a_woken_machine_of_an_earlier_list…` has four machines in place of three. | With three it would need a new secret, and the woken machine could then disturb nobody. |
+| On two machines, a scenario's empty or old disk now restarts both. | A new secret needs that. `of_two_disks_the_printed_command_is_the_operators_word` still checks the waiting machine's exit. |
+| Two tests of `test_nest_live.py` no longer expect `RunStopped` after a kill. | They had demanded bug 621. They still check the spikes, and the killed run's `resume`. Others provoke their refusal with `nan`, since a bad `V_reset` is now refused earlier. |
+| `test_job_script.py` feeds the script facts in place of messages. | Each old case expects the same steps, and two tests still take the facts from real ranks. |
+| A failed read or sync gives status 3, and one disk may ask before it recomputes. | It is stricter: a run on one disk could go back in silence before. |
+| The expected failures of bugs 245, 598 and 601 were replaced by tests with a real `mpirun`, dropped packets and simulated time. | The first two stand-ins lacked what the fixes act on. The third has the same times, but no real processes. The original scripts of 598 and 601 pass. |
+| Stored runs of 0.5.1 with edge files need `--accept-earlier-results`. | That release did drop a row of their file. The stored branch of 0.7.0 needs it only because its origin is missing. |
+| Tests of `rescale`, a repeated `V_m`, `compare`, the input's planes, streams, statuses, errors' classes and `resume`'s duration expect other answers. | Each had demanded a bug, or an answer that its fix changes. |
+| Random models have the quirk `shared_streams`. | It only turns a refusal off. |
+| The cases from NEST's masks have `from_script`, and the edge files' tests avoid titles such as `a`. | Both follow changes that users meet: bug 698, and the refusal of [columns such as `n_synapses`](bugs/546-ignored-parameter-columns.md). |
+| The simulation accepts failed reads in three places. | [The exemptions](exemptions-of-the-checks.md#in-the-simulation) have the verdicts. |
+| Waits for a process's end are more exact, a lease stands in for a FIFO, and paths follow the copies' new folders. | These mend the set-up, and change no check. |
+
+## Tests that nobody had seen fail
+
+With their fixes taken out, the test of [bug 557](bugs/557-posted-spikes-out-of-order.md) fails, and so do all three cases of that of [bug 642](bugs/642-sonata-drops-samples.md).
