@@ -10,7 +10,7 @@
 
 - At the start of an epoch, each disk's leader reserves what the run will store, with `fallocate` on a file without a name. If a quota ends that, the run counts its own files against the room that it got.
   This fills the quota for a moment, but only one that the run would have filled anyway. It takes at most half of the disk's free room, and 2 s. Some file systems cannot reserve, and other jobs may use the quota up later.
-- So a save of weights that meets the quota ends only the epoch. The next one reserves as much as it can. If that tells nothing, or a second save fails, it stores no more weights.
+- So a save of weights that meets the quota ends only the epoch. The next one reserves three times as much. If that tells nothing, or a second save fails, it stores no more weights.
   By itself, this would come too late for the case above: the first whole checkpoint fits, and every later one needs either as much again, or that one's copy.
 
 **What is open.** That case still stops on a single disk that cannot reserve, which the expected failure `test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint` shows.

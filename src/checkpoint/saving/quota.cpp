@@ -30,7 +30,8 @@ Quota::Quota(const Context& context, std::uint64_t wanted, std::uint64_t failure
   const Path folder = checkpoints_in(context.folder);
   std::optional<std::uint64_t> room;
   if (const std::uint64_t free = disk.free_bytes(folder); failures < most_failures && ~free != 0) {
-    const std::uint64_t more = failures > 0 ? free : wanted - std::min(wanted, bytes_at(disk, folder));
+    if (failures > 0) wanted *= 3;  // enough for the widest links
+    const std::uint64_t more = wanted - std::min(wanted, bytes_at(disk, folder));
     room = disk.room_in_quota(folder, std::min(more, free / 2));  // Others must not find the disk full.
   }
   if (room || failures > 0) limit_ = stored_bytes(context) + room.value_or(0);
