@@ -66,7 +66,7 @@ So replaced disks are either too few to pass this check themselves, or have anot
 The simulations use the program's count of the disks, but a new secret is just a cut that never ends. So they show that the rule asks in all cases that need it. The drawn histories replace machines only between two commands.
 
 - One lost or old disk of two costs a new secret on both machines, and one refused `resume` unless the user knows that. So does the loss of half of the disks of a longer list, which used to heal by itself.
-- Nothing waits. A start that rests on one disk is 2 s quicker than with the knocks.
+- The run never waits. A start that rests on one disk is 2 s quicker than with the knocks. But nobody can tell a machine with the old secret that it was replaced, so it exits only after `--timeout`.
 - On several disks, each machine writes and syncs `machine-N.json` at each start, and once more in each epoch. Each epoch on a list of machines has one more collective.
 - One new secret in 65,536 passes for a given old one, and is refused. A file system that changes a folder's inode makes it look like a copy, which costs a new secret on two disks.
 

@@ -86,6 +86,11 @@ def _is_turned_away(sleeper: Box) -> Claims:
     yield Claim("long before the timeout", time.monotonic() - begin, slice(0, 20))
 
 
+def _wake_with_the_old_secret(sleeper: Box) -> None:
+    sleeper.wake()
+    wait_until(lambda: "another secret" in sleeper.command.words_so_far(), "the sleeper to meet another")
+
+
 def waking_beside_the_successor(client: Client) -> Claims:
     subnet = _begin(client, 3)
     for index in (2, 0):
@@ -108,7 +113,10 @@ def _waking_while_the_successor_is_down(
     for box in others:
         unsettle(box)
     sleeper.take_address()
-    yield from _is_turned_away(sleeper)
+    if count == 2:
+        _wake_with_the_old_secret(sleeper)
+    else:
+        yield from _is_turned_away(sleeper)
     time.sleep(2)
     missing = [RANKS_PER_MACHINE * index + rank for rank in range(RANKS_PER_MACHINE)]
     for box in others:
@@ -116,6 +124,7 @@ def _waking_while_the_successor_is_down(
     successor.take_address()
     successor.start(RESUME)
     yield from _all_go_on(client, subnet, saved, successor)
+    yield Claim("the woken machine exits by its timeout", sleeper.command.status, 3)
 
 
 def waking_among_neighbours(client: Client) -> Claims:
@@ -150,10 +159,9 @@ def waking_where_nobody_knows(client: Client) -> Claims:
     shutil.rmtree(other.folder)
     other.start(RESUME)
     sleeper.take_address()
-    yield from _is_turned_away(sleeper)
-    # The other machine has both an empty disk and a later command, and either may be noticed first.
-    reason = re.compile("(cannot tell whether it was replaced|to a later command).* resume its successor")
-    yield Claim("it says why, and what to do", sleeper.command.finish().words, reason)
+    _wake_with_the_old_secret(sleeper)
+    yield Claim("the woken machine exits by its timeout", sleeper.command.status, 3)
+    yield Claim("it gives the other nothing", other.command.words_so_far().count("getting the model"), 0)
     successor.take_address()
     _resume_with_a_new_secret(client, subnet)
     yield from _all_go_on(client, subnet, saved, successor)
