@@ -8,13 +8,13 @@ But checkpoints name that grid's planes, and its quantum decides the bits of sta
 
 ## The options
 
-Only the last was built.
+The last was built first, and the one before it was added for weights without a bound.
 
 | Option | Verdict |
 | --- | --- |
 | Feed `Wmax` into the old formula | The quantum moves with the range, so right models would change their bits, and their stored sums would be misread. |
 | Planes for all of float32's range in every learning model | About twice the memory for sums, and a second check beside each delivery. |
-| Widen after an overflow, and go back to the last checkpoint | It needs a new kind of recovery. |
+| Widen after an overflow, and go back to the last checkpoint | Alone, it would repeat steps also where the range is known. It was expected to need a new kind of recovery, but the end of an epoch does it. |
 | Keep the old grid as the *plain* one, and give the sums other planes only where it is too narrow | A total depends only on the sum's value, so other planes change no bit. |
 
 ## The design
@@ -39,8 +39,17 @@ Seconds for 400 ms of 10 million synapses from parrots at 20 Hz, on one thread. 
 | The same with `Wmax` 1e9 and a tiny `lambda` | 0.80 (0.96) | 1.03 (1.10) | Wider |
 | Likewise, as doubles onto `iaf_psc_delta` | 6.2 (9.7) | 5.4 (12.9) | Wider |
 
+## Weights without a bound
+
+`stdp_pl_synapse_hom` has no bound. Its sums begin with room for 65,536 weights of 16 times the initial size, or of 16 if that is more.
+The rule's fixed point, `alpha` to the power of 1/(`mu` − 1), would be a guess, and near `mu` = 1 it would slow down models that never get there.
+
+- In a model that learns, the first overflow ends the epoch. The next builds all engines with room for any float32, and recovers as after a fault. Only a second overflow stops the run.
+- A sum overflows when it is delivered, and its neuron notices that later. So a save looks at the pending sums too, and ends the epoch before an inexact one is saved.
+- Nothing about this is stored. A later command begins narrow, and repeats the steps up to its first overflow. The widest sums' memory is not in the plan.
+- The reference, `verify` and a branch's reading of its origin's input always take the widest sums.
+
 ## What remains
 
-`stdp_pl_synapse_hom` has no bound. Its sums have room for 65,536 weights of 16 times the initial size, or of 16 if that is more, and a run stops visibly beyond that.
-The rule's fixed point, `alpha` to the power of 1/(`mu` − 1), would be a guess, and near `mu` = 1 it would slow down models that never get there.
+A checkpoint of an earlier release may hold a sum that had overflowed and not yet arrived. If that is finite, wider sums take it as it is, though its last digits are rounded.
 For drawn weights, the limit holds 65,536 of the 99.9% quantile, and at least four of the largest possible draw.

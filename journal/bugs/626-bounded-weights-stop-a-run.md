@@ -10,4 +10,5 @@
 
 **Test.** `tests/cli/test_input_limits.py`: `the_sums_have_room_for_weights_that_learn_up_to_their_bound`.
 
-**Still open** for `stdp_pl_synapse_hom`, which has no bound from which the range could follow. The expected failure is `the_sums_have_room_for_weights_that_learn_without_a_bound`.
+**Without a bound.** The range of `stdp_pl_synapse_hom` cannot be known beforehand, so a run whose sums overflow goes back to its last checkpoint with the widest ones.
+The tests are `the_sums_have_room_for_weights_that_learn_without_a_bound`, and `a_script_goes_on_when_weights_without_a_bound_outgrow_their_sums` in `tests/python/test_weight_ranges.py`.

@@ -4,7 +4,6 @@ import shutil
 from array import array
 
 import pytest
-from known_bugs import demand, open_bug
 from lab import ROOT
 
 MODEL = """
@@ -84,14 +83,20 @@ def test_the_sums_have_room_for_weights_that_learn_up_to_their_bound(lab, neuron
     assert sent.count("\n") == relayed.count("\n") > 0
 
 
-@open_bug(626, "weights that a power law lets grow far stop a run below the stated limit of input")
-def test_the_sums_have_room_for_weights_that_learn_without_a_bound(lab):
-    (lab.path / "m.toml").write_text(GROWING.format(neuron="iaf_psc_exp", bound=1))
-    rule = ("model=stdp_pl_synapse_hom", "params={ lambda = 100, alpha = 0 }")
-    options = [word for each in rule for word in ("--set", f"synapse_type.L.{each}")]
-    done = lab.call("run", "m.toml", "--out", "run", *options, expect=None)
-    demand("summed exactly" not in done.stderr, done.stderr)
-    assert done.returncode == 0, done.stderr
+@pytest.mark.parametrize("stop", [None, 19, 29], ids=["at once", "saved before", "saved on its way"])
+def test_the_sums_have_room_for_weights_that_learn_without_a_bound(lab, stop):
+    text = GROWING.format(neuron="iaf_psc_exp", bound=1).replace("stdp_synapse", "stdp_pl_synapse_hom")
+    text += 'recorder = [{ name = "R", model = "multimeter", target = "E", record_from = ["I_syn_ex"] }]'
+    (lab.path / "m.toml").write_text(text.replace("Wmax = 1, lambda = 0.3", "lambda = 100"))
+    done = lab.call("run", "m.toml", "--out", "run", "--processes", 3, "--duration", stop or 40)
+    assert ("more room for learned weights" in done.stderr) == (stop != 19)
+    if stop:  # The last spikes are on their way, so the gain changes nothing.
+        gain = ("--set", "projection.0.gain=2") if stop == 29 else ()
+        lab.call("branch", "run", "--out", "branch", "--duration", 40, *gain)
+        lab.call("resume", "run", "--processes", 1, "--duration", 40)
+        lab.call("compare", "run", "branch")
+    lab.check(model="m.toml")
+    lab.call("verify", "run")
 
 
 def test_sums_that_were_saved_without_that_room_go_on_alike(lab):

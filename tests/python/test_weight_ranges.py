@@ -76,3 +76,16 @@ def test_the_gain_with_which_an_earlier_release_made_room_does_not_reach_a_branc
     same = branch(origin, 70)
     call("resume", origin, "--duration", "70")
     call("compare", origin, same)
+
+
+@pytest.mark.parametrize("first_ms", [19, 22, 30])
+def test_a_script_goes_on_when_weights_without_a_bound_outgrow_their_sums(first_ms, tmp_path):
+    synapses, meter = network(tmp_path, "stdp_pl_synapse_hom", 1.0, **{"lambda": 100.0, "alpha": 0.0})
+    nest.Simulate(first_ms)
+    nest.Simulate(45 - first_ms)
+    assert sum(synapses.weight) > 2**26
+    synapses.weight = 1e12
+    nest.Simulate(10)
+    assert meter.events["times"].tolist() == list(range(1, 55))
+    nest.ResetKernel()
+    assert_equals_reference(tmp_path / "run-1")

@@ -6,6 +6,7 @@
 #include "launch/folder/checks/label.hpp"
 #include "launch/rank/calibration.hpp"
 #include "launch/rank/saved_changes.hpp"
+#include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "spikemux/hubs.hpp"
 
@@ -52,13 +53,19 @@ BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, Worke
       workers_(workers),
       monitor_(monitor),
       balances_(job.settings.balances && communicator.machines().count() > 1),
-      options_(job.settings.engine) {}
+      options_(job.settings.engine) {
+  options_.on_overflow = [this] { go_back_for_wider_sums(); };
+}
 
 Digest BalancedEngine::connect() {
   monitor_.on_join();
   // Only now, when all ranks are there to hear of it.
   if (!job_.misfit.empty()) throw Fault("without the evicted machines, " + job_.misfit);
   const TimePoint began = Clock::now();
+  if (agree_on_sums() && sim::can_widen_sums(model())) {
+    forget_engine();
+    widened_ = sim::with_widest_sums(job_.model);
+  }
   Shares shares = options_.shares;
   if (balances_) {
     agree_on_shares();
@@ -69,15 +76,30 @@ Digest BalancedEngine::connect() {
   return as_begun(job_.manifest, engine_->connect());
 }
 
+void BalancedEngine::go_back_for_wider_sums() {
+  if (!sim::can_widen_sums(model())) return;
+  has_overflowed_ = true;
+  communicator_.end_epoch();
+  throw EpochEnded("the sums need more room");
+}
+
+bool BalancedEngine::agree_on_sums() {
+  const unsigned own = has_overflowed_ || needs_widest_sums_ ? 1 : 0;
+  if (all_reduce(communicator_, Channel::main, {own}, Reduction::max)[0] == 0) return false;
+  if (!std::exchange(needs_widest_sums_, true) && communicator_.rank() == 0)
+    monitor_.on_notice("going on from the last checkpoint with more room for learned weights");
+  return true;
+}
+
 std::optional<Placement> BalancedEngine::placement() const {
-  return options_.placement(job_.model, communicator_.size());
+  return options_.placement(model(), communicator_.size());
 }
 
 void BalancedEngine::load(Step step, ItemReader& items) {
   if (const auto& origin = job_.manifest.origin; origin && job_.manifest.origins_log && step == origin->step)
     require_same_changes(communicator_, step, items, job_.manifest.origins_log, origin->folder);
-  if (!sim::BranchItems::are_needed(job_.model, step)) return engine_->load(step, items);
-  sim::BranchItems changed(job_.model, placement().value(), communicator_, items);
+  if (!sim::BranchItems::are_needed(model(), step)) return engine_->load(step, items);
+  sim::BranchItems changed(model(), placement().value(), communicator_, items);
   engine_->load(step, changed);
 }
 
@@ -116,7 +138,7 @@ void BalancedEngine::agree_on_shares() {
 
 BalancedEngine::NumberedShares BalancedEngine::calibrate() {
   const Rank processes = communicator_.size();
-  const CalibrationSize size = calibration_size(job_.model, job_.settings.engine, processes, workers_.size());
+  const CalibrationSize size = calibration_size(model(), job_.settings.engine, processes, workers_.size());
   const auto own_span = static_cast<std::uint64_t>(size.span.count());
   const Duration span(all_reduce(communicator_, Channel::main, {own_span}, Reduction::max)[0]);
   if (span == Duration()) return {agreed_.number + 1, equal_shares(processes)};
@@ -170,7 +192,7 @@ void BalancedEngine::build(Shares shares) {
   options_.hubs = agreed_.hubs;
   steps_ = 0;
   const Monitor::Building building(monitor_);
-  engine_.emplace(job_.model, communicator_, workers_, options_);
+  engine_.emplace(model(), communicator_, workers_, options_);
   const std::chrono::duration<double> copying(static_cast<double>(state_bytes()) * save_and_load_s_per_byte);
   move_time_ = Clock::now() - began + save_and_load_time + std::chrono::duration_cast<Duration>(copying);
 }
@@ -179,7 +201,7 @@ void BalancedEngine::rebuild(const std::function<void()>& edit) {
   communicator_.barrier(Channel::main);  // No rank needs the old exchange any more.
   forget_engine();
   edit();
-  engine_.emplace(job_.model, communicator_, workers_, options_).connect();
+  engine_.emplace(model(), communicator_, workers_, options_).connect();
 }
 
 Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
@@ -187,8 +209,7 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   if (!judge_) return engine_->advance(interval, ballot, record);
   const TimePoint now = Clock::now();
   if (!period_) period_ = {now, interval.first - 1, computed()};
-  const bool is_short =
-      interval.last - period_->step < least_intervals_per_period * job_.model.interval_steps;
+  const bool is_short = interval.last - period_->step < least_intervals_per_period * model().interval_steps;
   if (is_short || now - period_->time < move_time_ / 2) ballot.any |= period_goes_on;
   const Ballot tally = engine_->advance(interval, ballot, record);
   if ((tally.any & period_goes_on) == 0) compare_times(interval.last);
@@ -199,7 +220,7 @@ void BalancedEngine::compare_times(Step step) {
   const PeriodStart start = *std::exchange(period_, {});
   const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
                               job_.largest_share};
-  const double periods_left = static_cast<double>(job_.model.last_step - step) / (step - start.step);
+  const double periods_left = static_cast<double>(model().last_step - step) / (step - start.step);
   if (auto move = judge_->note(gather(communicator_, own), periods_left)) {
     agreed_ = {agreed_.number + 1, std::move(move->shares), agreed_.hubs, move->patience};
     monitor_.set_moving(true);

@@ -34,6 +34,8 @@ class BalancedEngine final : public PortionedSimulation {
   void rebuild(const std::function<void()>& edit);
   /// Before connect(), which then builds for the job's model as it is by then.
   void forget_engine();
+  /// Collective. Whether learned weights have outgrown any rank's sums, so that all need the widest.
+  bool agree_on_sums();
 
   /// With the times and counts of the engines before the present one.
   sim::EngineStats stats() const;
@@ -58,6 +60,9 @@ class BalancedEngine final : public PortionedSimulation {
     Duration computed{};
   };
 
+  const sim::Model& model() const { return widened_ ? *widened_ : job_.model; }
+  /// Ends the epoch, if the next can have wider sums.
+  void go_back_for_wider_sums();
   void agree_on_shares();
   NumberedShares calibrate();
   std::vector<Machine> pick_hubs(std::span<const Capacity> ranks, Duration interval);
@@ -72,6 +77,9 @@ class BalancedEngine final : public PortionedSimulation {
   Monitor& monitor_;
   bool balances_;
   sim::EngineOptions options_;
+  bool has_overflowed_ = false;        // on this rank
+  bool needs_widest_sums_ = false;     // as agreed
+  std::optional<sim::Model> widened_;  // in place of the job's, if that lacks them
   std::optional<sim::Engine> engine_;
   sim::EngineStats earlier_;
   std::uint64_t steps_ = 0;  // of the present engine

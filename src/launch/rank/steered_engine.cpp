@@ -101,11 +101,16 @@ Digest SteeredEngine::connect() {
   return as_begun(job_.manifest, mix(mix(first_.digest + sim::numerics_version) + job_.manifest.slice_steps));
 }
 
+sim::Model SteeredEngine::unedited_model() const {
+  return changeable(has_widest_sums_ ? sim::with_widest_sums(first_) : first_, job_.manifest.slice_steps);
+}
+
 void SteeredEngine::agree_on_build() {
   const auto most = all_reduce(communicator_, Channel::main, {builds_, ~builds_}, Reduction::max);
-  if (most[0] == ~most[1] || builds_ == 0) return;
+  const bool had_widest_sums = std::exchange(has_widest_sums_, balanced_.agree_on_sums());
+  if ((most[0] == ~most[1] || builds_ == 0) && had_widest_sums == has_widest_sums_) return;
   balanced_.forget_engine();
-  model() = changeable(first_, job_.manifest.slice_steps);
+  model() = unedited_model();
   builds_ = 0;
 }
 
@@ -137,7 +142,7 @@ void SteeredEngine::go_to(Step step) {
     director_->rewind();
   }
 
-  sim::Model edited = changeable(first_, job_.manifest.slice_steps);
+  sim::Model edited = unedited_model();
   std::uint64_t builds = 0;
   while (goal_.passed < step) {
     const Order order = next_order();

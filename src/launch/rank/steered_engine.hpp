@@ -42,8 +42,9 @@ class SteeredEngine final : public Simulation {
   sim::Model& model() { return job_.model; }
   sim::Engine& engine() { return balanced_.engine(); }
 
+  sim::Model unedited_model() const;
   /// Only engines for the same weights can be connected, and a restarted rank knows only the first model. So
-  /// if the ranks differ, all go back to that.
+  /// if the ranks differ, or need wider sums, all go back to that.
   void agree_on_build();
   /// Gives the model the edits that the state of that step includes.
   void go_to(Step step);
@@ -88,6 +89,7 @@ class SteeredEngine final : public Simulation {
   Totals earlier_totals_;        // of the engines that edits have replaced
   Totals loaded_totals_;         // this rank's share
   std::uint64_t builds_ = 0;     // the model's edits that needed one
+  bool has_widest_sums_ = false;
   bool has_begun_ = false;
   TimePoint next_look_;
 };

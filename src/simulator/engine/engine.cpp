@@ -49,6 +49,7 @@ class Engine::Impl final : public Replayer {
         communicator_(communicator),
         workers_(workers),
         audit_(options.audit),
+        on_overflow_(options.on_overflow),
         network_(model, communicator, workers, options),
         input_(network_.geometry(), network_.grid(), workers, network_.synapses_by_port()),
         neurons_(network_, workers, input_),
@@ -106,7 +107,7 @@ class Engine::Impl final : public Replayer {
 
   void save(ItemWriter& items, Slices slices) {
     deliver_all();
-    items_.save(items, slices);
+    if (!items_.save(items, slices)) on_overflow_();
   }
 
   bool learns() const { return neurons_.history() != nullptr; }
@@ -422,6 +423,7 @@ class Engine::Impl final : public Replayer {
   [[noreturn]] void fail_on(Spike own) {
     const std::uint64_t key = own.step == 0 ? ~std::uint64_t{0} : std::uint64_t{own.step} << 32 | own.source;
     const std::uint64_t first = all_reduce(communicator_, Channel::main, {key}, Reduction::min)[0];
+    on_overflow_();
     throw InputError(
         overflow_message(model_, {static_cast<Step>(first >> 32), static_cast<SourceId>(first)}));
   }
@@ -430,6 +432,7 @@ class Engine::Impl final : public Replayer {
   Communicator& communicator_;
   Workers& workers_;
   bool audit_;
+  std::function<void()> on_overflow_;
   bool records_all_ = records_all();
   Network network_;
   PortInputs input_;

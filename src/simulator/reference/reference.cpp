@@ -1,19 +1,12 @@
 #include "simulator/reference/reference.hpp"
 
 #include "simulator/changes/edit.hpp"
+#include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/reference/network.hpp"
 #include "simulator/reference/recorders.hpp"
 
 namespace spikemux::sim {
 namespace {
-
-/// With room for any weight that a script may set, the sums need no other planes on the way.
-Model with_widest_sums(Model model) {
-  for (Projection& each : model.projections) {
-    if (learns(model.synapse_types[each.type])) each.past_range = std::numeric_limits<float>::max();
-  }
-  return model;
-}
 
 /// The whole model, as the entries of its log so far have left it.
 class Course {
@@ -108,7 +101,7 @@ class Course {
 
 ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& record, LogReader* log) {
   const TimePoint start = std::chrono::steady_clock::now();
-  Course course(log != nullptr ? with_widest_sums(model) : model, audit, log);
+  Course course(with_widest_sums(model), audit, log);
   const TimePoint built = std::chrono::steady_clock::now();
   for (Step step = 1; step <= model.last_step; ++step) course.make_step(step, record);
   const TimePoint ended = std::chrono::steady_clock::now();

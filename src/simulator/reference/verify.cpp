@@ -1,5 +1,6 @@
 #include "simulator/reference/verify.hpp"
 
+#include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/reference/network.hpp"
 
 namespace spikemux::sim {
@@ -111,7 +112,7 @@ Verdict verify_spikes(const Model& model, std::span<const SourceId> sample, Step
                       const NextSpikes& next, Workers& workers) {
   std::vector<bool> is_sampled(model.neurons());
   for (const SourceId neuron : sample) is_sampled[neuron] = true;
-  const InputGrid grid(model);
+  const InputGrid grid(with_widest_sums(model));
   const Wiring wiring(model, [&](SourceId target) -> bool { return is_sampled[target]; });
 
   std::vector<std::unique_ptr<Follower>> followers(std::min<std::size_t>(workers.size(), sample.size()));

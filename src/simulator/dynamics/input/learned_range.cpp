@@ -29,6 +29,19 @@ double learned_range(const Model& model, const Projection& projection) {
 
 double range_of_set_weight(double magnitude) { return std::ldexp(magnitude, plastic_room); }
 
+Model with_widest_sums(Model model) {
+  for (Projection& each : model.projections) {
+    if (learns(model.synapse_types[each.type])) each.past_range = FLT_MAX;
+  }
+  return model;
+}
+
+bool can_widen_sums(const Model& model) {
+  return std::ranges::any_of(model.projections, [&](const Projection& each) {
+    return learns(model.synapse_types[each.type]) && each.past_range < FLT_MAX;
+  });
+}
+
 void keep_learned_ranges(Model& model) {
   for (Projection& each : model.projections) each.past_range = with_initial_weights(model, each);
 }

@@ -16,6 +16,11 @@ double learned_range(const Model& model, const Projection& projection);
 /// For a weight that a script sets. It leaves room to grow, so that rising values need few builds.
 double range_of_set_weight(double magnitude);
 
+/// With room for any weight that learning or a script may give. Its sums are slower.
+Model with_widest_sums(Model model);
+/// Whether with_widest_sums() would change the model.
+bool can_widen_sums(const Model& model);
+
 /// Before a synapse type changes: makes the present ranges those of the past.
 void keep_learned_ranges(Model& model);
 /// Notes that weights of the type are set, up to that magnitude. Returns whether that changes the grid.

@@ -17,7 +17,7 @@ NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, P
     stored_input_.emplace_back(network.geometry(), network.grid(), network.model().sum_keys.own, input[port]);
 }
 
-void NeuronItems::save(ItemWriter& items, Slices slices) {
+bool NeuronItems::save(ItemWriter& items, Slices slices) {
   const Step now = input_.now();
   saves_link_ = slices != 0 && slices != all_slices;
   saved_volleys_.reset();
@@ -29,7 +29,12 @@ void NeuronItems::save(ItemWriter& items, Slices slices) {
   read_learned_weights(network_, workers_, save, slices, &list_room_);
   if (slices == all_slices) list_room_ = {};
   saved_volleys_.reset();
-  for (Scratch& scratch : scratch_) scratch.tile_input.clear();
+  bool is_exact = true;
+  for (Scratch& scratch : scratch_) {
+    scratch.tile_input.clear();
+    is_exact &= std::exchange(scratch.is_exact, true);
+  }
+  return is_exact;
 }
 
 void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<const double> weights,
@@ -38,7 +43,7 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   const std::uint32_t position = share_.first_position(worker) + index;
   const std::uint32_t in_tile = index % geometry.tile_size();
   const SourceId neuron = share_.neurons()[position];
-  auto& [item, tile_input] = scratch_[worker];
+  auto& [item, tile_input, is_exact] = scratch_[worker];
   item.clear();
   ByteWriter out(item);
   out.array(weights);
@@ -51,7 +56,7 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
       tile_input.resize(neurons_.tile_at(position).ports());
       for (Port port = 0; port < tile_input.size(); ++port) {
         tile_input[port].resize(neurons_.neurons_of(position >> geometry.tile_bits).size());
-        stored_input_[port].save(worker, position >> geometry.tile_bits, tile_input[port]);
+        is_exact &= stored_input_[port].save(worker, position >> geometry.tile_bits, tile_input[port]);
       }
     }
     for (Port port = 0; port < ports; ++port) out.raw(tile_input[port][in_tile]);

@@ -16,8 +16,8 @@ class NeuronItems {
  public:
   NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input);
 
-  /// All spikes must have passed their synapses.
-  void save(ItemWriter& items, Slices slices);
+  /// All spikes must have passed their synapses. Returns whether all pending sums are exact.
+  bool save(ItemWriter& items, Slices slices);
   /// The pending input must be empty, and at the items' step. What the spikes in flight bring is not added.
   void load(ItemReader& items, bool is_brief);
   /// Goes back to step 0.
@@ -27,6 +27,7 @@ class NeuronItems {
   struct alignas(64) Scratch {
     Bytes item;
     std::vector<std::vector<Bytes>> tile_input;  // by port, of the tile that is being saved
+    bool is_exact = true;
   };
 
   void save_neuron(Worker worker, std::uint32_t index, std::span<const double> weights, ItemWriter& items);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/state/stored_input.hpp"
 #include "simulator/model/branches/lineage.hpp"
@@ -34,7 +35,7 @@ OriginSynapses::OriginSynapses(const Model& branch, const std::function<bool(Sou
     : branch_(branch),
       origin_(branch.origin->model),
       step_(branch.origin->step),
-      grid_(origin_),
+      grid_(with_widest_sums(origin_)),
       apart_(with_types_apart(origin_)),
       in_flight_(std::move(in_flight)),
       has_fired_(origin_.neurons()),

@@ -82,12 +82,13 @@ StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, s
                          PendingInput& input)
     : geometry_(geometry), input_(input), grid_(grid), fixed_bits_(fixed_bits) {}
 
-void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
+bool StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
   queue_kept_rows(input_, worker, tile);
   const Step now = input_.now(worker);
   for (Bytes& bytes : neurons) bytes.clear();
   std::vector<KeyedRow> rows;
   Bytes key_scratch;
+  bool is_exact = true;
   for (Interval steps{0, now}; steps.last - now < geometry_.max_delay;) {
     steps = geometry_.part_of_window(steps.last + 1, now + geometry_.max_delay);
     input_.peek(worker, tile, steps.first, [&](SumBlock& block) {
@@ -97,6 +98,9 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
         for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
           const std::uint64_t key =
               std::uint64_t{arrival - now} << ahead_shift_for(grid_, fixed_bits_) | sign;
+          // The other planes carry into the first.
+          for (const double sum : std::span(block.sums_of(arrival, sign != 0, 0), neurons.size()))
+            is_exact &= grid_.is_exact(0, sum);
           for (std::size_t plane = 0; plane < planes; ++plane)
             rows.emplace_back(fixed_bits_ > 0 || !grid_.is_plain() ? key : key | plane << 1,
                               block.sums_of(arrival, sign != 0, plane), key_scratch);
@@ -106,6 +110,7 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
     });
   }
   for (Bytes& bytes : neurons) ByteWriter(bytes).varint(0);
+  return is_exact;
 }
 
 void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {

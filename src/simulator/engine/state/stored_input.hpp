@@ -30,8 +30,8 @@ class StoredInput {
   StoredInput(const InputGeometry& geometry, const InputGrid& grid, std::uint8_t fixed_bits,
               PendingInput& input);
 
-  /// Fills `neurons`, which has an element for each of the tile's.
-  void save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const;
+  /// Fills `neurons`, which has an element for each of the tile's. Returns whether all sums are exact.
+  bool save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const;
   /// For all ports of a neuron.
   static void save_nothing(Port ports, ByteWriter& out) {
     for (Port port = 0; port < ports; ++port) out.varint(0);
