@@ -1,5 +1,6 @@
 """Finds the spikemux program and calls it."""
 
+import ctypes
 import io
 import json
 import os
@@ -28,7 +29,7 @@ from .sigterm import is_main_thread, sigterm_passed_on_to
 
 PathLike = str | os.PathLike[str]
 
-MEMORY = "/dev/shm"
+MFD_CLOEXEC = 1
 POLL_S = 0.5
 KEPT_LINES = 20
 MOST_COMMAND_BYTES = 100_000  # Linux takes 128 kB in one argument.
@@ -79,8 +80,11 @@ def _word(value: object) -> str:
 
 
 def file_for_messages() -> IO[bytes]:
-    """It has no name. It is in memory, since the message may be that TMPDIR is full."""
-    return tempfile.TemporaryFile(buffering=0, dir=MEMORY if os.access(MEMORY, os.W_OK) else None)
+    """It has no name. It is in memory and in no folder, since the message may be that one is full."""
+    # A Python that was built for an old C library lacks `os.memfd_create`.
+    if (descriptor := ctypes.CDLL(None, use_errno=True).memfd_create(b"messages", MFD_CLOEXEC)) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return open(descriptor, "r+b", buffering=0)
 
 
 def pass_on_notes(messages: str) -> None:

@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+MOST_LINKS = 40  # That Linux follows.
+
 
 @contextmanager
 def _draft_in(folder: Path) -> Iterator[Path]:
@@ -57,8 +59,23 @@ def replacing(file: Path) -> Iterator[Path]:
         draft.replace(file)
 
 
+def _descriptor_named(file: Path) -> int | None:
+    """Such as 1 for /dev/stdout."""
+    for _ in range(MOST_LINKS):
+        if not file.is_symlink():
+            break
+        if file.parent.resolve() == Path("/proc/self/fd").resolve():
+            return int(file.name)
+        file = file.parent / file.readlink()
+    return None
+
+
 def replace_text(file: Path, text: str, is_durable: bool = True) -> None:
     """If it `is_durable`, a power loss too leaves the old text or the new one."""
+    if (descriptor := _descriptor_named(file)) is not None:  # The stream's other text must stay.
+        with open(descriptor, "w", encoding="utf-8", closefd=False) as stream:
+            stream.write(text)
+        return
     syncs = is_durable and not is_special(file)
     with replacing(file) as draft:
         draft.write_text(text, encoding="utf-8")

@@ -1,15 +1,20 @@
 """A call that fails or is interrupted leaves the script's files, events and noise as they were."""
 
 import contextlib
+import errno
+import io
+import multiprocessing
 import os
 import random
 import signal
 import tempfile
+from pathlib import Path
 
 import numpy as np
 import pytest
 import spikemux.nest as nest
 from spikemux.nest import live
+from spikemux.nest.boundary import noting_refusals
 from spikemux.nest.recording import Recording
 from test_nest_detours import CHANGES, network
 from test_nest_interrupts import ctrl_c_raises  # noqa: F401
@@ -112,6 +117,60 @@ def test_a_file_that_the_script_keeps_open_shows_each_trial(tmp_path):
             assert len(times) == results()[1][0] - count and began < times[0] and times == sorted(set(times))
 
 
+@pytest.mark.parametrize("node", [2, 3])
+def test_a_disk_without_room_to_overwrite_shared_blocks_keeps_all_files(node, tmp_path, monkeypatch):
+    class SharedBlocks(io.FileIO):
+        """Of its old text, only the first 100 bytes can be overwritten."""
+
+        def write(self, data):
+            if 100 <= self.tell() < size:
+                raise OSError(errno.ENOSPC, "no space")
+            return super().write(data[: 100 - self.tell()] if self.tell() < 100 else data)
+
+    def opening(path, mode="r", buffering=-1, *more, real=Path.open, **keys):
+        if (path, mode) != (shared, "r+b"):
+            return real(path, mode, buffering, *more, **keys)
+        return io.BufferedRandom(SharedBlocks(path, "r+")) if buffering else SharedBlocks(path, "r+")
+
+    results = recorded(tmp_path / "data", may_overwrite=True)
+    nest.Simulate(200)
+    shared = tmp_path / f"data/spike_recorder-{node}-0.dat"
+    before, size = results(), shared.stat().st_size
+    monkeypatch.setattr(Path, "open", opening)
+    with pytest.raises(OSError, match="no space"):
+        nest.Simulate(400)
+    assert results() == before
+
+
+def test_a_sigterm_while_files_are_overwritten_leaves_only_one_trial_in_them(tmp_path):
+    def play(name, at_each_file):
+        recorded(tmp_path / name, may_overwrite=True)
+        nest.Simulate(50)
+        Recording.lines = lambda *given, real=Recording.lines: at_each_file.pop()() or real(*given)
+        nest.Simulate(50)
+
+    def outcome(name, at_second_file):
+        fork = multiprocessing.get_context("fork")
+        (child := fork.Process(target=play, args=(name, [at_second_file, lambda: None]))).start()
+        child.join()
+        return child.exitcode, {file.name: file.read_text() for file in (tmp_path / name).iterdir()}
+
+    start()
+    ended = outcome("ended", lambda: signal.raise_signal(signal.SIGTERM))
+    assert ended == (-signal.SIGTERM, outcome("plain", lambda: None)[1])
+
+
+@pytest.mark.parametrize("end", [nest.Cleanup, nest.ResetKernel])
+def test_a_file_that_is_renamed_after_prepare_gets_the_later_events(end, tmp_path):
+    results = recorded(tmp_path / "data", may_overwrite=False)
+    nest.Prepare()
+    moved = (tmp_path / "data/spike_recorder-2-0.dat").rename(tmp_path / "moved")
+    nest.Run(50)
+    assert results()[-1] == {"spike_recorder-3-0.dat": moved.read_text()}
+    end()
+    assert str(moved) not in map(os.path.realpath, Path("/proc/self/fd").iterdir())
+
+
 # Each is mended after the call that it was wrong for.
 SLIPS = [("spikes", "rate"), ("noise", "std"), ("drift", "std"), ("shared", "rate")]
 
@@ -152,3 +211,12 @@ def test_the_programs_reason_arrives_although_tmpdir_is_full(monkeypatch):
     monkeypatch.setattr(tempfile, "TemporaryFile", temporary_file)
     with pytest.raises(ValueError, match="I_e"):
         nest.Simulate(1)
+
+
+def test_a_refusal_is_given_and_noted_although_all_folders_are_full(monkeypatch):
+    start()
+    nest.Create("iaf_psc_exp", params={"I_e": np.inf})
+    monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: io.FileIO(os.devnull, "w+"))
+    with noting_refusals() as refusals, contextlib.suppress(Exception):
+        nest.Simulate(1)
+    assert "I_e" in str(list(refusals))

@@ -12,7 +12,9 @@ import spikemux.nest as nest
 from random_scripts import Script
 from spikemux.nest import kernel
 from spikemux.nest.server import Server
+from test_nest_failed_calls import interrupted
 from test_nest_history import kept_run
+from test_nest_interrupts import ctrl_c_raises  # noqa: F401
 from test_nest_live import SEEDS, group, no_program_is_left, start  # noqa: F401
 
 FORK = multiprocessing.get_context("fork")
@@ -96,3 +98,18 @@ def die_once_the_changes_are_sent():
 @pytest.mark.parametrize("end", [cancel_the_job, die_once_the_changes_are_sent])
 def test_the_last_changes_are_logged_once(end, tmp_path):
     assert_log_as_after_a_plain_end("; ".join(CHANGES[:-1]), end, tmp_path)
+
+
+@pytest.mark.parametrize("end", [die, lambda: (nest.ResetKernel(), die())], ids=["killed", "ended"])
+def test_a_change_after_an_undone_simulate_is_kept(end, tmp_path):
+    def script(fails):
+        neurons = nest.Create("iaf_psc_exp", 2)
+        nest.Simulate(10)
+        if fails:
+            with interrupted():
+                nest.Simulate(50)
+        neurons.I_e = 5.0
+
+    run_killed(lambda: (script(fails=True), end()), tmp_path / "undone")
+    run_killed(lambda: (script(fails=False), end()), tmp_path / "plain")
+    assert log_in(tmp_path / "undone") == log_in(tmp_path / "plain")

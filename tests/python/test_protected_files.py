@@ -91,3 +91,14 @@ def test_a_script_refuses_a_short_secret_before_it_runs(tmp_path):
     options = ("--hosts", "127.0.0.1:1,127.0.0.1:2", "--host-index", "1", "--secret-file", "secret")
     result = run_text("print('ran')", *options, "--timeout", "1", folder=tmp_path)
     assert (result.returncode, result.stdout) == (2, "") and "too short" in result.stderr
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_a_save_to_a_redirected_stream_keeps_its_other_text(mode, network, tmp_path):
+    with open(tmp_path / "log", mode) as log:
+        (tmp_path / "stdout").symlink_to(f"/dev/fd/{log.fileno()}")
+        print("before", file=log, flush=True)
+        network.save(tmp_path / "stdout")
+        print("after", file=log)
+    text = network.save(tmp_path / "model.toml").read_text()
+    assert (tmp_path / "log").read_text() == f"before\n{text}after\n"

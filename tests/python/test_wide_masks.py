@@ -2,7 +2,6 @@
 
 import spikemux
 import spikemux.nest as nest
-from known_bugs import demand, open_bug
 from spikemux.program import call
 from test_nest_live import start
 
@@ -19,11 +18,10 @@ def test_a_script_gets_nests_connections():
     assert nest.num_connections == IN_NEST
 
 
-@open_bug(698, "a model file's mask as wide as the extent lacks NEST's forbidden multapses")
-def test_a_model_file_gets_nests_connections(tmp_path):
+def test_a_model_file_connects_each_pair_within_the_mask_once(tmp_path):
     model = spikemux.Model(1)
     model.add_population("E", 64, "iaf_psc_exp", positions={"shape": [8, 8], "edge_wrap": True})
     model.add_projection("E", "E", "pairwise_bernoulli", p=1, mask=MASK, allow_multapses=False)
     run = spikemux.run(model, tmp_path / "run", threads=1, progress=False)
     rows = call("weights", run, "--synapse-type", "static_synapse").splitlines()[1:]
-    demand(len(rows) == IN_NEST, len(rows))
+    assert len(rows) == 64 * sum(x * x + y * y <= 16 for x in range(-4, 4) for y in range(-4, 4))

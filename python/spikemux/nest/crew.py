@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import socket
 from contextlib import suppress
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import NoReturn
 from ..errors import RunStopped, error_for
 from ..model import Table
 from ..program import as_options, file_for_messages, program_path
-from .detached import start_detached
+from .detached import has_news, start_detached
 from .errors import unsupported
 from .scratch import Scratch
 
@@ -24,11 +25,19 @@ class Crew:
         self.machines = 0  # Of the latest run.
         self.was_stopped = False  # Whether that has ended on request.
         self._questions = 0
-        options = as_options(run_options | {"keep": keeps_runs})
-        with file_for_messages() as memory:
-            held = (memory.fileno(),)
-            self._socket, _ = start_detached(["crew", *options, "--memory", *held], held=held, revives=True)
+        self._options = as_options(run_options | {"keep": keeps_runs})
+        self._memory = file_for_messages()
+        self._start_chief()
         self._answer()
+
+    def _start_chief(self) -> None:
+        """Its shell replaces a killed one at once. If that is gone too, the script's next word does."""
+        held = (self._memory.fileno(),)
+        self._socket, _ = start_detached(["crew", *self._options, "--memory", *held], held=held, revives=True)
+
+    def _replace_chief(self) -> None:
+        with self._socket:
+            self._start_chief()
 
     def begin_run(self, number: int) -> Table:
         """Waits for the other machines. Gives the options with which this one must start the run."""
@@ -47,7 +56,9 @@ class Crew:
 
     def end(self, exit_status: int) -> None:
         if self._is_own:
-            with self._socket, suppress(ConnectionError):
+            if has_news(self._socket, 0, select.POLLHUP):
+                self._replace_chief()
+            with self._memory, self._socket, suppress(ConnectionError):
                 self._send({"end": exit_status})
                 while self._socket.recv(MOST_PACKET_BYTES):
                     continue
@@ -59,6 +70,15 @@ class Crew:
     def _ask(self, question: Table) -> Table:
         if not self._is_own:
             raise unsupported("simulating, or reading state or weights, in a worker on several machines")
+        try:
+            return self._ask_once(question)
+        except RunStopped:
+            if not has_news(self._socket, 0, select.POLLHUP):
+                raise
+        self._replace_chief()
+        return self._ask_once(question)
+
+    def _ask_once(self, question: Table) -> Table:
         self._questions += 1
         with suppress(ConnectionError):
             self._send(question | {"number": self._questions})

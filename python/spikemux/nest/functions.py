@@ -360,7 +360,7 @@ def Run(t: float) -> None:
 def Cleanup() -> None:
     if current().preparation is None:
         raise NESTError("Cleanup needs a Prepare before it")
-    current().preparation = None
+    current().clean_up()
 
 
 @contextmanager

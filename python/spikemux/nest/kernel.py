@@ -27,6 +27,7 @@ from .new_state import NewState
 from .nodes import Nodes
 from .options import Options
 from .parameters import Parameter
+from .pending import on_failure
 from .preparation import Preparation
 from .recorders import Recorders
 from .settings import Settings
@@ -70,9 +71,16 @@ class Kernel:
         with ExitStack() as pending:
             preparation = self._prepare(pending)
             self.recorders.write({}, pending)
+            on_failure(pending, preparation.held_files.close)
+            self.recorders.hold_files(preparation.held_files)
             with uninterrupted():
                 pending.close()
                 self.preparation = preparation
+
+    def clean_up(self) -> None:
+        preparation, self.preparation = self.preparation, None
+        if preparation:
+            preparation.held_files.close()
 
     def run(self, duration_ms: float) -> None:
         if not self.preparation:
@@ -129,6 +137,7 @@ class Kernel:
 
     def release(self) -> None:
         """Drops its files, events and models. A script may keep collections, which need only the rest."""
+        self.clean_up()
         kept = ("options", "settings", "nodes", "listing")
         self.__dict__ = {name: value if name in kept else None for name, value in vars(self).items()}
         self.listing = Listing(self.nodes, self.settings)

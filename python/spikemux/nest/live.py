@@ -6,6 +6,7 @@ started and taken there.
 """
 
 import re
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -40,6 +41,7 @@ from .transcript import Transcript
 from .windows import MOST_STEPS
 
 MOST_RETRIES = 2  # Of one call, on the same machines.
+RETRY_PAUSE_S = 10  # Before each but the first, since a disk's or a port's fault may last for a while.
 EDIT_NAME = "the change"  # In the program's messages.
 RESUME_ADVICE = re.compile(r"\nspikemux: to go on: .*")  # It is of no use for a temporary folder.
 
@@ -145,13 +147,13 @@ class LiveRun:
 
     def leave_changes(self) -> None:
         """For a kept run. To send each at once would rebuild synapses and take streams of noise each time."""
-        if not (self._is_kept and self._is_in_step):
+        if not (self._is_kept and self._settings.step > 0):
             return
         with suppress(InputError, Mistake), on_trial() as pending:  # The next change may mend the model.
             document, state = self._script.present_model(pending)
             text = edit_between(self._latest, document, state, self._settings, is_brief=True)
             self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
-            if not self._is_in_step:
+            if text and not self._is_in_step:  # As after an undone call, whose run is ahead of the script.
                 self._retrying(self._catch_up)
             self._parting_edit.leave(self._settings.step, text)
 
@@ -223,6 +225,8 @@ class LiveRun:
                     raise
                 failures.append(machines)
                 self._was_lost = self._settings.step > 0
+                if failures.count(machines) > 1 and not server.was_killed:
+                    time.sleep(RETRY_PAUSE_S)
 
     @contextmanager
     def _caught_up(self) -> Iterator[Server]:

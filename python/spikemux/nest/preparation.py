@@ -1,5 +1,6 @@
 """NEST goes on with what it computed in Prepare. A Run in which that would show is refused."""
 
+from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
@@ -39,6 +40,7 @@ class Preparation:
     """What a script has changed since Prepare."""
 
     def __init__(self, settings: Settings) -> None:
+        self.held_files = ExitStack()
         self._settings = settings
         self._addition: str | None = None
         self._old: dict[Creation, dict[str, list[Any]]] = {}

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from ..nest_rules.sections import multimeter_keys, window
 from .arrivals import Arrivals
 from .devices import Devices
+from .event_files import EventFiles
 from .links import Link
 from .memo import Memo
 from .meters import MeterSection
@@ -126,6 +127,15 @@ class Recorders:
     def write(self, events: dict[int, Events], pending: ExitStack) -> None:
         for node, recording in self.of_node.items():
             recording.write(events.get(node), pending)
+        for files in self._files():
+            files.replace_old_text(pending)
+
+    def hold_files(self, until: ExitStack) -> None:
+        for files in self._files():
+            files.hold(until)
+
+    def _files(self) -> list[EventFiles]:
+        return [each.files for each in self.of_node.values() if each.files]
 
     def fetch(
         self, harvest: Harvest, record: Arrivals | None, sections: list[MeterSection]

@@ -105,6 +105,10 @@ class Recording:
         if self._files:
             self._files.write(self._lines_by_thread(events) if events else repeat(iter(())), pending)
 
+    @property
+    def files(self) -> EventFiles | None:
+        return self._files
+
     def _lines_by_thread(self, events: Events) -> Iterator[Iterator[str]]:
         threads = self._thread_of(events["senders"])
         for thread in range(self._settings.values["local_num_threads"]):

@@ -184,8 +184,23 @@ class Chief {
     throw Fault(why);
   }
 
+  /// The disk's fault that has ended the run may still last.
   Packet dismiss_run(const Path& folder) {
     order_run(0);
+    Reminder reminder(5s);
+    for (const Duration began = link_.clock();; turn()) {
+      try {
+        return learn_from_run(folder);
+      } catch (const Error& error) {
+        const Duration waited = link_.clock() - began;
+        if (waited > settings_.timeout) throw;
+        if (has_question()) throw Superseded();
+        if (reminder.due(waited)) mention(fmt::format("{}; trying again", error.what()));
+      }
+    }
+  }
+
+  Packet learn_from_run(const Path& folder) {
     if (!has_manifest(folder)) return {{"was_stopped", false}};
     const RunStatus status = read_run_status(folder);
     MachineSet evicted;

@@ -1,0 +1,49 @@
+"""A script on several machines outlasts a fault that lasts for a while, or that follows another."""
+
+import errno
+import mmap
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from script_machines import NETWORK, SERVED, Machines, alone, wait_until
+from spikemux.program import program_path
+from test_nest_machine_faults import AGAIN
+
+SPELL_CALLS = 1 << 30
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_some_seconds_of_read_errors_on_one_machine_cost_only_time(index, tmp_path, monkeypatch):
+    text = NETWORK + "trial()\nrest()\ntrial()\ntrial()"
+    expected = alone(text, tmp_path)
+    (fault := tmp_path / "fault").mkdir()
+    links = {"under": tmp_path / f"machine-{index}/kept", "site": "none", "nth": 1, "error": errno.EIO}
+    for name, value in (links | {"spell": SPELL_CALLS, "spell-of": "open *"}).items():
+        (fault / name).symlink_to(str(value))
+    with (fault / "counts").open("w+b") as file:
+        file.truncate(8)
+        counts = memoryview(mmap.mmap(file.fileno(), 8)).cast("i")
+    mocks = Path(program_path()).parents[1] / "tests/cli/mocks"
+    monkeypatch.setenv("LD_PRELOAD", str(mocks / "libfailing_calls.so"))
+    monkeypatch.setenv("MOCK_FAILING_CALLS", str(fault))
+    with Machines(tmp_path, text, 2, "--out", "kept", "--checkpoint-every", "10") as machines:
+        with machines.resting():
+            counts[0] = 1
+        wait_until((fault / "failed").exists)
+        time.sleep(5)
+        counts[1] = SPELL_CALLS
+        assert machines.ends() == [expected, SERVED]
+
+
+def test_a_chief_that_is_killed_with_its_shell_is_replaced_too(tmp_path):
+    text = NETWORK + "trial()\nrest()\n" + AGAIN + "nest.ResetKernel()\nrest()\n"
+    with Machines(tmp_path, text, 2) as machines:
+        for _ in range(2):
+            with machines.resting():
+                [chief] = machines.processes(0, "crew")
+                os.killpg(os.getpgid(chief), signal.SIGKILL)
+                wait_until(lambda: not machines.processes(0, "crew"))
+        assert machines.ends() == [alone(text, tmp_path), SERVED]
