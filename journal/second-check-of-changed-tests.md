@@ -1,7 +1,7 @@
 # A second check of the tests that changed after 0.7.1
 
 A fault test's limits, timing, workload and seed may not be changed to make it pass. A test that was itself wrong is replaced by one as strict, and someone else checks that.
-A model that had written none of the changes read them, from `5655f286` to `84fd26be`. Nobody has checked its own changes, which are listed here too.
+A model that had written none of the changes read them, from `5655f286` to `18362e66`. Nobody has checked its own changes, which are listed here too.
 
 ## What had become looser
 
@@ -46,6 +46,9 @@ Any change of the library's disk calls or messages shifts a seed's history, so a
 | The expected failures of bugs 245, 598 and 601 were replaced by tests with a real `mpirun`, dropped packets and simulated time. | The first two stand-ins lacked what the fixes act on. The third has the same times, but no real processes. The original scripts of 598 and 601 pass. |
 | Stored runs of 0.5.1 with edge files need `--accept-earlier-results`. | That release did drop a row of their file. The stored branch of 0.7.0 needs it only because its origin is missing. |
 | Tests of `rescale`, a repeated `V_m`, `compare`, the input's planes, streams, statuses, errors' classes and `resume`'s duration expect other answers. | Each had demanded a bug, or an answer that its fix changes. |
+| The expected failures of bugs 601, 626, 634, 635 and 661 were rewritten with their fixes. | Their earlier forms pass too, in one run each. |
+| Tests of shared random numbers use stream 4 in place of 1. | Stream 1 is now an old position, and a new case demands that it shares nothing. The first case of bug 575 is now refused, and that bug stays open. |
+| A woken machine of two exits by its timeout, and no longer says why. | With the old secret it can hear nobody. It must still give nothing, and exit with 3. |
 | Random models have the quirk `shared_streams`. | It only turns a refusal off. |
 | The cases from NEST's masks have `from_script`, and the edge files' tests avoid titles such as `a`. | Both follow changes that users meet: bug 698, and the refusal of [columns such as `n_synapses`](bugs/546-ignored-parameter-columns.md). |
 | The simulation accepts failed reads in three places. | [The exemptions](exemptions-of-the-checks.md#in-the-simulation) have the verdicts. |
@@ -54,3 +57,4 @@ Any change of the library's disk calls or messages shifts a seed's history, so a
 ## Tests that nobody had seen fail
 
 With their fixes taken out, the test of [bug 557](bugs/557-posted-spikes-out-of-order.md) fails, and so do all three cases of that of [bug 642](bugs/642-sonata-drops-samples.md).
+So do the new tests of bugs 598 and 601.
