@@ -6,6 +6,7 @@ import time
 
 import pytest
 from cluster import Cable, Cluster, kill_all
+from gates import Gates
 from known_bugs import demand, open_bug
 from lab import until
 from test_cut_off_witness import begin, first_step_of, waiting_resume
@@ -185,6 +186,18 @@ def test_a_run_that_was_copied_whole_needs_no_new_secret(lab):
     cluster.stop(runs)
     for folder in cluster.folders:
         shutil.copytree((lab.path / folder).rename(lab.path / f"old-{folder}"), lab.path / folder)
+    cluster.finish()
+
+
+def test_a_run_that_was_copied_whole_needs_none_after_a_crash_between_its_first_marks(lab, monkeypatch):
+    cluster = Cluster(lab, 2).run_until(50)
+    for folder in cluster.folders:
+        shutil.copytree((lab.path / folder).rename(lab.path / f"old-{folder}"), lab.path / folder)
+    with Gates(lab, monkeypatch).closed("sync", "disk1/record/saved") as reached:
+        runs = [cluster.resume(each, "--duration", 70) for each in cluster.all]
+        reached()
+        until(lambda: [*lab.path.glob("run/record/*.running")], "the first disk's mark")
+        kill_all(runs)
     cluster.finish()
 
 

@@ -8,8 +8,8 @@ namespace {
 template <class Each, class Visit>
 void for_each_number(Each& standing, Visit visit) {
   const auto each = [&](auto&... field) { (visit(field), ...); };
-  each(standing.listed, standing.disk, standing.epoch, standing.joined, standing.missed, standing.disks,
-       standing.is_at_rest, standing.is_copy, standing.is_gathered);
+  each(standing.listed, standing.disk, standing.epoch, standing.joined, standing.joined_itself,
+       standing.missed, standing.disks, standing.is_at_rest, standing.is_copy, standing.is_gathered);
 }
 
 /// A copy in a machine's place says nothing of that machine, unless the whole run was copied.
@@ -17,8 +17,9 @@ std::vector<Standing> those_that_reached(Epoch epoch, std::span<const Standing> 
   std::vector<Standing> found;
   std::ranges::copy_if(folders, std::back_inserter(found),
                        [&](const Standing& each) { return each.has_reached(epoch); });
-  if (std::ranges::any_of(found, [](const Standing& each) { return !each.is_copy && !each.is_gathered; }))
-    std::erase_if(found, [](const Standing& each) { return each.is_copy && !each.is_gathered; });
+  if (std::ranges::any_of(found,
+                          [&](const Standing& each) { return !each.is_copy_in(epoch) && !each.is_gathered; }))
+    std::erase_if(found, [&](const Standing& each) { return each.is_copy_in(epoch) && !each.is_gathered; });
   return found;
 }
 

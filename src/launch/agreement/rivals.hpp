@@ -26,6 +26,7 @@ struct Standing {
   Digest disk = 0;                  ///< Differs between the folders of a generation.
   Epoch epoch = 0;                  ///< Of the folder's mark. Without one, it has taken no part yet.
   Epoch joined = 0;                 ///< All folders note an epoch before any has a mark of it.
+  Epoch joined_itself = 0;          ///< A copy has the other from its original.
   Epoch missed = 0;                 ///< One that it knows to have begun without it, since its mark.
   Machine disks = 0;                ///< Of the mark's epoch. 0 if that is not known.
   SecretTraces secret = {};         ///< Likewise.
@@ -35,6 +36,8 @@ struct Standing {
 
   /// Whether it has taken part in that epoch, or in a later one.
   bool has_reached(Epoch wanted) const { return epoch >= wanted || (joined >= wanted && missed < wanted); }
+  /// Whether only its original was in an epoch that it has reached.
+  bool is_copy_in(Epoch reached) const { return is_copy && (epoch >= reached || joined_itself < reached); }
 
   void put(ByteWriter& writer) const;
   static Standing get(ByteReader& reader);

@@ -68,6 +68,7 @@ void for_each_key(Each& standing, Visit visit) {
   visit("tried", standing.tried);
   visit("epoch", standing.epoch);
   visit("joined", standing.joined);
+  visit("joined_itself", standing.joined_itself);
   visit("missed", standing.missed);
   visit("secret", standing.secret);
   visit("at_rest", standing.is_at_rest);
@@ -92,6 +93,7 @@ Standing standing_in(const Path& file, Epoch epoch) try {
   Standing earlier;
   for_each_key(earlier, [&](const char* key, auto& field) { json["earlier"].at(key).get_to(field); });
   earlier.joined = std::max(earlier.joined, latest.joined);
+  earlier.joined_itself = latest.is_copy ? 0 : std::max(earlier.joined_itself, latest.joined);
   earlier.is_copy |= latest.is_copy;
   if (!latest.evicted.empty()) latest.tried.insert(latest.evicted);
   if (earlier.listed == latest.listed) earlier.tried.merge(latest.tried);
