@@ -15,5 +15,7 @@ B gets other values in each. Remove A and give B `stream = 1`, and both become t
 So a gap in the old positions is refused, and the message says to put the population back. That also refuses `stream = 1` on a lone population, which 0.7.1 took as a wish for new values.
 If two or more populations are removed, an old position can exceed the number that remain. It then cannot be told from a stream of the population's own, and gives new values.
 
+The same holds if a population that came before has a high stream, since that does not tell where it stood. A tester showed this (729): with the streams 1000, 1 and 1001, swapping the outer two changes the middle one's values. The swapped file is a released model too, with those values.
+
 **Tests.** `tests/cli/test_draws.py`: `a_moved_population_keeps_its_values_with_its_old_position_as_its_stream`, `an_old_position_behind_a_removed_population_is_refused`,
 and the expected failure `a_population_keeps_its_values_when_earlier_ones_are_removed`.

@@ -10,6 +10,6 @@
 It compares that with the conductance at which the old solver's shortest span was still rough: 900,000 nS with the default parameters. Such a run is refused until it is accepted, and then goes on with today's solver.
 A quirk would have put a further coefficient on the hot path, only to keep an error.
 
-It is an estimate, since the input that arrived decides. A parrot that relays thousands of spikes in a step could pass the bound unnoticed. A strict bound would doubt ordinary runs.
+It is an estimate, since the input that arrived decides. Sources that all fire more than four times within `tau_syn` could pass the bound unnoticed. A strict bound would doubt ordinary runs.
 
 **Test.** The case `conductances` in `tests/cli/test_earlier_mistakes.py`.

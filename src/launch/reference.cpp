@@ -99,7 +99,8 @@ void fit_to_stored_run(Request& request) {
   const Path folder = file.parent_path().parent_path();
   if (file != model_folder(folder) / model_name) return;
   const std::optional<Manifest> stored = readable_manifest(folder);
-  if (stored && stored->options.contains("duration"))
+  if (!stored || (stored->has_changes() && !stored->script_end)) return;  // Its log tells.
+  if (stored->options.contains("duration"))
     request.options.emplace("duration", stored->options.at("duration"));
 }
 
@@ -107,9 +108,9 @@ void fit_to_stored_run(Request& request) {
 
 int simulate_reference(Request request) {
   request.options.emplace("threads", "1");
+  fit_to_stored_run(request);
   const std::optional<Path> log = request.changes;
   const sim::LogPlace end = log ? fit_to_log(*log, request) : sim::LogPlace();
-  if (!log) fit_to_stored_run(request);
   const std::string resume = fmt::format("{} resume {}", request.program, shell_word(request.folder));
   Session session(std::move(request), {.role = Role::rank, .command = random_id(), .resume_command = resume},
                   true);

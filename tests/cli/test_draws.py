@@ -201,6 +201,7 @@ def test_a_moved_population_keeps_its_values_with_its_old_position_as_its_stream
 def test_an_old_position_behind_a_removed_population_is_refused(lab):
     refusal = lab.call("plan", write_populations(lab, {"B": 1}), expect=2).stderr
     assert "depend on the size of the population that had position 0" in refusal
+    assert "put 'B' back behind" in refusal
 
 
 @open_bug(575, "a population's values cannot be kept once an earlier one is removed")
@@ -252,3 +253,22 @@ def test_a_later_twin_may_join_one_with_a_delay_for_each_target(lab, model, dela
         sent = [step for step in trains[neuron + 37] if step in window]
         assert len(sent) > 5
         assert sent in ([step - lag for step in trains[neuron] if step - lag in window] for lag in range(21))
+
+
+@pytest.mark.parametrize(
+    "late",
+    [
+        'model = "poisson_generator"\nrate = 900\nstart = 900',
+        'model = "inhomogeneous_poisson_generator"\nrate_times = [900]\nrate_values = [900]',
+    ],
+)
+def test_a_late_twin_changes_no_earlier_spike(lab, late):
+    section = '[[stimulus]]\ntarget = "A"\ndraws.stream = 1000\n'
+    early = "".join(
+        f'{section}model = "poisson_generator"\nrate = 900\ndelay = {delay}\nneurons = {[*neurons]}\n'
+        for delay, neurons in ((2, range(1, 20)), (3, range(20, 38)))
+    )
+    joined = f"{early}{section}delay = 1\n{late}\n"
+    assert spikes_of_a(lab, "alone", early) == spikes_of_a(lab, "run", joined) != []
+    lab.call("resume", "run", "--duration", 950, "--processes", 2)
+    lab.check(model="model.toml")

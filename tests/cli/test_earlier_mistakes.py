@@ -191,6 +191,13 @@ def test_a_gain_that_met_a_scripts_weights_is_found_behind_a_plain_branch(lab, p
     assert reason in lab.status().get("earlier_results", "")
 
 
+def test_an_extended_kept_run_equals_the_reference_of_its_log(lab):
+    stored(lab, "script-current")
+    lab.call("resume", "run", *LONGER)
+    lab.call("reference", "run/model/model.toml", "--changes", "run/model/changes.log", "--out", "ref")
+    lab.call("compare", "run", "ref")
+
+
 def test_a_branch_that_070_made_of_a_lost_script_is_doubted(lab):
     stored(lab, "script-070-branch")
     assert "at another step" in lab.call("resume", "run", *LONGER, expect=2).stderr

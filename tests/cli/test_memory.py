@@ -231,12 +231,16 @@ LONG_MODELS = {
     f"spike_times = {[step / 10 for step in range(1, 101)]}\n",
     "sections": '[[projection]]\nsource = "E"\ntarget = [{}]\nrule = "fixed_indegree"\nindegree = 9\n'
     'weight.distribution = "normal"\nweight.mean = 1\nweight.std = 0.1\n',
+    "expressions": '[[projection]]\nsource = [1]\ntarget = [{}]\nrule = "one_to_one"\n'
+    'weight = "redraw(normal(87, 8), min = 0) * exp(-abs(source_index - target_index) / 100)"\n',
+    "twins": '[[stimulus]]\nmodel = "poisson_generator"\ntarget = "E"\nrate = 1\nstart = {0}\n'
+    'draws.stream = 99999\ndelay = "uniform(1, 2.{0})"\n',
 }
 
 
 @pytest.mark.parametrize("kind", LONG_MODELS)
 def test_a_long_model_file_takes_what_is_planned(lab, kind):
-    sections = "".join(map(LONG_MODELS[kind].format, range(1, 10_001)))
+    sections = "".join(map(LONG_MODELS[kind].format, range(1, 1001 if kind == "twins" else 10_001)))
     write_model(lab, 10, 10_000, 'model = "iaf_psc_exp"', more=sections)
     plan, taken = plan_and_run(lab, "run", "--processes", 2, "--threads", 1)
     assert taken["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.25)

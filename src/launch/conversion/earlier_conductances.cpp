@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "launch/conversion/earlier_neurons.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/dynamics/input/projection_needs.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -19,16 +18,21 @@ struct Extremes {
   double capacitance = sim::infinity;
   double shortest_tau = sim::infinity;
   double longest_tau = 0;
+  double initial = 0;  ///< Of either conductance.
 
   Extremes(const sim::Model& model, const sim::Population& population) {
     for (const sim::NeuronParameter& parameter : population.model->parameters) {
-      const bool is_tau = parameter.name.starts_with("tau_syn");
-      if (!is_tau && parameter.name != "C_m") continue;
-      sim::for_batches_of(distinct_neurons(population), [&](std::span<const SourceId> neurons) {
-        const auto [low, high] = std::ranges::minmax(parameter_values(model, population, parameter, neurons));
-        double& least = is_tau ? shortest_tau : capacitance;
-        least = std::min(least, low);
+      const bool is_tau = parameter.name.starts_with("tau_syn"), is_capacitance = parameter.name == "C_m";
+      if (!is_tau && !is_capacitance && parameter.name != "g_ex" && parameter.name != "g_in") continue;
+      const auto* law = std::get_if<sim::Distribution>(&population.parameters.at(parameter.key));
+      const bool is_one = law != nullptr && law->kind == sim::Distribution::Kind::constant;
+      const sim::NeuronRange neurons = {population.neurons.first, is_one ? 1 : population.neurons.size};
+      sim::for_batches_of(neurons, [&](std::span<const SourceId> some) {
+        const auto [low, high] = std::ranges::minmax(parameter_values(model, population, parameter, some));
+        if (is_capacitance) capacitance = std::min(capacitance, low);
+        if (is_tau) shortest_tau = std::min(shortest_tau, low);
         if (is_tau) longest_tau = std::max(longest_tau, high);
+        if (parameter.is_initial) initial = std::max(initial, high);
       });
     }
   }
@@ -59,24 +63,46 @@ double piled_weights(const sim::StimulusSignal& signal, double step_ms, double t
   return most;
 }
 
-double most_conductance(const sim::Model& model, sim::NeuronRange neurons, double tau_ms) {
-  const auto reaches = [&](sim::NeuronRange other) {
-    return other.contains(neurons.first) || neurons.contains(other.first);
+std::uint32_t overlap_of(sim::NeuronRange a, sim::NeuronRange b) {
+  const SourceId first = std::max(a.first, b.first), end = std::min(a.first + a.size, b.first + b.size);
+  return end > first ? end - first : 0;
+}
+
+/// What a neuron's input piles up to within `tau_ms`. For a parrot that counts spikes, which it all relays.
+double most_input(const sim::Model& model, const sim::Population& target, double tau_ms, int relays = 2) {
+  const bool counts = target.model->counts_spikes;
+  std::map<const sim::Population*, double> relayed;
+  const auto spikes_of = [&](sim::NeuronRange sources) {
+    double most = 1;
+    for (const sim::Population& each : model.populations) {
+      if (relays == 0 || !each.model->counts_spikes || overlap_of(each.neurons, sources) == 0) continue;
+      if (!relayed.contains(&each)) relayed[&each] = most_input(model, each, tau_ms, relays - 1);
+      most = std::max(most, relayed[&each]);
+    }
+    return most;
   };
   double sum = 0;
   for (const sim::Projection& each : model.projections) {
+    if (overlap_of(each.targets, target.neurons) == 0) continue;
     const sim::ProjectionBounds bounds = bounds_of(model, each);
-    if (!reaches(each.targets) || bounds.expected_connections == 0) continue;
-    const sim::Needs needs = needs_of(model, each, bounds);
-    sum += std::ceil(bounds.expected_connections / target_count(each)) *
-           std::max(needs.large, learned_range(model, each));
+    if (bounds.expected_connections == 0) continue;
+    const double weight =
+        counts ? 1 : std::max(needs_of(model, each, bounds).large, learned_range(model, each));
+    sum += std::ceil(bounds.expected_connections / target_count(each)) * weight * spikes_of(each.sources);
   }
+  // Of the stimuli that reach only some neurons, one gets its share of all, and the strongest.
+  double strongest = 0;
   for (const sim::Stimulus& each : model.stimuli) {
-    if (reaches(each.targets.range) && !std::holds_alternative<sim::Current>(each.signal))
-      sum +=
-          large_magnitude_of(each.weight) * std::max(1.0, piled_weights(each.signal, model.step_ms, tau_ms));
+    const double reached = std::min<double>(overlap_of(each.targets.range, target.neurons),
+                                            static_cast<double>(each.targets.size()));
+    if (reached == 0 || std::holds_alternative<sim::Current>(each.signal)) continue;
+    const double piled = (counts ? 1 : large_magnitude_of(each.weight)) *
+                         std::max(1.0, piled_weights(each.signal, model.step_ms, tau_ms));
+    const double share = reached / target.neurons.size;
+    sum += share * piled;
+    strongest = std::max(strongest, (1 - share) * piled);
   }
-  return SumGrid::volleys * sum;
+  return sum + strongest;
 }
 
 }  // namespace
@@ -85,7 +111,7 @@ bool has_extreme_conductances(const sim::Model& model) {
   return std::ranges::any_of(model.populations, [&](const sim::Population& population) {
     if (population.model->name != "iaf_cond_exp") return false;
     const Extremes extremes(model, population);
-    return most_conductance(model, population.neurons, extremes.longest_tau) >
+    return SumGrid::volleys * (extremes.initial + most_input(model, population, extremes.longest_tau)) >
            extremes.most_followed(model.step_ms);
   });
 }

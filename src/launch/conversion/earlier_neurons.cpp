@@ -12,6 +12,17 @@ bool varies(const sim::NeuronValue& value) {
   return law == nullptr || law->kind != sim::Distribution::Kind::constant;
 }
 
+/// The first stands for all, if they differ at most in their current and their initial state.
+sim::NeuronRange distinct_neurons(const sim::Population& population) {
+  const auto counts = [&](const sim::NeuronParameter& each) {
+    return !each.is_initial && each.name != "I_e" && varies(population.parameters.at(each.key));
+  };
+  const auto varies_in_a_port = [](const auto& entry) { return std::ranges::any_of(entry.second, varies); };
+  const bool differ = std::ranges::any_of(population.model->parameters, counts) ||
+                      std::ranges::any_of(population.port_parameters, varies_in_a_port);
+  return {population.neurons.first, differ ? population.neurons.size : 1};
+}
+
 /// Tries each quirk on some neurons of a model.
 class Trial {
  public:
@@ -42,16 +53,6 @@ class Trial {
 };
 
 }  // namespace
-
-sim::NeuronRange distinct_neurons(const sim::Population& population) {
-  const auto counts = [&](const sim::NeuronParameter& each) {
-    return !each.is_initial && each.name != "I_e" && varies(population.parameters.at(each.key));
-  };
-  const auto varies_in_a_port = [](const auto& entry) { return std::ranges::any_of(entry.second, varies); };
-  const bool differ = std::ranges::any_of(population.model->parameters, counts) ||
-                      std::ranges::any_of(population.port_parameters, varies_in_a_port);
-  return {population.neurons.first, differ ? population.neurons.size : 1};
-}
 
 sim::Quirks quirks_of_neurons(const sim::Model& model) {
   Trial trial(model);

@@ -6,9 +6,6 @@
 
 namespace spikemux::conversion {
 
-/// The first stands for all, if they differ at most in their current and their initial state.
-sim::NeuronRange distinct_neurons(const sim::Population& population);
-
 /// The quirks with which some neuron of the model would have other coefficients.
 sim::Quirks quirks_of_neurons(const sim::Model& model);
 /// The same for the neurons that an edit has just renewed.

@@ -23,12 +23,16 @@ namespace {
 using launch::Manifest;
 using sim::Quirk;
 
+struct FoundOrigin : Manifest {
+  Path folder;
+};
+
 struct StoredRun {
   const Path& folder;
   const Manifest& manifest;
   const StoredText& text;
-  sim::Model model;                ///< As its release read it.
-  std::optional<Manifest> origin;  ///< Judged, if the very run that it branched from is still in its place.
+  sim::Model model;                   ///< As its release read it.
+  std::optional<FoundOrigin> origin;  ///< Judged, if that very run is in its place, or beside this one.
 
   bool has_scripts_origin() const { return manifest.origins_log || (origin && origin->has_changes()); }
 
@@ -50,13 +54,13 @@ sim::Model model_as_run(const StoredText& text, const Manifest& manifest) {
   return launch::as_stored(std::move(model), text.copy, manifest);
 }
 
-std::optional<Manifest> judged_origin(const Path& own_folder, const Manifest& branch) try {
+std::optional<FoundOrigin> judged_origin(const Path& own_folder, const Manifest& branch) try {
   if (!branch.origin || branch.origins_run == 0) return {};
   for (const Path& folder : {branch.origin->folder, own_folder / ".." / branch.origin->folder.filename()}) {
-    auto origin = unless_denied([&]() -> std::optional<Manifest> {
+    auto origin = unless_denied([&]() -> std::optional<FoundOrigin> {
       const std::optional<Manifest> found = launch::readable_manifest(folder);
       if (!found || found->run != branch.origins_run) return {};
-      return judged(folder, *found);
+      return FoundOrigin{judged(folder, *found), folder};
     });
     if (origin) return origin;
   }
@@ -95,7 +99,7 @@ bool may_have_model_of_another_step(const StoredRun& run) {
            read_file(run.text.copy / sim::origin_name) == read_file(run.text.copy / sim::origin_given_name);
   }
   if (!run.origin->has_changes()) return false;
-  const Path copy = launch::model_folder(manifest.origin->folder);
+  const Path copy = launch::model_folder(run.origin->folder);
   const sim::ChangedModel right = sim::changed_model(copy, manifest.origin->step);
   toml::table wanted = sim::parse_document(right.text, copy, {});
   for (const auto& idle : right.idle_gains) {  // which another row judges

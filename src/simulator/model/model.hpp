@@ -212,8 +212,9 @@ struct Stimulus {
   /// One for each target, by ascending id. If not empty, they count and the distribution only spans them.
   std::vector<double> listed_weights;
   std::vector<double> listed_delays_ms;
-  /// Of a Poisson stimulus whose first twin has other delays. It sends what it would with those.
-  std::shared_ptr<const Stimulus> first_twin;
+  /// The Poisson twins that begin to send before it, in that order, if any has other delays. To each target
+  /// it sends what it would with the delay of the first that has that target's counterpart.
+  std::vector<std::shared_ptr<const Stimulus>> earlier_twins;
   std::string origin;
 };
 

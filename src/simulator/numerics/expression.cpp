@@ -232,7 +232,10 @@ Expression::TermId Expression::add(Operation operation, std::vector<TermId> oper
 }
 
 void Expression::finish() {
-  std::vector<Column<double>> inputs(inputs_.size());
+  // An aligned block for each expression would leave a hole in the heap that the next one does not fit.
+  thread_local std::vector<Column<double>> inputs;
+  inputs.resize(inputs_.size());
+  terms_.shrink_to_fit();
   Sites sites;
   sites.size = column_capacity;
   std::iota(sites.counters.begin(), sites.counters.end(), 0);
@@ -250,6 +253,12 @@ void Expression::finish() {
       sample_.largest = std::max(sample_.largest, std::abs(value));
     }
   }
+}
+
+std::size_t Expression::bytes() const {
+  constexpr std::size_t small_blocks = 64;  // a term's operands and its possible values
+  return sizeof *this + inputs_.size() * sizeof(ExpressionInput) +
+         terms_.size() * (sizeof(Term) + small_blocks);
 }
 
 ValueRange Expression::range_within(std::span<const ExpressionInput> inputs) const {

@@ -56,6 +56,7 @@ class Expression {
   const Term& term(TermId id) const { return terms_[id]; }
   const Term& whole() const { return terms_.back(); }
   const Sample& sample() const { return sample_; }
+  std::size_t bytes() const;
   bool has_random_terms() const { return streams_ != 0; }
   bool has_inputs() const { return read_inputs_ != 0; }
   bool reads(std::size_t input) const { return (read_inputs_ >> input & 1) != 0; }

@@ -64,11 +64,18 @@ StimulusSynapses::StimulusSynapses(const Model& model, const Stimulus& stimulus,
 }
 
 TwinsDelays::TwinsDelays(const Model& model, const Stimulus& stimulus, std::span<const SourceId> targets) {
-  if (!stimulus.first_twin || targets.empty()) return;
+  if (stimulus.earlier_twins.empty() || targets.empty()) return;
   const auto first_of = [](const Stimulus& twin) { return twin.draws.value_or(Draws()).first_neuron; };
-  std::vector<SourceId> counterparts(targets.begin(), targets.end());
-  for (SourceId& each : counterparts) each += first_of(*stimulus.first_twin) - first_of(stimulus);
-  delays_ = delays_of(model, *stimulus.first_twin, counterparts);
+  delays_ = delays_of(model, stimulus, targets);
+  for (auto nth = stimulus.earlier_twins.size(); nth-- > 0;) {
+    const Stimulus& twin = *stimulus.earlier_twins[nth];
+    std::vector<SourceId> counterparts(targets.begin(), targets.end());
+    for (SourceId& each : counterparts) each += first_of(twin) - first_of(stimulus);
+    const std::vector<Step> delays = delays_of(model, twin, counterparts);
+    for (std::size_t i = 0; i < delays.size(); ++i) {
+      if (twin.targets.contains(counterparts[i])) delays_[i] = delays[i];
+    }
+  }
   if (std::ranges::min(delays_) == std::ranges::max(delays_)) delays_ = std::vector{delays_.front()};
 }
 

@@ -23,7 +23,7 @@ struct StimulusSynapses {
   Step max_delay = 0;
 };
 
-/// The delays that the Stimulus::first_twin has for the counterparts of some targets. Empty without one.
+/// The delays that count for some targets, by the Stimulus::earlier_twins. Empty without those.
 class TwinsDelays {
  public:
   TwinsDelays() = default;

@@ -14,6 +14,7 @@
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/engine/plan/block_plan.hpp"
 #include "simulator/engine/plan/fullest.hpp"
+#include "simulator/engine/plan/model_bytes.hpp"
 #include "simulator/engine/plan/recording_bytes.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/model/members.hpp"
@@ -38,8 +39,6 @@ constexpr double kept_edge_bytes = 10;
 constexpr double saved_list_bytes = 3 * sizeof(double);
 /// Measured: the buffers of a save with many weights.
 constexpr double most_saving_bytes = 5e6;
-/// Measured: a section in the model, and what the wiring or a drive keeps of it.
-constexpr double section_bytes = 3000;
 /// A spike history holds a horizon after each source's last spike, and no plan can know when those are.
 constexpr double history_s = 2;
 
@@ -287,12 +286,9 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       std::min(most_saving_bytes, census.learning * sizeof(double));
   const double built =
       census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
-  const auto sections =
-      static_cast<double>(model.populations.size() + model.projections.size() + model.stimuli.size());
   result.peak_rss =
-      model.parsed_bytes + sections * section_bytes + space_bytes(model) +
-      (patches > 1 ? patch_bytes(model) : 0) + process_bytes + workers * worker_bytes +
-      neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
+      model_bytes(model, parts) + space_bytes(model) + (patches > 1 ? patch_bytes(model) : 0) +
+      process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
   const double cells = 2 * ports.mean * neurons * geometry.max_delay;

@@ -120,7 +120,7 @@ class Digester {
     if (!s.listed_weights.empty()) (*this)(std::string_view("weight"), s.listed_weights);
     if (!s.listed_delays_ms.empty()) (*this)(std::string_view("delay"), s.listed_delays_ms);
     add(s.draws);
-    if (s.first_twin) (*this)(std::string_view("twins"));
+    if (!s.earlier_twins.empty()) (*this)(std::string_view("twins"));
     for (const EarlierNoise& e : s.earlier)
       (*this)(std::string_view("earlier"), e.mean, e.std, e.tau_ms, e.period, e.periods, e.pause,
               std::optional(e.draws));

@@ -35,14 +35,12 @@ void find_old_places(Model& model) {
       first += population.neurons.size;
       ++next;
     } else if (draws && has_moved) {
-      throw InputError(
-          fmt::format("{}: stream {} cannot keep the random parameters of population '{}', since those "
-                      "depend on the size "
-                      "of the population that had position {}; put that one back with stream = {}, or give "
-                      "'{}' a stream of "
-                      "{} or more for new values",
-                      population.origin, stream, population.name, next, next, population.name,
-                      std::max<std::size_t>(model.populations.size() + 1, 1000)));
+      throw InputError(fmt::format(
+          "{0}: stream {1} cannot keep the random parameters of population '{2}', since those depend on the "
+          "size of the population that had position {3}, and none has stream {3}; put '{2}' back behind the "
+          "populations that came before it, or give it a stream of {4} or more for new values",
+          population.origin, stream, population.name, next,
+          std::max<std::size_t>(model.populations.size() + 1, 1000)));
     }
   }
 }

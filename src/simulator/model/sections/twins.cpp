@@ -30,13 +30,16 @@ bool has_one_delay(const Stimulus& each) {
 }
 bool takes_sections_stream(const Distribution& value) { return !is_constant(value) && !value.draws; }
 
-bool draws_spikes(const StimulusSignal& signal) {
-  const auto exceeds = [](const Stretches& rates, double least) {
-    return std::ranges::any_of(rates, [&](const Stretch& each) { return each.value > least; });
+/// The first step for which it draws spikes. Past max_step if there is none.
+std::int64_t first_drawing_step(const StimulusSignal& signal) {
+  constexpr std::int64_t never = std::int64_t{max_step} + 1;
+  const auto first_above = [](const Stretches& rates, double least) {
+    const auto found = std::ranges::find_if(rates, [&](const Stretch& each) { return each.value > least; });
+    return found == rates.end() ? +never : found->first;
   };
-  if (const auto* spikes = std::get_if<PoissonSpikes>(&signal)) return exceeds(spikes->rate_hz, 0);
+  if (const auto* spikes = std::get_if<PoissonSpikes>(&signal)) return first_above(spikes->rate_hz, 0);
   const auto* spikes = std::get_if<ModulatedSpikes>(&signal);
-  return spikes != nullptr && exceeds(spikes->rate_hz, -std::abs(spikes->wave.amplitude));
+  return spikes == nullptr ? never : first_above(spikes->rate_hz, -std::abs(spikes->wave.amplitude));
 }
 
 StreamUse use_of(const Model& model, std::size_t position, Stream own, const std::optional<Draws>& given,
@@ -56,7 +59,7 @@ std::vector<StreamUse> uses_of_stimuli(const Model& model) {
   for (const Stimulus& each : model.stimuli) {
     const auto* current = std::get_if<Current>(&each.signal);
     const unsigned purposes =
-        bit_if(draws_spikes(each.signal), Purpose::stimulus_spikes) |
+        bit_if(first_drawing_step(each.signal) <= max_step, Purpose::stimulus_spikes) |
         bit_if(current != nullptr && current->has_noise(), Purpose::stimulus_noise) |
         bit_if(each.listed_weights.empty() && takes_sections_stream(each.weight), Purpose::stimulus_weight) |
         bit_if(each.listed_delays_ms.empty() && takes_sections_stream(each.delay_ms),
@@ -119,20 +122,37 @@ Digest digest_of_delays(const Model& model, const Stimulus& stimulus) {
   return listed.empty() ? value_digest(delay) : value_digest(listed);
 }
 
-/// The twin that starts first decides the trains, so neither their order nor a later twin changes those.
+/// At each target, the twin that sends first decides the train. So neither their order nor a later twin
+/// changes it.
 void delay_twins(std::span<const StreamUse> uses, Model& model) {
-  if (uses.size() == 1) return;
-  const auto precedence = [&](const StreamUse& use) {
-    const Stimulus& twin = model.stimuli[use.position];
-    return std::tuple(twin.settings.start, !has_one_delay(twin), shortest_delay(twin.delay_ms, model.step_ms),
-                      digest_of_delays(model, twin));
+  struct Twin {
+    std::tuple<std::int64_t, bool, Step, Digest> precedence;
+    const StreamUse* use;
+    std::shared_ptr<const Stimulus> copy = {};
+    Digest delays() const { return std::get<Digest>(precedence); }
   };
-  const auto first =
-      std::make_shared<const Stimulus>(model.stimuli[std::ranges::min(uses, {}, precedence).position]);
-  const Digest delays = digest_of_delays(model, *first);
+  std::vector<Twin> twins;
   for (const StreamUse& use : uses) {
-    Stimulus& twin = model.stimuli[use.position];
-    if (digest_of_delays(model, twin) != delays) twin.first_twin = first;
+    const Stimulus& each = model.stimuli[use.position];
+    twins.push_back({{first_drawing_step(each.signal), !has_one_delay(each),
+                      shortest_delay(each.delay_ms, model.step_ms), digest_of_delays(model, each)},
+                     &use});
+  }
+  if (std::ranges::adjacent_find(twins, std::not_equal_to(), &Twin::delays) == twins.end()) return;
+  std::ranges::sort(twins, {}, &Twin::precedence);
+  for (auto twin = twins.begin(); twin != twins.end(); ++twin) {
+    const StreamUse& own = *twin->use;
+    Stimulus& stimulus = model.stimuli[own.position];
+    twin->copy = std::make_shared<const Stimulus>(stimulus);
+    bool differs = false;
+    for (const Twin& earlier : std::span(twins.begin(), twin)) {
+      const StreamUse& other = *earlier.use;
+      if (other.first >= own.end || own.first >= other.end) continue;
+      stimulus.earlier_twins.push_back(earlier.copy);
+      differs = differs || earlier.delays() != twin->delays();
+      if (other.first <= own.first && own.end <= other.end && earlier.copy->targets.listed.empty()) break;
+    }
+    if (!differs) stimulus.earlier_twins = {};
   }
 }
 

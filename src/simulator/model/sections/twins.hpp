@@ -7,7 +7,7 @@
 namespace spikemux::sim {
 
 /// Refuses a section whose position is the stream of another one's `draws`, since it has not asked to be a
-/// twin. Gives Poisson twins with different delays their Stimulus::first_twin.
+/// twin. Gives Poisson twins with different delays their Stimulus::earlier_twins.
 void match_twins(const Table& document, Model& model);
 
 }  // namespace spikemux::sim

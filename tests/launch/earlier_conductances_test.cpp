@@ -1,0 +1,46 @@
+#include "launch/conversion/earlier_conductances.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "simulator/model/document/model_file.hpp"
+
+namespace spikemux::conversion {
+namespace {
+
+bool is_extreme(const std::string& sections, const std::vector<std::string>& assignments = {}) {
+  constexpr const char* head = R"(
+simulation.duration_ms = 100
+population = [{ name = "E", size = 5000, model = "iaf_cond_exp" },
+              { name = "P", size = 1, model = "parrot_neuron" }]
+)";
+  return has_extreme_conductances(
+      sim::parse_model(head + sections, "model.toml", {.assignments = assignments}));
+}
+
+TEST(EarlierConductances, AParrotCountsAsAllThatItRelays) {
+  const std::string relay = R"(
+stimulus = [{ model = "poisson_generator", target = "P", rate = 8000 }]
+projection = [{ source = "P", target = "E", rule = "all_to_all", weight = -1e5 }]
+)";
+  EXPECT_TRUE(is_extreme(relay));
+  EXPECT_FALSE(is_extreme(relay, {"stimulus.0.rate=100"}));
+}
+
+TEST(EarlierConductances, InitialValuesCount) {
+  EXPECT_TRUE(is_extreme("", {"population.E.params.g_in=1e7"}));
+  EXPECT_FALSE(is_extreme("", {"population.E.params.g_in=1e3"}));
+}
+
+TEST(EarlierConductances, StimuliOfSingleNeuronsDoNotAddUp) {
+  std::string stimuli;
+  for (int neuron = 1; neuron <= 5000; ++neuron) {
+    stimuli += "[[stimulus]]\nmodel = 'spike_generator'\ntarget = 'E'\nspike_times = [1]\n";
+    stimuli += fmt::format("weight = 100\nneurons = [{}]\n", neuron);
+  }
+  EXPECT_FALSE(is_extreme(stimuli));
+  EXPECT_TRUE(is_extreme(stimuli, {"stimulus.7.weight=1e6"}));
+}
+
+}  // namespace
+}  // namespace spikemux::conversion
