@@ -1,14 +1,17 @@
 """The dict that a `get` without keys returns."""
 
+import contextlib
 import copy
 import json
 import pickle
+from functools import partial
 
+import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
+from known_bugs import demand, open_bug
 from spikemux.nest import kernel, neurons
-from spikemux.nest.boundary import noting_refusals
 from spikemux.nest.options import Options
 
 
@@ -77,18 +80,18 @@ QUESTIONS = [
 ]
 
 
-ONLY_IN_NEST = [
-    (lambda: nest.GetStatus(drawn())[1], "t_spike"),
-    (lambda: nest.GetStatus(drawn(1))[0], "t_spike"),
-    (lambda: nest.GetStatus(nest.Connect(drawn(), drawn(), return_synapsecollection=True))[0], "port"),
-    (lambda: drawn().get(), "t_spike"),
-    (lambda: nest.GetDefaults("static_synapse"), "sizeof"),
-    (lambda: nest.Connect(drawn(), drawn(), return_synapsecollection=True).get(), "port"),
-    (nest.GetKernelStatus, "time_communicate_prepare"),
-]
-
-
-@pytest.mark.parametrize("status, key", ONLY_IN_NEST)
+@pytest.mark.parametrize(
+    "status, key",
+    [
+        (lambda: nest.GetStatus(drawn())[1], "t_spike"),
+        (lambda: nest.GetStatus(drawn(1))[0], "t_spike"),
+        (lambda: nest.GetStatus(nest.Connect(drawn(), drawn(), return_synapsecollection=True))[0], "port"),
+        (lambda: drawn().get(), "t_spike"),
+        (lambda: nest.GetDefaults("static_synapse"), "sizeof"),
+        (lambda: nest.Connect(drawn(), drawn(), return_synapsecollection=True).get(), "port"),
+        (nest.GetKernelStatus, "time_communicate_prepare"),
+    ],
+)
 @pytest.mark.parametrize("question", QUESTIONS)
 def test_a_key_that_only_nest_has_is_refused_by_name(status, key, question):
     with pytest.raises(spikemux.UnsupportedError, match=key):
@@ -108,75 +111,54 @@ def test_a_status_has_the_count_of_spikes_of_its_time():
     assert [dict(each)["local_spike_counter"] for each in statuses] == [0, 6, 1]
 
 
-PLAIN_COPIES = [
-    "dict(status)",
-    "{**status}",
-    "dict(status.items())",
-    "{key: status[key] for key in sorted(status)}",
-    "copy.deepcopy(dict(status))",
-]
-USES = ["value > 0", "value == -1", "1 + value", "not value", "float(value)", "f'{value:.1f}'"]
+def whole_statuses():
+    """The `get` of each kind."""
+    nodes = nest.Create("iaf_psc_exp", 2, {"I_e": [0.0, 600.0]})
+    nest.Connect(nodes, nodes, syn_spec="tsodyks2_synapse")
+    nest.Simulate(50)
+    defaults = partial(nest.GetDefaults, "iaf_psc_exp")
+    return nodes.get, nodes[1].get, nest.GetConnections().get, nest.GetKernelStatus, defaults
 
 
-@pytest.mark.parametrize("plain_copy", PLAIN_COPIES)
-@pytest.mark.parametrize("status, key", ONLY_IN_NEST)
-def test_a_plain_copy_of_a_status_has_nests_key_and_refuses_to_compute_with_it(status, key, plain_copy):
-    value = eval(plain_copy, {"status": status(), "copy": copy}).get(key, -1)
-    value = value[0] if isinstance(value, tuple) else value
-    assert f"{value:>12}" == " unsupported"
-    for use in USES:
-        with noting_refusals() as refusals, pytest.raises(spikemux.UnsupportedError, match=key):
-            eval(use)
-        assert refusals
+def test_a_copy_of_a_status_has_no_other_value_where_nest_has_a_number():
+    for get in whole_statuses():
+        for plain in (dict(get()), json.loads(nest.to_json(get())), pickle.loads(pickle.dumps(get()))):
+            keys = plain.keys() & {
+                "V_m",
+                "t_spike",
+                "weight",
+                "port",
+                "resolution",
+                "time_communicate_prepare",
+            }
+            assert keys and all(np.array(plain[key]).dtype.kind in "if" for key in keys)
 
 
-def test_a_stored_status_shows_what_is_unsupported():
-    nodes = drawn(2)
-    assert json.loads(nodes.get(output="json"))["t_spike"] == ["unsupported"] * 2
-    assert json.loads(json.dumps(nodes[0].get()))["t_spike"] == "unsupported"
-    assert b"spikemux" not in pickle.dumps(dict(nodes.get()))
-    pytest.importorskip("pandas")
-    assert "unsupported" in (table := nodes.get(output="pandas")).to_string()
-    with pytest.raises(spikemux.UnsupportedError, match="t_spike"):
-        table.t_spike.gt(0)
-
-
-def test_values_can_be_copied_from_a_status_unless_one_that_acts_is_unsupported():
-    nodes = drawn(2)
-    nest.Connect(nodes[0], nodes[1], syn_spec="tsodyks2_synapse")
-    nest.Simulate(1)
-    nodes[1].set({key: value for key, value in nodes[0].get().items() if key in ("Ca", "V_m")})
-    assert nodes[1].V_m == nodes[0].V_m
-    with pytest.raises(spikemux.UnsupportedError, match="reading x"):
-        nest.SetDefaults("tsodyks2_synapse", {"x": dict(nest.GetConnections().get())["x"]})
-
-
-def keys_of_statuses(simulator):
-    def statuses(model):
-        simulator.ResetKernel()
-        yield simulator.GetDefaults(model)
-        made = simulator.Create(model if model in nest.node_models else "iaf_psc_exp")
-        if model in nest.synapse_models:
-            simulator.Connect(made, made, syn_spec=model)
-        for _ in range(2):
-            yield (simulator.GetConnections() if model in nest.synapse_models else made).get()
-            simulator.Simulate(1)
-        yield from (simulator.GetKernelStatus(), simulator.build_info)
-
-    return {
-        (model, nth, key)
-        for model in nest.Models()
-        for nth, status in enumerate(statuses(model))
-        for key in status
-        if nth or key not in ("receptor", "rport")
-    }
-
-
-def test_each_status_has_the_keys_that_it_has_in_nest():
-    assert keys_of_statuses(pytest.importorskip("nest", minversion="3.11")) == keys_of_statuses(nest)
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "[get(key) for key in status]",
+        "[status[key] for key, _ in status.items()]",
+        "get(list(status.keys()))",
+        "[bool(value) for value in status.values()]",
+        "[key for key in json.loads(nest.to_json(status)) if key in status]",
+        "status.keys() & get().keys()",
+    ],
+)
+def test_each_key_and_value_that_a_status_lists_can_be_used(loop):
+    for get in whole_statuses():
+        assert len(eval(loop, {"get": get, "status": get(), "json": json, "nest": nest})) == len(get())
 
 
 def test_a_script_can_strip_a_key_that_only_nest_has():
     status = drawn().get()
     status.pop("t_spike", None)
     assert "t_spike" not in dict(status)
+
+
+@open_bug(528, "a plain copy of a status lacks NEST's other keys without a refusal")
+def test_a_plain_copy_of_a_status_has_nests_key_or_refuses():
+    status = nest.Create("iaf_psc_exp").get()
+    assert "V_m" in status
+    with contextlib.suppress(spikemux.UnsupportedError):
+        demand("t_spike" in dict(status))

@@ -5,7 +5,6 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any, NoReturn
 
-from ..nest_rules import status_keys
 from ..nest_rules.names import KERNEL_ATTRIBUTES
 from .backends import BACKENDS
 from .delays import LONGEST
@@ -14,7 +13,7 @@ from .kernel import Kernel
 from .other_names import is_in_nest
 from .pairs import RULES
 from .settings import MS_PER_TIC, NEST_VERSION, RNG_TYPES
-from .status import Status, completed
+from .status import Status
 
 # What a script asks before it uses a part of NEST. `have_gsl` stands for the conductance-based neurons.
 BUILD_INFO: dict[str, Any] = {
@@ -32,7 +31,7 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
     "max_delay": lambda kernel: kernel.settings.nest_ms(kernel.delays.extreme(LONGEST)),
     "ms_per_tic": lambda _: MS_PER_TIC,
     "tics_per_step": lambda kernel: kernel.settings.step_us,
-    "build_info": lambda _: completed(BUILD_INFO, status_keys.OF_BUILD, _refuse_build_info),
+    "build_info": lambda _: Status(BUILD_INFO, _refuse_build_info),
     "local_spike_counter": lambda kernel: kernel.spikes_of_last_run(),
     "modules": lambda _: [],
     "rng_types": lambda _: list(RNG_TYPES),
@@ -60,8 +59,7 @@ def all_attributes(kernel: Kernel) -> Status:
     """If the spikes cannot be counted, that shows only when the script asks for them."""
     obstacle = kernel.obstacle_to_counting()
     keys = (kernel.settings.values | _DERIVED).keys() - ({"local_spike_counter"} if obstacle else set())
-    values = {key: get_attribute(kernel, key) for key in sorted(keys)}
-    return completed(values, status_keys.OF_KERNEL, partial(_refuse, obstacle))
+    return Status({key: get_attribute(kernel, key) for key in sorted(keys)}, partial(_refuse, obstacle))
 
 
 def _refuse(obstacle_to_counting: BaseException | None, key: str) -> NoReturn:

@@ -15,7 +15,6 @@ from .conversion import by_position, converted
 from .errors import NESTError, UnknownModelName, unaccessed, unsupported
 from .parameters import Parameter
 from .settings import MS_PER_TIC, Settings
-from .unavailable import stand_in_of
 
 # A syn_spec of NEST takes these besides the values of its model.
 OTHER_SYNAPSE_KEYS = ("dendritic_delay", "axonal_delay", "pre_synaptic_element", "post_synaptic_element")
@@ -50,15 +49,11 @@ class NestModel:
     def checked(self, values: Mapping[str, Any]) -> Table:
         """In the types of the defaults. A number may also be a Parameter, or an array of numbers."""
         self.check_keys(values)
-        for key, value in values.items():  # They may come from another node's status.
-            if (stand_in := stand_in_of(value)) is not None and key not in self.rules.harmless:
-                stand_in.refuse()
         for key in self.rules.obstacles(values):
             raise unsupported(f"{key} of {self.name}, other than its default")
         return {
             key: converted(key, by_position(value), self.defaults[key], key in self.rules.signed)
             for key, value in values.items()
-            if stand_in_of(value) is None
         }
 
 

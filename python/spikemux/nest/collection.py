@@ -134,8 +134,9 @@ class NodeCollection:
             raise unsupported(f"get with {len(path)} levels of keys")
         if not path:
             firsts = (int(ids[part][0]) for _, part in kernel.nodes.split(ids))
-            status = status_of(kernel, ids, sorted({key for node in firsts for key in keys_of(kernel, node)}))
-            return status_as_output(status, len(ids), output, ids.tolist)
+            path = (sorted({key for node in firsts for key in keys_of(kernel, node)}),)
+            if output not in OUTPUTS:
+                return status_of(kernel, ids, path[0])
         keys = key_list(path[-1])
         if len(path) == 2:
             tables = get_values(kernel, ids, path[0])
@@ -227,10 +228,3 @@ def as_output(
     values = {key: column[0] if len(column) == 1 else sequence(column) for key, column in columns.items()}
     result = next(iter(values.values())) if is_one_key else values
     return to_json(result) if output == "json" else result
-
-
-def status_as_output(status: Mapping[str, Any], members: int, output: str, index: Any) -> Any:
-    if output not in OUTPUTS:
-        return status
-    columns = {key: [value] if members == 1 else list(value) for key, value in status.items()}
-    return as_output(columns, False, output, index, list)

@@ -11,7 +11,6 @@ import numpy as np
 
 from ..interrupts import handlers_put_off
 from ..model import Table
-from ..nest_rules import status_keys
 from ..nest_rules.nodes import PORT_LIST
 from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
@@ -41,7 +40,7 @@ from .parameters import Parameter, as_parameter
 from .ports import checked_lists
 from .receptors import whole_as_integers
 from .settings import VerbosityLevel
-from .status import completed, refusal
+from .status import Status, refusal
 from .synapse_collection import SynapseCollection, find_connections
 
 
@@ -169,11 +168,7 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
         if names is None or "num_connections" in names:
             links = [link for link in kernel.connector.links if link.synapse is found]
             values["num_connections"] = kernel.listing.total(links)
-    status = completed(
-        values,
-        status_keys.of_defaults(found.original, found.rules) - foreign,
-        refusal(f"the defaults of {model}", found.rules.keys_in_nest - foreign),
-    )
+    status = Status(values, refusal(f"the defaults of {model}", found.rules.keys_in_nest - foreign))
     result = (
         status if names is None else status[keys] if isinstance(keys, str) else [status[key] for key in names]
     )
@@ -276,7 +271,7 @@ def GetStatus(nodes_or_conns: Any, keys: Any = None, output: str = "") -> Any:
     if isinstance(keys, str):
         rows = [row[0] for row in rows]
     elif not names:
-        rows = [columns.with_values(dict(zip(map(str, columns), row, strict=True))) for row in rows]
+        rows = [columns.with_values(dict(zip(columns, row, strict=True))) for row in rows]
     return to_json(rows) if output == "json" else tuple(rows)
 
 

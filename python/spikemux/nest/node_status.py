@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from ..errors import InputError
 from ..interrupts import uninterrupted
 from ..model import Table
-from ..nest_rules import status_keys
 from ..nest_rules.nodes import PORT_LIST, UNSEEN_STATE, shares_train
 from . import ports
 from .backends import ALL_KEYS, foreign_keys
@@ -23,7 +22,7 @@ from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
 from .parameters import Parameter
-from .status import Later, Status, completed, refusal
+from .status import Later, Status, refusal
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
 
@@ -84,11 +83,7 @@ def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
                 return Later(partial(fetch, draws, ids - own.first_node))
         return bare(get_values(kernel, ids, key))
 
-    in_nest: set[str] = set()
-    for model in {creation.model for creation, _ in kernel.nodes.split(ids)}:
-        in_nest |= status_keys.of_node(model.original, model.rules)
-        in_nest |= {key for key in model.defaults if _is_lost(kernel, key)}
-    return completed({key: value(key) for key in keys}, in_nest, _refusal(kernel, ids), len(ids))
+    return Status({key: value(key) for key in keys}, _refusal(kernel, ids))
 
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:

@@ -1,15 +1,13 @@
 """The dict of all values that a `get` without keys returns."""
 
-from collections.abc import Callable, Container, Iterable, Iterator, KeysView, Mapping
+from collections.abc import Callable, Container, Iterator, KeysView, Mapping
 from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, NoReturn
 
 from .boundary import entries
 from .errors import UnknownName, missing_name
-from .unavailable import Unavailable, stand_in_of
 
 
 @dataclass(frozen=True)
@@ -28,25 +26,6 @@ def refusal(what: str, in_nest: Container[str]) -> Callable[[str], NoReturn]:
     return refuse
 
 
-def completed(
-    values: Mapping[str, Any], keys: Iterable[str], refuse: Callable[[str], NoReturn], members: int = 1
-) -> "Status":
-    """With all of these keys. Several members have a tuple for each."""
-
-    def stand_in(key: str) -> Any:
-        value = Unavailable(partial(refuse, key))
-        return value if members == 1 else (value,) * members
-
-    return Status({**values, **{key: stand_in(key) for key in sorted(keys) if key not in values}}, refuse)
-
-
-class _Listed(str):
-    """The key of a stand-in, as a loop gets it. To look that up is no question for this very value."""
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return str, (str(self),)
-
-
 @entries
 class Status(dict[str, Any]):
     """Any question for a key that only NEST has is refused by name, also whether it is there."""
@@ -59,20 +38,15 @@ class Status(dict[str, Any]):
     def with_values(self, values: Mapping[str, Any]) -> "Status":
         return Status(values, self._refuse)
 
-    def _answers(self, key: Any) -> bool:
-        return super().__contains__(key) and (
-            isinstance(key, _Listed) or stand_in_of(super().get(key)) is None
-        )
-
     def __contains__(self, key: Any) -> bool:
-        if self._answers(key):
+        if super().__contains__(key):
             return True
         with suppress(UnknownName):
             self._refuse(key)
         return False
 
     def __getitem__(self, key: str) -> Any:
-        if not self._answers(key):
+        if not super().__contains__(key):
             self._refuse(key)
         if isinstance(value := super().__getitem__(key), Later):
             value = self[key] = value.fetch()
@@ -83,7 +57,7 @@ class Status(dict[str, Any]):
 
     def pop(self, key: str, *default: Any) -> Any:
         """With a default, scripts only strip the keys that cannot be set, so that is no question."""
-        if self._answers(key) or not default:
+        if super().__contains__(key) or not default:
             self[key]
         return super().pop(key, *default)
 
@@ -110,7 +84,7 @@ class Status(dict[str, Any]):
 
     def __iter__(self) -> Iterator[str]:
         """Without a method of its own here, `dict(status)` and `**status` would pass by `__getitem__`."""
-        return (key if stand_in_of(value) is None else _Listed(key) for key, value in dict.items(self))
+        return super().__iter__()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return dict, (dict(self),)

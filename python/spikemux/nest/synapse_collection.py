@@ -4,17 +4,16 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cached_property, partial
+from functools import cached_property
 from itertools import product
 from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ..nest_rules import status_keys
 from . import link_status
 from .boundary import entries
-from .collection import OUTPUTS, as_output, one_of, status_as_output
+from .collection import OUTPUTS, as_output, one_of
 from .connect import MOST_LISTED
 from .connection_order import Order, Query
 from .conversion import by_position, is_sequence, key_list
@@ -24,7 +23,7 @@ from .link_status import Rows
 from .links import Link
 from .listing import Snapshot
 from .nodes import Ids
-from .status import completed, refusal
+from .status import Status, refusal
 
 MOST_PRINTED = 34
 
@@ -204,13 +203,9 @@ class SynapseCollection:
     def get(self, keys: Any = None, output: str = "") -> Any:
         if len(self) == 0:
             return as_output({}, False, output, list, list) if keys is None or output in OUTPUTS else ()
-        index = partial(self._column, "source")
-        if keys is not None:
-            return as_output(self._read(key_list(keys)), isinstance(keys, str), output, index, list)
-        values = as_output(self._read(sorted(self._keys())), False, "", index, list)
-        state = {key for link, _ in self._parts for key in link_status.SYNAPSE_STATE if key in link.values}
-        status = completed(values, status_keys.OF_CONNECTION | state, self._refusal(), len(self))
-        return status_as_output(status, len(self), output, index)
+        columns = self._read(sorted(self._keys()) if keys is None else key_list(keys))
+        result = as_output(columns, isinstance(keys, str), output, lambda: self._column("source"), list)
+        return Status(result, self._refusal()) if keys is None and output not in OUTPUTS else result
 
     def _refusal(self) -> Callable[[str], NoReturn]:
         rules = {link.synapse: link.rules for link, _ in self._parts}.values()
