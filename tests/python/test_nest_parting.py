@@ -10,7 +10,7 @@ import pytest
 import spikemux
 import spikemux.nest as nest
 from random_scripts import Script
-from spikemux.nest import kernel
+from spikemux.nest import kernel, live
 from spikemux.nest.server import Server
 from test_nest_failed_calls import interrupted
 from test_nest_history import kept_run
@@ -113,3 +113,47 @@ def test_a_change_after_an_undone_simulate_is_kept(end, tmp_path):
     run_killed(lambda: (script(fails=True), end()), tmp_path / "undone")
     run_killed(lambda: (script(fails=False), end()), tmp_path / "plain")
     assert log_in(tmp_path / "undone") == log_in(tmp_path / "plain")
+
+
+LOOPS = [
+    "for i in range(100): neurons[i % 2].set(I_e=float(i), V_m=-60.0 - i)",
+    "for i in range(100): neurons[i % 2].set(I_e=nest.random.uniform(), V_m=nest.random.normal(-60))",
+    "for i in range(100): noise.rate = 1.0 + i; neurons.set([{'I_e': 1.0}, {'I_e': float(i)}])",
+]
+
+
+@pytest.mark.parametrize("loop", LOOPS)
+def test_a_longer_loop_of_sets_works_out_no_more_edits(loop, tmp_path, monkeypatch):
+    def edits_in(turns):
+        start(tmp_path / turns)
+        edits.clear()
+        simulate_and_change(loop.replace("100", turns))
+        return len(edits)
+
+    edits, real = [], live.edit_between
+    monkeypatch.setattr(live, "edit_between", lambda *given, **keys: edits.append(1) or real(*given, **keys))
+    assert 0 < edits_in("100") == edits_in("1000")
+
+
+@pytest.mark.parametrize("end", [die, cancel_the_job, die_once_the_changes_are_sent])
+@pytest.mark.parametrize("loop", [*LOOPS, "\n".join([LOOPS[0], CHANGES[0], LOOPS[2]])])
+def test_a_kill_right_after_a_loop_of_sets_loses_none(loop, end, tmp_path):
+    assert_log_as_after_a_plain_end(loop, end, tmp_path)
+
+
+@pytest.mark.parametrize("later", ["", "neurons.I_e = 3.0"], ids=["last", "followed"])
+def test_a_killed_understudy_loses_no_set_unnoticed(later, tmp_path, monkeypatch):
+    def script():
+        simulate_and_change(f"{LOOPS[0]}\nnest.kill_understudy()\n{later}")
+
+    def kill_understudy():
+        [understudy] = kernel.current()._live._parting_edit._understudies.values()
+        assert understudy.tell(die) and understudy._socket.recv(1) == b""
+
+    monkeypatch.setitem(vars(nest), "kill_understudy", kill_understudy)
+    run = run_killed(lambda: (script(), die()), tmp_path / "killed")
+    start(tmp_path / "plain")
+    script()
+    nest.ResetKernel()
+    outcome = spikemux.Run(run).status().state, log_in(tmp_path / "killed") == log_in(tmp_path / "plain")
+    assert outcome == (("finished", True) if later else ("failed", False))

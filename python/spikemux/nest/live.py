@@ -31,7 +31,7 @@ from .errors import Mistake, say, unsupported
 from .messages import EDIT, Request, advance, read_state
 from .model_files import ModelFiles, refusals_at_script_lines
 from .options import Options
-from .parting_edit import PartingEdit
+from .parting_edit import PartingEdit, Repetition
 from .pending import on_trial
 from .scratch import Scratch
 from .server import Server
@@ -145,17 +145,30 @@ class LiveRun:
         with uninterrupted(), self._noting(requests, document, self._arrivals):
             pass
 
-    def leave_changes(self) -> None:
+    def leave_changes(self, repetition: Repetition | None) -> None:
         """For a kept run. To send each at once would rebuild synapses and take streams of noise each time."""
         if not (self._is_kept and self._settings.step > 0):
             return
-        with suppress(InputError, Mistake), on_trial() as pending:  # The next change may mend the model.
-            document, state = self._script.present_model(pending)
-            text = edit_between(self._latest, document, state, self._settings, is_brief=True)
-            self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
+        repetition = repetition if self._is_in_step else None
+        if self._parting_edit.delegate(self._settings.step, repetition, self._leave_as_understudy):
+            return
+        with suppress(InputError, Mistake):  # The next change may mend the model.
+            text, tau_plus = self._unsent_changes()
+            self._keep_spikes_for(tau_plus)
             if text and not self._is_in_step:  # As after an undone call, whose run is ahead of the script.
                 self._retrying(self._catch_up)
             self._parting_edit.leave(self._settings.step, text)
+
+    def _leave_as_understudy(self) -> None:
+        with suppress(InputError, Mistake):
+            self._parting_edit.leave(self._settings.step, self._unsent_changes()[0])
+
+    def _unsent_changes(self) -> tuple[str, float | None]:
+        """As an edit, and with the longest tau_plus."""
+        with on_trial() as pending:
+            document, state = self._script.present_model(pending)
+            text = edit_between(self._latest, document, state, self._settings, is_brief=True)
+        return text, document["simulation"]["longest_tau_plus"]
 
     @handlers_put_off()
     def _catch_up(self) -> None:
@@ -284,6 +297,7 @@ class LiveRun:
     def _dismiss(self) -> None:
         server, self._is_in_step = self._server, False
         try:
+            self._parting_edit.take_back()
             if server and self._is_kept:
                 server.terminate()
                 with suppress(SpikemuxError):  # The script hears of whatever went wrong.

@@ -5,6 +5,7 @@
 //
 // A script sends most changes only with its next advance. Until then it keeps them in the file that
 // SPIKEMUX_PARTING_EDIT names, as their step and the text of an edit, so that they outlive it.
+// While a pipe with that name and ".bell" exists, the file is out of date, and the pipe's reader renews it.
 #pragma once
 
 #include <optional>
