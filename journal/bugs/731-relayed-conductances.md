@@ -6,6 +6,6 @@
 
 **Cause.** The estimate of [bug 662](662-old-run-with-extreme-conductances.md) counted one spike for a parrot, and no initial value.
 
-**Fix.** A parrot counts as all that it gets within `tau_syn`, through two relays, and initial conductances are added. Stimuli that reach single neurons count by their share, so that thousands of them doubt no ordinary run.
+**Fix.** A parrot counts as all that it gets within `tau_syn`, through two relays, and initial conductances are added. Stimuli that reach single neurons count by their share, so that thousands of them doubt no ordinary run. The test of that showed a further mistake: a stimulus's constant weight had counted as infinite.
 
 **Test.** `tests/launch/earlier_conductances_test.cpp`.

@@ -63,6 +63,11 @@ double piled_weights(const sim::StimulusSignal& signal, double step_ms, double t
   return most;
 }
 
+double large_weight_of(const sim::Stimulus& stimulus) {
+  const sim::ValueRange range = range_of(stimulus.weight);
+  return std::min(std::max(-range.low, range.high), large_magnitude_of(stimulus.weight));
+}
+
 std::uint32_t overlap_of(sim::NeuronRange a, sim::NeuronRange b) {
   const SourceId first = std::max(a.first, b.first), end = std::min(a.first + a.size, b.first + b.size);
   return end > first ? end - first : 0;
@@ -96,7 +101,7 @@ double most_input(const sim::Model& model, const sim::Population& target, double
     const double reached = std::min<double>(overlap_of(each.targets.range, target.neurons),
                                             static_cast<double>(each.targets.size()));
     if (reached == 0 || std::holds_alternative<sim::Current>(each.signal)) continue;
-    const double piled = (counts ? 1 : large_magnitude_of(each.weight)) *
+    const double piled = (counts ? 1 : large_weight_of(each)) *
                          std::max(1.0, piled_weights(each.signal, model.step_ms, tau_ms));
     const double share = reached / target.neurons.size;
     sum += share * piled;
