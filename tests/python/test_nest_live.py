@@ -334,7 +334,7 @@ def test_a_learned_weight_needs_the_sign_of_its_own_wmax(bound, weight):
 
 def test_a_failure_comes_at_its_simulate_and_leaves_the_state_before_it():
     neuron, _ = driven_neuron()
-    nest.CopyModel(LEARNING, "runaway", {"lambda": 1e30, "mu": 2.0, "alpha": 0.0})
+    nest.CopyModel(LEARNING, "runaway", {"lambda": 1e60, "mu": 2.0, "alpha": 0.0})
     nest.Connect(neuron, neuron, syn_spec={"synapse_model": "runaway", "weight": 1.0})
     for _ in range(11):
         nest.Simulate(2)
