@@ -24,12 +24,15 @@ None of these was timed.
 - From four disks on, the record and checkpoints without slices have a third copy. Such a checkpoint is sent twice, and takes half as much room again.
 - An eviction or a new list can move the record and about half of the slices.
 - A finished run reads its last checkpoint once more. A script's changes are written twice, and each start rewrites their copies.
-- On two disks, some faults need one more `resume`. A start that rests on one disk takes 2 s longer. An end of a cut link is evicted after 3 s at the earliest.
+- To replace half of the disks or more needs [a new secret](replaced-machines.md). Two lost disks of four used to heal by themselves. Each machine syncs `machine-N.json` in each epoch.
+- A save of more than 15 s slows a learning run down: it simulates for 15 s in the time of each save. The first overflow of a learning model's sums repeats the steps since the last checkpoint.
+- With `--out`, a script [writes down its changes](parting-edit.md) at once. That file has the times, which were measured.
+- An end of a cut link is evicted after 3 s at the earliest.
 - Until an old run is resumed, each command [judges it anew](one-judgement.md).
 - A SONATA report and a plot read the samples twice. Conductances with a `tau_syn` below two steps take more spans.
 
 ## Formats and protocol
 
-The format is still 5, with further fields. `run.json` has `judged_for`, and may have `quirks`, `script_end` and `origins_place`. A model has `copy_id`, and may have `from_script`, `quirks` and `gain.script`.
-`saved-with.toml` may have `past_ranges`, and `machine-N.json` may have `evicted`. A script's checkpoint has two more totals. One disk keeps its copies in folders of their own.
+The format is still 5, with further fields. `run.json` has `judged_for`, and may have `quirks`, `script_end`, `scripts_gains`, `used_secrets` and `origins_place`. A model has `copy_id`, and may have `from_script`, `quirks` and `gain.script`.
+`saved-with.toml` may have `past_ranges`, and `machine-N.json` has `secret`, `folder`, `joined`, `tried`, `earlier` and `evicted`. A mark may have one more byte. A script's checkpoint has two more totals. One disk keeps its copies in folders of their own.
 The protocol is 7, and its handshake compares the release.
