@@ -42,6 +42,8 @@ SWITCHES = {
 }
 # ... and these cannot be turned off.
 ALWAYS_ON = ("weights_every", "routing", "sharing", "shares", "timeout", "progress_timeout")
+# A run keeps these flags, so to leave one out would not turn it off.
+STORED_FLAGS = ("audit",)
 
 
 def program_path(more_packages: Iterable[Path] = ()) -> str:
@@ -56,7 +58,7 @@ def program_path(more_packages: Iterable[Path] = ()) -> str:
 
 
 def as_options(options: Mapping[str, object]) -> list[str]:
-    """checkpoint_every=100 is --checkpoint-every 100. None, and a flag that is False, are left out."""
+    """checkpoint_every=100 is --checkpoint-every 100. None is left out."""
     arguments = []
     for key, value in options.items():
         flag = "--" + key.replace("_", "-")
@@ -68,6 +70,8 @@ def as_options(options: Mapping[str, object]) -> list[str]:
             value = SWITCHES.get(key, {}).get(value, value)
         if value is True:
             arguments.append(flag)
+        elif value is False and key in STORED_FLAGS:
+            arguments.append(f"{flag}=off")
         elif isinstance(value, list | tuple):
             arguments += [flag, ",".join(map(_word, value))]
         elif value is not None and value is not False:

@@ -371,8 +371,8 @@ class CommandLine {
       const std::string name = fmt::format("--{}", spec.name);
       const auto set = [this, &spec](const std::string& text) { request_.options[spec.name] = text; };
       if (spec.value_name == nullptr) {
-        app.add_flag_callback(
-            name, [set] { set("on"); }, spec.help);
+        app.add_flag_function(
+            name, [set](std::int64_t count) { set(count > 0 ? "on" : "off"); }, spec.help);
       } else {
         const std::string fallback =
             spec.fallback == nullptr ? "" : fmt::format(" (default: {})", spec.fallback);

@@ -54,3 +54,14 @@ def test_false_turns_an_option_off_or_is_refused(network, tmp_path):
     assert options("false", compression=False, checkpoint_every=False, audit=False) == by_word
     with pytest.raises(spikemux.InputError, match="timeout cannot be False"):
         options("refused", timeout=False)
+
+
+@pytest.mark.parametrize("audit, stays_on", [(False, False), (None, True), (True, True)])
+def test_false_turns_off_the_audit_of_an_earlier_run(audit, stays_on, network, tmp_path):
+    quiet = {"progress": False, "threads": 1}
+    spikemux.run(network, tmp_path / "run", audit=True, **quiet)
+    branch = spikemux.branch(tmp_path / "run", tmp_path / "branch", duration=220, audit=audit, **quiet)
+    assert spikemux.compare(branch, spikemux.resume(tmp_path / "run", duration=220, audit=audit, **quiet))
+    for name in ("branch", "run"):
+        report = json.loads((tmp_path / name / "report.json").read_text())
+        assert (report.get("delivery_digest") is not None) == stays_on
