@@ -275,6 +275,39 @@ TEST_F(EdgeGrammar, FindsAParameterAmongTheWordsOfATitle) {
     expect_refused({{with_column(title, "7"), "2: the column"}});
 }
 
+TEST_F(EdgeGrammar, ALetterAmongOtherWordsIsAParameterOnlyIfTheModelHasIt) {
+  for (const char* type : {"static_synapse", "tired"}) {
+    for (const char* title : {"n_synapses", "p value", "P.value", "layer_b", "is a gap", "nSyn",
+                              "n (contacts)", "tau_recorded", "alpha_power"})
+      EXPECT_EQ(read(with_column(title, "7"), type), "1>2 1 10;") << title;
+    for (const char* title :
+         {"params.U", "U_x", "a_U", "syn_tau_rec", "params.lambda", "n.1", "tau (ms)", "receptor_id"})
+      EXPECT_THAT(read(with_column(title, "7"), type), HasSubstr("2: the column")) << title;
+  }
+  for (const char* title : {"syn_u", "x_y", "a_x"})
+    expect_refused({{with_column(title, "7"), "2: the column"}});
+}
+
+TEST_F(EdgeGrammar, AColumnOfKindsOfSynapsesMayNameNoOtherType) {
+  for (const char* title : {"syn_type", "synModel"}) {
+    for (const char* cell : {"tired", "stdp_synapse"})
+      EXPECT_THAT(read(with_column(title, cell), "static_synapse"), HasSubstr("2: the column")) << cell;
+    for (const char* cell : {"tired", "tsodyks2_synapse", "chemical", "113"})
+      EXPECT_EQ(read(with_column(title, cell)), "1>2 1 10;") << cell;
+  }
+}
+
+TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
+  expect_refused({{header + "# - - [nA] [s]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "#,,,s\n1,2,1,1", "1: the comment in line 2"},
+                  {"# source target weight delay\n# id id pA steps\n1 2 1 1", "1: the comment in line 2"},
+                  {"source,target,weight_pA,delay\n#,,mV,\n1,2,1,1", "1: the comment in line 2"},
+                  {tabs + "\n#\t\tnS\tms\n1\t2\t1\t1", "3: the header says 'weight nS'"}});
+  for (const char* comment :
+       {"# - - [pA] [ms]", "%,,pA,msec", "# weights are in pA", "# - - - -", "# took 3 s", "#"})
+    EXPECT_EQ(read(header + comment + "\n1,2,1,1"), "1>2 1 10;") << comment;
+}
+
 TEST_F(EdgeGrammar, TakesAParameterThatAgreesHoweverItsTitleIsSpelt) {
   for (const char* title : {"tau_rec (ms)", "tau_rec_ms", "TAU_REC", "Tau rec [ms]", "tauRec"}) {
     expect_refused({{with_column(title, "800\n1,2,1,1,100"), "3: the column"}});

@@ -26,6 +26,12 @@ bool names_type(std::string_view cell, const SynapseTypeSpec& type) {
          (cell.starts_with(model) && std::ranges::count(variant_endings, cell.substr(model.size())) > 0);
 }
 
+bool names_any_type(std::string_view cell, const Model& model) {
+  return std::ranges::count(model.synapse_types, cell, &SynapseTypeSpec::name) > 0 ||
+         std::ranges::any_of(synapse_models,
+                             [&](const SynapseModel& each) { return cell.starts_with(name_of(each)); });
+}
+
 std::string_view unit_onto(const NeuronModel& neuron) {
   switch (neuron.weight_effect) {
     case WeightEffect::potential:
@@ -67,7 +73,8 @@ void EdgeChecks::read_header() {
   header_ = header;
   columns_.clear();
   for (std::size_t at = 0; at < header.titles.size(); ++at) {
-    if (header.titles[at].is_further() && !header.titles[at].name.empty()) columns_.push_back({at});
+    EdgeTitle title = title_from(header.titles[at].text, type_.model);
+    if (title.is_further() && !title.name.empty()) columns_.push_back({at, std::move(title)});
   }
   has_checks_ =
       doubted_ != 0 || !columns_.empty() || !header.titles[header.positions[weight_column]].unit.empty();
@@ -88,7 +95,7 @@ void EdgeChecks::check_cells(SourceId target) {
   for (Column& column : columns_) {
     const std::string_view cell = text_.cells()[column.position].text;
     if (cell == column.accepted) continue;
-    const EdgeTitle& title = header_.titles[column.position];
+    const EdgeTitle& title = column.title;
     if (const std::string objection = objection_to(title, cell); !objection.empty())
       text_.lines().refuse(
           fmt::format("the column {} says {}, but {}", in_quotes(title.text), in_quotes(cell), objection));
@@ -105,7 +112,9 @@ std::string EdgeChecks::objection_to(const EdgeTitle& title, std::string_view ce
                        receptor_);
   }
   const std::string type = in_quotes(type_.name);
-  if (title.name == "synapse_model") {
+  // Tables of anatomy have such a column too, with cells such as chemical.
+  if (title.name == "syn_type" && !names_any_type(cell, model_)) return {};
+  if (title.name == "synapse_model" || title.name == "syn_type") {
     if (names_type(cell, type_)) return {};
     return fmt::format(
         "the projection's synapse_type is {}; give each synapse type a file and a projection of its own",

@@ -25,6 +25,7 @@ class EdgeChecks {
  private:
   struct Column {
     std::size_t position;
+    EdgeTitle title;            ///< As it reads for this synapse model.
     std::string accepted = {};  ///< The latest cell. Most rows repeat it.
   };
 

@@ -64,13 +64,26 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
     }
   }
   for (; !texts.empty() && texts.back().empty(); texts.pop_back()) ++header.padding;
-  std::ranges::transform(texts, std::back_inserter(header.titles), title_from);
+  for (const std::string& text : texts) header.titles.push_back(title_from(text));
   find_columns(header);
   const auto before = std::span(header.titles).first(std::ranges::min(header.positions));
   const auto is_number = [](const EdgeTitle& title) { return number_in_cell(title.text).has_value(); };
   if (header.lacking == 0 && std::ranges::count_if(before, is_number) >= 3)
     header.fault = "this may be a row with a header behind it; give each a line of its own";
   return header;
+}
+
+void take_unit(std::string_view cell, std::uint64_t line, EdgeTitle& title, std::string& fault) {
+  const std::string unit = plain_name(cell) == "msec" ? "ms" : plain_name(cell);
+  if (unit.empty() || unit == title.unit) return;
+  const EdgeTitle joined = {fmt::format("{} {}", title.text, cell), title.name, unit};
+  if (!title.unit.empty() || !has_its_unit(joined)) {
+    fault = fmt::format(
+        "the comment in line {} gives {} the unit {}; nothing is converted, so give weights in one of pA, mV "
+        "and nS, and delays in ms",
+        line, in_quotes(title.text), in_quotes(cell));
+  }
+  title = joined;
 }
 
 }  // namespace
@@ -109,6 +122,24 @@ EdgeHeader read_edge_header(std::string_view line, std::uint64_t number) {
   if (follows_tab && best.separator == '\t')
     best.fault = "the tab before the mark may end an empty title, or indent the line; remove the mark";
   return best;
+}
+
+void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& header) {
+  comment.remove_prefix(
+      std::min(comment.find_first_not_of("#%", comment.find_first_of("#%")), comment.size()));
+  std::vector<Cell> cells;
+  const auto below = [&](EdgeColumn column) { return cells[header.positions[column]].text; };
+  const auto fits = [&](EdgeColumn column) {
+    return is_unit(below(column)) || plain_name(below(column)).empty();
+  };
+  for (const char separator : cell_separators) {
+    split_cells(comment, separator, cells);
+    if (header.has_row_names) cells.emplace(cells.begin());
+    if (!header.has_width(cells) || !fits(weight_column) || !fits(delay_column)) continue;
+    for (const EdgeColumn column : {weight_column, delay_column})
+      take_unit(below(column), number, header.titles[header.positions[column]], header.fault);
+    return;
+  }
 }
 
 ColumnOrder EdgeHeader::order() const {

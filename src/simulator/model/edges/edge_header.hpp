@@ -36,6 +36,10 @@ struct EdgeHeader {
 /// The nearest that the line comes to a header.
 EdgeHeader read_edge_header(std::string_view line, std::uint64_t number);
 
+/// Gives the titles their units, if the comment is a row of units: it has a cell for each title, and no other
+/// word below the weight and the delay.
+void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& header);
+
 /// Empty unless the four names follow each other somewhere in `text`.
 std::optional<ColumnOrder> listed_columns(std::string_view text);
 

@@ -6,7 +6,6 @@
 #include <span>
 
 #include "simulator/model/edges/cells.hpp"
-#include "simulator/synapses/list.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -28,6 +27,9 @@ constexpr std::string_view units[] = {"ms",    "msec", "s",  "sec", "us", "\u00b
 constexpr std::string_view words_of_places[] = {"source",   "target",   "pre",          "post",   "pos",
                                                 "position", "distance", "displacement", "m",      "cm",
                                                 "mm",       "um",       "\u00b5m",      "\u03bcm"};
+/// Parameters whose names are also used for much else.
+constexpr std::string_view everyday_letters[] = {"a", "b",     "c",    "n",   "P",      "u",  "x",
+                                                 "y", "alpha", "beta", "eta", "lambda", "mu", "tau"};
 constexpr std::size_t most_words_of_a_name = 4;
 
 bool is_one_of(std::string_view text, std::span<const std::string_view> list) {
@@ -37,11 +39,11 @@ bool is_one_of(std::string_view text, std::span<const std::string_view> list) {
 /// By their plain_name(). U and u share one, so the very spelling is a key too.
 const std::map<std::string, std::string_view>& known_names() {
   static const auto known = [] {
-    std::map<std::string, std::string_view> names = {{"synapsemodel", "synapse_model"},
-                                                     {"synapsetype", "synapse_model"},
-                                                     {"receptor", "receptor_type"},
-                                                     {"receptortype", "receptor_type"},
-                                                     {"rport", "receptor_type"}};
+    std::map<std::string, std::string_view> names = {
+        {"synapsemodel", "synapse_model"}, {"synapsetype", "synapse_model"},
+        {"synmodel", "syn_type"},          {"syntype", "syn_type"},
+        {"receptor", "receptor_type"},     {"receptortype", "receptor_type"},
+        {"rport", "receptor_type"}};
     const auto add = [&](std::string_view name, auto... /*its value*/) {
       names.emplace(plain_name(name), name);
       names[std::string(name)] = name;
@@ -69,14 +71,23 @@ std::vector<std::string_view> words_of(std::string_view text) {
   return words;
 }
 
+/// Whether other words of the title give `name` a meaning of its own, as in p value.
+bool means_something_else(std::string_view name, std::string_view title, const SynapseModel& model) {
+  const auto has_meaning = [](std::string_view word) {
+    return !is_unit(word) && !plain_name(word).starts_with("param");
+  };
+  return is_one_of(name, everyday_letters) && !synapse_parameter(model, name) &&
+         std::ranges::count_if(words_of(title), has_meaning) > 1;
+}
+
 /// Tables add words to a parameter's name, as in params.U and U_x. The longest run of words that is one
 /// counts.
-EdgeTitle title_by_words(const std::string& text) {
+EdgeTitle title_by_words(const std::string& text, const SynapseModel& model) {
   const std::vector<std::string_view> words = words_of(text);
   for (std::size_t length = most_words_of_a_name; length > 0; --length) {
     for (std::size_t first = 0; first + length <= words.size(); ++first) {
       const std::string_view name = known_name({words[first].begin(), words[first + length - 1].end()});
-      if (name.empty() || is_one_of(name, edge_columns)) continue;
+      if (name.empty() || is_one_of(name, edge_columns) || means_something_else(name, text, model)) continue;
       const auto rest = std::span(words).subspan(first + length);
       const auto unit = std::ranges::find_if(rest, is_unit);
       return {text, name, unit == rest.end() ? "" : plain_name(*unit)};
@@ -86,10 +97,11 @@ EdgeTitle title_by_words(const std::string& text) {
 }
 
 /// A unit stands in brackets or after a slash, or else it is a known one at the end.
-EdgeTitle read_title(const std::string& text) {
+EdgeTitle read_title(const std::string& text, const SynapseModel& model) {
   if (const std::string_view name = known_name(text); !name.empty()) return {text, name};
   if (const std::size_t opening = text.find_first_of("([/"); opening != std::string::npos) {
-    if (const auto name = known_name(text.substr(0, opening)); !name.empty())
+    const std::string_view name = known_name(text.substr(0, opening));
+    if (!name.empty() && !means_something_else(name, text, model))
       return {text, name, plain_name(text.substr(opening))};
   }
   const std::string plain = plain_name(text);
@@ -98,7 +110,7 @@ EdgeTitle read_title(const std::string& text) {
     if (const auto name = known_name(plain.substr(0, plain.size() - unit.size())); !name.empty())
       return {text, name, std::string(unit)};
   }
-  return title_by_words(text);
+  return title_by_words(text, model);
 }
 
 }  // namespace
@@ -114,8 +126,8 @@ std::string_view known_name(std::string_view text) {
   return {};
 }
 
-EdgeTitle title_from(const std::string& text) {
-  EdgeTitle title = read_title(text);
+EdgeTitle title_from(const std::string& text, const SynapseModel& model) {
+  EdgeTitle title = read_title(text, model);
   const auto is_of_place = [](std::string_view word) { return is_one_of(plain_name(word), words_of_places); };
   if ((title.name == "x" || title.name == "y") && std::ranges::any_of(words_of(text), is_of_place))
     return {text};
