@@ -21,11 +21,11 @@ Only the last was built.
 | The file has | It is compared with |
 | --- | --- |
 | The mark of the origin's `model.toml` | That text, so the file holds as it stands |
-| No mark, or that of the file which the origin was given | That file |
-| Another run's mark | That file, but each value in which the origin would overrule it must be confirmed by `--set` |
+| The mark of the file which the origin was given, or no mark and that file's order of keys | That file |
+| Anything else | That file, but each value in which the origin would overrule it must be confirmed by `--set` |
 
 Releases up to 0.7.1 set no mark. To ask for every file beside such an origin would break commands that were right. But a run writes its keys in alphabetical order, and neither an editor nor `Model.load` changes that.
-So `branch` asks only if the first population has `model`, `name` and `size` in that order. A copy whose keys the user has reordered, or whose mark was deleted, counts as the user's own file.
+So a file without a mark counts as the user's own only if its network's keys stand as in that file, and not as in the run's. At first, any order but the run's was enough, which was [bug 803](bugs/803-reordered-copy-without-a-mark.md).
 In every case, `branch` prints each value in which the origin overrules the file.
 
 ## The cost

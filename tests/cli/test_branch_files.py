@@ -83,6 +83,33 @@ def test_so_does_the_copy_of_a_release_that_did_not_mark_it(lab):
     assert value_in(text_of(lab, "next"), CURRENT) == 600
 
 
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_so_does_a_copy_that_has_lost_its_mark(lab, is_reordered):
+    lab.call("run", write(lab, "m.toml", MODEL), "--out", "driven", "--set", f"{CURRENT}=600")
+    text, count = re.subn(r"copy_id = .*\n", "", edited(text_of(lab, "driven"), CURRENT, 400))
+    if is_reordered:
+        text, count = re.subn(r"(model = .iaf.*\n)(name = .*\n)", r"\2\1", text)
+    assert count == 1
+    command = ("branch", "driven", "--out", "back", "--model", write(lab, "back.toml", text))
+    assert f"--set {CURRENT}=VALUE" in lab.call(*command, expect=2).stderr
+    lab.call(*command, "--set", f"{CURRENT}=400")
+    assert value_in(text_of(lab, "back"), CURRENT) == 400
+
+
+def test_a_position_that_the_origins_option_has_shifted_picks_no_section(lab):
+    drives = [f'{{ name = "{name}", model = "dc_generator", target = "E", amplitude = 5 }}' for name in "abc"]
+    text = f"stimulus = [{', '.join(drives)}]" + re.sub(r"\[\[stimulus]][^[]*", "", MODEL)
+    rest = f"stimulus=[{', '.join(drives[1:])}]"
+    lab.call("run", write(lab, "m.toml", text), "--out", "two", "--set", rest)
+    command = ("branch", "two", "--model", "m.toml", "--duration", 2, "--out")
+    assert "by its name" in lab.call(*command, "no", "--set", "stimulus.1.amplitude=9", expect=2).stderr
+    lab.call(*command, "named", "--set", "stimulus.b.amplitude=9")
+    lab.call(*command, "listed", "--set", rest, "--set", "stimulus.0.amplitude=9")
+    for out in "named", "listed":
+        stimuli = tomllib.loads(text_of(lab, out))["stimulus"]
+        assert {each["name"]: each["amplitude"] for each in stimuli} == {"b": 9, "c": 5}
+
+
 @seeds(8)
 def test_a_drawn_chain_of_branches_has_the_values_that_were_written_last(lab, draw):
     choices = {

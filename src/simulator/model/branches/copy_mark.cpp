@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <map>
 #include <sstream>
 
 #include "simulator/model/document/document_difference.hpp"
@@ -11,13 +13,26 @@
 namespace spikemux::sim {
 namespace {
 
-/// A run writes each table's keys in alphabetical order, and editing values keeps that.
-bool has_the_order_of_a_runs_copy(const toml::table& file) {
-  const auto precedes = [population = file["population"][0]](std::string_view a, std::string_view b) {
-    return population[a] && population[b] &&
-           population[a].node()->source().begin < population[b].node()->source().begin;
-  };
-  return precedes("model", "name") && precedes("name", "size");
+/// Whether the keys that both tables have, and whose values `count`, stand in the same order.
+bool agree_in_order(const toml::table* one, const toml::table* other, bool (*counts)(const toml::node&)) {
+  if (one == nullptr || other == nullptr) return true;
+  std::map<toml::source_position, toml::source_position> places;
+  for (const auto& [key, value] : *one) {
+    if (const toml::node* twin = other->get(key); twin != nullptr && counts(value) && counts(*twin))
+      places.emplace(value.source().begin, twin->source().begin);
+  }
+  return std::ranges::is_sorted(places, [](const auto& a, const auto& b) { return a.second < b.second; });
+}
+
+/// Edits keep the order of the network's plain values. They may rewrite stimuli, and tools move tables.
+bool has_the_networks_order(const toml::table& file, const toml::table& text) {
+  const auto is_plain = [](const toml::node& node) { return node.is_value(); };
+  for (const std::string_view kind : {"synapse_type", "population", "projection"}) {
+    for (std::size_t at = 0; file[kind][at]; ++at) {
+      if (!agree_in_order(file[kind][at].as_table(), text[kind][at].as_table(), is_plain)) return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -33,11 +48,12 @@ EditedText text_edited_in(const toml::table& file, const toml::table& given, con
   const auto has_mark_of = [&](const toml::table& other) {
     return are_equal(file.get(copy_mark_key), other.get(copy_mark_key));
   };
-  if (has_mark_of(ran)) {
-    if (ran.contains(copy_mark_key)) return EditedText::ran;
-    if (has_the_order_of_a_runs_copy(file)) return EditedText::unknown;  // Releases up to 0.7.1 set no mark.
-  }
-  return has_mark_of(given) || !file.contains(copy_mark_key) ? EditedText::given : EditedText::unknown;
+  if (file.contains(copy_mark_key))
+    return has_mark_of(ran) ? EditedText::ran : has_mark_of(given) ? EditedText::given : EditedText::unknown;
+  // The mark may have been deleted, and releases up to 0.7.1 set none.
+  const bool looks_like_ran = has_the_networks_order(file, ran) &&
+                              agree_in_order(&file, &ran, [](const toml::node&) { return true; });
+  return has_the_networks_order(file, given) && !looks_like_ran ? EditedText::given : EditedText::unknown;
 }
 
 }  // namespace spikemux::sim

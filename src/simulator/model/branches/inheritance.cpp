@@ -78,12 +78,13 @@ void keep_edge_file(const toml::table& ran, const toml::table& given, const Path
 class SectionMerge {
  public:
   SectionMerge(std::string_view kind, toml::table& ran, toml::table& given, toml::table& document,
-               std::vector<Kept>& kept)
+               std::vector<Kept>& kept, ShiftedSections& shifted)
       : kind_(kind),
         ran_(sections_of(ran, kind)),
         given_(sections_of(given, kind)),
         document_(document),
-        kept_(kept) {}
+        kept_(kept),
+        shifted_(shifted) {}
 
   /// `folder` has the origin's edge files.
   void apply(const Path& folder) {
@@ -156,6 +157,7 @@ class SectionMerge {
       const auto [given, ran] = counterparts_[at];
       if (!given || ran || !are_equal(given_[*given], list->get(at))) continue;
       kept_.push_back({whole, "no such section", describe_value(list->get(at))});
+      note_shift(at);
       list->erase(list->cbegin() + at);
       counterparts_.erase(counterparts_.begin() + at);
     }
@@ -164,9 +166,15 @@ class SectionMerge {
     for (const std::size_t ran : missing) {
       const auto at = static_cast<std::ptrdiff_t>(may_move ? list->size() : std::min(ran, list->size()));
       kept_.push_back({whole, describe_value(ran_[ran]), "no such section"});
+      if (at < std::ssize(*list)) note_shift(at);
       ran_[ran] = list->insert(list->cbegin() + at, std::move(*ran_[ran]))->as_table();
       counterparts_.insert(counterparts_.begin() + at, {{}, ran});
     }
+  }
+
+  void note_shift(std::size_t at) {
+    std::size_t& first = shifted_.try_emplace(kind_, at).first->second;
+    first = std::min(first, at);
   }
 
   std::string_view kind_;
@@ -174,6 +182,7 @@ class SectionMerge {
   std::vector<toml::table*> given_;
   toml::table& document_;
   std::vector<Kept>& kept_;
+  ShiftedSections& shifted_;
   std::vector<Counterparts> counterparts_;  // beside the document's sections
 };
 
@@ -218,9 +227,10 @@ std::vector<std::string> inherit_and_override(const ModelOverrides& overrides, t
     keep_overrides({"simulation", "simulation"}, *ran["simulation"].as_table(),
                    *given["simulation"].as_table(), *simulation, kept);
   }
+  ShiftedSections shifted;
   for (const std::string_view kind : section_kinds)
-    SectionMerge(kind, ran, given, document, kept).apply(inheritance.model.parent_path());
-  apply_overrides(overrides, document);
+    SectionMerge(kind, ran, given, document, kept, shifted).apply(inheritance.model.parent_path());
+  apply_overrides(overrides, document, std::move(shifted));
   if (!inheritance.given && edited != EditedText::ran) refuse_unconfirmed(inheritance, document);
 
   std::vector<std::string> lines;

@@ -18,8 +18,8 @@ namespace {
 /// One KEY=VALUE, on its way down the document.
 class Assignment {
  public:
-  Assignment(std::string option, std::string_view path, std::string_view value)
-      : option_(std::move(option)), rest_(path), value_(value) {}
+  Assignment(std::string option, std::string_view path, std::string_view value, ShiftedSections shifted = {})
+      : option_(std::move(option)), rest_(path), value_(value), shifted_(std::move(shifted)) {}
 
   void apply(toml::table& document) {
     const bool is_of_projection = rest_.starts_with("projection.");
@@ -80,6 +80,13 @@ class Assignment {
     std::size_t position = 0;
     const auto [end, error] = std::from_chars(part.data(), part.data() + part.size(), position);
     const bool is_number = error == std::errc() && end == part.data() + part.size();
+    if (const auto first = shifted_.find(section);
+        is_number && first != shifted_.end() && position >= first->second) {
+      refuse(fmt::format(
+          "the origin's --set has added or removed a {0}, so {0} {1} of the file is not that of the branch; "
+          "pick it by its name, or give the file the origin's sections",
+          section, part));
+    }
     if (is_number && position < tables.size()) return *tables[position].as_table();
     if (!is_number && !names.empty()) refuse(describe_unknown(section, part, names));
     refuse(fmt::format("there is no {} {}; their positions are 0 to {}", section, part, tables.size() - 1));
@@ -126,6 +133,7 @@ class Assignment {
   std::string option_;
   std::string_view rest_;
   std::string_view value_;
+  ShiftedSections shifted_;
 };
 
 /// The one after the key, which may have others within a section's name.
@@ -141,16 +149,16 @@ std::size_t find_equals(std::string_view assignment, toml::table& document) {
 
 }  // namespace
 
-void apply_overrides(const ModelOverrides& overrides, toml::table& document) {
+void apply_overrides(const ModelOverrides& overrides, toml::table& document, ShiftedSections shifted) {
   for (const std::string_view assignment : overrides.assignments) {
     const std::string option = fmt::format("--set {}", assignment);
     const std::size_t equals = find_equals(assignment, document);
     if (equals == std::string_view::npos) {
       throw InputError(option + ": write KEY=VALUE, such as population.E.params.I_e=10");
     }
-    Assignment(option, without_blanks(assignment.substr(0, equals)),
-               without_blanks(assignment.substr(equals + 1)))
-        .apply(document);
+    const std::string_view key = without_blanks(assignment.substr(0, equals));
+    Assignment(option, key, without_blanks(assignment.substr(equals + 1)), shifted).apply(document);
+    shifted.erase(key);  // A list that is given anew has its own positions.
   }
   if (overrides.duration_ms) {
     Assignment("--duration", "simulation.duration_ms", fmt::format("{:.17e}", *overrides.duration_ms))

@@ -3,11 +3,16 @@
 
 #include <toml++/toml.h>
 
+#include <map>
+
 #include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 
+/// For each kind of section, the first position at which the document's list is no longer its file's.
+using ShiftedSections = std::map<std::string_view, std::size_t>;
+
 /// Each new value remembers its option, so that a later refusal names that and not a line.
-void apply_overrides(const ModelOverrides& overrides, toml::table& document);
+void apply_overrides(const ModelOverrides& overrides, toml::table& document, ShiftedSections shifted = {});
 
 }  // namespace spikemux::sim
