@@ -293,6 +293,24 @@ TEST_P(FormerKeeper, HidesNoSavedSegmentThatIsPutIntoItsFolder) {
   EXPECT_EQ(read_record(folder(2)), simulate_plainly(model, 55).record);
 }
 
+TEST_P(FormerKeeper, SetsAsideASegmentThatCannotBeReadUntilItCanAgain) {
+  finish_at(40);
+  for (const Path& file : segments(0)) fs::copy(file, folder(2) / "record");  // as if it had kept them
+  finish_at(50);
+  ASSERT_EQ(verify_record(disk, folder(2)), 40U);
+  const Path broken = std::ranges::max(segments(2));
+  disk.before_read = [&](const Path& path) {
+    if (path.native().starts_with(broken.native())) throw BrokenFile("cannot read " + path.string());
+  };
+  EXPECT_EQ(finish_at(60).result.first_step, 50U);
+  const Step before = checkpoint::SegmentId::parse(broken.filename().string()).value().range.after;
+  EXPECT_EQ(verify_record(disk, folder(2)), before);
+
+  disk.before_read = [](const Path&) {};
+  finish_at(70);
+  EXPECT_EQ(verify_record(disk, folder(2)), 40U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Machines, FormerKeeper, testing::Values(3));
 
 }  // namespace

@@ -31,6 +31,15 @@ SegmentLists stored_lists(const Context& context, Epoch epoch) {
   return std::move(file->content.lists);
 }
 
+void set_aside(Disk& disk, std::span<const Path> segments) {
+  for (const Path& file : segments) {
+    try {
+      disk.rename(file, Path(file) += damaged_suffix);
+    } catch (const BrokenFile&) {  // this epoch's segments will outrank it
+    }
+  }
+}
+
 }  // namespace
 
 void reinstate_intact_segments(const Context& context) {
@@ -92,7 +101,7 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, Series series, RunOb
         observer.on_notice(damage.what());
         if (of_origin) continue;
         damaged_.push_back({.id = id, .lister = context_.rank(), .series = series});
-        if (!damage.is_unread) spoilt_.push_back(damage.file);
+        (damage.is_unread ? unread_ : spoilt_).push_back(damage.file);
       }
     }
   }
@@ -146,12 +155,9 @@ Counts RecordSurvey::count_here(Step through) const {
 }
 
 SegmentLists RecordSurvey::restore(Step through, Step proven) const {
-  for (const Path& file : spoilt_) {
-    try {
-      context_.disk.rename(file, Path(file) += damaged_suffix);
-    } catch (const BrokenFile&) {  // this epoch's segments will outrank it
-    }
-  }
+  set_aside(context_.disk, spoilt_);
+  // Only a keeper gets copies in their place. Elsewhere, readers would go on trying them.
+  if (!context_.is_keeper(context_.site())) set_aside(context_.disk, unread_);
   if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
   const Machine nearest = context_.is_keeper(context_.site()) ? context_.site() : 0;
   SegmentLists restored;

@@ -71,6 +71,7 @@ class RecordSurvey {
   Epoch marked_;
   SegmentLists lists_;          // of this site, if its mark is of that epoch
   std::vector<Found> damaged_;  // in the sites' own folders, with those that could not be read
+  std::vector<Path> unread_;    // this process's of them that it could not read
   std::vector<Path> spoilt_;    // this process's of them whose bytes it has seen to be wrong
   std::vector<Found> found_;
   std::vector<SegmentId> ids_;  // of found_: its steps, and in place of the epoch its precedence
