@@ -272,3 +272,21 @@ def test_a_late_twin_changes_no_earlier_spike(lab, late):
     assert spikes_of_a(lab, "alone", early) == spikes_of_a(lab, "run", joined) != []
     lab.call("resume", "run", "--duration", 950, "--processes", 2)
     lab.check(model="model.toml")
+
+
+def trains_beside_a_changed_twin(lab, change):
+    lab.call("run", write(lab, poisson_twin("A", 1) + poisson_twin("B", 3), "parrot_neuron"), "--out", "run")
+    for folder, options in ("plain", ()), ("changed", ("--set", f"stimulus.0.{change}")):
+        lab.call("branch", "run", "--out", folder, "--duration", 100, *options)
+    return [lab.call("spikes", folder, "--population", "B").stdout for folder in ("plain", "changed")]
+
+
+def test_a_branch_that_silences_the_first_twin_keeps_the_others_train(lab):
+    plain, changed = trains_beside_a_changed_twin(lab, "rate=0")
+    assert plain == changed != ""
+
+
+@open_bug(794, "a new delay of the first twin shifts the trains of the others")
+def test_a_branch_that_delays_the_first_twin_keeps_the_others_train(lab):
+    plain, changed = trains_beside_a_changed_twin(lab, "delay=2")
+    demand(plain == changed)

@@ -162,10 +162,8 @@ def test_a_branchs_own_command_keeps_its_earlier_meaning(lab, name, options):
     assert lab.report("child")["record_digest"] == CONTINUED[name]
 
 
-def weights_of(lab, folder):
-    tables = (
-        lab.call("weights", folder, "--synapse-type", kind) for kind in ("static_synapse", "stdp_synapse")
-    )
+def weights_of(lab, folder, kinds=("static_synapse", "stdp_synapse")):
+    tables = (lab.call("weights", folder, "--synapse-type", kind) for kind in kinds)
     return [float(row.split(",")[2]) for table in tables for row in table.stdout.splitlines()[1:]]
 
 
@@ -182,6 +180,15 @@ def test_a_gain_acts_on_a_scripts_weights_in_an_old_branch_of_its_run(lab, is_re
     lab.call("branch", "run", "--out", "plain", *LONGER)
     assert lab.report("plain")["record_digest"] == CONTINUED["script-set-longer"]
     assert is_resumed or files_of(folder) == before
+
+
+@pytest.mark.parametrize("name", ["script-cut-longer", "script-set-longer"])
+def test_a_scripts_weights_outlast_a_branch_with_a_copy_of_the_old_model(lab, name):
+    shutil.copy(stored(lab, name) / "model/model.toml", lab.path)
+    lab.call("branch", "run", "--out", "same", "--model", "model.toml", "--duration", 40)
+    lab.call("branch", "same", "--out", "halved", "--set", "projection.0.gain=0.5")
+    before, after = (weights_of(lab, folder, ["static_synapse"]) for folder in ("run", "halved"))
+    assert after == [each / 2 for each in before] != []
 
 
 @pytest.mark.parametrize("projection, reason", [(0, "undid the weights"), (1, "divided learned weights")])

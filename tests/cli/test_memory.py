@@ -244,3 +244,11 @@ def test_a_long_model_file_takes_what_is_planned(lab, kind):
     write_model(lab, 10, 10_000, 'model = "iaf_psc_exp"', more=sections)
     plan, taken = plan_and_run(lab, "run", "--processes", 2, "--threads", 1)
     assert taken["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.25)
+
+
+def test_stimuli_of_distant_neurons_are_not_planned_for_all_between(lab):
+    current = '[[stimulus]]\nmodel = "dc_generator"\ntarget = "E"\namplitude = 1\nneurons = [{}, {}]\n'
+    stimuli = "".join(current.format(nth, 100_001 - nth) for nth in range(1, 301))
+    write_model(lab, 3, 100_000, 'model = "iaf_psc_exp"', more=stimuli)
+    plan, taken = plan_and_run(lab, "run", "--processes", 1, "--threads", 1)
+    assert 0.75 < plan["memory_bytes"]["peak_rss"] / taken["peak_rss"] < 2

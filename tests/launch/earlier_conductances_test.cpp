@@ -42,5 +42,14 @@ TEST(EarlierConductances, StimuliOfSingleNeuronsDoNotAddUp) {
   EXPECT_TRUE(is_extreme(stimuli, {"stimulus.7.weight=1e6"}));
 }
 
+TEST(EarlierConductances, StimuliOfOneNeuronAddUp) {
+  std::string stimuli;
+  for (int nth = 0; nth < 100; ++nth) {
+    stimuli += "[[stimulus]]\nmodel = 'spike_generator'\ntarget = 'E'\nspike_times = [1]\n";
+    stimuli += fmt::format("weight = 1e4\nneurons = [{}, 4000]\n", nth + 1);
+  }
+  EXPECT_TRUE(is_extreme(stimuli));
+}
+
 }  // namespace
 }  // namespace spikemux::conversion

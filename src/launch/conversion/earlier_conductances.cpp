@@ -86,28 +86,33 @@ double most_input(const sim::Model& model, const sim::Population& target, double
     }
     return most;
   };
-  double sum = 0;
+  std::map<SourceId, double> changes;  // of the input, from one neuron to the next
+  const auto add = [&](sim::NeuronRange neurons, double input) {
+    const SourceId first = std::max(neurons.first, target.neurons.first);
+    changes[first] += input;
+    changes[first + overlap_of(neurons, target.neurons)] -= input;
+  };
   for (const sim::Projection& each : model.projections) {
     if (overlap_of(each.targets, target.neurons) == 0) continue;
     const sim::ProjectionBounds bounds = bounds_of(model, each);
     if (bounds.expected_connections == 0) continue;
     const double weight =
         counts ? 1 : std::max(needs_of(model, each, bounds).large, learned_range(model, each));
-    sum += std::ceil(bounds.expected_connections / target_count(each)) * weight * spikes_of(each.sources);
+    add(each.targets,
+        std::ceil(bounds.expected_connections / target_count(each)) * weight * spikes_of(each.sources));
   }
-  // Of the stimuli that reach only some neurons, one gets its share of all, and the strongest.
-  double strongest = 0;
   for (const sim::Stimulus& each : model.stimuli) {
-    const double reached = std::min<double>(overlap_of(each.targets.range, target.neurons),
-                                            static_cast<double>(each.targets.size()));
-    if (reached == 0 || std::holds_alternative<sim::Current>(each.signal)) continue;
+    if (overlap_of(each.targets.range, target.neurons) == 0 ||
+        std::holds_alternative<sim::Current>(each.signal))
+      continue;
     const double piled = (counts ? 1 : large_weight_of(each)) *
                          std::max(1.0, piled_weights(each.signal, model.step_ms, tau_ms));
-    const double share = reached / target.neurons.size;
-    sum += share * piled;
-    strongest = std::max(strongest, (1 - share) * piled);
+    if (each.targets.listed.empty()) add(each.targets.range, piled);
+    for (const SourceId neuron : each.targets.listed) add({neuron, 1}, piled);
   }
-  return sum + strongest;
+  double input = 0, most = 0;
+  for (const auto& change : changes) most = std::max(most, input += change.second);
+  return most;
 }
 
 }  // namespace

@@ -262,7 +262,7 @@ void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest
   manifest.scripts_gains = run.origins_scripts_gains();
   std::erase_if(manifest.scripts_gains, [&](std::size_t at) {
     return undid_a_scripts_weights(run.model, {at}) || divided_by_an_idle_gain(run.model, {at}) ||
-           run.model.projections[at].gain == 0;
+           (run.model.projections[at].gain == 0 && run.model.origin->model.projections[at].gain != 0);
   });
   manifest.judged_for = launch::known_mistakes;
 }

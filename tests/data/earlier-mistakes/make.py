@@ -112,6 +112,7 @@ SCRIPTS = {
         "nest.GetConnections(neurons, sink).weight = [100.0 + i for i in range(9)]; "
         "nest.GetConnections(synapse_model='stdp_synapse').weight = 80.0",
     ),
+    "script-cut": (9, "nest.Connect(neurons, neurons)", "nest.GetConnections(neurons, neurons).weight = 0.0"),
     "script-reset": (9, ADAPTING, "more.set(V_reset=-46.0, Delta_T=0.2)"),
     "script-series": (9, ADAPTING, "more[70].tau_syn_ex = 0.1; nest.Simulate(2); more[70].tau_syn_ex = 0.2"),
     "script-current": (9, ADAPTING, "more.I_e = 900.0; more[70].tau_syn_ex = 3.0"),
@@ -178,8 +179,9 @@ def make_all():
     script("070", "script-070", SCRIPT.format(9, "", "neurons.I_e = 800.0"))
     call("070", "branch", "script-070", "--duration", "30", out="script-070-branch")
     del made_by["script-070"]
-    call("071", "branch", "script-set", "--duration", "30", out="script-set-longer")
-    del made_by["script-set"]
+    for name in "script-set", "script-cut":
+        call("071", "branch", name, "--duration", "30", out=f"{name}-longer")
+        del made_by[name]
     for at in 0, 1:
         change = f"projection.{at}.gain=0.5"
         call(

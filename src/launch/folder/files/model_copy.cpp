@@ -209,7 +209,7 @@ void StoredModel::set_scripts_gains_apart() try {
   manifest_.copy_digest = model.digest;
   sim::keep_learned_ranges(model_);  // An idle gain was the room for the script's weights.
   const sim::Model before = std::exchange(model_, as_stored(std::move(model), copy_, manifest_));
-  for (const std::size_t at : manifest_.scripts_gains)
+  for (const std::size_t at : std::exchange(manifest_.scripts_gains, {}))
     model_.projections[at].past_range = before.projections[at].past_range;
 } catch (const std::filesystem::filesystem_error& error) {
   throw DiskError(error.what());

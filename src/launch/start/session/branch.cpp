@@ -251,11 +251,14 @@ bool BranchPoint::is_behind(const sim::Model& model) const {
   });
 }
 
-void BranchPoint::pass_on(Manifest& branch, bool accepts_earlier_results) const {
+void BranchPoint::pass_on(Manifest& branch, const sim::Model& model, bool accepts_earlier_results) const {
   const Manifest& converted = stored_.manifest();
   if (!accepts_earlier_results) refuse_earlier_results(folder_, converted);
   branch.quirks = converted.quirks;
   branch.earlier_results = converted.earlier_results;
+  for (const std::size_t at : converted.scripts_gains) {
+    if (model.projections[at].gain == stored_.model().projections[at].gain) branch.scripts_gains.insert(at);
+  }
   branch.origin = origin_;
   branch.origins_run = manifest_.run;
   if (!origin_) return;

@@ -39,7 +39,7 @@ class BranchPoint {
   const sim::Model& model() const { return stored_.model(); }
   /// Gives a new branch its origin, and what a conversion has found out about that. Throws InputError if the
   /// origin's results are doubtful, and the user has not accepted them, now or for the origin.
-  void pass_on(Manifest& branch, bool accepts_earlier_results) const;
+  void pass_on(Manifest& branch, const sim::Model& model, bool accepts_earlier_results) const;
 
  private:
   void find_last_step(const Request& request, Rank members, Reservation& reservation);

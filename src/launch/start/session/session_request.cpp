@@ -66,7 +66,7 @@ void Session::check_new_run() try {
     sim::check_streams(model, inherits_state ? &branch_point_->model() : nullptr);
     if (!inherits_state) sim::check_first_weights(model);
   }
-  if (branch_point_) branch_point_->pass_on(wanted, request.accepts_earlier_results);
+  if (branch_point_) branch_point_->pass_on(wanted, model, request.accepts_earlier_results);
   if (wanted.origin) {
     // The highest revision wins, and with it the latest step that any machine knows to be saved.
     wanted.revision = wanted.origin->step;

@@ -441,7 +441,10 @@ double Drive::predict_bytes(const Model& model, double share) {
   double bytes = 0;
   std::map<std::tuple<SourceId, Receptor, bool>, double> sums;  // bytes, by targets, port and sign
   for (const Stimulus& stimulus : model.stimuli) {
-    const double targets = share * stimulus.targets.range.size;
+    // A subgroup without a target keeps nothing.
+    const double targets =
+        share * static_cast<double>(std::min<std::size_t>(stimulus.targets.range.size,
+                                                          stimulus.targets.size() * max_subgroup_size));
     bytes += (targets / max_subgroup_size + std::min(1.0, targets)) *
              (sizeof(Feed) + sizeof wake_ + max_doubles * sizeof(double));
     if (const auto* current = std::get_if<Current>(&stimulus.signal)) {
@@ -460,9 +463,14 @@ double Drive::predict_bytes(const Model& model, double share) {
     const bool by_delay = varies(stimulus.delay_ms) && !poisson;
     if (varies(stimulus.weight) || by_delay) bytes += targets * sizeof(double);
     if (varies(stimulus.delay_ms)) bytes += targets * sizeof(Step) * (by_delay ? 2 : 1);
+    const auto& twins = stimulus.earlier_twins;
+    if (twins.size() > 1 || (twins.size() == 1 && varies(twins[0]->delay_ms)))
+      bytes += targets * sizeof(Step);
   }
-  for (const auto& entry : sums) bytes += entry.second;
-  return bytes;
+  double all_sums = 0;
+  for (const auto& entry : sums) all_sums += entry.second;
+  const double cells = share * static_cast<double>(2 * model.neurons() * ports_of(model) * block_steps);
+  return bytes + std::min(all_sums, cells * sizeof(double));
 }
 
 }  // namespace spikemux::sim

@@ -5,7 +5,6 @@
 
 namespace spikemux::sim {
 
-/// For a process with one of so many equal `parts` of the neurons.
-double model_bytes(const Model& model, double parts);
+double model_bytes(const Model& model);
 
 }  // namespace spikemux::sim

@@ -287,8 +287,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double built =
       census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
   result.peak_rss =
-      model_bytes(model, parts) + space_bytes(model) + (patches > 1 ? patch_bytes(model) : 0) +
-      process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
+      model_bytes(model) + space_bytes(model) + (patches > 1 ? patch_bytes(model) : 0) + process_bytes +
+      workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
   const double cells = 2 * ports.mean * neurons * geometry.max_delay;

@@ -122,6 +122,12 @@ Digest digest_of_delays(const Model& model, const Stimulus& stimulus) {
   return listed.empty() ? value_digest(delay) : value_digest(listed);
 }
 
+/// A plain Poisson stimulus sends from the second step after its start on.
+std::int64_t first_possible_step(const Stimulus& stimulus) {
+  return std::int64_t{stimulus.settings.start} +
+         (std::holds_alternative<PoissonSpikes>(stimulus.signal) ? 2 : 0);
+}
+
 /// At each target, the twin that sends first decides the train. So neither their order nor a later twin
 /// changes it.
 void delay_twins(std::span<const StreamUse> uses, Model& model) {
@@ -134,7 +140,9 @@ void delay_twins(std::span<const StreamUse> uses, Model& model) {
   std::vector<Twin> twins;
   for (const StreamUse& use : uses) {
     const Stimulus& each = model.stimuli[use.position];
-    twins.push_back({{first_drawing_step(each.signal), !has_one_delay(each),
+    // One that a branch has silenced keeps its turn, or the others' trains would shift.
+    const std::int64_t drawing = first_drawing_step(each.signal);
+    twins.push_back({{drawing > max_step ? first_possible_step(each) : drawing, !has_one_delay(each),
                       shortest_delay(each.delay_ms, model.step_ms), digest_of_delays(model, each)},
                      &use});
   }
