@@ -290,3 +290,30 @@ def test_a_branch_that_silences_the_first_twin_keeps_the_others_train(lab):
 def test_a_branch_that_delays_the_first_twin_keeps_the_others_train(lab):
     plain, changed = trains_beside_a_changed_twin(lab, "delay=2")
     demand(plain == changed)
+
+
+def frozen_noise(name, stream):
+    keys = f'name = "{name}"\nmodel = "poisson_generator"\ntarget = "A"\nrate = 500'
+    return f"[[stimulus]]\n{keys}\ndraws.stream = {stream}\n"
+
+
+@pytest.mark.parametrize("kind", ["stimulus", "projection"])
+def test_a_stream_that_draws_would_overrule_is_refused(lab, kind):
+    model = write(lab, frozen_noise("a", 7) + projection("A", 1, 'rule = "pairwise_bernoulli"\np = 0.1'))
+    run = ("run", model, "--out", "run", "--set", f"{kind}.0.stream=1000")
+    assert "set draws.stream to 1000" in lab.call(*run, expect=2).stderr
+    lab.call(*run, "--set", f"{kind}.0.draws.stream=1000")
+
+
+@pytest.mark.parametrize("written", ["", "stream = 3\n"])
+def test_a_branch_may_remove_many_stimuli_before_one_with_draws(lab, written):
+    last = frozen_noise("d", 20) + written
+    others = "".join(frozen_noise(n, n).replace('"A"', '"B"') for n in (10, 11, 12))
+    lab.call("run", write(lab, others + last, "parrot_neuron"), "--out", "run", "--duration", 10)
+    done = lab.call(
+        "branch", "run", "--out", "branch", "--model", write(lab, last, "parrot_neuron"), "--duration", 40
+    )
+    assert "stream" not in done.stderr
+    lab.call("resume", "run", "--duration", 40)
+    own, other = (rows(lab, "spikes", each, "--population", "A") for each in ("run", "branch"))
+    assert own == other != []

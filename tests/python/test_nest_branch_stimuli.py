@@ -1,5 +1,8 @@
 """A branch of a kept run reaches each generator by its name, and gives each stimulus noise of its own."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 import spikemux
 import spikemux.nest as nest
@@ -89,3 +92,18 @@ def test_a_generator_keeps_its_name_through_changes(tmp_path, trials):
     for silent, name in enumerate((FIRST, SECOND)):
         groups = trains(origin, tmp_path / name, "--set", f"{name}.rate=0")
         assert not groups[silent] and groups[1 - silent]
+
+
+@pytest.mark.parametrize(
+    ("name", "reason"),
+    [("new-stream", "no new random numbers from its stream"), ("turned-on", "another one's draws")],
+)
+def test_a_stored_branch_with_unasked_noise_goes_on_only_when_accepted(tmp_path, name, reason):
+    run = shutil.copytree(Path(__file__).parents[1] / "data/branches-0.7.1" / name, tmp_path / "run")
+    call("spikes", run)
+    for command in ("branch", run, "--out", tmp_path / "branch"), ("resume", run):
+        done = attempt(*command, "--duration", "300")
+        assert done.returncode == 2 and reason in done.stderr
+    for command in ("branch", run, "--out", tmp_path / "branch"), ("resume", run):
+        call(*command, "--duration", "300", "--accept-earlier-results")
+    call("compare", run, tmp_path / "branch")

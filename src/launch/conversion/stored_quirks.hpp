@@ -11,7 +11,8 @@ inline constexpr sim::Quirks quirks_up_to_0_7_1 = {
     sim::Quirk::inexact_powers,         sim::Quirk::shared_port_draws,
     sim::Quirk::clamped_lognormals,     sim::Quirk::nest_masks,
     sim::Quirk::undelayed_twins,        sim::Quirk::shared_streams,
-    sim::Quirk::weights_of_either_sign, sim::Quirk::redrawn_populations};
+    sim::Quirk::weights_of_either_sign, sim::Quirk::redrawn_populations,
+    sim::Quirk::ignored_streams};
 
 /// A run's model.toml in today's terms.
 struct StoredText {

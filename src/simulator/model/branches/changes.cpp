@@ -57,6 +57,10 @@ void add_sections(std::string_view kind, toml::table& origin, toml::table& branc
             // Parameters are compared in the models, and the wiring can differ only in its spelling.
             if (key.starts_with("params.") || (kind == "projection" && key != "gain" && key != "rescale"))
               return;
+            const toml::table& own = *now[*pair.now];
+            const auto drawn = own["draws"]["stream"].value<std::int64_t>();
+            if (key == "stream" && drawn && drawn != own["stream"].value<std::int64_t>())
+              return;  // overruled
             add(key, describe_change(section, key, describe_value(old_value), describe_value(value)));
           });
     }

@@ -28,6 +28,17 @@ bool has_written_stream_beside_draws(const toml::table* stimulus) {
   return stream != nullptr && stream->source().path != nullptr && stream_of_draws(*stimulus);
 }
 
+/// Gives the lowest free one in place of a stream that `draws` overrule, and that the model would refuse.
+void retire_stream(toml::table& stimulus, const std::vector<toml::table*>& all) {
+  const auto own = stimulus["stream"].value_or(std::int64_t{0});
+  if (own <= std::ssize(all) || own == stream_of_draws(stimulus).value_or(own)) return;
+  std::set<std::int64_t> taken;
+  for (std::int64_t at = 0; at < std::ssize(all); ++at) taken.insert((*all[at])["stream"].value_or(at));
+  std::int64_t unused = 0;
+  while (taken.contains(unused)) ++unused;
+  stimulus.insert_or_assign("stream", unused);
+}
+
 }  // namespace
 
 void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& ran,
@@ -65,6 +76,9 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
 
 void pass_new_streams_to_draws(const Path& origins_model, toml::table& document) {
   const std::vector<toml::table*> now = sections_of(document, "stimulus");
+  for (toml::table* stimulus : now) {
+    if (!has_written_stream_beside_draws(stimulus)) retire_stream(*stimulus, now);
+  }
   if (std::ranges::none_of(now, has_written_stream_beside_draws)) return;
   toml::table origin = load_document(origins_model, {});
   const std::vector<toml::table*> ran = sections_of(origin, "stimulus");
@@ -74,6 +88,7 @@ void pass_new_streams_to_draws(const Path& origins_model, toml::table& document)
     toml::table& stimulus = *now[*at];
     const std::int64_t old = (*ran[*before])["stream"].value_or(static_cast<std::int64_t>(*before));
     const std::int64_t stream = stimulus["stream"].value<std::int64_t>().value_or(old);
+    if (stream == old) retire_stream(stimulus, now);
     if (stream == old || stream_of_draws(stimulus) != stream_of_draws(*ran[*before])) continue;
     if (drawn.contains(stream)) {
       throw InputError(fmt::format("{}: the draws of a stimulus have stream {} already; choose another",

@@ -13,6 +13,7 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
 
 /// Another `stream` asks for other noise, but `draws` would take its place. So they get it too, unless the
 /// branch has changed their stream as well. Throws InputError if other `draws` have it.
+/// A high `stream` that is only kept from the origin asks for nothing, and so becomes a low one.
 void pass_new_streams_to_draws(const Path& origins_model, toml::table& document);
 
 }  // namespace spikemux::sim

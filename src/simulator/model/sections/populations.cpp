@@ -200,8 +200,9 @@ double read_parameter(const Field& field, const NeuronParameter& parameter, doub
 }
 
 void read_populations(const Table& document, ModelDraft& draft) {
-  StreamNumbers streams;
-  for (const Table& table : document.tables("population")) {
+  const std::vector<Table> tables = document.tables("population");
+  StreamNumbers streams(tables.size());
+  for (const Table& table : tables) {
     table.allow_only({"name", "size", "first_id", "model", "record", "params", "stream",
                       "tau_minus_at_spikes", "positions"});
     draft.populations.declare(table.get("name"));

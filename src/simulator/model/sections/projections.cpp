@@ -261,9 +261,9 @@ void take_survey(const Projection& equal, Projection& projection) {
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft) {
   Model& model = draft.model;
   NameIndex names("projection");
-  StreamNumbers streams;
   SharedPools pools;
   const std::vector<Table> tables = document.tables("projection");
+  StreamNumbers streams(tables.size());
   for (const Table& table : tables) {
     model.projections.push_back(read_projection(table, draft, pools));
     model.projections.back().stream = streams.read(table);

@@ -29,6 +29,14 @@ std::size_t NameIndex::position_of(const Field& name) const {
 Stream StreamNumbers::read(const Table& section) {
   const auto field = section.find("stream");
   const auto stream = static_cast<Stream>(field ? field->whole_number(0, UINT32_MAX) : origins_.size());
+  if (stream > sections_ && section.find("draws") && !section.quirks().has(Quirk::ignored_streams) &&
+      section.get("draws").table().get("stream").whole_number(0, UINT32_MAX) != stream) {
+    field.value_or(section).refuse(
+        fmt::format("stream {0} would have no effect, since this {1} has draws; for other random numbers, "
+                    "set draws.stream "
+                    "to {0} instead",
+                    stream, section.key()));
+  }
   const auto [entry, is_free] = origins_.emplace(stream, section.origin());
   if (is_free) return stream;
   field.value_or(section).refuse(fmt::format("the {} at {} has stream {} too{}; give one of them another",

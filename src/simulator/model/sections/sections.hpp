@@ -32,10 +32,14 @@ class NameIndex {
 /// Reads the `stream` of each section of one kind, in their order.
 class StreamNumbers {
  public:
-  /// Refuses one that is taken, since both sections would get the same random numbers.
+  explicit StreamNumbers(std::size_t sections) : sections_(sections) {}
+
+  /// Refuses one that is taken, since both sections would get the same random numbers. Also one that asks for
+  /// new values, if `draws` would overrule it.
   Stream read(const Table& section);
 
  private:
+  std::size_t sections_;
   std::unordered_map<Stream, std::string> origins_;
 };
 

@@ -214,8 +214,9 @@ void make_signal(const Model& model, Stimulus& stimulus) {
 
 void read_stimuli(const Table& document, ModelDraft& draft) {
   NameIndex names("stimulus");
-  StreamNumbers streams;
-  for (const Table& table : document.tables("stimulus")) {
+  const std::vector<Table> tables = document.tables("stimulus");
+  StreamNumbers streams(tables.size());
+  for (const Table& table : tables) {
     draft.model.stimuli.push_back(read_stimulus(table, draft));
     draft.model.stimuli.back().stream = streams.read(table);
     if (const auto name = table.find("name")) names.declare(*name);

@@ -19,6 +19,7 @@ enum class Quirk : std::uint8_t {
   shared_streams,
   weights_of_either_sign,
   redrawn_populations,
+  ignored_streams,
   // Not so these, since only drawn values show whether they matter. A stored run's judgement draws them.
   missed_multapses,
   rounded_weights,
@@ -49,6 +50,8 @@ inline constexpr QuirkText quirk_texts[] = {
      "weights that learn may have begun with the other sign than their Wmax"},
     {Quirk::redrawn_populations, "redrawn_populations",
      "a population's old position as its stream did not keep its random parameters"},
+    {Quirk::ignored_streams, "ignored_streams",
+     "a section with draws got no new random numbers from its stream"},
     {Quirk::missed_multapses, "missed_multapses", "a gain that lists a pair set only one of its connections"},
     {Quirk::rounded_weights, "rounded_weights", "the smallest of its static weights may have lost digits"},
     {Quirk::nest_alpha_charge, "nest_alpha_charge",
