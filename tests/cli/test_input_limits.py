@@ -107,6 +107,14 @@ def test_sums_that_were_saved_without_that_room_go_on_alike(lab):
         assert lab.report(folder)["sample_digest"] == "4ea9c24e94188f25"  # as in that release
 
 
+@pytest.mark.parametrize("gain", [None, 1, 2])
+def test_more_room_does_not_hide_that_an_earlier_release_saved_a_rounded_sum(lab, gain):
+    shutil.copytree(ROOT / "tests/data/branches-0.7.1/overflowed", lab.path / "run")
+    branch = ("branch", "run", "--out", "branch", "--set", f"projection.0.gain={gain}")
+    done = lab.call(*(branch if gain else ("resume", "run")), "--duration", 40, expect=2)
+    assert "summed exactly" in done.stderr
+
+
 SMALL = """
 simulation = {{ duration_ms = 1.1, wiring = "{wiring}" }}
 population = [{{ name = "E", size = 100000, model = "iaf_psc_exp" }},

@@ -129,6 +129,9 @@ void OriginSynapses::add_totals(SourceId neuron, Sums& sums, std::vector<StepInp
     double* inhibitory = &planes[grid_.planes()];
     double rest = 0;
     grid_.add_up({&neuron, 1}, planes.data(), inhibitory, 1, grid_.planes(), &rest);
+    if (!grid_.is_exact(0, planes.front()) ||
+        !grid_.is_exact(0, *inhibitory))  // No later step checks a total.
+      throw InputError(overflow_message(branch_, {arrival, neuron}));
     totals.try_emplace(arrival, StepInput{arrival})
         .first->second.add(*population_of(origin_, neuron).model, planes.front(), *inhibitory, rest);
   }

@@ -9,6 +9,7 @@ namespace {
 
 /// A stored sum's key holds the steps until it arrives, then its plane in at least one bit, then this bit.
 /// Key 0 ends a neuron's sums. The planes are the plain grid's, and plane 0 also stands for any other grid's.
+/// A sum of 0 says that those behind it had more room than the plain grid has.
 constexpr std::uint64_t inhibitory_bit = 1;
 
 unsigned ahead_shift_for(const InputGrid& grid, std::uint8_t fixed_bits) {
@@ -46,6 +47,17 @@ void save_rows(std::span<const KeyedRow> rows, std::span<Bytes> neurons) {
   }
 }
 
+/// Appends a sum of 0 for each neuron that has one of at least that size.
+void vouch_for_sums_from(double size, std::span<const KeyedRow> rows, std::span<Bytes> neurons) {
+  for (std::size_t neuron = 0; neuron < neurons.size(); ++neuron) {
+    if (std::ranges::all_of(rows, [&](const KeyedRow& row) { return std::abs(row.sums[neuron]) < size; }))
+      continue;
+    ByteWriter out(neurons[neuron]);
+    out.raw(std::span(rows.front().key).first(rows.front().key_bytes));
+    out.put(0.0);
+  }
+}
+
 }  // namespace
 
 std::uint8_t plane_bits_for(std::size_t planes) { return std::bit_width((planes - 1) | 1); }
@@ -55,14 +67,17 @@ void read_stored_sums(const InputGrid& grid, std::uint8_t fixed_bits, Step max_d
   const unsigned shift = ahead_shift_for(grid, fixed_bits);
   const bool is_plain = grid.is_plain();
   std::vector<double> parts;
+  bool had_more_room = fixed_bits > 0;  // Such keys do not tell their grid.
   while (const std::uint64_t key = in.varint()) {
     const std::uint64_t ahead = key >> shift;
     const std::size_t plane = fixed_bits > 0 ? 0 : (key - (ahead << shift)) >> 1;
     if (ahead == 0 || ahead > max_delay || plane >= grid.plain().planes())
       throw FormatError("a neuron's pending input does not fit the model");
     const StoredSum sum{static_cast<Step>(ahead), (key & inhibitory_bit) != 0, plane, in.get<double>()};
-    // Releases up to 0.5.0 could save a plane that was no longer exact. That must still stop the run.
-    if (plane > 0 && !(std::abs(sum.value) < grid.plain().quanta()[plane] * 0x1p53)) {
+    had_more_room |= sum.value == 0;
+    if (sum.value == 0) continue;
+    // Earlier releases could save a plane that was no longer exact. That must stop even a run with more room.
+    if ((plane > 0 || !had_more_room) && !(std::abs(sum.value) < grid.plain().quanta()[plane] * 0x1p53)) {
       take({sum.ahead, sum.inhibitory, 0, sum.inhibitory ? -grid.limit() : grid.limit()});
       continue;
     }
@@ -106,6 +121,7 @@ bool StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
                               block.sums_of(arrival, sign != 0, plane), key_scratch);
         }
       }
+      if (grid_.limit() > grid_.plain().limit()) vouch_for_sums_from(grid_.plain().limit(), rows, neurons);
       save_rows(rows, neurons);
     });
   }
