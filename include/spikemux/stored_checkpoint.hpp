@@ -10,7 +10,7 @@ namespace spikemux {
 struct StoredCheckpoint {
   Step step = 0;
   Digest model = 0;                   ///< What Simulation::connect gave; in a branch, mixed with its origin.
-  std::unique_ptr<ItemReader> items;  ///< Reads any source's. Throws FormatError on damage.
+  std::unique_ptr<ItemReader> items;  ///< Has all sources and totals. Throws FormatError on damage.
   /// If the items are brief: see replay.hpp. This is the first stage. Each stage's base reads any source's,
   /// and all its spikes come at once.
   std::shared_ptr<const Past> past = {};

@@ -6,8 +6,10 @@
 #include "cli/commands.hpp"
 #include "cli/run_reader.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/run_files.hpp"
+#include "launch/rank/saved_changes.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
@@ -99,14 +101,20 @@ int weights(const Arguments& arguments) {
   const sim::Model& model = stored.model;
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   if (sim::needs_checkpoint(model, type)) launch::require_saved_end(folder, manifest, model.last_step);
+  const auto check = [&](const StoredCheckpoint& saved) {
+    if (!manifest.has_changes()) return;
+    launch::require_same_changes(saved.step, saved.items->totals(),
+                                 launch::digest_of_changes_in(folder, saved.step), folder);
+  };
   Step step = 0;
   sim::export_weights(model, type, arguments.weight_format, arguments.output, [&](const sim::WeightRow& row) {
     bool is_checked = false;
-    step = sim::read_weights(model, folder, type, [&](auto... connection) {
+    const auto visit = [&](auto... connection) {
       // By now the checkpoint and the edge files have been opened, by the folder's name.
       if (!std::exchange(is_checked, true)) require_same_run(folder, manifest);
       row(connection...);
-    });
+    };
+    step = sim::read_weights(model, folder, type, visit, check);
     if (!is_checked) require_same_run(folder, manifest);
   });
   if (step > 0 && step < model.last_step) {

@@ -90,6 +90,22 @@ def test_a_checkpoint_is_refused_with_the_log_of_another_script(tmp_path):
     assert done.returncode == 2 and "was saved with other changes" in done.stderr
 
 
+def test_weights_are_not_read_with_the_log_of_another_script(tmp_path):
+    for name, weight in ("own", 2.0), ("other", 3.0):
+        neuron, _ = driven_neuron(tmp_path / name, processes=2)
+        nest.Connect(neuron, neuron, syn_spec={"synapse_model": "stdp_synapse"})
+        nest.Simulate(100)
+        nest.GetConnections(synapse_model="stdp_synapse").weight = weight
+        nest.Simulate(100)
+        nest.ResetKernel()
+    command = ("weights", tmp_path / "own/run-1", "--synapse-type", "stdp_synapse")
+    call(*command)
+    for log in tmp_path.glob("other/run-1/model/changes.log*"):
+        shutil.copy(log, tmp_path / "own/run-1/model")
+    done = attempt(*command)
+    assert done.returncode == 2 and "was saved with other changes" in done.stderr
+
+
 @pytest.mark.parametrize("held", ["changes.log", "run.json"])
 def test_a_log_that_loses_its_unsynced_end_in_a_resume_ends_the_run_earlier(tmp_path, held):
     text = NETWORK + "nest.Simulate(110)\nrest()\nneurons.I_e = 900.0\nnest.Simulate(80)\nrest()"

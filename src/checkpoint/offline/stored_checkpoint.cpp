@@ -61,6 +61,7 @@ class AllItems final : public ItemReader {
               [](const LocatedItem& a, const LocatedItem& b) { return a.entry.id < b.entry.id; });
   }
 
+  Totals totals() const override { return counts_.totals; }
   std::optional<Step> anchor() const { return anchor_; }
   const Chain& chain() const { return chain_; }
   std::uint64_t sources() const { return items_.size(); }
@@ -128,6 +129,7 @@ class AllItems final : public ItemReader {
         if (number < most_open_) part.open.emplace(*disk_, path, FileKind::part);
         for (const ItemEntry& entry : reader.index()) items_.push_back({entry, number});
         anchor_ = reader.anchor();
+        counts_.add(reader.counts());
       }
       part.files.push_back(path);
     } catch (const Damage&) {  // a copy may still turn up
@@ -138,6 +140,7 @@ class AllItems final : public ItemReader {
   Digest model_;
   std::optional<std::uint64_t> most_open_;
   Chain chain_;
+  Counts counts_;
   std::optional<Step> anchor_;
   std::vector<PartFiles> parts_;
   std::vector<LocatedItem> items_;
@@ -232,6 +235,7 @@ class BriefItems final : public ItemReader {
  public:
   explicit BriefItems(std::shared_ptr<BriefCheckpoint> brief) : brief_(std::move(brief)) {}
   void read(SourceId id, Bytes& item) override { WithoutTrains(*brief_->stored).read(id, item); }
+  Totals totals() const override { return brief_->stored->totals(); }
 
  private:
   std::shared_ptr<BriefCheckpoint> brief_;

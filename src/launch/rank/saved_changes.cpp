@@ -7,17 +7,22 @@
 
 namespace spikemux::launch {
 
-void require_same_changes(Communicator& communicator, Step step, const ItemReader& items,
-                          std::optional<Digest> changes, const Path& folder) {
-  Totals own = items.totals();
-  own.resize(steered_total_count);
-  const auto stored = all_reduce(communicator, Channel::main, own, Reduction::sum);
+void require_same_changes(Step step, Totals stored, std::optional<Digest> changes, const Path& folder) {
+  stored.resize(steered_total_count);
   // Releases up to 0.7.1 stored neither number.
   if (!changes || stored[total_step] != step || stored[total_changes] == changes) return;
   throw InputError(
       fmt::format("the checkpoint of step {} was saved with other changes than {} has; put back the log that "
                   "belongs to it",
                   step, (model_folder(folder) / sim::change_log_name).string()));
+}
+
+void require_same_changes(Communicator& communicator, Step step, const ItemReader& items,
+                          std::optional<Digest> changes, const Path& folder) {
+  Totals own = items.totals();
+  own.resize(steered_total_count);
+  const auto stored = all_reduce(communicator, Channel::main, own, Reduction::sum);
+  require_same_changes(step, stored, changes, folder);
 }
 
 }  // namespace spikemux::launch

@@ -9,8 +9,10 @@ namespace spikemux::launch {
 enum SteeredTotal : std::size_t { total_step = sim::total_count, total_changes, steered_total_count };
 static_assert(total_step == 3, "checkpoints store these positions");
 
-/// Collective. Throws InputError on the ranks that know the `changes` of the log in `folder`, if the
-/// checkpoint was saved with others.
+/// Throws InputError if the checkpoint with the `stored` totals was saved with other `changes` than the log
+/// in `folder` has, as far as those are known.
+void require_same_changes(Step step, Totals stored, std::optional<Digest> changes, const Path& folder);
+/// Collective. Likewise.
 void require_same_changes(Communicator& communicator, Step step, const ItemReader& items,
                           std::optional<Digest> changes, const Path& folder);
 

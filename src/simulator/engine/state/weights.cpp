@@ -42,6 +42,7 @@ class StoredWeights {
           model, [&](SourceId target) { return is_target[target]; }, std::vector<Volley>());
   }
 
+  const StoredCheckpoint& checkpoint() const { return checkpoint_; }
   Step step() const { return checkpoint_.step; }
   bool replays() const { return stages_.front().spikes != nullptr; }
 
@@ -134,7 +135,8 @@ bool needs_checkpoint(const Model& model, SynapseType type) {
   return model.last_step > 0 && learns(model.synapse_types[type]);
 }
 
-Step read_weights(const Model& model, const Path& folder, SynapseType type, const WeightVisitor& visit) {
+Step read_weights(const Model& model, const Path& folder, SynapseType type, const WeightVisitor& visit,
+                  const std::function<void(const StoredCheckpoint&)>& check) {
   std::vector<bool> is_target(model.neurons());
   for (const Projection& projection : model.projections) {
     if (projection.type == type)
@@ -142,6 +144,7 @@ Step read_weights(const Model& model, const Path& folder, SynapseType type, cons
   }
   std::optional<StoredWeights> stored;
   if (needs_checkpoint(model, type)) stored.emplace(model, folder, type, is_target);
+  if (stored && check) check(stored->checkpoint());
   const Wiring wiring(
       model, [&](SourceId target) { return is_target[target]; },
       [&](SynapseType each) { return each == type; });

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "simulator/model/model.hpp"
-#include "spikemux/disk.hpp"
+#include "spikemux/stored_checkpoint.hpp"
 
 namespace spikemux::sim {
 
@@ -15,7 +15,9 @@ using WeightVisitor =
 bool needs_checkpoint(const Model& model, SynapseType type);
 
 /// Visits the synapses of `type` by target, then by source. Weights that need a checkpoint are those of the
-/// newest in `folder`, whose step is returned; for the others it returns 0.
-Step read_weights(const Model& model, const Path& folder, SynapseType type, const WeightVisitor& visit);
+/// newest in `folder`, whose step is returned; for the others it returns 0. `check` sees that checkpoint
+/// first.
+Step read_weights(const Model& model, const Path& folder, SynapseType type, const WeightVisitor& visit,
+                  const std::function<void(const StoredCheckpoint&)>& check = {});
 
 }  // namespace spikemux::sim
