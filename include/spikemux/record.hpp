@@ -67,6 +67,7 @@ struct StoredSteps {
   std::uint64_t epoch = 0;    ///< The newest in which the folder shows that all processes have worked.
   std::uint32_t disks = 0;    ///< How many the run had in that epoch, or 0 if that is not known.
   bool keeps_record = false;  ///< Then only the newest saved steps may be missing from the folder's record.
+  std::vector<Digest> secrets = {};  ///< Each Transport::trace_of_secret() that it has had on several disks.
 };
 
 StoredSteps stored_steps(Disk& disk, const Path& folder);

@@ -1,13 +1,16 @@
-# Bug 710: in the library, a replaced machine of two can take saved steps back
+# Bug 710: in the library, a replaced machine of two could take saved steps back
 
-**Open.** **Found** by a model that checked the changed tests, and had not written them.
+**Found** by a model that checked the changed tests, and had not written them.
 
-**How it shows.** An application replaces one of two machines, and keeps its secret. The successor saves and goes down, the other machine comes back with an empty disk, and the old machine wakes.
-`run()` goes on from the old machine's step. It gives a notice that only one disk knows how far the run was saved. This was seen in the simulation, and not tried with a real application.
+**How it showed.** An application replaces one of two machines, and keeps its secret. The successor saves and goes down, the other machine comes back with an empty disk, and the old machine wakes.
+`run()` went on from the old machine's step. This was seen in the simulation, and not tried with a real application.
 
-**Cause.** It is [bug 567](567-resuming-a-replaced-machine.md), whose fix lies in the program's launchers. The application makes its own transport, so `run()` never sees the secret.
-The fault simulation now shuts such a machine out, as the launchers would, and so no longer showed the loss.
+**Cause.** It is [bug 567](567-resuming-a-replaced-machine.md), whose fix lies in the program's launchers. The application makes its own transport, so `run()` never saw the secret.
 
-**What was done.** The guide tells applications to change the secret. A fix was not tried. `run()` would have to store a digest of the transport's secret, and refuse as the launchers do.
+**Fix.** A transport gives 16 bits of its secret, and each mark keeps those of all secrets so far. A recovery applies [the launchers' rule](../replaced-machines.md#the-rule) before it changes a file.
+A folder stays if it has a mark or a probe of the newest marked epoch. By marks alone, a crash between an epoch's first marks would ask for a new secret.
+That costs a folder's sync and up to three small collectives in each epoch, and one lost disk of two no longer heals unasked. The program turns it off, since its launchers know more.
 
-**Test.** The expected failure `Sleeper.TakesNoStepBackBesideAnEmptyDiskThoughTheSecretIsTheSame`.
+**What remains.** `Disk` shows no inodes, so a successor that begins with a copy from the same epoch passes for the old disk. A transport without a secret, such as MPI's, gets no check.
+
+**Tests.** `Sleeper.TakesNoStepBackBesideAnEmptyDiskThoughTheSecretIsTheSame`, and the two of `NewSecret`.

@@ -46,6 +46,7 @@ class Runner {
     recovery_.may_recompute = options.may_recompute;
     recovery_.accepts_lost_steps = options.accepts_lost_steps;
     recovery_.needs_final_state = options.needs_final_state;
+    recovery_.demands_new_secret = options.demands_new_secret;
     recovery_.checkpoints = options.checkpoints;
     recovery_.reported = mark_of_earlier_call();
   }

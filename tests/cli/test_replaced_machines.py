@@ -161,6 +161,15 @@ def test_a_secret_is_new_only_if_the_run_has_had_neither_its_text_nor_its_file(l
     cluster.renew_secret().finish()
 
 
+def test_a_disk_that_has_lost_its_machine_file_still_knows_its_secret(lab):
+    cluster, runs = begin(lab, "ab")
+    cluster.stop(runs)
+    shutil.rmtree(lab.path / "b")
+    (lab.path / "run/machine-0.json").unlink()
+    assert not resume_unless_refused(cluster)
+    cluster.renew_secret().finish()
+
+
 def test_going_on_alone_first_does_not_spare_the_new_secret(lab):
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)

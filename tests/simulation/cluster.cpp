@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "launch/agreement/rivals.hpp"
+#include "base/secrets.hpp"
 #include "spikemux/hubs.hpp"
 #include "spikemux/take_in.hpp"
 
@@ -265,7 +265,7 @@ void Cluster::replace_machine(Machine machine, Duration downtime) {
   timeline_.trace(Detail::events, "FAULT c{} is replaced", place(machine).computer);
   had_sleepers_ = has_shared_disk_;
   // The launchers then demand a new secret.
-  if (!has_shared_disk_ && !launch::are_enough_to_stay(machines().count() - 1, machines().count()))
+  if (!has_shared_disk_ && !are_enough_to_stay(machines().count() - 1, machines().count()))
     around_.network.shut_out(place(machine).computer);
   around_.network.retire(place(machine).computer);
   places_[machine] = new_place();

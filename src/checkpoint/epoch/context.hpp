@@ -28,6 +28,7 @@ struct Context {
   std::uint64_t id = 0;
   std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
   Ring ring = Ring(sites);
+  std::vector<Digest> secrets = {};  ///< For its marks.
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {id, model, origin}; }

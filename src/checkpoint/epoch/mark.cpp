@@ -24,7 +24,8 @@ Bytes describe(const Mark& mark, const MarkContent& content) {
   output.varint(0);  // pairs of neighbours
   output.varint(content.lists.size());
   for (const SegmentList& list : content.lists) list.write(output);
-  if (content.awaits_record) output.varint(1);
+  if (content.awaits_record || !content.secrets.empty()) output.varint(content.awaits_record ? 1 : 0);
+  if (!content.secrets.empty()) output.array(content.secrets);
   return encode_description(fixed, content.run, {}, content.whereabouts);
 }
 
@@ -40,6 +41,7 @@ MarkContent read_content(ByteReader& input, const Mark& mark, const Description&
     content.lists.push_back(SegmentList::read(input, mark.epoch));
   if (content.lists.empty()) content.lists.emplace_back(mark.epoch);
   content.awaits_record = !input.empty() && input.varint() != 0;
+  if (!input.empty()) content.secrets = input.array<Digest>();
   return content;
 }
 
@@ -226,7 +228,8 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
           file.content.run.id,
           newest.mark.epoch,
           newest.format != 0 ? newest.content.disks : 0,
-          file.mark.held > 0 || file.content.awaits_record};
+          file.mark.held > 0 || file.content.awaits_record,
+          newest.content.secrets};
 }
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }

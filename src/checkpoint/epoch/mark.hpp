@@ -17,8 +17,9 @@ struct MarkContent {
   Machine disks = 1;  ///< Of its epoch. 0 if that is not known.
   Bytes attendance = {};
   Whereabouts whereabouts = {};
-  SegmentLists lists = {};     ///< As it is read, there is at least that of the original series.
-  bool awaits_record = false;  ///< The folder is to keep the record, whose first segment is on its way.
+  SegmentLists lists = {};           ///< As it is read, there is at least that of the original series.
+  bool awaits_record = false;        ///< The folder is to keep the record, whose first segment is on its way.
+  std::vector<Digest> secrets = {};  ///< Traces of all that the run has had on several disks.
 };
 
 struct MarkFile {

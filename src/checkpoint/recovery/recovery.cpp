@@ -17,6 +17,7 @@
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/recovery/replaying.hpp"
 #include "checkpoint/recovery/rewrite.hpp"
+#include "checkpoint/recovery/used_secrets.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "checkpoint/saving/form_choice.hpp"
@@ -48,8 +49,11 @@ Mark agree_on_mark(const Context& context, const Mark& own) {
 constexpr Mark no_mark{.ended = true};
 
 /// This site's mark, for its leader.
-Mark stored_mark(const Context& context) {
-  return context.leads() ? newest_mark(context.disk, context.folder).value_or(no_mark) : no_mark;
+MarkFile stored_mark(const Context& context) {
+  MarkFile none{{}, no_mark};
+  if (!context.leads()) return none;
+  return newest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder))
+      .value_or(none);
 }
 
 /// Collective. The newest save that a machine remembers, for a run that must not go back behind it. All disks
@@ -274,9 +278,10 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
 
 }  // namespace
 
-StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOptions& options,
+StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions& options,
                       RunObserver& observer) {
-  const Mark stored = stored_mark(context);
+  const MarkFile file = stored_mark(context);
+  const Mark& stored = file.mark;
   const Mark mark = agree_on_mark(context, stored);
   const Step reached = last_reached(context, stored, mark);
   if (options.last_step < reached) {
@@ -288,6 +293,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOp
         fmt::format("the run is saved up to step {}, and cannot end at step {}", reached, options.last_step),
         reached);
   }
+  context.secrets = settle_secrets(context, file, mark.epoch, options.demands_new_secret);
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
   const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});

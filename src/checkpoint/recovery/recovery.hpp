@@ -15,6 +15,7 @@ struct RecoveryOptions {
   bool may_recompute = true;
   bool accepts_lost_steps = false;
   bool needs_final_state = true;
+  bool demands_new_secret = true;
   std::uint64_t recoveries = 0;    ///< As far as this process knows.
   Mark reported = {};              ///< The epoch and step that it last knew to be saved, if any.
   std::set<Path> distrusted = {};  ///< Files that failed when they were last read, and are not yet mended.
@@ -22,7 +23,7 @@ struct RecoveryOptions {
 
 /// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:
 /// it, all that it builds on and the record up to its step are on sites that lie apart, if there are several.
-StartingPoint recover(const Context& context, Simulation& simulation, RecoveryOptions& options,
+StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions& options,
                       RunObserver& observer);
 
 }  // namespace spikemux::checkpoint

@@ -142,7 +142,7 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
     put_mark(context.disk, context.folder, mark,
              {context.run(), context.label, context.sites.count(),
               is_alone ? Bytes() : context.communicator.attendance(), std::move(where), std::move(lists),
-              context.keeps_record() && mark.held == 0 && mark.saved > 0});
+              context.keeps_record() && mark.held == 0 && mark.saved > 0, context.secrets});
   }
   context.communicator.barrier(checkpoint_channel);
 }

@@ -8,6 +8,7 @@
 #include <set>
 #include <span>
 
+#include "base/secrets.hpp"
 #include "launch/agreement/generation.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/digest.hpp"
@@ -45,11 +46,6 @@ struct Standing {
 
 void put_traces(ByteWriter& writer, const SecretTraces& traces);
 SecretTraces get_traces(ByteReader& reader);
-
-/// Whether so many of a generation's disks may take in others under the same secret.
-inline bool are_enough_to_stay(std::size_t staying, std::size_t disks) {
-  return staying > 1 && 2 * staying > disks;
-}
 
 /// What the folders that are here lack of the last generation that any of them was in.
 struct Absence {

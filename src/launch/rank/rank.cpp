@@ -90,7 +90,8 @@ class RankRun {
                        job_.accepts_lost_steps && context_.notes.started == 0,
                        /*needs_final_state=*/false,
                        job_.witness.get(),
-                       job_.manifest.run};
+                       job_.manifest.run,
+                       /*demands_new_secret=*/false};  // The launchers do, who also know copied folders.
     if (steered_) steered_->adjust(options);
     Simulation& simulation = steered_ ? static_cast<Simulation&>(*steered_) : *engine_;
     RunResult result = spikemux::run(simulation, communicator_, *disk_, options, monitor_);

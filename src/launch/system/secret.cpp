@@ -41,8 +41,6 @@ Bytes read_secret(const Path& file) {
   return {bytes.begin(), bytes.end()};
 }
 
-Digest few_bits_of(ByteView secret) { return checksum(secret) & 0xffff; }
-
 Digest trace_of_secret_file(const Path& file) {
   return checksum(text_bytes(absolute(file).lexically_normal().native()));
 }

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/secrets.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 
@@ -16,9 +17,6 @@ Bytes random_secret();
 /// The file's bytes, without the white space at their end. Throws InputError if they are too few to withstand
 /// guessing, or if every user can read them.
 Bytes read_secret(const Path& file);
-
-/// For places that every user can see. So few bits cannot confirm a guessed secret.
-Digest few_bits_of(ByteView secret);
 
 Digest trace_of_secret_file(const Path& file);
 /// What shows that a secret is not new: its text, or its file, which old machines may read again.

@@ -92,6 +92,7 @@ class Scene {
         &processes_.emplace_back(around_, plan_, model_.last_step, machines().ranks_on(box.machine)[position],
                                  box.computer, box.volume, box.launchers);
   }
+  void set_secret(Digest trace) { network_.secret = trace; }
   static void empty_disk(Box& box) { *box.volume = {}; }
 
   std::function<void(Process&, Stage)> on_stage = [](Process&, Stage) {};

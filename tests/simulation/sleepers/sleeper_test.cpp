@@ -3,7 +3,6 @@
 
 #include "exchange/group/plan.hpp"
 #include "simulation/sleepers/scene.hpp"
-#include "support/known_bugs.hpp"
 
 // Killed processes run no destructors.
 extern "C" int __lsan_is_turned_off() { return 1; }  // NOLINT(bugprone-reserved-identifier)
@@ -126,17 +125,76 @@ TEST(Sleeper, DoesNotTakePartThoughAnotherWakesWithIt) {
   });
 }
 
+void switch_all_off(Scene& scene) {
+  for (Machine machine = 0; machine < scene.machines().count(); ++machine) scene.switch_off(scene[machine]);
+  scene.wait(100ms);
+}
+
+void restart_with(Scene& scene, Digest secret, std::initializer_list<Machine> emptied = {}) {
+  switch_all_off(scene);
+  for (const Machine machine : emptied) Scene::empty_disk(scene[machine]);
+  scene.set_secret(secret);
+  for (Machine machine = 0; machine < scene.machines().count(); ++machine) scene.launch(scene[machine]);
+}
+
+void expect_demand_for_secret(Scene& scene) {
+  scene.wait(peer_timeout * 3 / 4);
+  EXPECT_EQ(scene[0].leader().started_in, 0);
+  EXPECT_THAT(scene[0].leader().failure, HasSubstr("needs a new secret"));
+}
+
 TEST(Sleeper, TakesNoStepBackBesideAnEmptyDiskThoughTheSecretIsTheSame) {
-  Step saved = 0, start = 0;
-  Scene::play(2, 1, [&](Scene& scene) {
-    const Past past = replace_and_go_on(scene, 1);
+  Scene::play(2, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    const Box& sleeper = scene.replace(1);
+    restart_with(scene, 1);
+    expect_demand_for_secret(scene);
+    restart_with(scene, 2);
+    const Step saved = scene.advance();
     scene.switch_off(scene[1]);
+    scene.set_secret(1);
     reboot_neighbours(scene, 1);
-    scene.wake(past.sleeper);
-    saved = past.saved;
-    start = scene.await_start(scene[0]);
+    scene.wake(sleeper);
+    expect_demand_for_secret(scene);
+    restart_with(scene, 3);
+    EXPECT_GE(scene.await_start(scene[0]), saved);
   });
-  SKIP_AS_OPEN_BUG(710, start, testing::Lt(saved));
+}
+
+TEST(NewSecret, IsDemandedUnlessMostDisksStayAndNoEarlierOneWillDo) {
+  Scene::play(4, 2, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    restart_with(scene, 1, {0});
+    scene.advance();
+    restart_with(scene, 2);
+    const Step saved = scene.advance();
+    for (const Digest secret : {2, 1}) {
+      restart_with(scene, secret, {0, 2});
+      expect_demand_for_secret(scene);
+    }
+    restart_with(scene, 3);
+    EXPECT_GT(scene.advance(), saved);
+  });
+}
+
+TEST(NewSecret, IsNotDemandedAfterAPowerLossBetweenTheFirstMarks) {
+  int splits = 0;
+  Scene::play(2, 1, [&](Scene& scene) {
+    const auto has_mark = [&](Machine machine) {
+      const std::string end = fmt::format("epoch{}.running", scene[machine].leader().epoch);
+      return std::ranges::any_of(scene[machine].volume->find(Path(run_folder) / "record")->durable_entries,
+                                 [&](const auto& entry) { return entry.first.ends_with(end); });
+    };
+    scene.advance();
+    restart_with(scene, 1);
+    while (!has_mark(0) && !has_mark(1)) scene.wait(10us);
+    splits += has_mark(0) != has_mark(1) ? 1 : 0;
+    restart_with(scene, 1);
+    scene.advance();
+  });
+  EXPECT_GT(splits, 0);
 }
 
 /// Of two machines, one comes back empty. Nothing shows that the other was replaced, so it takes part.

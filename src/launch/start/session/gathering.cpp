@@ -35,6 +35,7 @@ Standing standing_of(const Path& folder) {
   const std::optional<Standing> recalled = readable_standing(folder, mark.epoch);
   Standing standing = recalled.value_or(Standing{.epoch = mark.epoch});
   standing.disks = mark.epoch != 0 ? mark.disks : 0;
+  standing.secret.insert(mark.secrets.begin(), mark.secrets.end());
   if (standing.listed == 0) {
     standing.disk = record_identity(folder);
     // An unread file may tell of a later command, so only other folders can say that the run rests.
