@@ -70,11 +70,11 @@ The simulations use the program's count of the disks, but a new secret is just a
 - On several disks, each machine writes and syncs `machine-N.json` at each start, and once more in each epoch. Each epoch on a list of machines has one more collective.
 - One new secret in 65,536 passes for a given old one, and is refused. A file system that changes a folder's inode makes it look like a copy, which costs a new secret on two disks.
 
-Two gaps are known. A folder of an earlier release knows only its secret's path. And if the only staying disk has lost `machine-N.json` or cannot read it, its last secret is not known. The start then only says that it rests on one disk.
+Two gaps are known. A folder of an earlier release knows only its secret's path. And if the only staying disk has lost `machine-N.json` or cannot read it, [its mark knows the last secret's text](bugs/773-secret-without-machine-file.md), but not its path.
 
 ## What no rule can end
 
-These arguments have not been checked by a second reader. Each has a bad history H, and a twin T in which the run must go on. They share three steps.
+Each argument has a bad history H, and a twin T in which the run must go on. They share three steps.
 
 1. A fact about the successors' steps can only be on a machine that has taken part with them, or has since heard from one that did.
 2. In H the successors are down. Every machine that is up has either been away since before they came, or has lost all that it had since then. So no machine that is up has such a fact, whatever we store.
@@ -83,10 +83,22 @@ These arguments have not been checked by a second reader. Each has a bad history
 | Bug | H | T | Why T must go on |
 | --- | --- | --- | --- |
 | 565 | B and C are replaced, with a new secret. A loses its disk and memory, and **is given the old secret again**. A, B and C are resumed. | All three were down, and A has lost its disk. | One lost disk of three must heal. |
-| 566 | B is replaced, with a new secret. A is put back to a snapshot from before, **with the old secret**. A and B are resumed, or still run. | Both were down or paused, or A has crashed. | A crash must heal. |
+| 566 | B is replaced, with a new secret. A is put back to a snapshot from before, **with the old secret**. The snapshot is of the whole disk, and A and B are resumed. | Both were down. | A crash must heal. |
 | 567 | B is replaced, and A loses its disk and memory. The user passes over the refusal's warning, and **gives a new secret to A and B**. | A has lost its disk, and the user does what the refusal says. | Promise 6. |
 
 The same holds where no new secret was due: B and C of three are replaced one by one, A is put back to the time between, and all three are resumed. The twin is one old disk of three.
 
 Only in 567 does the run rest on one disk's word, and it says so in the refusal and again at the start. Only a witness outside the list could tell any H from its T.
 `tests/cli/test_replaced_machines.py` has the table's three as expected failures.
+
+### A second reading
+
+A model that had not written these arguments tried to refute them, by reading alone. **They hold for the table's histories, in which the old machines are resumed.** But they had claimed more, and the row of 566 is now narrower.
+
+| History | Verdict |
+| --- | --- |
+| 565 or 566, while the old machines still run | **Not impossible, but open.** Step 3 fails: a running command need only wait for `--timeout`, and a rule can make H last longer than that. Leases do so, and ended both in the simulation above. The deleted knocks had ended a part of 566 in the real program. Both were given up for their costs. |
+| 566, if the backup's files are copied into the folder that A had | **Not impossible, but open.** Step 3 fails: the files and subfolders have other inodes or times than after a crash, and only the run folder's own are looked at. The expected failure puts A back in this way, so it shows the loss, but not that no rule can end it. |
+| 565, resumed | It holds only while one lost disk of three must heal unasked. A new secret for every lost disk would turn it into 567. |
+| 566, resumed on a snapshot of the whole disk, and 567 | They hold. Nothing on the machines that are up differs from T. |
+| B and C replaced one by one | It holds. It needs no misuse of a secret, and has no expected failure of its own. |

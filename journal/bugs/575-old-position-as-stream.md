@@ -19,3 +19,6 @@ The same holds if a population that came before has a high stream, since that do
 
 **Tests.** `tests/cli/test_draws.py`: `a_moved_population_keeps_its_values_with_its_old_position_as_its_stream`, `an_old_position_behind_a_removed_population_is_refused`,
 and the expected failure `a_population_keeps_its_values_when_earlier_ones_are_removed`.
+
+**Second reading.** A model that had not written the proof found no fault in it, and ran its premise on 0.7.1: B's potentials differ behind 3 and behind 50 neurons.
+It shows that `stream = 1` alone cannot keep the values. A further key with the removed size could, but that would be a new feature. The silence after two removals is a choice, since higher streams must stay free for new values.

@@ -9,3 +9,6 @@
 **Fix.** None; the bug is open. The statuses of the kernel, the neurons, the connection and its defaults were the same in both networks, so `from_nest` has nothing to refuse by. A `min_delay` below all delays would be a hint only in some networks, and also where nothing is wrong.
 
 **Test.** An expected failure in `tests/python/test_from_nest.py`, which needs NEST: `a_lengthened_learning_delay_gives_nests_spikes_or_is_refused`.
+
+**Second reading.** A model that had not written this built both networks in NEST 3.11. Their statuses differed only in timers and memory, and after 500 ms their weights were 1.22 and 0.59. NEST's source gives the neuron's longest delay to no status.
+So no exact refusal can go by statuses. That does not show that no fix is possible. `from_nest` could refuse every learning delay above `min_delay`, at the cost of many right networks, or try the network out in a forked copy of NEST. Neither was tried.
