@@ -6,28 +6,37 @@ A script sends most changes only with its next `Simulate`, or at its end. A pool
 
 ## The design
 
-With `--out`, each call that may change the model works out the edit that a `Simulate` would send, undoes what that took of streams and names, and leaves the text in a temporary file with its step.
+With `--out`, each call that may change the model works out the edit that a `Simulate` would send, undoes what that took of streams and names, and leaves the text in the run's folder, as `unsent-changes-STEP`.
 When the script is gone, or a signal stops the run, the first rank logs that edit before the log's end, unless the log has gone on to another step or ends with the same text.
-No stored format changes. The log is, byte for byte, that of a script which ended well.
+After a SIGKILL of the whole job, `resume` does that. The log is, byte for byte, that of a script which ended well.
 
 ## Loops of sets
 
 The edit holds all changes since the last `Simulate`, so a loop of single changes at first took quadratic time ([bug 744](bugs/744-quadratic-loop-of-sets.md)).
-Now, after 32 `set`s of nodes in a row, the script forks an understudy, and only sends it each further one. The understudy repeats them, and writes the edit once: when the script does anything else to the model, when it is gone, or when the program asks through a named pipe.
-It blocks all signals. If SIGKILL ends it, the script's next change writes the edit itself. If the script is killed before that, the program finds a pipe without a reader, and the run fails.
+Now only the first 100 changes after a `Simulate` work it out. The next one empties the file, and the others cost nothing. The next `Simulate`, or any orderly end, sends them all.
+Setting learned weights starts the count anew, since those are sent at once.
+A count was chosen over a share of the elapsed time, so that what a killed script leaves does not depend on the machine's load.
+
+The file is also emptied if the model is faulty for the moment, or if the text finds no room. While a file of the log's last step is not in the log, which includes an edit that the program has refused, `resume` and `branch` refuse to go beyond that step.
+If not even an empty file can be made, the script says so and goes on. On several machines only the first has the file.
+
+## What failed
+
+For a while, a forked copy of the script, the understudy, repeated each `set` of a long loop and wrote the edit once. It never learned of a `Create`, and [hung the script](bugs/790-understudy-hangs.md).
+Its death [went unnoticed](bugs/792-lost-last-changes-untold.md), and a closed loop [forked in every turn](bugs/799-fork-in-every-turn.md). It was deleted before any release.
 
 ## What it costs
 
 Without `--out` nothing is written. Seconds on a busy machine, one run each:
 
-| After a `Simulate` | Without `--out` | With it | Before the understudy |
+| After a `Simulate` | Without `--out` | With it | If every change works out the edit |
 | --- | ---: | ---: | ---: |
-| `I_e` of 4,000 neurons, one by one | 0.21 | 0.44 | 12.7 |
-| Of 100,000 | 4.4 | 6.9 | |
-| The rates of 784 generators, one by one | 0.13 | 1.3 | 16.8 |
+| `I_e` of 4,000 neurons, one by one | 0.17 | 0.58 | 12.7 |
+| The rates of 784 generators, one by one | 0.14 | 0.80 | 16.8 |
 
-The understudy does not help a loop that also sets connections, creates or connects, which stays quadratic: 1,000 static weights took 8.1 s instead of 2.4 s.
-Nor does it help a closed loop: 1,000 turns of one rate among 784 and a `Simulate` took 14.7 s instead of 6.6 s.
+The limit does not help a closed loop with few changes in a turn: 100 turns of 40 `set`s and a `Simulate` took 11.8 s instead of 0.3 s.
+
+A script that a signal ends after more than 100 changes must be run again before its run can go on with them.
 
 At first, renaming the file took 1 to 1.5 ms, probably since ext4 then writes it out. Its room is now allocated beforehand.
 
@@ -40,5 +49,5 @@ These were rejected by reasoning, and not built.
 | Send each change at once | Each would rebuild the synapses, and a rate that is set twice would take two streams of noise. |
 | A handler for SIGTERM | It misses SIGKILL and a cancelled job, whose program stops at the same time. A pool's worker can also miss the signal just before it blocks. |
 | Write the file from a thread, a moment after a loop | It would end the cost, but a pool kills its worker within that moment. |
-| Only mark the run as incomplete | A closed loop that is killed could then seldom be branched. |
+| Mark the run as incomplete from the first change on | A closed loop that is killed could then seldom be branched. |
 | Append each change to the file | A generator's stream of noise and its name depend on which others change, so an edit is no sum of small ones. |

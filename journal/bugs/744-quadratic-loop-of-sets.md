@@ -6,6 +6,6 @@
 
 **Cause.** Each `set` wrote down all changes since the last `Simulate`.
 
-**Fix.** A forked copy of the script repeats a long loop over nodes, and writes the changes once. [The design](../parting-edit.md) has the costs, and the loops that stay quadratic.
+**Fix.** Only the first 100 changes after a `Simulate` do so. Further ones mark the run as lacking them until they are sent. [The design](../parting-edit.md) has the costs, and a first fix that failed.
 
 **Test.** `tests/python/test_nest_parting.py`: `a_longer_loop_of_sets_works_out_no_more_edits` and `a_kill_right_after_a_loop_of_sets_loses_none`.

@@ -1,17 +1,20 @@
 """A kept run has all changes of a script that a signal has ended, each of them once."""
 
+import errno
 import itertools
 import multiprocessing
 import os
 import random
 import signal
+from contextlib import contextmanager
 
 import pytest
 import spikemux
 import spikemux.nest as nest
 from random_scripts import Script
-from spikemux.nest import kernel, live
+from spikemux.nest import kernel, live, parting_edit
 from spikemux.nest.server import Server
+from spikemux.program import attempt, call
 from test_nest_failed_calls import interrupted
 from test_nest_history import kept_run
 from test_nest_interrupts import ctrl_c_raises  # noqa: F401
@@ -116,9 +119,9 @@ def test_a_change_after_an_undone_simulate_is_kept(end, tmp_path):
 
 
 LOOPS = [
-    "for i in range(100): neurons[i % 2].set(I_e=float(i), V_m=-60.0 - i)",
-    "for i in range(100): neurons[i % 2].set(I_e=nest.random.uniform(), V_m=nest.random.normal(-60))",
-    "for i in range(100): noise.rate = 1.0 + i; neurons.set([{'I_e': 1.0}, {'I_e': float(i)}])",
+    "for i in range(33): neurons[i % 2].set(I_e=float(i), V_m=-60.0 - i)",
+    "for i in range(33): neurons[i % 2].set(I_e=nest.random.uniform(), V_m=nest.random.normal(-60))",
+    "for i in range(33): noise.rate = 1.0 + i; neurons.set([{'I_e': 1.0}, {'I_e': float(i)}])",
 ]
 
 
@@ -127,12 +130,12 @@ def test_a_longer_loop_of_sets_works_out_no_more_edits(loop, tmp_path, monkeypat
     def edits_in(turns):
         start(tmp_path / turns)
         edits.clear()
-        simulate_and_change(loop.replace("100", turns))
+        simulate_and_change(loop.replace("33", turns))
         return len(edits)
 
     edits, real = [], live.edit_between
     monkeypatch.setattr(live, "edit_between", lambda *given, **keys: edits.append(1) or real(*given, **keys))
-    assert 0 < edits_in("100") == edits_in("1000")
+    assert 0 < edits_in("200") == edits_in("1000")
 
 
 @pytest.mark.parametrize("end", [die, cancel_the_job, die_once_the_changes_are_sent])
@@ -141,19 +144,123 @@ def test_a_kill_right_after_a_loop_of_sets_loses_none(loop, end, tmp_path):
     assert_log_as_after_a_plain_end(loop, end, tmp_path)
 
 
-@pytest.mark.parametrize("later", ["", "neurons.I_e = 3.0"], ids=["last", "followed"])
-def test_a_killed_understudy_loses_no_set_unnoticed(later, tmp_path, monkeypatch):
+def test_generators_can_be_created_in_a_loop(tmp_path):
+    loop = "for each in [nest.Create('dc_generator', params={'amplitude': 1.0 + i}) for i in range(40)]:"
+    assert_log_as_after_a_plain_end(f"{loop} nest.Connect(each, neurons)", die, tmp_path)
+
+
+def test_a_loop_of_sets_does_not_fork_the_script(tmp_path, monkeypatch):
+    start(tmp_path)
+    monkeypatch.setattr(os, "fork", lambda: pytest.fail("it forked"))
+    simulate_and_change(LOOPS[0].replace("33", "200"))
+
+
+def silence_neurons(count):
+    neurons = nest.Create("iaf_psc_exp", count, {"I_e": 500.0})
+    nest.Connect(neurons, nest.Create("spike_recorder"))
+    nest.Simulate(10)
+    for neuron in neurons:
+        neuron.I_e = 0.0
+    return neurons
+
+
+def kill_the_job():
+    os.killpg(group(), signal.SIGKILL)
+    die()
+
+
+def assert_stays_silent(run):
+    call("branch", run, "--out", run.with_name("branch"), "--duration", "100")
+    call("resume", run, "--duration", "100")
+    for each in (run, run.with_name("branch")):
+        assert len(spikemux.Run(each).spikes().steps) == 0
+
+
+def assert_says_that_it_lacks_changes(run):
+    call("resume", run)  # Up to the script's clock, nothing is missing.
+    for command in (["branch", run, "--out", run.with_name("branch")], ["resume", run]):
+        done = attempt(*command, "--duration", "100")
+        assert done.returncode == 2 and "lacks changes" in done.stderr
+        assert str(run / "unsent-changes-100") in done.stderr
+    assert len(spikemux.Run(run).spikes().steps) == 0
+    (run / "unsent-changes-100").unlink()
+    call("resume", run, "--duration", "100")
+    assert len(spikemux.Run(run).spikes().steps) > 0
+
+
+def test_a_kill_of_the_whole_job_loses_no_change(tmp_path):
+    run = run_killed(lambda: (silence_neurons(3), kill_the_job()), tmp_path)
+    call("resume", run)
+    assert_stays_silent(run)
+
+
+@pytest.mark.parametrize("end", [die, cancel_the_job, kill_the_job])
+def test_a_run_that_is_killed_after_a_long_loop_says_that_it_lacks_changes(end, tmp_path):
+    assert_says_that_it_lacks_changes(run_killed(lambda: (silence_neurons(101), end()), tmp_path))
+
+
+@pytest.mark.parametrize("send", [nest.ResetKernel, lambda: nest.Simulate(1), die_once_the_changes_are_sent])
+def test_a_long_loop_is_kept_once_it_is_sent(send, tmp_path):
+    assert_stays_silent(run_killed(lambda: (silence_neurons(150), send(), die()), tmp_path))
+
+
+def test_a_run_that_refuses_a_killed_scripts_changes_says_that_it_lacks_them(tmp_path):
     def script():
-        simulate_and_change(f"{LOOPS[0]}\nnest.kill_understudy()\n{later}")
+        nest.Connect(own := nest.Create("iaf_psc_exp"), own, syn_spec="stdp_pl_synapse_hom")
+        silence_neurons(3)
+        nest.SetDefaults("stdp_pl_synapse_hom", {"lambda": float("inf")})
+        die()
 
-    def kill_understudy():
-        [understudy] = kernel.current()._live._parting_edit._understudies.values()
-        assert understudy.tell(die) and understudy._socket.recv(1) == b""
+    assert_says_that_it_lacks_changes(run_killed(script, tmp_path))
 
-    monkeypatch.setitem(vars(nest), "kill_understudy", kill_understudy)
-    run = run_killed(lambda: (script(), die()), tmp_path / "killed")
-    start(tmp_path / "plain")
-    script()
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_change_without_room_on_the_disk_does_not_end_the_script(is_killed, tmp_path, monkeypatch):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    def script():
+        monkeypatch.setattr(parting_edit, "open", full, raising=False)
+        silence_neurons(3)
+        if not is_killed:
+            nest.ResetKernel()
+        die()
+
+    (assert_says_that_it_lacks_changes if is_killed else assert_stays_silent)(run_killed(script, tmp_path))
+
+
+def test_a_long_loop_over_learned_weights_lacks_nothing(tmp_path):
+    def script():
+        nest.Connect(own := nest.Create("iaf_psc_exp"), own, syn_spec="stdp_synapse_hom")
+        silence_neurons(3)
+        synapse = nest.GetConnections(own, own)
+        for nth in range(110):
+            synapse.weight = nth / 10
+        die()
+
+    assert_stays_silent(run_killed(script, tmp_path))
+
+
+@contextmanager
+def interrupted_while_it_runs():
+    def ask(*_):
+        raise KeyboardInterrupt
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Server, "ask", ask)
+        yield
+
+
+@pytest.mark.parametrize("undone", [interrupted, interrupted_while_it_runs])
+@pytest.mark.parametrize("later_ms", [0, 10])
+def test_a_value_can_be_put_back_after_an_undone_simulate(undone, later_ms, tmp_path):
+    start(tmp_path)
+    neurons = silence_neurons(2)
+    nest.Simulate(10)
+    neurons.I_e = 500.0
+    with undone():
+        nest.Simulate(50)
+    neurons.I_e = 0.0
+    nest.Simulate(later_ms)
     nest.ResetKernel()
-    outcome = spikemux.Run(run).status().state, log_in(tmp_path / "killed") == log_in(tmp_path / "plain")
-    assert outcome == (("finished", True) if later else ("failed", False))
+    assert_stays_silent(tmp_path / "run-2")

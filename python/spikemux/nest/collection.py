@@ -11,22 +11,12 @@ from numpy.typing import NDArray
 
 from .boundary import entries
 from .conversion import key_list, require_plain, to_json
-from .errors import (
-    Mistake,
-    NESTError,
-    WrongIndex,
-    WrongType,
-    WrongValue,
-    missing_name,
-    script_line,
-    unsupported,
-)
+from .errors import Mistake, NESTError, WrongIndex, WrongType, WrongValue, missing_name, unsupported
 from .kernel import Kernel, changing_model, current
 from .layers import Layer
-from .node_status import get_values, keys_of, status_of
+from .node_status import get_values, keys_of, set_each, set_values, status_of
 from .nodes import Ids
 from .parameters import Parameter
-from .repeated_sets import repetition, set_tables
 
 OUTPUTS = ("json", "pandas")
 
@@ -167,9 +157,11 @@ class NodeCollection:
         tables = [given] if isinstance(given, Mapping) else given
         if len(tables) not in (1, len(self)):
             raise NESTError(f"set needs a dict for each of the {len(self)} nodes, not {len(tables)}")
-        line, ids, tables = script_line(), ids_of(self), list(tables)
-        with changing_model(lambda: repetition(self._kernel, line, ids, tables)):
-            set_tables(ids, tables)
+        with changing_model():
+            if len(tables) == 1:
+                set_values(self._kernel, ids_of(self), *tables)
+            else:
+                set_each(self._kernel, ids_of(self), list(tables))
 
     def _of(self, ids: Ids) -> NodeCollection:
         return collection_of(ids, self._kernel, self._layer)

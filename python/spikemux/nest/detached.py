@@ -27,7 +27,6 @@ def start_detached(
     messages: IO[bytes] | None = None,
     held: tuple[int, ...] = (),
     revives: bool = False,
-    environment: dict[str, str] | None = None,
 ) -> tuple[socket.socket, int]:
     """Gives the socket, which is closed in a forked child, and the command's process group.
 
@@ -48,7 +47,7 @@ def start_detached(
                 stdin=subprocess.DEVNULL,
                 stdout=theirs.fileno(),
                 stderr=messages,
-                env=os.environ | at_a_prompt() | (environment or {}),
+                env=os.environ | at_a_prompt(),
                 pass_fds=list(copies.values()),
                 start_new_session=True,
             )

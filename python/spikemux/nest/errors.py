@@ -122,13 +122,8 @@ def say(text: str) -> None:
     print(f"spikemux.nest: {text}", file=sys.stderr)
 
 
-repeated_line: list[str] = []  # In a copy of the script's process, that of the call which it repeats.
-
-
 def script_line() -> str:
     """FILE:LINE of the call that led into this package."""
-    if repeated_line:
-        return repeated_line[0]
     frame = inspect.currentframe()
     while frame is not None and frame.f_code.co_filename.startswith((PACKAGE, "<frozen")):
         frame = frame.f_back

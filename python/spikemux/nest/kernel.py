@@ -27,7 +27,6 @@ from .new_state import NewState
 from .nodes import Nodes
 from .options import Options
 from .parameters import Parameter
-from .parting_edit import Repetition
 from .pending import on_failure
 from .preparation import Preparation
 from .recorders import Recorders
@@ -128,9 +127,9 @@ class Kernel:
         """A forked child leaves its parent's alone."""
         return self._live if self._simulating_process == os.getpid() else None
 
-    def leave_changes(self, repetition: Repetition | None) -> None:
+    def leave_changes(self) -> None:
         if self._own_run:
-            self._own_run.leave_changes(repetition)
+            self._own_run.leave_changes()
 
     def close(self) -> None:
         if self._own_run:
@@ -225,15 +224,12 @@ def current() -> Kernel:
 
 
 @contextmanager
-def changing_model(repetition: Repetition | None = None) -> Iterator[None]:
+def changing_model() -> Iterator[None]:
     """Around each call that may do so. One that raises may have done a part."""
     try:
         yield
-    except BaseException:
-        repetition = None
-        raise
     finally:
-        current().leave_changes(repetition)
+        current().leave_changes()
 
 
 def start(options: Options, before_reset: Table | None = None) -> Kernel:

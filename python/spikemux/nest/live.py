@@ -31,7 +31,7 @@ from .errors import Mistake, say, unsupported
 from .messages import EDIT, Request, advance, read_state
 from .model_files import ModelFiles, refusals_at_script_lines
 from .options import Options
-from .parting_edit import PartingEdit, Repetition
+from .parting_edit import PartingEdit
 from .pending import on_trial
 from .scratch import Scratch
 from .server import Server
@@ -139,36 +139,36 @@ class LiveRun:
     def change(self, requests: list[Request]) -> None:
         """Of learned weights, which the program checks against their synapse type and nothing else."""
         self._edit(self._script.with_present_synapse_types(self._latest), {}, requests, is_whole=False)
+        self._parting_edit.restart_count()  # Or a loop of these would mark a run that lacks nothing.
 
     def _edit(self, document: Table, state: Table, then: list[Request], is_whole: bool) -> None:
         requests, _ = self._send_after_edit(document, state, then, is_whole)
         with uninterrupted(), self._noting(requests, document, self._arrivals):
             pass
 
-    def leave_changes(self, repetition: Repetition | None) -> None:
+    def leave_changes(self) -> None:
         """For a kept run. To send each at once would rebuild synapses and take streams of noise each time."""
         if not (self._is_kept and self._settings.step > 0):
             return
-        repetition = repetition if self._is_in_step else None
-        if self._parting_edit.delegate(self._settings.step, repetition, self._leave_as_understudy):
-            return
-        with suppress(InputError, Mistake):  # The next change may mend the model.
-            text, tau_plus = self._unsent_changes()
-            self._keep_spikes_for(tau_plus)
-            if text and not self._is_in_step:  # As after an undone call, whose run is ahead of the script.
-                self._retrying(self._catch_up)
-            self._parting_edit.leave(self._settings.step, text)
+        step, parting, text = self._settings.step, self._parting_edit, None
+        try:
+            if parting.count_change(step) or not self._is_in_step:
+                text = self._unsent_changes()
+            # After an undone call, the run is ahead of the script, and has that call's changes.
+            if not self._is_in_step and (text != "" or parting.exists_at(step)):
+                with suppress(InputError, Mistake):
+                    self._retrying(self._catch_up)
+        finally:
+            parting.leave(step, text)
 
-    def _leave_as_understudy(self) -> None:
-        with suppress(InputError, Mistake):
-            self._parting_edit.leave(self._settings.step, self._unsent_changes()[0])
-
-    def _unsent_changes(self) -> tuple[str, float | None]:
-        """As an edit, and with the longest tau_plus."""
-        with on_trial() as pending:
+    def _unsent_changes(self) -> str | None:
+        """As an edit. None for a faulty model, which the next change may mend."""
+        with suppress(InputError, Mistake), on_trial() as pending:
             document, state = self._script.present_model(pending)
             text = edit_between(self._latest, document, state, self._settings, is_brief=True)
-        return text, document["simulation"]["longest_tau_plus"]
+            self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
+            return text
+        return None
 
     @handlers_put_off()
     def _catch_up(self) -> None:
@@ -197,6 +197,7 @@ class LiveRun:
             raise UnsupportedError(
                 f"{self._folder} lacks changes that the script made after its last Simulate: {refusal}"
             ) from None
+        self._parting_edit.leave(self._settings.step, "")
         self._retrying(self._finish)
 
     def _finish(self) -> None:
@@ -252,6 +253,8 @@ class LiveRun:
             if is_behind:
                 for request in self._transcript:
                     deque(server.ask(request), 0)
+                if self._is_kept:
+                    self._parting_edit.move_to(self._folder)
             yield server
 
     def _send_once(self, requests: list[Request]) -> list[bytearray]:
@@ -289,15 +292,14 @@ class LiveRun:
                 [self._model_file, *as_options(options)],
                 scratch.holders + held,
                 crew.check_start if crew else None,
-                self._parting_edit.move_to(scratch.path) if kept else {},
             )
             self._at_exit = Finalize(None, self.close, exitpriority=0)
         return self._server
 
     def _dismiss(self) -> None:
         server, self._is_in_step = self._server, False
+        self._parting_edit.move_to(None)
         try:
-            self._parting_edit.take_back()
             if server and self._is_kept:
                 server.terminate()
                 with suppress(SpikemuxError):  # The script hears of whatever went wrong.

@@ -1,72 +1,78 @@
-"""The changes since the last Simulate, left where the program finds them if a signal ends the script."""
+"""The changes since the last Simulate, left in the kept run's folder in case a signal ends the script.
+
+See src/launch/folder/files/parting_edit.hpp.
+"""
 
 import os
-import struct
-from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from ..interrupts import uninterrupted
-from .understudy import Understudy
+from .errors import say
 
-VARIABLE = "SPIKEMUX_PARTING_EDIT"  # See src/launch/serving/client.hpp.
-MOST_SETS_IN_A_ROW = 32  # Each writes all changes so far. For more, a fork is cheaper.
-
-# Gives what does a call again in a copy of the script's process, if anything can.
-Repetition = Callable[[], Callable[[], None] | None]
+MOST_CHANGES = 100  # Each works out all before it, so a longer loop would take quadratic time.
 
 
 class PartingEdit:
     def __init__(self) -> None:
-        self._file: Path | None = None
-        self._content = b""
+        self._folder: Path | None = None
         self._step = 0
-        self._sets_in_a_row = 0  # At that step.
-        self._understudies: dict[int, Understudy] = {}  # By process, since a forked child has none.
+        self._text: str | None = ""  # None for changes that are not worked out.
+        self._changes = 0, 0  # A step, and how many were made at it.
+        self._has_warned = False
 
-    def move_to(self, folder: Path) -> dict[str, str]:
-        """Returns the environment for the program that is to find it there."""
-        self._file = folder / "parting-edit"
-        self._write(self._content)
-        return {VARIABLE: str(self._file)}
+    def move_to(self, folder: Path | None) -> None:
+        """The run before keeps its file."""
+        self._folder = folder
+        self._write()
 
-    def delegate(self, step: int, repetition: Repetition | None, leave: Callable[[], None]) -> bool:
-        """After a change. True if an understudy has it, and will call `leave` when the file is needed."""
-        understudy = self._understudies.get(os.getpid())
-        self._sets_in_a_row = self._sets_in_a_row + 1 if repetition and step == self._step else 0
-        self._step = step
-        if self._file and repetition and self._sets_in_a_row >= MOST_SETS_IN_A_ROW:
-            if (call := repetition()) and understudy and understudy.tell(call):
-                return True
-            if call and not understudy:
-                leave()  # In case none can be started.
-                with suppress(OSError), uninterrupted():
-                    self._understudies[os.getpid()] = Understudy(self._file.with_suffix(".bell"), leave)
-                return True
-            self._sets_in_a_row = 0
-        self.take_back()
+    def count_change(self, step: int) -> bool:
+        """False if there are too many to work out their edit after each."""
+        last, count = self._changes
+        self._changes = step, count + 1 if step == last else 1
+        return self._changes[1] <= MOST_CHANGES
+
+    def restart_count(self) -> None:
+        self._changes = 0, 0
+
+    def exists_at(self, step: int) -> bool:
+        return step == self._step and self._text != ""
+
+    def leave(self, step: int, text: str | None) -> None:
+        if (step, text) == (self._step, self._text):
+            return
+        with uninterrupted():
+            if step != self._step and self._text != "":
+                self._text = ""
+                self._write()
+            self._step, self._text = step, text
+            self._write()
+
+    def _write(self) -> None:
+        """A failure does not stop the script, whose next Simulate or end sends the changes anyway."""
+        if self._folder is None:
+            return
+        file = self._folder / f"unsent-changes-{self._step}"
+        try:
+            if self._text == "":
+                file.unlink(missing_ok=True)
+            elif not _replace(file, (self._text or "").encode()):
+                file.write_bytes(b"")  # That needs no room.
+        except OSError as error:
+            if not self._has_warned:
+                say(f"if a signal ends the script, {self._folder} lacks its last changes: {error}")
+            self._has_warned = True
+
+
+def _replace(file: Path, content: bytes) -> bool:
+    draft = file.with_suffix(".tmp")
+    try:
+        with open(draft, "wb") as opened:
+            with suppress(OSError):  # Without it, ext4 writes the file to its disk as it is renamed.
+                os.posix_fallocate(opened.fileno(), 0, len(content))
+            opened.write(content)
+        draft.replace(file)
+    except OSError:
+        draft.unlink(missing_ok=True)
         return False
-
-    def take_back(self) -> None:
-        """From the understudy."""
-        if self._file and os.getpid() in self._understudies:
-            with uninterrupted(), suppress(FileNotFoundError):
-                self._understudies.pop(os.getpid()).dismiss()
-                self._content = self._file.read_bytes()
-
-    def leave(self, step: int, text: str) -> None:
-        self.take_back()
-        content = struct.pack("<I", step) + text.encode() if text else b""
-        if content != self._content:
-            self._write(content)
-        if self._file:  # A killed understudy has left its own.
-            self._file.with_suffix(".bell").unlink(missing_ok=True)
-
-    def _write(self, content: bytes) -> None:
-        if self._file:
-            with open(draft := self._file.with_suffix(".new"), "wb") as file:
-                if content:  # Or ext4 would write the file to its disk as it is renamed.
-                    os.posix_fallocate(file.fileno(), 0, len(content))
-                file.write(content)
-            draft.replace(self._file)
-            self._content = content
+    return True

@@ -27,7 +27,6 @@ class Server:
         arguments: list[PathLike],
         held: tuple[int, ...],
         check_start: Callable[[], None] | None,
-        environment: dict[str, str],
     ) -> None:
         """`check_start` is called again and again until its ranks have met."""
         self.step = 0  # Up to which its events have come.
@@ -39,9 +38,7 @@ class Server:
         self._lines = file_for_messages()
         self._echoed = 0
         self._check_start = check_start
-        self._control, self._group = start_detached(
-            ["serve", *arguments], self._lines, held, environment=environment
-        )
+        self._control, self._group = start_detached(["serve", *arguments], self._lines, held)
 
     @property
     def is_open(self) -> bool:

@@ -92,7 +92,8 @@ Digest SteeredEngine::connect() {
   job_.check_folder();
   const sim::FoundLog log = log_copies_.settle(job_.manifest);
   if (communicator_.rank() == 0 && !director_)
-    director_.emplace(ChangeFile(log_copies_.disk(), log), job_.manifest, first_, job_.is_served);
+    director_.emplace(job_.folder, ChangeFile(log_copies_.disk(), log), job_.manifest, first_,
+                      job_.is_served);
   if (director_) director_->connect();
   log_copies_.update(director_ ? &director_->log() : nullptr, false);
   model().origin = nullptr;

@@ -1,11 +1,9 @@
 #include "launch/serving/client.hpp"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
-#include <thread>
 
 #include "base/reading.hpp"
 #include "base/spin.hpp"
@@ -20,19 +18,6 @@ bool has(int socket, short events, Duration patience) {
   pollfd source{socket, events, 0};
   return poll(&source, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(patience).count())) >
          0;
-}
-
-/// Opening and closing this pipe makes a copy of the script write the parting edit, and remove the pipe.
-void ring_until_answered(const std::string& bell) {
-  for (int pipe = 0; (pipe = open(bell.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC)) >= 0;) {
-    close(pipe);
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
-  }
-  if (is_there(bell)) {
-    throw InputError(
-        "this run lacks the script's last changes, since the process that held them was killed; "
-        "run the script again");
-  }
 }
 
 }  // namespace
@@ -86,15 +71,6 @@ void Client::send(Reply kind, ByteView body) {
 }
 
 bool Client::is_gone() const { return has(stream_.get(), POLLRDHUP, {}); }
-
-Bytes Client::parting_edit(Step step) {
-  const char* file = std::getenv("SPIKEMUX_PARTING_EDIT");
-  if (file != nullptr) ring_until_answered(std::string(file) + ".bell");
-  const std::string content = file != nullptr ? read_file(file).value_or("") : "";
-  const ByteView bytes = std::as_bytes(std::span(content));
-  if (bytes.size() < sizeof step || ByteReader(bytes).get<Step>() != step) return {};
-  return {bytes.begin() + sizeof step, bytes.end()};
-}
 
 bool Client::read(std::span<std::byte> into) {
   while (!into.empty()) {

@@ -2,10 +2,6 @@
 //
 // The script gives `serve` a packet socket as its standard input. In each epoch the first rank sends it a new
 // stream socket through that, so no half message outlives a rank, and the script repeats its open request.
-//
-// A script sends most changes only with its next advance. Until then it keeps them in the file that
-// SPIKEMUX_PARTING_EDIT names, as their step and the text of an edit, so that they outlive it.
-// While a pipe with that name and ".bell" exists, the file is out of date, and the pipe's reader renews it.
 #pragma once
 
 #include <optional>
@@ -39,8 +35,6 @@ class Client {
   /// It does nothing if the script is gone.
   void send(Reply kind, ByteView body);
   bool is_gone() const;
-  /// Empty unless the script has left one for that step.
-  static Bytes parting_edit(Step step);
 
  private:
   bool read(std::span<std::byte> into);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/files/parting_edit.hpp"
+
 namespace spikemux::launch {
 namespace {
 
@@ -10,15 +12,25 @@ constexpr std::chrono::milliseconds idle_period(100);
 
 }  // namespace
 
-Director::Director(ChangeFile file, const Manifest& manifest, const sim::Model& model, bool is_served)
-    : file_(std::move(file)), slice_steps_(manifest.slice_steps), first_goal_(model.last_step) {
+Director::Director(Path folder, ChangeFile file, const Manifest& manifest, const sim::Model& model,
+                   bool is_served)
+    : folder_(std::move(folder)),
+      file_(std::move(file)),
+      slice_steps_(manifest.slice_steps),
+      first_goal_(model.last_step) {
   if (is_served) {
     client_.emplace();
   } else if (model.last_step < file_.end().last_step) {
     throw InputError(fmt::format(
         "a script has changed this run on its way to {0:.10g} ms, so --duration must be at least {0:.10g}",
         file_.end().last_step * model.step_ms));
+  } else if (file_.end().goal.is_release()) {
+    require_last_changes();
   }
+}
+
+void Director::require_last_changes() const {
+  if (first_goal_ > file_.end().last_step) require_parting_edit(folder_, file_.read(), file_.end().last_step);
 }
 
 void Director::connect() {
@@ -59,7 +71,11 @@ Order Director::next(bool stops) {
   }
   replay_.reset();
   // Only now, or a log that has lost its end would pass for a whole one before a checkpoint could show that.
-  if (!client_) release();
+  if (!client_ && !file_.end().goal.is_release()) {
+    if (std::optional<Order> edit = part()) return take(std::move(*edit));
+    require_last_changes();
+    release();
+  }
   if (file_.end().goal.is_release())
     return {Verb::advance, max_step, 0, sim::Advance::release().entry().body};
   return take(std::exchange(waiting_, {}).value());
@@ -67,13 +83,9 @@ Order Director::next(bool stops) {
 
 std::optional<Order> Director::part() {
   if (std::exchange(has_parted_, true)) return {};
-  Bytes edit = Client::parting_edit(file_.end().last_step);
-  if (edit.empty()) return {};
-  bool is_logged = false;  // by the script itself, or before a recovery
-  sim::KnownLog log = file_.read();
-  while (const std::optional<sim::LogEntry> entry = log.next()) is_logged = entry->body == edit;
-  if (is_logged) return {};
-  return Order{Verb::edit, max_step, file_.end().entries, std::move(edit)};
+  std::optional<Bytes> edit = unlogged_parting_edit(folder_, file_.read(), file_.end().last_step);
+  if (!edit || edit->empty()) return {};
+  return Order{Verb::edit, max_step, file_.end().entries, std::move(*edit)};
 }
 
 Order Director::take(Order order) {

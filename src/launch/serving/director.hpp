@@ -9,8 +9,8 @@ namespace spikemux::launch {
 
 class Director {
  public:
-  /// Unless it `is_served`, no change can follow those in the log.
-  Director(ChangeFile file, const Manifest& manifest, const sim::Model& model, bool is_served);
+  /// Unless it `is_served`, only the parting edit can follow the changes in the log.
+  Director(Path folder, ChangeFile file, const Manifest& manifest, const sim::Model& model, bool is_served);
 
   /// In every epoch.
   void connect();
@@ -34,9 +34,11 @@ class Director {
  private:
   sim::Advance advance_to(Step last) const { return {last, (last - 1) / slice_steps_ * slice_steps_}; }
   void release();
+  void require_last_changes() const;
   std::optional<Order> part();
   Order take(Order order);
 
+  Path folder_;
   ChangeFile file_;
   Step slice_steps_;
   Step first_goal_;

@@ -9,6 +9,7 @@
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/files/change_file.hpp"
+#include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/report_file.hpp"
@@ -262,7 +263,11 @@ void BranchPoint::pass_on(Manifest& branch, const sim::Model& model, bool accept
   branch.origin = origin_;
   branch.origins_run = manifest_.run;
   if (!origin_) return;
-  if (manifest_.has_changes()) branch.origins_log = digest_of_changes_in(folder_, origin_->step);
+  if (manifest_.has_changes()) {
+    branch.origins_log = digest_of_changes_in(folder_, origin_->step);
+    if (const sim::FoundLog log(model_folder(folder_)); origin_->step >= log.end.last_step)
+      require_parting_edit(folder_, {log.files, log.end}, log.end.last_step);
+  }
   branch.recordings_unknown_until = converted.recordings_unknown_until;
   const bool has_made_no_step = converted.origin && converted.origin->step == origin_->step;
   const std::uint8_t bits = has_made_no_step ? converted.sum_keys.origins : converted.sum_keys.own;
