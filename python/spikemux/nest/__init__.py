@@ -19,6 +19,7 @@ from types import ModuleType
 from typing import Any
 
 from . import errors, logic, math, random, raster_plot, spatial, spatial_distributions, voltage_trace
+from .attributes import require_settable
 from .boundary import entries
 from .collection import NodeCollection
 from .conversion import serialize_data, to_json
@@ -170,6 +171,7 @@ class _NestModule(ModuleType):
         if name in vars(self) or name.startswith("__") or isinstance(value, ModuleType):
             super().__setattr__(name, value)
         else:
+            require_settable(name, errors.UnknownName)
             SetKernelStatus({name: value})
 
     def get(self, *keys: str) -> Any:

@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 from ..nest_rules.names import KERNEL_ATTRIBUTES
 from .backends import BACKENDS
 from .delays import LONGEST
-from .errors import NESTError, WrongType, WrongValue, missing_name, partly_done_if
+from .errors import Mistake, NESTError, WrongObject, WrongValue, missing_name, partly_done_if
 from .kernel import Kernel
 from .other_names import is_in_nest
 from .pairs import RULES
@@ -80,15 +80,21 @@ def get_attribute(kernel: Kernel, key: str) -> Any:
     return kernel.settings.values[key]
 
 
+def require_settable(key: str, error: type[Mistake]) -> None:
+    """In NEST, an assignment and a call raise different classes."""
+    if key not in KERNEL_ATTRIBUTES:
+        raise error(f"neither NEST nor spikemux.nest supports setting the kernel attribute {key}")
+    if key in _DERIVED and key not in _SETTABLE:
+        raise error(f"the kernel attribute {key} can only be read")
+
+
 def set_attributes(kernel: Kernel, values: Mapping[str, Any]) -> None:
     settings = kernel.settings
     if not isinstance(values, Mapping):
-        raise WrongType("the kernel's attributes must be given as a dict")
-    for key in values:
-        if key not in KERNEL_ATTRIBUTES:
-            raise missing_name(f"setting the kernel attribute {key}", is_in_nest=False)
-        if key in _DERIVED and key not in _SETTABLE:
-            raise WrongValue(f"the kernel attribute {key} can only be read")
+        raise WrongObject("the kernel's attributes must be given as a dict")
+    if values.get("dict_miss_is_error", True):  # Otherwise that is refused below.
+        for key in values:
+            require_settable(key, WrongValue)
     if values.keys() & {"min_delay", "max_delay"} and kernel.connector.links:
         raise NESTError("min_delay and max_delay cannot be set once there are connections")
     with partly_done_if(lambda: len(values.keys() - {"max_delay", "total_num_virtual_procs"}) > 1):

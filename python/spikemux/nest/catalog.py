@@ -12,7 +12,7 @@ from ..nest_rules.nodes import node_rules
 from ..nest_rules.synapses import synapse_rules
 from ..nest_rules.values import ValueRules
 from .conversion import by_position, converted
-from .errors import NESTError, UnknownModelName, unaccessed, unsupported
+from .errors import NESTError, UnknownModelName, WrongObject, unaccessed, unsupported
 from .parameters import Parameter
 from .settings import MS_PER_TIC, Settings
 
@@ -69,6 +69,8 @@ class Catalog:
             return self._models[name]
         if isinstance(name, str) and (is_nest_model(name) or name in RECORDING_BACKENDS):
             raise unsupported(f"the model {name}")
+        if not isinstance(name, str):
+            raise WrongObject(f"a model's name must be a string, not {name!r}")
         raise UnknownModelName(f"spikemux.nest does not support the model {name}, nor is it one of NEST's")
 
     def synapse(self, name: str) -> NestModel:

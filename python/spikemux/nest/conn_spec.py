@@ -9,7 +9,7 @@ import numpy as np
 from ..model import Table
 from ..nest_rules.names import CONNECTION_RULES
 from .conversion import is_sequence, single
-from .errors import NESTError, WrongType, WrongValue, unaccessed, unsupported
+from .errors import Mistake, NESTError, WrongIndex, WrongKey, WrongType, WrongValue, unaccessed, unsupported
 from .masks import mask_keys
 from .nodes import Ids
 from .pairs import FLAGS, RULES, expected_count, shape_of
@@ -48,9 +48,12 @@ def read_rule(conn_spec: Any, is_spatial: bool) -> Table:
         raise WrongType("conn_spec must be a string or a dict")
     given = dict(conn_spec) if isinstance(conn_spec, Mapping) else {"rule": conn_spec}
     name = "all_to_all" if conn_spec is None else given.get("rule")
-    given.pop("rule", None)
+    if "rule" not in given:
+        raise WrongKey("conn_spec must have a rule")
+    del given["rule"]
     if name not in CONNECTION_RULES:
-        raise NESTError(f"conn_spec must have a rule that NEST knows, not {name!r}")
+        error = WrongValue if is_spatial else NESTError
+        raise error(f"conn_spec must have a rule that NEST knows, not {name!r}")
     if name not in RULES:
         raise unsupported(f"the connection rule {name}")
     if single("make_symmetric", given.pop("make_symmetric", False), False):
@@ -59,9 +62,13 @@ def read_rule(conn_spec: Any, is_spatial: bool) -> Table:
     if is_spatial:
         rule |= _read_spatial_keys(name, given)
     elif amount := RULES[name]:
-        rule[amount] = _read_amount(amount, given.pop(amount, None))
+        if amount not in given:
+            raise WrongIndex(f"{name} needs its {amount}")
+        rule[amount] = _read_amount(amount, given.pop(amount))
     rule |= {key: single(key, given.pop(key, True), True) for key in FLAGS}
     for key in given:
+        if is_spatial and key not in (*DEGREES, *KERNELS.values()):
+            raise WrongValue(f"a Connect that uses positions takes no {key} in a conn_spec of {name}")
         raise unaccessed(f"{key} in a conn_spec of {name}")
     # In these two cases NEST does not heed the flag.
     rule["allow_autapses"] |= name == "fixed_indegree" and "mask" in rule and "p" not in rule
@@ -81,7 +88,9 @@ def _read_spatial_keys(name: str, given: Table) -> Table:
     if "mask" in given:
         keys["mask"] = mask_keys(given.pop("mask"))
     if (amount := str(RULES[name])) in DEGREES:
-        keys[amount] = _read_amount(amount, given.pop(amount, None))
+        if amount not in given:
+            raise WrongKey(f"{name} needs its {amount}")
+        keys[amount] = _read_amount(amount, given.pop(amount))
     if (kernel := KERNELS[name]) in given or kernel == amount:
         value = given.pop(kernel, 1.0 if kernel == "p" else None)
         if not (isinstance(value, Parameter) and value.varies):
@@ -115,6 +124,14 @@ def connects_nothing(rule: Table, sources: Ids, targets: Ids) -> bool:
     if only_pairs_itself and not rule["allow_autapses"] and np.array_equal(sources, targets):
         return True
     return expected_count(rule, len(sources), len(targets)) == 0
+
+
+def check_shape(
+    key: str, shape: tuple[int, ...], rule: Table, sizes: Sequence[int], error: type[Mistake] = NESTError
+) -> None:
+    if shape != (right := shape_of(rule, *sizes)):
+        wanted = f"the shape {right}" if right else "no array"
+        raise error(f"{key} has the shape {shape}, but this {rule['rule']} takes {wanted}")
 
 
 def check_sizes(rule: Table, sources: int, targets: int) -> None:

@@ -12,7 +12,7 @@ from ..model import Table
 from ..nest_rules.sections import rounds_of
 from ..nest_rules.synapses import synapse_rules
 from .catalog import Catalog, NestModel
-from .conn_spec import DEGREES, check_sizes, check_spatial_synapse, connects_nothing
+from .conn_spec import DEGREES, check_shape, check_sizes, check_spatial_synapse, connects_nothing
 from .conversion import converted, without_labels
 from .errors import NESTError, WrongType, partly_done_if, script_line, unaccessed, unsupported
 from .laws import expression_law
@@ -22,7 +22,7 @@ from .link_laws import MOST_TRIED, LinkLaws
 from .links import Link, Piece
 from .neurons import MOST_DRAWN_AT_ONCE
 from .nodes import Ids, Nodes
-from .pairs import RULES, as_total_number, draw_pairs, pairing_of, shape_of
+from .pairs import RULES, as_total_number, draw_pairs, pairing_of
 from .parameters import Parameter
 from .pieces import Span, cut_rule
 from .places import Places
@@ -238,11 +238,7 @@ class Connector:
                 elif key == "receptor_type":
                     values[key] = converted(key, whole_as_integers(values[key]), 0)
             elif isinstance(value, np.ndarray):
-                if value.shape != shape_of(rule, *sizes):
-                    wanted = f"the shape {shape}" if (shape := shape_of(rule, *sizes)) else "no array"
-                    raise NESTError(
-                        f"{key} has the shape {value.shape}, but this {rule['rule']} takes {wanted}"
-                    )
+                check_shape(key, value.shape, rule, sizes)
                 values[key] = value.ravel()
         listed = replace(link, sources=sources, targets=targets, values=values, rule=None)
         allowed = rule["allow_autapses"] or sources != targets

@@ -10,7 +10,7 @@ import numpy as np
 
 from ..nest_rules.values import RANGES
 from ..plain_values import refuse_units
-from .errors import NESTError, WrongType, unsupported
+from .errors import NESTError, WrongObject, WrongType, unsupported
 from .parameters import Parameter
 
 
@@ -49,6 +49,8 @@ def without_labels(value: Any) -> Any:
 
 def converted(key: str, value: Any, default: Any, is_signed: bool = False) -> Any:
     """A flag or a number may also be an array of them, and a float a Parameter that varies."""
+    if value is None or isinstance(value, complex):
+        raise WrongObject(f"{key} cannot be {value!r}")
     if isinstance(default, str):
         if not isinstance(value, str):
             raise NESTError(f"{key} must be a string, not {value!r}")

@@ -31,6 +31,14 @@ class WrongIndex(Mistake, IndexError):
     pass
 
 
+class WrongKey(Mistake, KeyError):
+    pass
+
+
+class WrongObject(WrongType, AttributeError):
+    """NEST does not check this type. It fails as it uses the object, with an AttributeError."""
+
+
 class NESTError(Mistake):
     """The errors of NEST's kernel. A script that catches them does not catch what only NEST can do."""
 
@@ -63,7 +71,7 @@ class UnsupportedImport(UnsupportedError, ImportError):
     """Also an ImportError, so that a script can go on to show what else it lacks."""
 
 
-class UnknownImport(Mistake, ImportError):
+class UnknownImport(Mistake, ModuleNotFoundError):
     pass
 
 
@@ -97,7 +105,7 @@ def partly_done_if(condition: Callable[[], object]) -> Iterator[None]:
     """For a block that changes nothing if it raises."""
     try:
         yield
-    except NESTError as error:
+    except (NESTError, WrongObject) as error:
         if isinstance(error, PartlyDone) or not condition():
             raise
         raise PartlyDone(f"{error}; {_lacks('keeping the part of this call that NEST does first')}") from None

@@ -16,14 +16,17 @@ from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
 from .backends import default_options, foreign_keys
 from .catalog import NestModel
-from .collection import NodeCollection, collection_of, existing_ids, ids_of, layer_of
+from .collection import NodeCollection, collection_of, ids_of, layer_of
 from .conn_spec import read_rule, uses_positions
+from .connect_arguments import check_syn_spec, read_ends
 from .conversion import as_reported, by_position, is_sequence, key_list, single, to_json
 from .devices import Devices, changed
 from .errors import (
     DynamicModuleManagementError,
     NESTError,
     ResultsNeeded,
+    WrongIndex,
+    WrongObject,
     WrongType,
     WrongValue,
     missing_name,
@@ -34,7 +37,6 @@ from .errors import (
 from .kernel import changing_model, current, start
 from .layer_spec import read_layer
 from .node_status import facts_of, get_values
-from .nodes import Ids
 from .pairs import shape_of
 from .parameters import Parameter, as_parameter
 from .ports import checked_lists
@@ -90,23 +92,27 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
         raise WrongType("with val, params must be the name of one value")
     if val is not None or params != {}:
         found, values = current().catalog[model], params if val is None else {params: val}
-        if found.rules.role not in ("neuron", "synapse") and isinstance(values, Mapping):
-            _refuse_unknown_lists(found, values)
+        _require_single_values(found, values)
         with changing_model():
             _set_defaults(found, values)
 
 
-def _refuse_unknown_lists(device: NestModel, params: Mapping[str, Any]) -> None:
+def _require_single_values(model: NestModel, params: Any) -> None:
     """Before it sets any, NEST's SetDefaults looks up the default of each value that is not a single one."""
-    known = device.known_part(params)
+    if not isinstance(params, Mapping):
+        raise WrongType("a model's defaults must be given as a dict")
+    known = model.known_part(params)
     for key, value in params.items():
-        if key not in known and not np.isscalar(value):
-            raise missing_name(f"the key {key} of {device.name}", is_in_nest=False)
+        are_several = np.iterable(value) and not isinstance(value, str)
+        if are_several and key not in known:
+            raise missing_name(f"the key {key} of {model.name}", is_in_nest=False)
+        if isinstance(value, Parameter) or (are_several and not np.iterable(model.defaults.get(key, ()))):
+            raise WrongValue(f"a default must be a single value, which that of {key} is not")
 
 
 def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
     if not isinstance(params, Mapping):
-        raise WrongType("a model's defaults must be given as a dict")
+        raise WrongObject("a model's defaults must be given as a dict")
     known, is_synapse = model.known_part(params), model.rules.role == "synapse"
     with partly_done_if(lambda: is_synapse and len(known) > 1):
         _set_known_defaults(model, known)
@@ -120,7 +126,9 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
 def _set_known_defaults(model: NestModel, params: Table) -> None:
     kernel, values = current(), model.checked(params)
     for key, value in values.items():
-        if isinstance(params[key], Parameter) or is_sequence(value) != is_sequence(model.defaults[key]):
+        if isinstance(params[key], Parameter):
+            raise unsupported(f"a Parameter as the default of {key}")
+        if is_sequence(value) != is_sequence(model.defaults[key]):
             raise NESTError(f"a default must be a single value, which that of {key} is not")
     with partly_done_if(lambda: model.rules.role == "synapse"):  # NEST keeps even the wrong value.
         model.check_demands(values, (model.defaults | values).get)
@@ -288,13 +296,9 @@ def Connect(
     are_arrays = rule["rule"] == "one_to_one" and not all(
         isinstance(each, NodeCollection) for each in (pre, post)
     )
-
-    def ids(nodes: Any) -> Ids:
-        if isinstance(nodes, NodeCollection):
-            return ids_of(nodes)
-        return existing_ids(nodes) if are_arrays else ids_of(NodeCollection(nodes))
-
-    sources, targets = ids(pre), ids(post)
+    sources, targets = read_ends(pre, post, are_arrays)
+    if isinstance(syn_spec, Mapping):
+        check_syn_spec(syn_spec, rule, (len(sources), len(targets)), are_arrays)
     if are_arrays and return_synapsecollection:
         raise WrongValue("Connect cannot return the connections of arrays of ids")
     if are_arrays and not rule["allow_autapses"] and np.any(sources == targets):
@@ -339,8 +343,9 @@ def GetConnections(
     sources, targets = (None if nodes is None else ids_of(nodes) for nodes in (source, target))
     if current().settings.step > 0 and not current().settings.values["keep_source_table"]:
         raise NESTError("after Simulate, GetConnections needs keep_source_table")
+    model = None if synapse_model is None else single("synapse_model", synapse_model, "")
     label = None if synapse_label in (None, -1) else single("synapse_label", synapse_label, 0)
-    return find_connections(current(), sources, targets, synapse_model, label)
+    return find_connections(current(), sources, targets, model, label)
 
 
 def Prepare() -> None:
@@ -349,7 +354,13 @@ def Prepare() -> None:
 
 @handlers_put_off()
 def Run(t: float) -> None:
-    current().run(single("the time to simulate", t, 0.0))
+    current().run(_duration(t))
+
+
+def _duration(t: Any) -> float:
+    if t is None or isinstance(t, str) or is_sequence(t):
+        raise WrongType(f"the time to simulate must be a number, not {t!r}")
+    return float(single("the time to simulate", t, 0.0))
 
 
 def Cleanup() -> None:
@@ -369,7 +380,7 @@ def RunManager() -> Iterator[None]:
 
 @handlers_put_off()
 def Simulate(t: float) -> None:
-    current().simulate(single("the time to simulate", t, 0.0))
+    current().simulate(_duration(t))
 
 
 def Rank() -> int:
@@ -403,5 +414,5 @@ def get_verbosity() -> int:
 
 def set_verbosity(level: str) -> None:
     if (name := level.removeprefix("M_")) not in VerbosityLevel.__members__:
-        raise missing_name(f"the verbosity {level}", is_in_nest=False)
+        raise WrongIndex(f"neither NEST nor spikemux.nest has the verbosity {level}")
     SetKernelStatus({"verbosity": VerbosityLevel[name]})

@@ -10,7 +10,7 @@ import numpy as np
 from ..model import Table
 from .boundary import entries
 from .conversion import serialize_data
-from .errors import NESTError, WrongType, unsupported
+from .errors import NESTError, unsupported
 from .layer_spec import vector
 from .layers import Layer
 from .nodes import Ids
@@ -78,5 +78,5 @@ def mask_keys(mask: Any) -> Table:
             raise unsupported("a Connect with a mask that is combined by |, & or -")
         return mask.keys
     if not isinstance(mask, Mapping):
-        raise WrongType(f"a mask must be a dict, not {mask!r}")
+        raise NESTError(f"a mask must be a dict, not {mask!r}")
     return dict(serialize_data(mask))

@@ -17,7 +17,7 @@ from .backends import ALL_KEYS, foreign_keys
 from .catalog import NestModel
 from .conversion import by_position, is_sequence
 from .devices import Devices, recordables
-from .errors import Mistake, NESTError, script_line, unaccessed, unsupported
+from .errors import Mistake, NESTError, WrongIndex, script_line, unaccessed, unsupported
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
@@ -172,7 +172,8 @@ def _keys_by_node(model: NestModel, values: Table, nodes: int) -> list[str]:
                 f"a column of the shape {value.shape} as {key}; give a flat list, or a dict for each node"
             )
         if size < nodes or (size > nodes and not numbers):
-            raise NESTError(f"{key} has {size} {'values' if key in numbers else 'lists'} for {nodes} nodes")
+            error = WrongIndex if model.known_part(lists).keys() & numbers else NESTError
+            raise error(f"{key} has {size} {'values' if key in numbers else 'lists'} for {nodes} nodes")
     return keys
 
 

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .boundary import entries
-from .errors import NESTError, WrongType, WrongValue, missing_name, unsupported
+from .errors import Mistake, NESTError, WrongObject, WrongType, WrongValue, missing_name, unsupported
 from .laws import Law
 from .layers import Layer
 from .places import Places
@@ -172,6 +172,8 @@ class Parameter:
             raise WrongValue("with positions, apply takes only one node")
         if not (isinstance(positions, list | tuple) and all(np.ndim(each) == 1 for each in positions)):
             raise WrongType("apply takes a list of positions, each of which is a list of numbers")
+        if len(set(map(len, positions))) > 1:
+            raise WrongValue("all positions must have the same number of dimensions")
         if layer is None or any(len(each) != len(layer.frame["extent"]) for each in positions):
             raise NESTError("the node must have a position with as many dimensions as all the others")
         sources = layer.points(ids.repeat(len(positions)))
@@ -189,7 +191,7 @@ def as_parameter(value: Any) -> Parameter:
     return Parameter(lambda _, places: np.full(places.size, float(value)), "", varies=False)
 
 
-def require_parameter(value: Any) -> Parameter:
+def require_parameter(value: Any, error: type[Mistake] = WrongObject) -> Parameter:
     if not isinstance(value, Parameter):
-        raise WrongType(f"this function takes a Parameter, not {value!r}")
+        raise error(f"this function takes a Parameter, not {value!r}")
     return value

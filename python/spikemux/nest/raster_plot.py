@@ -6,13 +6,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .collection import NodeCollection
-from .errors import WrongValue
+from .errors import WrongType, WrongValue
+from .functions import GetDefaults
 from .recording import read_files
 
 __all__ = ["extract_events", "from_data", "from_device", "from_file", "from_file_numpy", "from_file_pandas"]
 
 
 def from_device(detec: NodeCollection, **kwargs: Any) -> Any:
+    if GetDefaults(detec.model, "type_id") != "spike_recorder":
+        raise WrongType("raster_plot needs a spike_recorder")
     kwargs.setdefault("title", f"Raster plot from device '{detec.global_id}'")
     if detec.record_to == "ascii":
         return from_file(detec.filenames, **kwargs)

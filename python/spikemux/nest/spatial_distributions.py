@@ -13,11 +13,11 @@ __all__ = ["exponential", "gabor", "gamma", "gaussian", "gaussian2D"]
 
 
 def exponential(x: Parameter, beta: float = 1.0) -> Parameter:
-    return exp(require_parameter(x) * (-1 / _positive("beta", beta)))
+    return exp(require_parameter(x, NESTError) * (-1 / _positive("beta", beta)))
 
 
 def gaussian(x: Parameter, mean: float = 0.0, std: float = 1.0) -> Parameter:
-    return exp(_from(require_parameter(x), mean) ** 2 * (-0.5 / _positive("std", std) ** 2))
+    return exp(_from(require_parameter(x, NESTError), mean) ** 2 * (-0.5 / _positive("std", std) ** 2))
 
 
 def gaussian2D(
@@ -31,8 +31,8 @@ def gaussian2D(
 ) -> Parameter:
     if not -1 < rho < 1:
         raise NESTError(f"rho must lie between -1 and 1, not {rho}")
-    u = _from(require_parameter(x), mean_x) / _positive("std_x", std_x)
-    v = _from(require_parameter(y), mean_y) / _positive("std_y", std_y)
+    u = _from(require_parameter(x, NESTError), mean_x) / _positive("std_x", std_x)
+    v = _from(require_parameter(y, NESTError), mean_y) / _positive("std_y", std_y)
     free_part = u - _repeatable(v) * rho if rho else u
     return exp(free_part**2 * (-0.5 / (1 - rho**2)) + v**2 * -0.5)
 
@@ -71,6 +71,6 @@ def _positive(key: str, value: Any) -> float:
 
 def _repeatable(x: Parameter) -> Parameter:
     """NEST draws it once for all its uses in a formula, and an expression would draw for each."""
-    if require_parameter(x).is_random:
+    if require_parameter(x, NESTError).is_random:
         raise unsupported("a random Parameter within gamma, gabor, or a gaussian2D that has a rho")
     return x

@@ -72,7 +72,7 @@ def FindNearestElement(layer: NodeCollection, locations: Any, find_all: bool = F
 
 
 def FindCenterElement(layer: NodeCollection) -> Any:
-    return FindNearestElement(layer, layer_of(layer).frame["center"])
+    return FindNearestElement(layer, layer_of(layer, WrongType).frame["center"])
 
 
 def GetTargetNodes(sources: NodeCollection, tgt_layer: NodeCollection, syn_model: str | None = None) -> Any:

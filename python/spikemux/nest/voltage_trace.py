@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .collection import NodeCollection
-from .errors import WrongValue
-from .functions import GetKernelStatus
+from .errors import WrongType, WrongValue
+from .functions import GetDefaults, GetKernelStatus
 from .recording import read_files
 
 __all__ = ["from_device", "from_file"]
@@ -20,6 +20,8 @@ def from_device(
     grayscale: bool = False,
     timeunit: str = "ms",
 ) -> list[Any]:
+    if len(detec) == 1 and GetDefaults(detec.model, "type_id") not in ("voltmeter", "multimeter"):
+        raise WrongType(f"voltage_trace needs a voltmeter or a multimeter, not a {detec.model}")
     if len(detec) != 1 or "V_m" not in detec.record_from:
         raise WrongValue("voltage_trace needs one voltmeter, or one multimeter that records V_m")
     if detec.record_to == "ascii":

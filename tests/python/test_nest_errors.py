@@ -1,0 +1,72 @@
+"""A script's handlers catch what they catch in NEST. errors.txt has the class that NEST 3.11 raises."""
+
+import importlib.util
+import re
+from pathlib import Path
+
+import pytest
+import spikemux.nest
+from known_bugs import demand, open_bug
+from spikemux.nest.boundary import noting_refusals
+from test_nest_calls import fresh_kernel, result_of  # noqa: F401
+
+
+def table(name):
+    lines = (Path(__file__).parents[1] / "data" / "pynest" / name).read_text().splitlines()
+    can_plot = importlib.util.find_spec("matplotlib")
+    return dict(line.split("  -> ") for line in lines if can_plot or not re.search("[Pp]lot|_trace", line))
+
+
+ERRORS, DIFFERING = table("errors.txt"), table("errors_that_differ.txt")
+
+
+@pytest.fixture(autouse=True)
+def without_files_or_windows(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MPLBACKEND", "agg")
+
+
+def classes_raised(call, nest):
+    try:
+        result_of(f"{call}; None", nest)
+    except Exception as error:
+        names = {each.__name__ for each in type(error).__mro__}
+        return names | {"NESTError"} if isinstance(error, nest.NESTError) else names
+    return {"nothing"}
+
+
+@pytest.mark.parametrize("call", ERRORS)
+def test_a_mistake_raises_the_class_that_it_raises_in_nest(call):
+    with noting_refusals() as refusals:
+        raised = classes_raised(call, spikemux.nest)
+    assert raised & {ERRORS[call], "ValueError", "NESTError"} == {ERRORS[call]}
+    assert not refusals
+
+
+@open_bug(736, "an odd call raises another class than in NEST, or where NEST raises nothing")
+@pytest.mark.parametrize("call", DIFFERING)
+def test_an_odd_call_ends_as_in_nest_or_is_refused(call):
+    with noting_refusals() as refusals:
+        raised = classes_raised(call, spikemux.nest)
+    assert raised & {"SpikemuxError", "nothing"}
+    demand(refusals or DIFFERING[call] in raised, raised)
+
+
+@pytest.mark.parametrize(
+    "call, named",
+    [
+        ("nest.CopyModel('iaf_psc_exp', 'own', {'V_m': nest.random.uniform()})", "the default of V_m"),
+        ("nest.SetKernelStatus({'grng_seed': 1, 'dict_miss_is_error': False})", "dict_miss_is_error"),
+    ],
+)
+def test_what_is_no_mistake_in_nest_is_refused(call, named):
+    with noting_refusals() as refusals, pytest.raises(spikemux.UnsupportedError, match=named):
+        result_of(call, spikemux.nest)
+    assert refusals
+
+
+def test_the_stored_classes_are_those_of_nest():
+    nest = pytest.importorskip("nest", minversion="3.11")
+    assert [
+        call for call, name in (ERRORS | DIFFERING).items() if name not in classes_raised(call, nest)
+    ] == []
