@@ -87,6 +87,7 @@ class LiveRun:
         requests, replies = self._send_after_edit(document, state, [advance(last_step)], is_whole=True)
         earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
         arrivals = Arrivals(replies, document["recorder"], earlier)
+        pending.enter_context(self._parting_edit.being_sent())
         pending.enter_context(self._noting(requests, document, arrivals))
         return arrivals
 

@@ -4,7 +4,8 @@ See src/launch/folder/files/parting_edit.hpp.
 """
 
 import os
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from ..interrupts import uninterrupted
@@ -47,6 +48,12 @@ class PartingEdit:
                 self._write()
             self._step, self._text = step, text
             self._write()
+
+    @contextmanager
+    def being_sent(self) -> Iterator[None]:
+        """It is dropped unless the block fails, which undoes the call."""
+        yield
+        self.leave(self._step, "")
 
     def _write(self) -> None:
         """A failure does not stop the script, whose next Simulate or end sends the changes anyway."""
