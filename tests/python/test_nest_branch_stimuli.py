@@ -107,3 +107,35 @@ def test_a_stored_branch_with_unasked_noise_goes_on_only_when_accepted(tmp_path,
     for command in ("branch", run, "--out", tmp_path / "branch"), ("resume", run):
         call(*command, "--duration", "300", "--accept-earlier-results")
     call("compare", run, tmp_path / "branch")
+
+
+@pytest.mark.parametrize("changed", [0, 1])
+def test_equal_generators_that_part_have_a_name_each(tmp_path, changed):
+    start(tmp_path)
+    parrots, generators = (
+        nest.Create("parrot_neuron", 10),
+        nest.Create("poisson_generator", 2, {"rate": 50.0}),
+    )
+    nest.Connect(parrots, nest.Create("spike_recorder"))
+    nest.Connect(generators, parrots[::5], "one_to_one")
+    nest.Simulate(100)
+    generators[changed].rate = 60.0
+    nest.ResetKernel()
+    for silent, name in enumerate((FIRST, SECOND)):
+        groups = trains(tmp_path / "run-1", tmp_path / name, "--set", f"{name}.rate=0")
+        assert not groups[silent] and groups[1 - silent]
+
+
+def test_a_generator_that_is_armed_again_keeps_its_name(tmp_path):
+    start(tmp_path)
+    parrots = nest.Create("parrot_neuron", 10)
+    nest.Connect(parrots, nest.Create("spike_recorder"))
+    generators = [nest.Create("poisson_generator", params={"rate": 50.0, "stop": 20.0}) for _ in range(2)]
+    nest.Connect(generators[0], parrots[:5])
+    nest.Connect(generators[1], parrots[5:])
+    for trial in range(4):
+        nest.Simulate(50)
+        generators[1 - trial % 2].origin = nest.biological_time
+    nest.ResetKernel()
+    first, second = trains(tmp_path / "run-1", tmp_path / "b", "--set", f"{FIRST}.stop=1000")
+    assert first and not second

@@ -4,7 +4,7 @@ The program treats a stimulus as if it had always been there, but in NEST what a
 So a changed generator's old section stops at the change, and a new one starts there.
 """
 
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Hashable, Iterator
 from copy import copy
 from dataclasses import dataclass
@@ -46,8 +46,8 @@ class Section:
     stream: int | None = None  # In place of `draws`, in case that a user lets it draw.
 
     def lineage(self) -> Hashable:
-        """Equal for those that follow each other as their generators change."""
-        return self.reach.link, self.reach.rows.tobytes(), self.is_held
+        """Equal for those that follow each other as their generators change, and begin with the same one."""
+        return self.reach.link, int(self.reach.rows[0]), self.is_held
 
     def table(self, window: Window, settings: Settings) -> Table:
         head = {COMMENT: f"{self.feed.values['line']}, {self.reach.link.line}"}
@@ -96,13 +96,14 @@ class Stimuli:
         self._seeding = settings.seeding
         self._held = HeldNoise(settings)
         self._ou_noise = OuNoise(settings)
-        self._names_given = 0
+        self._names: dict[Hashable, str] = {}  # Of all that there ever were.
         self._idle_streams_given = 0
 
     def successor(self) -> "Stimuli":
         """A copy that can be updated. It shares only the sections, whose windows `reopen` puts back."""
         other = copy(self)
         other._open, other._held, other._ou_noise = dict(self._open), self._held.copy(), self._ou_noise.copy()
+        other._names = dict(self._names)
         return other
 
     def reopen(self) -> None:
@@ -192,15 +193,11 @@ class Stimuli:
 
     def _give_names(self, sections: list[Section]) -> None:
         """A section takes the name of the one that it follows, so a name stays with its generator."""
-        names: dict[Hashable, dict[str, None]] = defaultdict(dict)
-        for old in reversed(self.sections):
-            names[old.lineage()][old.name] = None
+        seen: Counter[Hashable] = Counter()  # Noise may have several sections in a row.
         for section in sections:
-            if passed_on := names.get(section.lineage()):
-                section.name, _ = passed_on.popitem()
-            else:
-                self._names_given += 1
-                section.name = f"{section.feed.name}_{self._names_given}"
+            seen[lineage := section.lineage()] += 1
+            new = f"{section.feed.name}_{len(self._names) + 1}"
+            section.name = self._names.setdefault((lineage, seen[lineage]), new)
 
     def _give_draws(self, sections: list[Section]) -> None:
         """NEST draws only while a generator sends, so the same seed gives the same noise from there on."""
