@@ -16,9 +16,21 @@ missing. `status` could show the wait if a rank entered the folder first, under 
 then wait for the slowest reader of the model, and could not tell it from a paused one, which is bug 104 again. A status file without the folder's lock
 would mix with those of a job that runs there.
 
-Two parts have been mended since. Under the job script, each waiting rank [gives signs](../facts-of-an-attempt.md) through `srun`, so the script names the silent node.
+Three parts have been mended since. Under the job script, each waiting rank [gives signs](../facts-of-an-attempt.md) through `srun`, so the script names the silent node.
 And once `MPI_Init_thread` has returned, a roll call names a rank that does not answer. Under a plain `mpirun` or `srun`, one that is missing inside MPI's own calls stays
-unnamed, and `status` shows nothing: `status_shows_a_job_that_waits_for_mpi_to_start` is the expected failure.
+unnamed.
+
+Third, `status` used to say `stopped` or `failed` while a job that continued the run waited for MPI to start. A rank that has waited for a second now locks one byte of `run.json`, and `status` then says `waiting`.
+`status_shows_a_resume_that_waits_for_mpi_to_start` tests that. These ways to show more were weighed, and not built:
+
+| Way | Why not |
+| --- | --- |
+| Lock a byte of the folder's `lock` | Its ranges have no end, so a member would no longer find itself alone. |
+| Make the folder of a new run early | A refused model must leave no folder, and a `lock` or `status` in one changes whose its files are taken to be. To remove it again before the ranks enter risks stale handles on a network file system. |
+| Show the wait also over `finished` | A lost node keeps its locks for minutes, so the job script would requeue a finished run. |
+| Name the ranks that hold no such lock | One that is paused inside MPI may hold it, and one on another disk never does. |
+
+So a new run still shows nothing: `status_shows_a_job_that_waits_for_mpi_to_start` is the expected failure.
 
 This program shows the cause. Under `mpirun -n 2 ./a.out : -n 1 ./a.out pause`, neither Open MPI nor MPICH ended the job or named the paused rank in 15 s.
 

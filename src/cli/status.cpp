@@ -10,6 +10,7 @@
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
+#include "launch/status/waiting_job.hpp"
 
 namespace spikemux::cli {
 
@@ -21,6 +22,9 @@ int status(const Arguments& arguments) {
       if (has_ended(theirs.state)) run = theirs;
     }
   }
+  // A lost node keeps its sign for minutes, which must not hide that a later job has finished the run.
+  const bool is_unfinished = run.state == launch::State::stopped || run.state == launch::State::failed;
+  if (is_unfinished && launch::has_waiting_job(arguments.request.folder)) run.state = launch::State::waiting;
   const std::string doubt = launch::mention_earlier_results(arguments.request.folder);
   if (arguments.json) {
     nlohmann::ordered_json json = {{"state", name_of(run.state)},

@@ -276,7 +276,23 @@ def test_ranks_of_two_steps_never_meet(lab):
 
 
 @needs_mpi
-@open_bug(94, "status knows of no job while MPI starts")
+def test_status_shows_a_resume_that_waits_for_mpi_to_start(lab):
+    first = lab.start("run", MODEL, "--out", "run", *ENDLESS)
+    first.when(lambda status: status["done_step"] > 0, "a step")
+    first.stop(signal.SIGTERM)
+    stopped = lab.status()
+    assert stopped["state"] == "stopped"
+
+    job, pids = mpirun_with(lab, 2, "kill -STOP $$", "resume", "run")
+    job.when_logged("waiting for all 3 ranks to start MPI")
+    until(lambda: lab.status() == stopped | {"state": "waiting"}, "the wait to show")
+    send(pids, signal.SIGKILL)
+    job.end()
+    until(lambda: lab.status() == stopped, "the wait to end")
+
+
+@needs_mpi
+@open_bug(94, "status knows of no new run while MPI starts")
 def test_status_shows_a_job_that_waits_for_mpi_to_start(lab):
     job, _ = mpirun_with(lab, 2, "kill -STOP $$", *RUN)
     job.when_logged("waiting for all 3 ranks to start MPI")

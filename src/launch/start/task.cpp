@@ -15,6 +15,7 @@
 #include "launch/start/session/session.hpp"
 #include "launch/status/facts.hpp"
 #include "launch/status/limited_wait.hpp"
+#include "launch/status/waiting_job.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"
 #include "launch/system/secret.hpp"
@@ -42,6 +43,9 @@ struct Mpi {
 
 /// MPI takes seconds to start or to end with no rank missing, so a shorter timeout does not apply to it.
 constexpr Duration time_for_mpi = std::chrono::seconds(10);
+
+/// A shorter wait for MPI to start is usual, and `status` does not show it.
+constexpr Duration time_before_sign = std::chrono::seconds(1);
 
 /// mpirun ends the whole job as soon as one rank fails, so those with nothing to say let the others speak.
 void let_others_speak() { std::this_thread::sleep_for(std::chrono::seconds(1)); }
@@ -129,7 +133,10 @@ class StartedRank {
   /// MPI's collective calls wait for a missing rank without a limit or a word, and cannot tell which it is.
   Deputy deputy_in_mpi(const char* verb, Duration timeout, Duration patience) {
     const auto look = [this, wait = LimitedWait(std::max(timeout, time_for_mpi), task_.rank < 2),
-                       awaited = fmt::format("all {} ranks to {} MPI", task_.size, verb)]() mutable {
+                       awaited = fmt::format("all {} ranks to {} MPI", task_.size, verb),
+                       sign = std::shared_future<Descriptor>()]() mutable {
+      if (!has_met_ && !sign.valid() && wait.waited() >= time_before_sign)
+        sign = show_waiting_job(request_.folder);
       const std::lock_guard lock(unreached_mutex_);
       unreached_.empty() ? state_wait_for_any_rank() : state_wait(unreached_);
       wait.go_on(unreached_.empty() ? awaited : name_ranks(unreached_) + " to answer through MPI's network");
