@@ -8,6 +8,18 @@ The room that the manual states is enough for it.
 **Cause.** Each of up to 16 links also holds every neuron's state and spike history, and each link is stored twice. We measured 50 bytes for a neuron in a link at 1 spike/s, and 95 at 35 spikes/s.
 The number of processes does not matter. With 2 s of model time between links, it reached 170 bytes.
 
-**What was done.** No fix was tried now. [Narrower links](../slices-on-a-slow-network.md#a-chain-that-stops-for-lack-of-room) had made it worse. Storing that state only once for a chain would change the stored format.
+**What was done.** [Narrower links](../slices-on-a-slow-network.md#a-chain-that-stops-for-lack-of-room) had made it worse.
+Then smaller links were built, and dropped. One byte stood for a neuron's variables, which no replay reads, and a link kept only the traces of its own slices' sources. The tests of replays and of stored chains passed with that.
+Each disk size was tried once, in steps of 2 MB, on the test's model with 70 MB of weights:
+
+| A link has | Smallest disk on which the chain fitted |
+| --- | ---: |
+| All of the state, as today | 176 MB |
+| No variables of neurons | 170 MB |
+| Nor the traces of other slices | 168 MB |
+
+The test below has 170 MB, and so passed. But `least_room_for_slices` with its first room still said that it lacked 36 MB, after 0.68 of the 2 times.
+So the change would have cost a new stored form of links, and left the bug. The spikes and the targets' history stay in each link, since the replay reads them.
+A further cause is likely, though we did not measure it: `find_room` keeps 9 of 64 slices spare, which makes 2.28 times the weights before any other byte.
 
 **Test.** `a_whole_chain_fits_on_a_disk_of_little_more_than_twice_the_weights` in `tests/cli/test_room_for_slices.py` runs on a disk of that size. It passes with the 10 kB, and is an expected failure without them.
