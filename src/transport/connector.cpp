@@ -31,8 +31,9 @@ bool is_out_of_descriptors() { return errno == EMFILE || errno == ENFILE; }
 Connector::Connector(const TcpOptions& options, Descriptor given_listener, const Descriptor& sleep_flag,
                      Poller& poller, LinkOwner& owner)
     : options_(options), sleep_flag_(sleep_flag), poller_(poller), owner_(owner), credentials_(options) {
-  // For each peer a link, two attempts of ours and one of its own; and the rest of the program's files.
-  allow_descriptors(4 * std::size_t{options.machines.processes()} + 512);
+  // For each peer a link, two attempts of ours and one of its own; the attempts that overlap; and the rest of
+  // the program's files.
+  allow_descriptors(4 * std::size_t{options.machines.processes()} + unanswered_retry / time_for_a_dial + 512);
   if (given_listener) take_over_listener(given_listener.get());
   Descriptor tcp = given_listener ? std::move(given_listener) : listen_at(options.endpoints[options.rank]);
   listeners_.emplace_back(poller, std::move(tcp), Token{Token::Kind::listener, 0});
@@ -82,7 +83,8 @@ void Connector::on_timer(TimePoint now) {
 
 // A cut link that comes back only between two dials would go unnoticed, and its two cuts count as one.
 TimePoint Connector::next_dial(Rank peer, const Dialling& dialling) const {
-  const auto last = attempts_.find(std::max(dialling.first_attempt, dialling.renewed_attempt));
+  const auto last = attempts_.find(dialling.renewed_attempts.empty() ? dialling.first_attempt
+                                                                     : dialling.renewed_attempts.back());
   if (last == attempts_.end() || last->second.is_local || last->second.stage != Stage::connecting)
     return dialling.next;
   const std::optional<Duration> round_trip = owner_.round_trip(peer);
@@ -140,11 +142,18 @@ void Connector::end(AttemptId id, TimePoint now) {
   const auto entry = dialling_.find(*attempt.dialled);
   if (entry == dialling_.end()) return;
   Dialling& dialling = entry->second;
-  if (dialling.renewed_attempt == id) dialling.renewed_attempt = 0;
-  if (dialling.first_attempt == id) dialling.first_attempt = std::exchange(dialling.renewed_attempt, 0);
+  std::vector<AttemptId>& renewed = dialling.renewed_attempts;
+  if (dialling.first_attempt == id) dialling.first_attempt = renewed.empty() ? 0 : renewed.back();
+  std::erase_if(renewed, [&](AttemptId each) { return each == id || each == dialling.first_attempt; });
   // A peer that is only slow to answer is no reason to do without shared memory.
   if (attempt.is_local && now < attempt.started + attempt_limit) ++dialling.local_failures;
   back_off(dialling, now);
+}
+
+void Connector::drop_unanswered(Dialling& dialling) {
+  std::erase_if(dialling.renewed_attempts, [&](AttemptId id) {
+    return attempts_.at(id).stage == Stage::connecting && attempts_.erase(id) > 0;
+  });
 }
 
 void Connector::back_off(Dialling& dialling, TimePoint now) {
@@ -154,7 +163,9 @@ void Connector::back_off(Dialling& dialling, TimePoint now) {
 }
 
 void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
-  if (dialling.renewed_attempt != 0) end(dialling.renewed_attempt, now);
+  std::vector<AttemptId>& renewed = dialling.renewed_attempts;
+  while (!renewed.empty() && attempts_.at(renewed.front()).started + unanswered_retry <= now)
+    end(renewed.front(), now);
   dialling.last = now;
   dialling.next = now + unanswered_retry;
   if (dialling.first_attempt != 0 && attempts_.at(dialling.first_attempt).is_local)
@@ -171,7 +182,7 @@ void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
     if (!socket && is_out_of_descriptors() && incoming_ == 0) fail_for_descriptors();
     if (!socket) return back_off(dialling, now);
   }
-  (dialling.first_attempt == 0 ? dialling.first_attempt : dialling.renewed_attempt) =
+  (dialling.first_attempt == 0 ? dialling.first_attempt : renewed.emplace_back()) =
       begin(std::move(socket), is_local, peer, now);
 }
 
@@ -190,7 +201,7 @@ bool Connector::switch_to_local(Rank peer, TimePoint now) {
   Descriptor socket = dial_locally(peer, dialling);
   if (!socket) return false;
   dialling.first_attempt = begin(std::move(socket), true, peer, now);
-  dialling.renewed_attempt = 0;
+  dialling.renewed_attempts.clear();
   return true;
 }
 

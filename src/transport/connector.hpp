@@ -66,13 +66,13 @@ class Connector {
     Rank peer() const { return hellos.theirs.from; }
   };
 
-  /// `first_attempt` may take long, in case the network is slow. Beside it, `renewed_attempt` is often begun
-  /// anew, in case the network was cut and TCP has backed off.
+  /// `first_attempt` may take long, in case the network is slow. Beside it, others are often begun, in case
+  /// the network was cut and TCP has backed off. They overlap, since it may come back slower than it was.
   struct Dialling {
     TimePoint next;
     Duration backoff;
     AttemptId first_attempt = 0;
-    AttemptId renewed_attempt = 0;
+    std::vector<AttemptId> renewed_attempts = {};  ///< Oldest first.
     unsigned tcp_dials = 0;
     unsigned local_failures = 0;
     bool was_refused = false;
@@ -93,6 +93,8 @@ class Connector {
   void end(AttemptId id, TimePoint now);
   void dial(Rank peer, Dialling& dialling, TimePoint now);
   TimePoint next_dial(Rank peer, const Dialling& dialling) const;
+  /// Gives up the renewed attempts that still wait for a connection.
+  void drop_unanswered(Dialling& dialling);
   void back_off(Dialling& dialling, TimePoint now);
   Descriptor dial_locally(Rank peer, const Dialling& dialling) const;
   bool switch_to_local(Rank peer, TimePoint now);

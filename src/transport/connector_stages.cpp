@@ -57,7 +57,9 @@ bool Connector::on_connected(Attempt& attempt, TimePoint now) {
   if (sent != sizeof(LinkHello)) return false;
   attempt.socket.watch_for_room(false);
   attempt.stage = Stage::hello;
-  if (entry != dialling_.end()) entry->second.next = now + connected_retry;
+  if (entry == dialling_.end()) return true;
+  entry->second.next = now + connected_retry;
+  drop_unanswered(entry->second);  // or each would replace the link in turn
   return true;
 }
 

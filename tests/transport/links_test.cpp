@@ -1,5 +1,6 @@
 // How links come up, and come back after faults.
 #include <fstream>
+#include <set>
 
 #include "transport/pair.hpp"
 
@@ -228,6 +229,36 @@ TEST_P(SilentLink, IsReplacedInAShortReturnBetweenTwoCuts) {
     pair.ends = {};
     SetUp();
   }
+}
+
+// Loopback cannot delay an answer, so this looks at how long a dial would wait for one.
+TEST_P(SilentLink, IsDialledWithPatienceForASlowerNetwork) {
+  const Rank sender = GetParam();
+  const auto sockets = [&] {
+    std::set<std::filesystem::path> inodes;
+    for (const int fd : open_descriptors()) {
+      std::error_code closed;
+      const auto target = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd), closed);
+      if (target.native().starts_with("socket:")) inodes.insert(target);
+    }
+    return inodes;
+  };
+  auto known = sockets();
+  std::filesystem::path dial;
+  TimePoint before_dial = std::chrono::steady_clock::now();
+  const auto has_dialled = [&] {
+    for (const auto& each : sockets()) {
+      if (known.insert(each).second) dial = each;
+    }
+    if (dial.empty()) before_dial = std::chrono::steady_clock::now();
+    return !dial.empty();
+  };
+  send(*pair.ends[sender], 1 - sender, {});
+  ASSERT_TRUE(pair.serve(has_dialled));
+  dial.clear();  // The first one waits anyway, but TCP backs off.
+  ASSERT_TRUE(pair.serve(has_dialled));
+  ASSERT_TRUE(pair.serve([&] { return !sockets().contains(dial); }));
+  EXPECT_GE(std::chrono::steady_clock::now() - before_dial, 400ms);
 }
 
 TEST_P(SilentLink, IsReplacedWhenThePeersMachineIs) {
