@@ -77,6 +77,15 @@ Step last_saved_step(Disk& disk, const Path& folder);
 /// one.
 std::uint32_t format_of_mark(Disk& disk, const Path& folder);
 
+/// How far a folder has come in the epoch of its mark. Every disk has stored its parts of a checkpoint before
+/// any marks it, so no crash leaves one folder's `stored` behind another's `saved` of the same epoch.
+struct EpochProgress {
+  Step saved = 0;
+  Step stored = 0;  ///< By the names of its files, whatever has become of their contents.
+};
+
+EpochProgress progress_in_last_epoch(Disk& disk, const Path& run_folder);
+
 /// The run that the folder's files name. Empty if none is left to tell it. Throws InputError for a mixture.
 std::optional<StoredRun> stored_run(Disk& disk, const Path& folder);
 /// Short for its digest, which is what Origin::model takes.

@@ -178,6 +178,27 @@ def test_going_on_alone_first_does_not_spare_the_new_secret(lab):
     assert not resume_unless_refused(cluster)
 
 
+def test_a_list_that_leaves_out_most_disks_needs_a_new_secret(lab):
+    """Those could later take in the lost disk of a machine that stayed."""
+    cluster = Cluster(lab, 5).run_until(50)
+    for folder in cluster.folders[2:]:
+        shutil.copytree(lab.path / folder, lab.path / "run" / folder)
+    two = cluster.only([0, 1])
+    runs = [two.resume(machine, "--duration", 70) for machine in two.all]
+    assert ends(runs) == [2, 2] and REFUSAL in runs[0].log
+    two.renew_secret().finish()
+
+
+def test_the_old_secret_stays_refused_once_a_new_one_was_needed(lab):
+    cluster = Cluster(lab, 2).run_until(50)
+    cluster.folders[1] = "successor"
+    old = cluster.only(cluster.all)
+    cluster.renew_secret().resume_until(60)
+    runs = [old.resume(machine, "--duration", 70) for machine in old.all]
+    assert ends(runs) == [2, 2] and "may still have this secret" in runs[0].log
+    cluster.finish()
+
+
 def test_the_new_secret_still_serves_after_a_start_that_has_failed(lab):
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)

@@ -1,12 +1,16 @@
 """Machines that may have been evicted go on without the others only at the user's word."""
 
+import contextlib
+import functools
 import shutil
 import signal
 
 import pytest
 from cluster import Cable, Cluster, kill_all, with_shorter_list
+from known_bugs import demand, open_bug
 from lab import ENDLESS, send, until
 from test_identity import ends
+from test_old_disks import reboot
 from trees import snapshot
 
 EVICT = ("--evict-after", 2)
@@ -182,6 +186,77 @@ def test_nor_does_it_while_the_others_wait(lab):
     runs[2:] = [cluster.resume(machine) for machine in (2, 3, 4)]
     until(lambda: runs[0].process.poll() or is_simulating(runs[2]), "an outcome")
     assert runs[0].process.poll() == 3 and REFUSAL in runs[0].log
+
+
+@pytest.mark.parametrize("first", ["empty", "evicted"])
+def test_nor_do_two_backups_beside_a_folder_that_knows_less(lab, first):
+    cluster, runs = begin(lab, "abc", "--evict-after", 2 if first == "evicted" else 100)
+    if first == "evicted":
+        evict(runs, [0])
+        runs = runs[1:]
+    else:
+        cluster.folders[0] = "empty"
+    kill_all(runs)
+    for folder in "bc":
+        shutil.copytree(lab.path / folder, lab.path / f"backup-{folder}")
+    cluster.folders[1:] = ["backup-b", "backup-c"]
+    expect_refusal(cluster)
+
+
+def restore_images_of_a_majority(lab, machines=3):
+    """Their folders keep their inodes, and lack saved steps of their epoch. The others still wait."""
+    cluster, rest = Cluster(lab, machines), machines // 2
+    runs = cluster.start_endless(machines, "--evict-after", 100, "--shares", "equal")
+    first, others = runs[0], runs[rest:]
+    parts = [lab.path / each / part for each in cluster.folders[rest:] for part in ("checkpoints", "record")]
+    # Only the marks are kept, since a pause for copying the rest could begin another epoch.
+    marks = {}
+    for record in parts[1::2]:
+        marks.update(until(functools.partial(read_marks, record), "a mark"))
+    for _ in range(3):  # Its status may be a save behind their marks.
+        first.when_saved_again()
+    kill_all(others)
+    reboot(lab, cluster, cluster.all[rest:])
+    for part in parts:
+        shutil.rmtree(part)
+        part.mkdir()
+    for mark, content in marks.items():
+        mark.write_bytes(content)
+    return cluster, first
+
+
+def read_marks(record):
+    with contextlib.suppress(FileNotFoundError):  # The next one has replaced it.
+        return {mark: mark.read_bytes() for mark in record.glob("*.running")}
+
+
+def test_old_images_of_two_disks_do_not_stand_for_their_machines(lab):
+    cluster, first = restore_images_of_a_majority(lab)
+    kill_all([first])
+    expect_refusal(cluster)
+
+
+def test_nor_do_they_while_two_of_five_machines_wait(lab):
+    cluster, first = restore_images_of_a_majority(lab, 5)
+    for machine in (2, 3, 4):
+        cluster.resume(machine)
+    assert not goes_on(first) and first.end() == 3 and REFUSAL in first.log
+
+
+def goes_on(run):
+    marks = (run.lab.path / "disk2/record").glob
+    until(lambda: run.process.poll() or [*marks("*.spikes")], "an outcome")
+    return not run.process.poll()
+
+
+@open_bug(780, "images of two disks pass for their machines if the third disk is lost")
+def test_nor_do_they_once_the_third_disk_is_lost(lab):
+    cluster, first = restore_images_of_a_majority(lab)
+    kill_all([first])
+    reboot(lab, cluster, [0])
+    cluster.folders[0] = "empty"
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    demand(not goes_on(runs[0]), runs[0].log)
 
 
 def test_folders_that_were_gathered_earlier_do_not_stand_for_their_machines(lab):

@@ -79,6 +79,18 @@ def test_five_machines_evict_the_sixth_although_two_were_restarted(lab):
     assert runs[0].when_saved_again()["evicted"] == [5]
 
 
+def test_a_refused_resume_does_not_cost_the_machine_its_vote(lab):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, "--evict-after", 3, "--timeout", 30)
+    kill_all(runs[1:])
+    runs[1].end()
+    assert cluster.resume(1, "--checkpoint-every", 100).end() == 2
+    cluster.resume(1)
+    until(lambda: evicts(runs[0]) or runs[0].process.poll(), "an eviction or an end")
+    assert evicts(runs[0])
+    assert runs[0].when_saved_again()["evicted"] == [2]
+
+
 def test_the_log_names_a_shared_folder_as_the_reason_for_not_evicting(lab):
     cluster = Cluster(lab, 5, shared_folder=True)
     cluster.folders[4] = "disk4"

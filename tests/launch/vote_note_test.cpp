@@ -9,10 +9,10 @@ namespace {
 
 class InheritedVotes : public testing::Test {
  protected:
-  void TearDown() override { note_.take_votes(); }
+  void TearDown() override { note_.remove_votes(); }
 
   MemberState restarted() const {
-    return {.history = History::blank(5), .predecessor = VoteNote::take(note_, 5), .has_current_disk = true};
+    return {.history = History::blank(5), .predecessor = VoteNote::read(note_, 5), .has_current_disk = true};
   }
 
   void vote_and_crash() const {
@@ -31,7 +31,7 @@ TEST_F(InheritedVotes, BindTheNextLauncher) {
   History history = restarted().inherited_history(settled_).value();
   EXPECT_FALSE(history.follow({history.ran, {{2, {2, 3, 4}, {2, 3, 4}}}}, 2));
   EXPECT_TRUE(history.follow({history.ran, {{2, {1, 2, 3}, {1, 2, 3}}}}, 2));
-  EXPECT_FALSE(restarted().inherited_history(settled_)) << "the last launcher has noted nothing";
+  EXPECT_TRUE(restarted().predecessor.value().is_outdated_by(history));
 }
 
 TEST_F(InheritedVotes, NeedTheSameCommandEpochAndDisk) {

@@ -58,6 +58,10 @@ struct Predecessor {
   Epoch started = 0;  ///< The newest epoch in which its ranks have loaded their state.
   std::uint64_t command = 0;
   History history;
+
+  bool is_outdated_by(const History& later) const {
+    return later.ran != history.ran || later.entered != history.entered;
+  }
 };
 
 struct MemberState {

@@ -9,17 +9,26 @@ template <class Each, class Visit>
 void for_each_number(Each& standing, Visit visit) {
   const auto each = [&](auto&... field) { (visit(field), ...); };
   each(standing.listed, standing.disk, standing.epoch, standing.joined, standing.joined_itself,
-       standing.missed, standing.disks, standing.is_at_rest, standing.is_copy, standing.is_gathered);
+       standing.missed, standing.disks, standing.saved, standing.stored, standing.is_at_rest,
+       standing.is_copy, standing.is_gathered);
 }
 
-/// A copy in a machine's place says nothing of that machine, unless the whole run was copied.
-std::vector<Standing> those_that_reached(Epoch epoch, std::span<const Standing> folders) {
+/// The folders that lack nothing that another one knows to have happened. A copy in a machine's place says
+/// nothing of that machine, unless the whole run was copied.
+std::vector<Standing> those_up_to_date(Epoch epoch, std::span<const Standing> folders) {
+  Step saved = 0;
+  for (const Standing& each : folders) {
+    if (each.epoch == epoch) saved = std::max(saved, each.saved);
+  }
+  const auto is_current = [&](const Standing& each) {
+    return each.epoch == epoch ? each.stored >= saved : each.has_reached(epoch);
+  };
+  const bool is_moved_whole = std::ranges::all_of(
+      folders, [&](const Standing& each) { return each.is_gathered || each.is_copy_in(epoch); });
   std::vector<Standing> found;
-  std::ranges::copy_if(folders, std::back_inserter(found),
-                       [&](const Standing& each) { return each.has_reached(epoch); });
-  if (std::ranges::any_of(found,
-                          [&](const Standing& each) { return !each.is_copy_in(epoch) && !each.is_gathered; }))
-    std::erase_if(found, [&](const Standing& each) { return each.is_copy_in(epoch) && !each.is_gathered; });
+  std::ranges::copy_if(folders, std::back_inserter(found), [&](const Standing& each) {
+    return is_current(each) && (is_moved_whole || each.is_gathered || !each.is_copy_in(epoch));
+  });
   return found;
 }
 
@@ -65,7 +74,7 @@ Absence find_absence(std::span<const Standing> folders) {
   Machine marked_disks = 0;
   bool is_at_rest = false;
   auto newcomers = std::ranges::count(folders, false, &Standing::is_gathered);
-  for (const Standing& folder : those_that_reached(newest.epoch, folders)) {
+  for (const Standing& folder : those_up_to_date(newest.epoch, folders)) {
     here.insert(folder.disk);
     if (!folder.is_gathered) staying.insert(folder.disk);
     if (!folder.is_gathered) --newcomers;
@@ -84,6 +93,9 @@ Absence find_absence(std::span<const Standing> folders) {
     return newest.listed == 0 || 2 * without(away, evicted).size() > newest.listed - evicted.size();
   };
   const Epoch missed = std::ranges::max_element(folders, {}, &Standing::missed)->missed;
+  // A run on one disk needs no secret yet: it cannot take in another without a new one.
+  const bool leaves_rivals =
+      staying.size() > 1 && are_enough_to_stay(disks - std::min(disks, staying.size()), disks);
   return {.listed = newest.listed,
           .machines = without(away, newest.evicted),
           .disks = disks,
@@ -92,7 +104,8 @@ Absence find_absence(std::span<const Standing> folders) {
               !is_at_rest && disks > here.size() + 1 && std::ranges::any_of(evictions, leaves_majority_away),
           .have_gone_on =
               std::ranges::none_of(folders, [&](const Standing& each) { return each.has_reached(missed); }),
-          .needs_new_secret = newcomers > 0 && !are_enough_to_stay(staying.size(), disks),
+          .has_newcomers = newcomers > 0,
+          .needs_new_secret = leaves_rivals || (newcomers > 0 && !are_enough_to_stay(staying.size(), disks)),
           .leaves_one_witness = marked_disks > 1 && here.size() == 1};
 }
 

@@ -31,6 +31,8 @@ struct Standing {
   Epoch missed = 0;                 ///< One that it knows to have begun without it, since its mark.
   Machine disks = 0;                ///< Of the mark's epoch. 0 if that is not known.
   SecretTraces secret = {};         ///< Likewise.
+  Step saved = 0;                   ///< See EpochProgress.
+  Step stored = 0;                  ///< Likewise.
   bool is_at_rest = false;          ///< Its command has ended in order, or nobody could yet vote in it.
   bool is_copy = false;             ///< Another folder did that work, and may still exist.
   bool is_gathered = false;         ///< The user has put it into a member's folder.
@@ -55,6 +57,7 @@ struct Absence {
   std::size_t staying = 0;        ///< Of those, the ones that members work in.
   bool may_have_gone_on = false;  ///< If the run has --evict-after.
   bool have_gone_on = false;      ///< A folder knows of an epoch that none here was in.
+  bool has_newcomers = false;     ///< A member works in an empty, old or copied folder.
   bool needs_new_secret = false;
   bool leaves_one_witness = false;  ///< Of several disks, only one is here, even as a gathered copy.
 };

@@ -52,7 +52,6 @@ class Fleet::Launcher final : Receiver {
     const Folder& folder = node_.folder;
     const bool has_note = folder.has_run && node_.note;
     const Note note = has_note ? *node_.note : Note();
-    if (node_.note) node_.note->votes.reset();
     return {.history = History::blank(fleet_.machines_.count()),
             .run = folder.has_run ? run_id : 0,
             .begun = std::max(folder.epoch, note.begun),
@@ -62,14 +61,20 @@ class Fleet::Launcher final : Receiver {
 
   std::optional<MemberState> start() {
     connect();
-    Agreement agreement(*transport_, *process_.scheduler, first_state(),
-                        {.draft =
-                             [](const States& /*states*/) {
-                               return Terms{run_id, 1, Bytes(1)};
-                             },
-                         .time_slept = [this] { return std::exchange(process_.slept, {}); },
-                         .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_),
-                         .age = [this, began = now()] { return now() - began; }});
+    Agreement agreement(
+        *transport_, *process_.scheduler, first_state(),
+        {.draft =
+             [](const States& /*states*/) {
+               return Terms{run_id, 1, Bytes(1)};
+             },
+         .on_entering =
+             [this](const History& history) {
+               if (node_.note && node_.note->votes && node_.note->votes->is_outdated_by(history))
+                 node_.note->votes.reset();
+             },
+         .time_slept = [this] { return std::exchange(process_.slept, {}); },
+         .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_),
+         .age = [this, began = now()] { return now() - began; }});
     const MemberState& own = agreement.own();
     StartClock clock(now());
     const auto turn_until = [&](const auto& is_done) {

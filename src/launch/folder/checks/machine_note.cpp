@@ -144,13 +144,14 @@ void MachineNote::write(Epoch begun, Epoch in_folder) const {
   for (const std::string& name : names_) write_note(name, 0, bytes_of(content));
 }
 
-Bytes MachineNote::take_votes() const {
-  const Path path = own_file(name_of_votes_);
-  const Descriptor file = open_private(path, O_RDONLY);
+Bytes MachineNote::read_votes() const {
+  const Descriptor file = open_private(own_file(name_of_votes_), O_RDWR);  // or it could not be kept current
   Bytes bytes(std::max<off_t>(lseek(file.get(), 0, SEEK_END), 0));
   const bool is_whole = pread(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes);
-  return unlink(path.c_str()) == 0 && is_whole ? bytes : Bytes();
+  return is_whole ? bytes : Bytes();
 }
+
+void MachineNote::remove_votes() const { unlink(own_file(name_of_votes_).c_str()); }
 
 void MachineNote::write_votes(std::size_t offset, ByteView bytes) const {
   write_note(name_of_votes_, offset, bytes);

@@ -28,8 +28,9 @@ class MachineNote {
   /// Touches no disk, and forgets everything if it fails.
   void write(Epoch begun, Epoch in_folder) const;
 
-  /// A further note, for VoteNote. Taking it removes it, and so does a write that fails.
-  Bytes take_votes() const;
+  /// A further note, for VoteNote. A write that fails removes it.
+  Bytes read_votes() const;
+  void remove_votes() const;
   void write_votes(std::size_t offset, ByteView bytes) const;
 
  private:

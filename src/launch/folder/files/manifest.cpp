@@ -45,6 +45,7 @@ Json json_of(const Manifest& manifest) {
   if (const auto& end = manifest.script_end)
     json["script_end"] = {{"entries", end->entries}, {"step", end->step}};
   for (const Digest trace : manifest.used_secrets) json["used_secrets"].push_back(hex(trace));
+  for (const Digest trace : manifest.barred_secrets) json["barred_secrets"].push_back(hex(trace));
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   if (!manifest.origins_place.empty()) json["origins_place"] = json_of_path(manifest.origins_place);
   if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
@@ -123,6 +124,8 @@ Manifest manifest_from(std::string_view text) try {
     manifest.script_end = {end->at("entries"), end->at("step")};
   for (const Json& trace : json.value("used_secrets", Json::array()))
     manifest.used_secrets.insert(from_hex(trace));
+  for (const Json& trace : json.value("barred_secrets", Json::array()))
+    manifest.barred_secrets.insert(from_hex(trace));
   manifest.earlier_results = json.value("earlier_results", "");
   manifest.recordings_unknown_until = json.value("recordings_unknown_until", Step());
   if (const auto keys = json.find("sum_keys"); keys != json.end())

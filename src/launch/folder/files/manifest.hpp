@@ -52,6 +52,7 @@ struct Manifest {
   Step slice_steps = 0;
   std::optional<ScriptEnd> script_end = {};  ///< Once such a run has been resumed. See parting.hpp.
   std::set<Digest> used_secrets = {};        ///< Traces of those that earlier commands had on several disks.
+  std::set<Digest> barred_secrets = {};      ///< Those of them that it had when it last needed a new one.
 
   // Of a branch.
   std::optional<Origin> origin = {};       ///< Its folder may differ between machines.

@@ -14,7 +14,7 @@ struct Fence {
   Machine listed = 0;
   History history;  ///< The ranks work in its latest generation.
   SecretTraces secret;
-  bool is_unjudged = false;  ///< The machine came after the terms, with a new, old or copied folder.
+  bool is_unjudged = false;  ///< See Session.
   bool has_other_disks = false;
   Disk* disk = nullptr;  ///< Of the one rank that calls before_joining().
 

@@ -12,8 +12,8 @@ struct Start {
 
 }  // namespace
 
-std::optional<Predecessor> VoteNote::take(const MachineNote& note, Machine machine_count) try {
-  const Bytes bytes = note.take_votes();
+std::optional<Predecessor> VoteNote::read(const MachineNote& note, Machine machine_count) try {
+  const Bytes bytes = note.read_votes();
   ByteReader whole(bytes);
   const auto start = whole.get<Start>();
   const auto expected = whole.get<Digest>();

@@ -8,8 +8,8 @@ namespace spikemux::launch {
 
 class VoteNote {
  public:
-  /// Removes what it finds, so that a launcher which votes without noting it leaves nothing outdated.
-  static std::optional<Predecessor> take(const MachineNote& note, Machine machine_count);
+  /// The caller must remove the note before it enters a history that outdates it.
+  static std::optional<Predecessor> read(const MachineNote& note, Machine machine_count);
 
   /// `state` has terms.
   VoteNote(MachineNote note, const MemberState& state);
@@ -18,7 +18,7 @@ class VoteNote {
   void keep(const History& history) const;
   /// For a rank that has loaded its state together with all others.
   void note_start(Epoch epoch) const;
-  void remove() const { note_.take_votes(); }
+  void remove() const { note_.remove_votes(); }
 
  private:
   MachineNote note_;

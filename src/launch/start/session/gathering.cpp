@@ -36,8 +36,13 @@ Standing standing_of(const Path& folder) {
   Standing standing = recalled.value_or(Standing{.epoch = mark.epoch});
   standing.disks = mark.epoch != 0 ? mark.disks : 0;
   standing.secret.insert(mark.secrets.begin(), mark.secrets.end());
+  const EpochProgress progress = progress_in_last_epoch(*make_system_disk(), folder);
+  standing.saved = progress.saved;
+  standing.stored = progress.stored;
   if (standing.listed == 0) {
     standing.disk = record_identity(folder);
+    // Nothing shows that it is the original. But on two disks, one lost file must not need a person.
+    standing.is_copy = standing.disks > 2;
     // An unread file may tell of a later command, so only other folders can say that the run rests.
     standing.is_at_rest = recalled && mark.epoch != 0 && mark.ended;
     return standing;
@@ -67,7 +72,8 @@ std::vector<Standing> standings_in(const Path& folder, bool needed) {
 Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines, const Manifest& run)
     : folders_(std::move(folders)),
       evicts_(settings_from(run.options).evict_after.has_value()),
-      used_secrets_(run.used_secrets) {
+      used_secrets_(run.used_secrets),
+      barred_secrets_(run.barred_secrets) {
   for (Rank member = 0; machines != nullptr && member < folders_.size(); ++member)
     folders_[member].course.folder += " on " + machines->name(machines->of(member));
   std::erase_if(folders_, [&](const FolderState& each) {
@@ -80,12 +86,14 @@ Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines,
     if (its && its->run == 0 && its->salt == run.salt && !other_identity(*its, run).empty()) continue;
     std::ranges::copy(folder.standings, std::back_inserter(standings));
     if (its) used_secrets_.merge(SecretTraces(its->used_secrets));
+    if (its) barred_secrets_.merge(SecretTraces(its->barred_secrets));
   }
   for (const Standing& each : standings) {
     if (each.epoch != 0 && each.disks != 1) used_secrets_.merge(SecretTraces(each.secret));
     marked_epoch_ = std::max(marked_epoch_, each.epoch);
   }
   absence_ = find_absence(standings);
+  if (absence_.needs_new_secret) barred_secrets_.merge(SecretTraces(used_secrets_));
 }
 
 std::string Gathering::refusal(const Path& folder) const {
@@ -112,20 +120,24 @@ std::string Gathering::unaccepted_loss(const Path& folder) const {
 }
 
 std::string Gathering::need_of_secret() const {
-  const auto has_used_one = [&](const FolderState& folder) {
-    return std::ranges::any_of(folder.secret, [&](Digest trace) { return used_secrets_.contains(trace); });
+  const auto has_barred_one = [&](const FolderState& folder) {
+    return std::ranges::any_of(folder.secret, [&](Digest trace) { return barred_secrets_.contains(trace); });
   };
-  if (!absence_.needs_new_secret || std::ranges::none_of(folders_, has_used_one)) return {};
+  if (std::ranges::none_of(folders_, has_barred_one)) return {};
+  if (!absence_.needs_new_secret) {
+    return "machines that were replaced or left out may still have this secret or read its file; resume each "
+           "machine with the run's new secret as --secret-file, or make another in a new file";
+  }
   const std::string cause = absence_.disks == 1 ? "it has gone on with one disk alone"
                                                 : fmt::format("it has kept only {} of its {} disks",
                                                               absence_.staying, absence_.disks);
   return fmt::format(
-      "the run needs a new secret to take in an empty, old or copied folder, since {}. If a machine of this "
+      "the run needs a new secret to {}, since {}. If a machine of this "
       "list was once replaced, resume its successor instead, which may have saved later steps. If not, make "
       "a "
       "secret in a new file, give it only to the machines of this list, and resume each with that as "
       "--secret-file, so that no replaced machine can take saved steps back",
-      cause);
+      absence_.has_newcomers ? "take in an empty, old or copied folder" : "go on with this list", cause);
 }
 
 std::optional<ScriptEnd> Gathering::script_end() const {

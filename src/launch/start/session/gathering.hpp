@@ -17,6 +17,8 @@ class Gathering {
   /// machines' names from the list that `folder` remembers.
   std::string refusal(const Path& folder) const;
   const SecretTraces& used_secrets() const { return used_secrets_; }
+  /// Those that replaced machines may have, once this command has gone on.
+  const SecretTraces& barred_secrets() const { return barred_secrets_; }
   Epoch marked_epoch() const { return marked_epoch_; }
   /// See common_end().
   std::optional<ScriptEnd> script_end() const;
@@ -33,6 +35,7 @@ class Gathering {
   std::vector<FolderState> folders_;  // but those of other runs
   bool evicts_;
   SecretTraces used_secrets_;
+  SecretTraces barred_secrets_;
   Epoch marked_epoch_ = 0;
   Absence absence_;
 };

@@ -28,8 +28,11 @@ class Session {
   const Job& job() const { return job_; }
   /// This member's state after agree().
   const MemberState& state() const { return state_; }
-  /// Whether the others had settled the job before this member came with a new, old or copied folder.
-  bool is_unjudged() const { return has_come_late_ && (standing_.missed != 0 || standing_.is_copy); }
+  /// Whether the others had settled the job before this member came with a folder that may be new, old or
+  /// copied.
+  bool is_unjudged() const {
+    return has_come_late_ && (standing_.missed != 0 || standing_.is_copy || !is_folder_current_);
+  }
   /// Takes the status file over from the deputy, which looks after the process until this call or agree().
   StatusFile& status();
   Deputy& deputy() { return deputy_.value(); }
@@ -107,6 +110,7 @@ class Session {
   Step saved_here_ = 0;               ///< Likewise.
   Course course_;
   bool has_come_late_ = false;
+  bool is_folder_current_ = false;       ///< By the machine's memory, as this command has found it.
   Standing standing_;                    ///< Of the folder, as this command has found it.
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 

@@ -91,9 +91,14 @@ std::optional<Ending> Session::own_finish() const try {
 }
 
 std::optional<Ending> Session::start_with_others(Transport& transport, MemberState first) {
+  const MachineNote note(job_.folder, request_.host_options, first.run);
   deputy_.reset();
-  Startup startup(transport, group_, job_.folder, std::move(first), own_settings(),
-                  callbacks(transport.machines()), *status_, ranks_of_members());
+  Agreement::Callbacks calls = callbacks(transport.machines());
+  calls.on_entering = [note, predecessor = first.predecessor](const History& history) {
+    if (!predecessor || predecessor->is_outdated_by(history)) note.remove_votes();
+  };
+  Startup startup(transport, group_, job_.folder, std::move(first), own_settings(), std::move(calls),
+                  *status_, ranks_of_members());
   try {
     // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
     if (auto ending = startup.hears_from_another(timeout() / 5) ? std::nullopt : own_finish()) {
@@ -135,6 +140,7 @@ MemberState Session::first_state() {
   folder_state.record = record_identity(job_.folder);
   const MachineNote note(job_.folder, request_.host_options, run);
   const auto memory = note.recall(found_steps_.epoch);
+  is_folder_current_ = memory.is_folder_current;
   return {
       .history = History::blank(group_.members),
       .run = run,
@@ -143,7 +149,7 @@ MemberState Session::first_state() {
       .begins_run = wanted_ && found_no_run_,
       .begun = memory.begun,
       .begun_at = memory.age ? std::optional(std::chrono::steady_clock::now() - *memory.age) : std::nullopt,
-      .predecessor = VoteNote::take(note, group_.members),
+      .predecessor = VoteNote::read(note, group_.members),
       .serves_script = request_.is_served(),
       .has_current_disk = memory.is_folder_current};
 }
@@ -227,6 +233,7 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
     if (const std::string refusal = gathering.refusal(job_.folder); !refusal.empty())
       throw InputError(refusal);
     newest.used_secrets = gathering.used_secrets();
+    newest.barred_secrets = gathering.barred_secrets();
   }
   Options changes = request_.options;
   if (settings_from(newest.options).processes < group_.members)

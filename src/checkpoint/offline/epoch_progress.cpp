@@ -1,0 +1,24 @@
+// How far a folder has come in the epoch of its mark.
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/files/part.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux {
+
+EpochProgress progress_in_last_epoch(Disk& disk, const Path& run_folder) {
+  using namespace checkpoint;
+  const std::vector<std::string> names = list_record(disk, run_folder);
+  const Mark mark = newest_mark_file(disk, run_folder, names).value_or(MarkFile()).mark;
+  Step stored = mark.reached();
+  for (const SegmentId& id : parse_all<SegmentId>(names)) {
+    if (id.epoch >= mark.epoch) stored = std::max(stored, id.range.last);
+  }
+  for (const StateKind kind : all_state_kinds) {
+    for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, states_in(run_folder, kind)))) {
+      if (id.epoch >= mark.epoch) stored = std::max(stored, id.step);
+    }
+  }
+  return {mark.saved, stored};
+}
+
+}  // namespace spikemux
