@@ -41,16 +41,18 @@ They did end one case that is now open: a replaced machine that still runs meets
 A command takes in a new, old or copied folder under an earlier secret only if **at least two disks of the last generation stay, and more than half** (`launch/agreement/rivals`).
 The leader of a start checks that. When such a folder joins a running command, the ranks check it with the same code, since no launcher sees all who come.
 
+A command that keeps several disks, but leaves out enough to pass this check, needs a new secret too.
+
 So replaced disks are either too few to pass this check themselves, or have another secret than every machine that stayed.
 
 | Question | Answer | What was wrong with the simpler one |
 | --- | --- | --- |
 | How many must stay? | More than half, and two | With "two", five machines can be replaced two at a time. The four old ones then go on beside the fifth's lost disk. |
-| Which folders stay? | Those that have joined the epoch of the newest mark. Each notes that in `machine-N.json` before any disk has the mark. | Any mark at all: bug 665, and two of three that are replaced one by one. The newest mark itself: a crash between two marks would ask for a person. |
-| Does a copy stay? | No. The file has a digest of the folder's inode and time of birth. If all folders are copies, they count. | A long run has one epoch, so last night's backup has the newest. |
+| Which folders stay? | Those that have joined the epoch of the newest mark, and [have its step](bugs/780-disk-images-count-as-staying.md). Each notes the epoch in `machine-N.json` before any disk has the mark. | Any mark at all: bug 665, and two of three that are replaced one by one. The newest mark itself: a crash between two marks would ask for a person. |
+| Does a copy stay? | No. The file has a digest of the folder's inode and time of birth. If [all members' folders](bugs/781-two-backups-count-as-staying.md) are copies, they count. | A long run has one epoch, so last night's backup has the newest. |
 | When is a secret new? | If `run.json` has neither 16 bits of its text nor its path. More bits would let a reader confirm a guess. | Users overwrite a file in a shared home folder, and the old machine's boot script reads it. |
 | When is it used up? | When a mark is written under it. Until then `machine-N.json` keeps its earlier facts. | After a failed start, the user would need a third secret. |
-| And a shorter list? | It needs none, since nobody is replaced. But a run that has gone on with one disk needs one when it takes others in. | Going alone first would be a way round the rule. |
+| And a shorter list? | It needs one only if it [leaves out most disks](bugs/782-shorter-list-avoids-the-new-secret.md), and keeps several. A run that has gone on with one disk needs one when it takes others in. | Going alone first would be a way round the rule. |
 | And a script? | It needs none, since its first machine knows every epoch. If more than half of its disks are replaced at once, it starts anew in another run. | We first demanded a new secret for a kept run without the first machine's disk. That is one lost disk of three. |
 
 `--accept-lost-steps` does not stand for a new secret. It accepts a past loss, and the secret prevents a later one.

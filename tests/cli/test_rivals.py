@@ -203,6 +203,17 @@ def test_nor_do_two_backups_beside_a_folder_that_knows_less(lab, first):
     expect_refusal(cluster)
 
 
+def test_nor_do_two_backups_that_lack_their_machine_files(lab):
+    cluster, runs = begin(lab, "abc", "--evict-after", 100)
+    kill_all(runs)
+    for folder in "bc":
+        shutil.copytree(
+            lab.path / folder, lab.path / f"new-{folder}", ignore=shutil.ignore_patterns("machine-*.json")
+        )
+    cluster.folders[1:] = ["new-b", "new-c"]
+    expect_refusal(cluster)
+
+
 def restore_images_of_a_majority(lab, machines=3):
     """Their folders keep their inodes, and lack saved steps of their epoch. The others still wait."""
     cluster, rest = Cluster(lab, machines), machines // 2
@@ -245,7 +256,7 @@ def test_nor_do_they_while_two_of_five_machines_wait(lab):
 
 def goes_on(run):
     marks = (run.lab.path / "disk2/record").glob
-    until(lambda: run.process.poll() or [*marks("*.spikes")], "an outcome")
+    until(lambda: run.process.poll() or [*marks("*-recoveries[1-9]*")], "an outcome")
     return not run.process.poll()
 
 
