@@ -17,36 +17,35 @@ Models that tested 0.7.1 and its fixes saw or read these. None was shown to repe
 | With 65% packet loss, machines wait past `--timeout`. | Not seen in 2 runs. But `status` often named healthy ranks. |
 | Counters wrap. | One process ran to step 2^31 − 1 and equalled the reference. Message numbers were only read. |
 | Open MPI's start crashes. | Seen in 1 of 132 starts under Slurm's PMIx, inside `MPI_Init_thread`. |
+| `--accept-lost-steps` holds for later recoveries. Old gathered folders count as disks. A lost `machine-N.json` escapes the guard. The printed list drops `--shares equal`. | All were real, and were mended with [the new secret](replaced-machines.md). |
+| A cut between two nodes is not named while MPI starts. | Bug 709 |
+| Slices of 0.7.1 keep their copies in one folder. | Bug 647 |
+| `resume` of a `cp -al` copy ends a live log. | Bug 693 |
+| Gathered files do not stand in for a damaged part. `--output` empties an open file. | Bugs 691 and 692 |
+| `from_nest` and a lengthened delay; `False` as an option; a script's `uuid.py`; the order of a recorder's connections | Bugs 694 to 697 |
+| Units below an edge file's header; `syn_type`; positions after `--set stimulus=[...]` | Bugs 801, 802 and 804 |
+| Some tests became looser. | [A second reader](second-check-of-changed-tests.md) restored or judged each. |
 
 ## Clusters and jobs
 
-- `--accept-lost-steps` holds for all later recoveries of that command too.
-- Old copied folders inside a run's folder count as present disks. An evicted machine that has lost `machine-N.json` escapes the guard of bug 520. `evicted` stays there if an eviction is taken back.
-- A restarted agreement process may forget when it was cut off. Bug 667 may still show if the second disk's machine is renamed. The printed shorter list drops `--shares equal`.
-- If every rank of a job hangs, it waits until its time limit. A cut between two nodes that both reach rank 0 is not named while MPI starts.
+- If every rank of a job hangs, it waits until its time limit. One node with too little memory ends a job that has spares.
+- A disk that stalls through another machine's eviction is evicted after `--timeout`, and not `--progress-timeout`. A rank that is killed while its disk stalls gets its machine evicted.
+- Under MPI, a link below 260 kbit/s has its ends named. `mpiexec.mpich` exited with 0 after 5 of 49 signals in its first 0.1 s.
+- Folders that are gathered on a new machine are taken in only after the terms, so `resume` can be refused.
+- After an eviction, a rack of half the list may hold all copies. A damaged third copy may not be restored.
+- The library's `run()` takes a copied folder of the same epoch for the old disk, and demands no new secret over MPI.
 
 ## Disks
 
-- On one disk, the slices that 0.7.1 wrote keep their copies in the same folder.
-- `resume` of a `cp -al` copy of a live script's run may end the live log.
-- `weights` and `branch` take gathered files in for a missing part, but not for a damaged one.
-- `--output` does not sync its folder. `--output /dev/stdout` may empty a file that the shell appends to.
 - With about half of the stated room, the second `resume` after a new list stopped on a full disk, where 0.7.1 may pass.
-- Not tried: read errors in a live script's recovery or under MPI, and faults among hubs.
+- Learning sources that lie 4,096 ids apart may all fall into one slice.
+- Not tried: real quotas, read errors under MPI, and faults among hubs.
 
-## Scripts and models
+## Scripts, models and old runs
 
-- `from_nest` takes a learning synapse whose delay was lengthened after `Connect`, and differed from NEST by 15 mV.
-- `spikemux.run(compression=False)` and `checkpoint_every=False` mean the default.
-- A script's own `uuid.py` broke a spawned pool. A recorder's connections from generators are listed in another order than NEST's.
-- An edge file loads with units in a comment below its header, and with the columns `weight.1`, `syn_type` or `receptor_id`.
-- `--set stimulus=[...]` that drops a section shifts the positions by which a later `--set` picks one.
+- Read errors that last over 10 s on another machine than the first end a script.
+- A `stream` up to the number of sections is still ignored beside `draws`. A population's stream of 3 becomes an old position once there are three populations.
+- A right branch that 0.7.0 made of a script's run is refused until it is accepted, if its origin is gone. Machines that see different origins can reach different verdicts.
 - `run --resume` of an accepted run whose model is refused today fails on a machine with an empty disk. `resume` works.
-- The readers now always read a model's synapse types. An old run whose types are refused today may so no longer open.
-
-## Tests that became looser
-
-- `tests/simulation/cluster.cpp` accepts `BrokenFile` from `take_in`, and a stop for a read error after files were lost on all disks.
-- `evicting_across_a_cut` and `rival_majorities` have their earlier, harder cases back. The cases that stood in their place, with three evictions, are gone.
-- No test shows any longer that a safe run of 0.5.1 converts unasked on several machines.
-- The four simulation tests of single seeds may no longer reach the cases that they are named for.
+- The readers always read a model's synapse types. An old run whose types are refused today may so no longer open.
+- An old run with `sum_keys` is not checked for a sum that had overflowed.

@@ -41,7 +41,7 @@ def test_no_text_or_comment_hides_a_key_of_very_many_parts(lab, value):
     assert "too many parts" in lab.call("plan", "m.toml", expect=2).stderr
 
 
-SHARING = """params.I_e = "uniform(0, 1)"
+SHARING = """params.I_e = "uniform() + uniform() + uniform() + uniform()"
 [[population]]
 name = "B"
 size = 1
@@ -51,7 +51,7 @@ stream = 9
 name = "C"
 size = 1
 model = "iaf_psc_delta"
-stream = 1
+stream = 4
 params.I_e = { distribution = "uniform", min = 0, max = 1 }
 """
 
