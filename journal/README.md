@@ -98,6 +98,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | --- | --- | --- |
 | [python-package](python-package.md) | The package bundles the program and reads its binary exports. | |
 | [pynest-scripts](pynest-scripts.md) | A stand-in for the `nest` module notes each call, and writes a model file at `Simulate`. | In part: [live-kernel](live-kernel.md), [one-script-many-machines](one-script-many-machines.md) |
+| [parting-edit](parting-edit.md) | A kept run gets a script's last changes even if the script is killed, or says that it lacks them. | |
+| [statuses-with-true-values](statuses-with-true-values.md) | A status holds only values that are true, and no stand-ins. | |
 | [live-kernel](live-kernel.md) | The program lives on between a script's calls. A run is its first model and a log of changes. | |
 | [log-copies](log-copies.md) | Only checked bytes of a script's log are copied, and a checkpoint knows its changes. | |
 | [calls-that-happen-wholly](calls-that-happen-wholly.md) | A script's `Simulate` happens wholly or not at all. | |
@@ -150,7 +152,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [generations](generations.md) | A majority of the machines can go on without the others, by dynamic voting. | In part: [votes-in-memory](votes-in-memory.md) |
 | [a-second-disk-vouches](a-second-disk-vouches.md) | A waiting machine lets a newcomer in only if a machine on another disk vouches for it. | |
 | [finding-cut-links](finding-cut-links.md) | The leader chooses whom to evict from what all machines say of their links. | |
-| [replaced-machines](replaced-machines.md) | This compares the ways to fence a replaced machine, by simulation. | |
+| [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | |
 | [votes-in-memory](votes-in-memory.md) | Only running launchers vote, and each command begins with all machines of its list. | |
 | [one-bad-machine](one-bad-machine.md) | A failing disk or a cut link gets a machine evicted, as silence does. | |
 | [slurm-goes-on](slurm-goes-on.md) | The job script starts `srun` again on the nodes that are left, and the program needs no protocol for that. | |
@@ -198,5 +200,6 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 
 - [bugs/](bugs) has the numbered bugs' files, each with the cause and the mend.
 - [bench/lost_designs](../bench/lost_designs/README.md) keeps the code of trials that are in no commit.
+- [second-check-of-changed-tests](second-check-of-changed-tests.md) has a second reader's verdict on each test that 0.8.0 changed.
 - These files list suspected faults, and what came of them: [leads-of-0.8.0](leads-of-0.8.0.md), [leads-folders](leads-folders.md), [leads-of-folders-and-disks](leads-of-folders-and-disks.md), [leads-of-inputs-and-outputs](leads-of-inputs-and-outputs.md), [leads-of-pynest-scripts](leads-of-pynest-scripts.md), [leads-of-saving](leads-of-saving.md), [leads-of-the-cluster](leads-of-the-cluster.md), [leads-of-the-last-tests](leads-of-the-last-tests.md), [leads-of-the-library](leads-of-the-library.md).
 - These describe old releases: [earlier-releases](earlier-releases.md), [earlier-formats](earlier-formats.md), [figures-of-0.2.1](figures-of-0.2.1.md), [figures-of-0.3.0](figures-of-0.3.0.md), [figures-of-0.7.0](figures-of-0.7.0.md).
