@@ -8,4 +8,4 @@
 
 **Fix.** A name that leads to one of the process's descriptors is written through that descriptor.
 
-**Test.** `tests/python/test_protected_files.py`: `a_save_to_a_redirected_stream_keeps_its_other_text`.
+**Test.** `tests/python/test_protected_files.py`: `a_save_to_a_redirected_stream_keeps_its_other_text`. At first, text that Python had buffered came after the model, so that is now flushed: `a_save_to_standard_output_follows_what_was_printed`.

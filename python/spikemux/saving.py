@@ -4,6 +4,7 @@ import errno
 import filecmp
 import os
 import shutil
+import sys
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
@@ -73,6 +74,8 @@ def _descriptor_named(file: Path) -> int | None:
 def replace_text(file: Path, text: str, is_durable: bool = True) -> None:
     """If it `is_durable`, a power loss too leaves the old text or the new one."""
     if (descriptor := _descriptor_named(file)) is not None:  # The stream's other text must stay.
+        if sys.stdout and not getattr(sys.stdout, "closed", False):
+            sys.stdout.flush()
         with open(descriptor, "w", encoding="utf-8", closefd=False) as stream:
             stream.write(text)
         return

@@ -1,6 +1,7 @@
 """Nothing that the package writes takes the place of a run's own file, an edge file or the script."""
 
 import os
+from contextlib import redirect_stdout
 
 import pytest
 import spikemux
@@ -102,3 +103,10 @@ def test_a_save_to_a_redirected_stream_keeps_its_other_text(mode, network, tmp_p
         print("after", file=log)
     text = network.save(tmp_path / "model.toml").read_text()
     assert (tmp_path / "log").read_text() == f"before\n{text}after\n"
+
+
+def test_a_save_to_standard_output_follows_what_was_printed(network, tmp_path):
+    with open(tmp_path / "log", "w") as log, redirect_stdout(log):
+        print("before")
+        network.save(f"/dev/fd/{log.fileno()}")
+    assert (tmp_path / "log").read_text().startswith("before\n")
