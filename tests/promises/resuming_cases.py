@@ -131,6 +131,7 @@ def other_machines(client: Client) -> Claims:
     yield Claim("more machines need nothing", client.report("run4")["first_step"], 2000)
     for index in (2, 3, 4):
         shutil.move(client.root / f"run{index}", client.root / f"run1/from{index}")
+    client.renew_secret()  # Most disks are left out.
     client.do_everywhere("resume run{} --duration 400 --processes 2", 2)
     yield Claim("fewer machines need the others' folders", client.report("run0")["first_step"], 3000)
     shutil.move(client.root / "run1", client.root / "run0/from1")
