@@ -94,7 +94,7 @@ int plot(const Arguments& arguments) {
 int weights(const Arguments& arguments) {
   const Path& folder = folder_to_export(arguments);
   launch::allow_many_descriptors();  // for the checkpoint's parts
-  launch::take_in_for_reading(folder);
+  launch::take_in_for_reading(folder, launch::Needed::state);
   const launch::Manifest manifest = manifest_for_wiring(folder);
   const launch::ReadModel stored = launch::read_model_copy(folder, manifest);
   launch::mention_earlier_results(folder, stored.manifest);

@@ -7,6 +7,7 @@ import pytest
 from cluster import Cluster, kill_all
 from gates import Gates, needs_gates
 from lab import ENDLESS
+from lab import MODEL as NETWORK
 from test_sampled_records import LEARNING, MODEL, run
 
 
@@ -39,6 +40,31 @@ def test_merged_copies_are_read_and_branched_at_the_later_step(lab, source, merg
     lab.call("resume", merged, "--duration", 400)
     assert lab.report(merged)["first_step"] == 3000
     lab.call("compare", merged, "straight")
+
+
+def test_a_merged_copy_gives_no_earlier_state_for_an_end_without_a_checkpoint(lab):
+    run(lab, "run", LEARNING)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    lab.call("resume", "run", "--duration", 300)
+    lab.call("resume", "run", "--duration", 400, "--checkpoint-every", "never")
+    shutil.copytree(lab.path / "backup", lab.path / "run", dirs_exist_ok=True)
+    for words in (
+        ("weights", "run", "--synapse-type", "own"),
+        ("branch", "run", "--out", "b", "--duration", 500),
+    ):
+        assert "ended without a checkpoint" in lab.call(*words, expect=2).stderr
+
+
+def test_a_branch_takes_a_gathered_copy_in_for_a_damaged_file_of_the_record(lab):
+    cluster = Cluster(lab, 2).run_until(90, "--checkpoint-every", 15)
+    shutil.copytree(lab.path / "disk1", lab.path / "run/other")
+    segment = min(lab.path.glob("run/record/*.spikes"))
+    stored = bytearray(segment.read_bytes())
+    stored[len(stored) // 2] ^= 1
+    segment.write_bytes(stored)
+    lab.call("branch", "run", "--out", "branch", "--duration", 105, *cluster.only([0]).host_options(0))
+    lab.call("run", NETWORK, "--out", "straight", "--duration", 105)
+    lab.call("compare", "branch", "straight")
 
 
 def test_a_disk_without_the_record_is_refused_while_the_run_lives_and_after_a_crash(lab):

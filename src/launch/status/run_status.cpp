@@ -213,7 +213,9 @@ void require_saved_end(const Path& folder, const Manifest& manifest, Step last_s
         "{}: the file in record/ that says that step {} is saved is lost, which resume makes up for",
         folder.string(), ending.last_saved_step));
   }
-  if (stored.saved >= ending.last_step && (stored.saved >= last_step || stored.recorded < last_step)) return;
+  // In merged copies, the report and the duration may both be older than the record.
+  const Step recorded_end = stored.recorded >= last_step ? stored.recorded : 0;
+  if (stored.saved >= std::max(ending.last_step, recorded_end)) return;
   throw InputError(fmt::format(
       "{}: the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for",
       folder.string()));

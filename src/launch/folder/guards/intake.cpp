@@ -129,9 +129,11 @@ bool holds_saved_state(const Path& folder) try {
   return false;
 }
 
-bool holds_intact_state(const Path& folder) try {
-  verify_checkpoint(*make_system_disk(), folder);
-  return true;
+bool holds_intact(const Path& folder, Needed needed) try {
+  const auto disk = make_system_disk();
+  verify_checkpoint(*disk, folder);
+  return needed == Needed::state ||
+         find_damage_in_record(folder, stored_steps(*disk, folder).recorded).empty();
 } catch (const Error&) {
   return false;
 }
@@ -260,11 +262,11 @@ Step take_in_subfolders(const Path& folder, Disk& disk, bool accepts_lost_steps)
   return later ? steps_in(*later).first : 0;
 }
 
-void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience) {
+void take_in_for_reading(const Path& folder, Needed needed, const FolderLock::Patience& patience) {
   const std::vector<Subfolder> subfolders = subfolders_of(folder);
   if (subfolders.empty()) return;
   const bool is_behind = later_subfolder(folder, subfolders).has_value();
-  if (!is_behind && holds_intact_state(folder)) return;
+  if (!is_behind && holds_intact(folder, needed)) return;
   try {
     refuse_links(folder);  // before the lock's file is made
     FolderLock::if_unused(folder, patience,

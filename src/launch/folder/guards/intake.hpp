@@ -19,9 +19,11 @@ std::vector<Path> copied_folders_in(const Path& folder);
 /// that no other makes up for.
 Step take_in_subfolders(const Path& folder, Disk& disk, bool accepts_lost_steps = false);
 
-/// For a reader of the last saved state. It takes the lock and changes the folder only if that lacks some of
-/// this state, and no run is at work in it. Throws InputError if a subfolder still has more steps.
-void take_in_for_reading(const Path& folder, const FolderLock::Patience& patience = {});
+enum class Needed { state, state_and_record };
+
+/// For a reader of the last saved step. It takes the lock and changes the folder only if that lacks some of
+/// what is needed, and no run is at work in it. Throws InputError if a subfolder still has more steps.
+void take_in_for_reading(const Path& folder, Needed needed, const FolderLock::Patience& patience = {});
 
 /// For the other readers, which never change the folder. If the run has got further in a subfolder, this says
 /// so, and gives the furthest.
