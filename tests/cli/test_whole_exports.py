@@ -37,7 +37,26 @@ def test_an_export_to_a_descriptor_reaches_the_open_file(lab):
         subprocess.run(
             [PROGRAM, "spikes", lab.path / "run", "--output", "/dev/stdout"], stdout=file, check=True
         )
+        file.seek(0)
         assert file.read() == lab.call("spikes", "run").stdout
+
+
+def test_what_the_caller_writes_next_follows_an_export_to_its_descriptor(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 100)
+    with (lab.path / "all").open("wb", buffering=0) as file:
+        for name in "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1":
+            subprocess.run([PROGRAM, "spikes", lab.path / "run", "--output", name], stdout=file, check=True)
+            file.write(b"next\n")
+    assert (lab.path / "all").read_bytes() == 3 * (lab.call("spikes", "run").stdout + "next\n").encode()
+
+
+def test_a_sonata_export_does_not_empty_a_descriptors_file(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 100)
+    (lab.path / "all").write_text("earlier\n")
+    words = [PROGRAM, "spikes", lab.path / "run", "--format", "sonata", "--output", "/dev/stdout"]
+    with (lab.path / "all").open("a") as file:
+        assert subprocess.run(words, stdout=file, check=False).returncode == 2
+    assert (lab.path / "all").read_bytes() == b"earlier\n"
 
 
 def test_an_export_to_a_descriptor_keeps_what_its_file_has(lab):

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
 #include <random>
 
@@ -28,6 +29,16 @@ Path target_of(Path file) {
     file = file.parent_path() / link_target(file).value_or(file.filename());
   }
   return file;
+}
+
+/// The number of this process's descriptor that `file` names, or -1.
+int own_descriptor(const Path& file) {
+  const std::string name = file.filename();
+  std::error_code error;
+  int number = -1;
+  if (equivalent(file.parent_path(), "/proc/self/fd", error) && is_a_link(file))
+    std::from_chars(name.data(), name.data() + name.size(), number);
+  return number;
 }
 
 }  // namespace
@@ -66,6 +77,21 @@ Path Destination::path_to_write() const {
   return opened_ ? Path(fmt::format("/proc/self/fd/{}", opened_.get())) : file_;
 }
 
+Descriptor Destination::open_to_append() const {
+  // A copy shares the caller's position, so that what the caller writes next follows the export.
+  const int own = opened_ ? opened_.get() : own_descriptor(file_);
+  return Descriptor(own >= 0 ? fcntl(own, F_DUPFD_CLOEXEC, 0)
+                             : open(file_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+}
+
+void Destination::refuse_earlier_content() const {
+  if (opened_) return;
+  if (const std::optional<struct stat> status = examine(file_); status && status->st_size > 0) {
+    throw InputError(fmt::format(
+        "cannot write {}: it has content already, and this format needs a file of its own", file_.string()));
+  }
+}
+
 void Destination::commit() {
   if (draft_ == file_) return;
   // Or a power loss could leave the name on a part of the content.
@@ -85,9 +111,11 @@ OutputStream::OutputStream(const std::filesystem::path& file)
   if (file.empty()) return;
   name_ = file.string();
   destination_ = std::make_unique<Destination>(file);
-  // A draft is empty, and what an open descriptor's file has is the caller's.
-  stream_ = {std::fopen(destination_->path_to_write().c_str(), "ab"), &std::fclose};
+  Descriptor opened = destination_->open_to_append();
+  if (!opened) fail();
+  stream_ = {fdopen(opened.get(), "wb"), &std::fclose};
   if (!stream_) fail();
+  opened.release();
 }
 
 void OutputStream::write(std::string_view text) {

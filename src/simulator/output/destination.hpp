@@ -22,6 +22,10 @@ class Destination {
 
   /// Leads to the draft, whatever has become of its name.
   std::filesystem::path path_to_write() const;
+  /// Empty if that fails, as `errno` says.
+  Descriptor open_to_append() const;
+  /// For a writer that empties its file. What an open descriptor's file has is the caller's.
+  void refuse_earlier_content() const;
   void commit();
 
  private:

@@ -15,6 +15,7 @@ void export_sonata([[maybe_unused]] const Path& output, [[maybe_unused]] Write w
 #ifdef SPIKEMUX_HAS_HDF5
   if (output.empty()) throw InputError("a SONATA file cannot go to standard output; give --output FILE");
   Destination destination(output);
+  destination.refuse_earlier_content();
   write(destination.path_to_write());
   destination.commit();
 #else
