@@ -4,7 +4,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -67,13 +66,8 @@ class Disk {
   }
   /// Whether that name leads out of the folder that holds it, as a symbolic link or a mount does.
   virtual bool leads_elsewhere(const Path& /*path*/) { return false; }
-  /// What may yet be written in a folder. The largest number if the disk does not tell.
+  /// What the user may yet write in a folder. The largest number if the disk does not tell.
   virtual std::uint64_t free_bytes(const Path& /*folder*/) { return ~std::uint64_t{0}; }
-  /// What the user's quota has left, if that is found to be less than `wanted`. It takes that room for a
-  /// moment.
-  virtual std::optional<std::uint64_t> room_in_quota(const Path& /*folder*/, std::uint64_t /*wanted*/) {
-    return {};
-  }
   /// Gives a file a second name, which must be free. False if the disk cannot do that.
   virtual bool link(const Path& /*file*/, const Path& /*name*/) { return false; }
   /// Atomic, and replaces `to`.

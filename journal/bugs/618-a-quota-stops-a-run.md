@@ -6,15 +6,16 @@
 
 **Cause.** The run asked `statvfs` for its room, which knows nothing of a user's quota. A failed save taught it nothing.
 
-**Fix.** `quotactl` does not reach a network file system. So there are two other ways, since neither is enough alone.
+**Fix.** There are two ways, since neither is enough alone.
 
-- At the start of an epoch, each disk's leader reserves what the run will store, with `fallocate` on a file without a name. If a quota ends that, the run counts its own files against the room that it got.
-  This fills the quota for a moment, but only one that the run would have filled anyway. It takes at most half of the disk's free room, and 2 s. Some file systems cannot reserve, and other jobs may use the quota up later.
-- So a save of weights that meets the quota ends only the epoch. The next one reserves three times as much. If that tells nothing, or a second save fails, it stores no more weights.
-  By itself, this would come too late for the case above: the first whole checkpoint fits, and every later one needs either as much again, or that one's copy.
+- The run asks for the user's and the group's quota with `quotactl_fd`, whenever it asks for a disk's free room. That needs Linux 5.14, and does not reach a network file system.
+- A save of weights that meets a quota ends only the epoch, and the run stores no more weights until the next `resume`.
+  By itself, this comes too late for the case above: the first whole checkpoint fits, and every later one needs either as much again, or that one's copy.
 
-**What is open.** That case still stops on a single disk that cannot reserve, which the expected failure `test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint` shows.
-To go on, the run would have to rest on an anchor without a copy. A raised quota counts only from the next `resume`, since reserving beside the run's own writes could fail them.
+**What failed.** The first fix found the quota by reserving room with `fallocate`. That also works on some network file systems, but it [failed the user's other programs](813-probing-a-quota-stops-another-run.md).
+
+**What is open.** That case still stops on a single disk whose quota the system does not tell, which the expected failure `test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint` shows.
+To go on, the run would have to rest on an anchor without a copy.
 The tests mock the quota. None has run on a real one.
 
 **Tests.** `test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for` and `test_a_run_begins_no_slices_that_its_quota_could_not_complete`.

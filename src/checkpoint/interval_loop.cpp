@@ -80,7 +80,7 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       log_(std::move(start.log)),
       saver_(std::make_unique<Saver>(context, start)) {
   if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start, so_far.build);
-  if (forms_ && step_ < last_step()) forms_->find_quota(so_far.quota_failures);
+  if (forms_ && step_ < last_step()) forms_->agree_on_quota(so_far.has_met_quota);
 }
 
 IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule({}); }
@@ -101,7 +101,7 @@ Counts IntervalLoop::run() {
   }
   error = saver_->fail(error);
   if (saver_->has_met_quota()) {
-    ++so_far_.quota_failures;
+    so_far_.has_met_quota = true;
     observer_.on_notice(
         fmt::format("the disk quota of {} is used up; going back to the last save, to store less",
                     context_.folder.string()));
@@ -329,7 +329,7 @@ void IntervalLoop::add_state(SaveJob& job) {
     forms_->on_estimate(simulation_.replayer()->replay_time());
     form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base(), brief_bytes_);
     job.base = forms_->base();
-    saver_->set_outlasts_quota(forms_->could_choose_less() && so_far_.quota_failures < Quota::most_failures);
+    saver_->set_outlasts_quota(forms_->could_choose_less());
   }
   if (form_ != Form::whole && !job.ends_run) tell_of_lack_of_room();
   checkpoint_step_ = step_;
@@ -423,11 +423,11 @@ void IntervalLoop::tell_of_lack_of_room() {
   const std::uint64_t lack = forms_->lacking_bytes();
   if (lack <= 2 * so_far_.told_lack) return;
   so_far_.told_lack = lack;
-  observer_.on_notice(
-      fmt::format("{} lacks about {} MB of room to store what was learned; until it has that, the replay in "
-                  "a recovery grows with the run{}",
-                  context_.folder.string(), lack / 1'000'000 + 1,
-                  forms_->has_quota() ? "; make room in your quota, and then stop and resume the run" : ""));
+  observer_.on_notice(fmt::format(
+      "{} lacks about {} MB of room to store what was learned; until it has that, the replay in "
+      "a recovery grows with the run{}",
+      context_.folder.string(), lack / 1'000'000 + 1,
+      so_far_.has_met_quota ? "; make room in your quota, and then stop and resume the run" : ""));
 }
 
 }  // namespace spikemux::checkpoint

@@ -18,7 +18,7 @@ struct RunSoFar {
   bool stop_requested = false;
   /// The application has learned of its end in the interval after this step.
   std::optional<Step> before_sudden_end;
-  std::uint64_t quota_failures = 0;
+  bool has_met_quota = false;
   double told_percent = 0;      ///< The cost of saving, as the user has last heard it.
   Duration told_replay{};       ///< Likewise.
   Duration told_lost_disk{};    ///< Likewise.

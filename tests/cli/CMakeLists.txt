@@ -34,7 +34,7 @@ if(SPIKEMUX_SANITIZE)
   leave_out(cut_links job_faults launchers second_faults)
 endif()
 if(SPIKEMUX_SANITIZE)
-  leave_out(room_for_slices)  # millions of synapses
+  leave_out(quotas room_for_slices)  # millions of synapses
 endif()
 # These are about input and folders, which one thread reads.
 if(SPIKEMUX_SANITIZE MATCHES thread)

@@ -101,17 +101,6 @@ def test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint(lab, mon
 
 
 @needs_gates
-@pytest.mark.parametrize("factor", [1.5, 3])
-def test_a_run_begins_no_slices_that_its_quota_could_not_complete(lab, monkeypatch, factor):
-    (lab.path / "reservable").symlink_to(str(int(factor * WEIGHT_BYTES)))
-    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libbad_disk.so"))
-    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
-    assert ("lacks about" in run_layers(lab, "8checkpoints").stderr) == (factor < 2.5)
-    assert any(lab.path.glob("run/checkpoints/slices/*")) == (factor > 2.5)
-    assert lab.report()["recoveries"] == 0
-
-
-@needs_gates
 @pytest.mark.parametrize(
     "sources",
     [4096, 128, pytest.param(64, marks=open_bug(615, "large slices need more than the stated room"))],

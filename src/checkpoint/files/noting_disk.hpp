@@ -29,9 +29,6 @@ class NotingDisk final : public Disk {
   void make_folder(const Path& folder) override { disk_.make_folder(folder); }
   bool is_folder(const Path& path) override { return disk_.is_folder(path); }
   bool leads_elsewhere(const Path& path) override { return disk_.leads_elsewhere(path); }
-  std::optional<std::uint64_t> room_in_quota(const Path& folder, std::uint64_t wanted) override {
-    return disk_.room_in_quota(folder, wanted);
-  }
   std::uint64_t free_bytes(const Path& folder) override { return disk_.free_bytes(folder); }
   bool link(const Path& file, const Path& name) override { return disk_.link(file, name); }
   void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }

@@ -1,19 +1,17 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <chrono>
 #include <system_error>
 #include <utility>
 
-#include "base/descriptor.hpp"
 #include "base/reading.hpp"
 #include "base/renaming.hpp"
+#include "checkpoint/files/system_quota.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux {
@@ -186,26 +184,8 @@ class SystemDisk final : public Disk {
   std::uint64_t free_bytes(const Path& folder) override {
     std::error_code error;
     const std::filesystem::space_info room = space(folder, error);
-    return error || room.capacity == 0 ? Disk::free_bytes(folder) : room.available;
-  }
-
-  std::optional<std::uint64_t> room_in_quota(const Path& folder, std::uint64_t wanted) override {
-    rlimit largest_file{};  // beyond which the system sends a signal
-    if (::getrlimit(RLIMIT_FSIZE, &largest_file) != 0 || largest_file.rlim_cur < wanted) return {};
-    const Path name =
-        folder / "room.tmp";  // If a crash leaves it, it is empty, and the next call removes it.
-    const Descriptor file(open_path(name, O_WRONLY | O_CREAT | O_NOFOLLOW));
-    if (!file || ::unlink(name.c_str()) != 0) return {};
-    // Some file systems reserve by writing.
-    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(2);
-    for (std::uint64_t room = 0; room < wanted && std::chrono::steady_clock::now() < deadline;) {
-      const std::uint64_t more = std::min(wanted - room, room / 128 + (64 << 10));
-      const int result = despite_signals(
-          [&] { return ::fallocate(file.get(), 0, static_cast<off_t>(room), static_cast<off_t>(more)); });
-      if (result != 0) return errno == EDQUOT ? std::optional(room) : std::nullopt;
-      room += more;
-    }
-    return {};
+    const std::uint64_t on_disk = error || room.capacity == 0 ? Disk::free_bytes(folder) : room.available;
+    return std::min(on_disk, room_in_quotas(folder));
   }
 
   bool link(const Path& file, const Path& name) override {

@@ -126,16 +126,9 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
 
-void FormChoice::find_quota(std::uint64_t& failures) {
+void FormChoice::agree_on_quota(bool& has_met_quota) {
   if (!heeds_room()) return;
-  failures = all_reduce(context_.communicator, Channel::main, {failures}, Reduction::max)[0];
-  if (!context_.leads()) return;
-  const bool may_be_whole = given_count(0) == 0 && whole_cost_.value() <= Cadence::harmless_cost;
-  const int width = may_be_whole ? 3 * width_of_whole(context_)
-                                 : slice_count + 2 * std::max(least_width_, given_count(0)) + spare_margin;
-  const double bytes =
-      shares_on_disk(context_) * static_cast<double>(replayable_bytes_) * width / slice_count;
-  quota_ = Quota(context_, static_cast<std::uint64_t>(bytes), failures);
+  has_met_quota_ = has_met_quota = holds_anywhere(context_.communicator, Channel::main, has_met_quota);
 }
 
 FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base,
@@ -191,8 +184,10 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   if (!heeds_room() || !context_.leads() || replayable_bytes_ == 0) return {};
   const double shares = shares_on_disk(context_);
   const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
+  // A quota that has refused a save is one whose room the system does not tell, or that others use up.
+  const std::uint64_t free_bytes = has_met_quota_ ? 0 : context_.disk.free_bytes(context_.folder);
   // One slice is held back, since a link also has spikes, and its slices may be larger than the mean.
-  const double free = static_cast<double>(quota_.free_bytes(context_)) - slice_bytes -
+  const double free = static_cast<double>(free_bytes) - slice_bytes -
                       (3 - kept_checkpoints_) * shares * static_cast<double>(brief_bytes);
   const Machine sites = context_.sites.count();
   // From here on, room is counted in slices.

@@ -2,8 +2,8 @@
 // journal/weights-in-slices.md has the measurements.
 #pragma once
 
+#include "checkpoint/epoch/context.hpp"
 #include "checkpoint/saving/cadence.hpp"
-#include "checkpoint/saving/quota.hpp"
 #include "checkpoint/saving/slice_sizes.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
@@ -29,12 +29,10 @@ class FormChoice {
   FormChoice(const Context& context, const CheckpointPolicy& policy, Replayer& host,
              const StartingPoint& start, Duration build = {});
 
-  /// Collective, before anything is saved. `failures` counts the saves that a quota has failed, and becomes
-  /// the most that any process has counted.
-  void find_quota(std::uint64_t& failures);
-  bool has_quota() const { return quota_.is_known(); }
+  /// Collective, before anything is saved. Whether a quota has refused a save becomes known to all.
+  void agree_on_quota(bool& has_met_quota);
   /// Whether it would have chosen less, had it known of less room.
-  bool could_choose_less() const { return heeds_room() && count_ > 0; }
+  bool could_choose_less() const { return heeds_room() && count_ > 0 && !has_met_quota_; }
 
   /// What an interval took.
   void on_simulated(Duration time) { simulated_ += time; }
@@ -118,7 +116,7 @@ class FormChoice {
   int kept_checkpoints_;
   int kept_wholes_;     // of those, since the last brief one
   double kept_slices_;  // in their links
-  Quota quota_;
+  bool has_met_quota_ = false;
   std::uint64_t lacking_bytes_ = 0;
   int count_ = 0;     // of the chosen slices
   double width_ = 0;  // likewise

@@ -3,7 +3,6 @@
 //   open-INODE, read-INODE   the errno with which that call fails on that file
 //   quota                    how many files of checkpoints a folder may hold
 //   free                     the bytes that every disk says are free
-//   reservable               the bytes of a file beyond which a quota fails fallocate()
 //   large                    the only checkpoint whose files a quota lets grow beyond a megabyte
 #include <fcntl.h>
 #include <glob.h>
@@ -81,12 +80,6 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
   if (!large.empty() && path_of(fd).find("checkpoints/" + large) == std::string::npos)
     return fail_with(EDQUOT);
   return real(fd, buf, n, offset);
-}
-
-extern "C" int fallocate(int fd, int mode, off_t offset, off_t len) {
-  if (const std::string most = setting("reservable"); !most.empty())
-    return offset + len > std::stoll(most) ? fail_with(EDQUOT) : 0;
-  return systems<int(int, int, off_t, off_t)>("fallocate")(fd, mode, offset, len);
 }
 
 extern "C" int statvfs(const char* file, struct statvfs* buf) noexcept {

@@ -56,9 +56,6 @@ class WatchedDisk final : public Disk {
   }
   bool is_folder(const Path& path) override { return call("examine", &Disk::is_folder, path); }
   bool leads_elsewhere(const Path& path) override { return call("examine", &Disk::leads_elsewhere, path); }
-  std::optional<std::uint64_t> room_in_quota(const Path& folder, std::uint64_t wanted) override {
-    return call("write", &Disk::room_in_quota, folder, wanted);
-  }
   std::uint64_t free_bytes(const Path& folder) override { return call("examine", &Disk::free_bytes, folder); }
   bool link(const Path& file, const Path& name) override { return call("link", &Disk::link, file, name); }
   void rename(const Path& from, const Path& to) override { call("rename", &Disk::rename, from, to); }

@@ -50,9 +50,6 @@ class GuardedDisk final : public Disk {
   std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_->is_folder(path); }
   bool leads_elsewhere(const Path& path) override { return disk_->leads_elsewhere(path); }
-  std::optional<std::uint64_t> room_in_quota(const Path& folder, std::uint64_t wanted) override {
-    return disk_->room_in_quota(folder, wanted);
-  }
   std::uint64_t free_bytes(const Path& folder) override { return disk_->free_bytes(folder); }
   void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }
 

@@ -1,0 +1,91 @@
+// Quotas on the folders in $MOCK_QUOTA, which links there describe:
+//
+//   FOLDER.quota   the bytes that the files in that folder may have
+//   told           the limit as which the system tells of it, if it does: user-hard, group-soft and so on
+//
+// A call of fallocate() leaves the link `reserved` there.
+#include <fcntl.h>
+#include <linux/quota.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstdarg>
+#include <cstdlib>
+#include <filesystem>
+
+#include "interpose.hpp"
+
+namespace {
+
+std::string root() {
+  const char* folder = std::getenv("MOCK_QUOTA");
+  return folder == nullptr ? "" : std::string(folder) + "/";
+}
+
+struct Quota {
+  std::uintmax_t limit = 0;
+  std::uintmax_t used = 0;
+};
+
+Quota quota_of(int descriptor) {
+  const std::string path = path_of(descriptor);
+  if (!path.starts_with(root())) return {};
+  const std::string folder = path.substr(0, path.find('/', root().size()));
+  Quota quota{std::strtoull(target_of(folder + ".quota").c_str(), nullptr, 10)};
+  if (quota.limit == 0) return {};
+  std::error_code error;
+  do {  // A folder may be removed meanwhile.
+    quota.used = 0;
+    for (std::filesystem::recursive_directory_iterator each(folder, error), end; !error && each != end;
+         each.increment(error)) {
+      std::error_code no_file;
+      if (const std::uintmax_t bytes = each->file_size(no_file); !no_file) quota.used += bytes;
+    }
+  } while (error == std::errc::no_such_file_or_directory && access(folder.c_str(), F_OK) == 0);
+  return quota;
+}
+
+int fail_with(int error) {
+  errno = error;
+  return -1;
+}
+
+int tell(int descriptor, unsigned command, if_dqblk& answer) {
+  const std::string told = target_of(root() + "told");
+  if (command >> SUBCMDSHIFT != Q_GETQUOTA) return fail_with(EINVAL);
+  if (!told.starts_with((command & SUBCMDMASK) == USRQUOTA ? "user" : "group")) return fail_with(ESRCH);
+  const Quota quota = quota_of(descriptor);
+  answer = {};
+  (told.ends_with("soft") ? answer.dqb_bsoftlimit : answer.dqb_bhardlimit) = quota.limit / 1024;
+  answer.dqb_curspace = quota.used;
+  answer.dqb_valid = QIF_ALL;
+  return 0;
+}
+
+}  // namespace
+
+// Like the system's, it takes six arguments however many were given.
+extern "C" long syscall(long sysno, ...) noexcept {
+  va_list more;
+  va_start(more, sysno);
+  const auto a = va_arg(more, long), b = va_arg(more, long), c = va_arg(more, long);
+  void* d = va_arg(more, void*);
+  const auto e = va_arg(more, long), f = va_arg(more, long);
+  va_end(more);
+  constexpr long quotactl_fd = 443;  // Older headers lack it.
+  if (sysno != quotactl_fd) return systems<long(long, ...)>("syscall")(sysno, a, b, c, d, e, f);
+  return tell(static_cast<int>(a), static_cast<unsigned>(b), *static_cast<if_dqblk*>(d));
+}
+
+extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
+  struct stat file {};
+  const off_t growth = fstat(fd, &file) == 0 ? offset + static_cast<off_t>(n) - file.st_size : 0;
+  const Quota quota = growth > 0 ? quota_of(fd) : Quota();
+  if (quota.limit > 0 && quota.used + growth > quota.limit) return fail_with(EDQUOT);
+  return systems<ssize_t(int, const void*, size_t, off_t)>("pwrite")(fd, buf, n, offset);
+}
+
+extern "C" int fallocate(int fd, int mode, off_t offset, off_t len) {
+  if (symlink("room", (root() + "reserved").c_str()) != 0 && errno != EEXIST) return -1;
+  return systems<int(int, int, off_t, off_t)>("fallocate")(fd, mode, offset, len);
+}

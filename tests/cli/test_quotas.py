@@ -1,0 +1,95 @@
+"""A quota counts like a small disk, and the stated room is enough."""
+
+import pytest
+from cluster import Cluster
+from gates import needs_gates
+from known_bugs import demand, open_bug
+from lab import MOCKS
+from test_room_for_slices import LAYERS, WEIGHT_BYTES, run_layers
+
+pytestmark = needs_gates
+
+
+def set_quota(lab, monkeypatch, factor, told, folders=("run",)):
+    """Each folder may hold `factor` times the weights."""
+    for folder in folders:
+        (lab.path / f"{folder}.quota").symlink_to(str(int(factor * WEIGHT_BYTES)))
+    (lab.path / "told").symlink_to(told)
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libquota.so"))
+    monkeypatch.setenv("MOCK_QUOTA", str(lab.path.resolve()))
+
+
+def run_on(cluster, every, duration):
+    (cluster.lab.path / "m.toml").write_text(LAYERS.format(others=64, sources=4096, indegree=20000))
+    options = ("--threads", 1, "--shares", "equal", "--checkpoint-every", 15, "--weights-every", every)
+    runs = [cluster.run(each, *options, "--duration", duration, model="m.toml") for each in cluster.all]
+    assert [run.end() for run in runs] == [0] * len(runs)
+
+
+def test_a_run_takes_no_room_from_others_to_find_its_quota(lab, monkeypatch):
+    set_quota(lab, monkeypatch, 1.5, "user-hard")
+    done = run_layers(lab, "8checkpoints", "--duration", 30)
+    assert not (lab.path / "reserved").is_symlink()
+    assert "lacks about" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("told", "factor"), [("user-hard", 1.5), ("user-hard", 3), ("user-soft", 1.5), ("group-hard", 1.5)]
+)
+def test_a_run_begins_no_slices_that_its_quota_could_not_complete(lab, monkeypatch, told, factor):
+    set_quota(lab, monkeypatch, factor, told)
+    assert ("lacks about" in run_layers(lab, "8checkpoints").stderr) == (factor < 2.5)
+    assert any(lab.path.glob("run/checkpoints/slices/*")) == (factor > 2.5)
+    assert lab.report()["recoveries"] == 0
+
+
+@pytest.mark.parametrize(
+    "told",
+    ["user-hard", pytest.param("no", marks=open_bug(810, "two whole checkpoints leave no room for a copy"))],
+)
+def test_whole_checkpoints_leave_the_room_to_go_on_without_them(lab, monkeypatch, told):
+    set_quota(lab, monkeypatch, 4 * 1.25, told)
+    # One save for each command, so that no measured time decides on its form.
+    run_layers(lab, "auto", "--duration", 15, indegree=25000)
+    lab.call("resume", "run", "--duration", 30)
+    with (lab.path / "run/other").open("wb") as file:  # in place of a growing record
+        file.truncate(int(1.5 * WEIGHT_BYTES))
+    done = lab.call("resume", "run", "--duration", 45, expect=None)
+    assert done.returncode == 0 or "quota exceeded" in done.stderr
+    demand(done.returncode == 0, done.stderr)
+
+
+@pytest.mark.parametrize(
+    "told",
+    ["user-hard", pytest.param("no", marks=open_bug(811, "a recovery learns nothing from a refused write"))],
+)
+def test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota(lab, monkeypatch, told):
+    cluster = Cluster(lab, 6)
+    run_on(cluster.only([0, 1]), "8checkpoints", 150)
+    set_quota(lab, monkeypatch, 0.2, told, cluster.folders[2:])
+    cluster.renew_secret()
+    runs = [cluster.resume(each, "--duration", 180) for each in cluster.all]
+    ends = [run.end() for run in runs]
+    logs = "".join(run.log for run in runs)
+    assert not any(ends) or "quota exceeded" in logs
+    demand(not any(ends), logs)
+
+
+@open_bug(812, "the third copies of several disks go to one")
+def test_a_disk_beside_a_shared_folder_holds_three_shares_of_a_checkpoint(lab):
+    cluster = Cluster(lab, 6)
+    cluster.folders[:3] = ["run"] * 3
+    run_on(cluster, "checkpoint", 15)
+    shares = [
+        len([*lab.path.glob(f"{disk}/checkpoints/step0000000150*/*.state")]) for disk in cluster.folders[3:]
+    ]
+    assert min(shares) > 0
+    demand(max(shares) <= 3, shares)
+
+
+@open_bug(814, "a branch's first own checkpoint is whole, whatever the room")
+def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch):
+    run_layers(lab, "8checkpoints", "--duration", 30)
+    set_quota(lab, monkeypatch, 1.05 * (2.5 + 2 + 228 * 10_000 / WEIGHT_BYTES), "user-hard", ["branch"])
+    done = lab.call("branch", "run", "--out", "branch", "--duration", 210)
+    demand("lacks about" not in done.stderr, done.stderr)
