@@ -78,3 +78,16 @@ def test_a_machine_rejoins_although_it_lost_run_json_the_lock_and_the_model(lab,
     first, second = (cluster.resume(machine, "--duration", 210) for machine in cluster.all)
     assert second.end() == 0, second.log
     assert first.end() == 0
+
+
+def test_a_machine_rejoins_with_only_its_model_and_its_steps_intact(lab):
+    cluster = Cluster(lab, 2)
+    assert [each.end() for each in [cluster.run(machine) for machine in cluster.all]] == [0, 0]
+    disk = lab.path / "disk1"
+    for file in (disk / "run.json", disk / "lock", disk / "model/given.toml", *disk.glob("model/*.spare")):
+        file.unlink()
+    for file in (disk / "run.json.spare", *disk.glob("*-1.json")):
+        os.truncate(file, 20)
+    first, second = (cluster.resume(machine, "--duration", 210) for machine in cluster.all)
+    assert second.end() == 0, second.log
+    assert first.end() == 0

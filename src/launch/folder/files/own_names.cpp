@@ -10,6 +10,7 @@
 #include "launch/folder/files/spares.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/changes/change_log.hpp"
+#include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/recordings.hpp"
 
@@ -46,6 +47,13 @@ bool has_machine_file(const Path& folder) {
   });
 }
 
+/// The name alone may be a user's.
+bool has_marked_model(const Path& folder) {
+  const Path file = folder / "model/model.toml";
+  return type_of(file) == file_type::regular &&
+         read_file(file).value_or("").find(fmt::format("{} = ", sim::copy_mark_key)) != std::string::npos;
+}
+
 /// Without its run.json, no single sign is enough: a command that only waited leaves a lock, a library's
 /// application leaves checkpoints, and users copy a run's model.
 bool has_held_a_run(const Path& folder) {
@@ -56,7 +64,7 @@ bool has_held_a_run(const Path& folder) {
   const bool has_copy = copy_has(sim::given_name) || copy_has(sim::origin_name) || copy_has(spare_model_name);
   if (has_stored_files(folder))
     return is_locked_folder(folder) || has_copy || has_manifest(folder) || has_spare_manifest(folder) ||
-           has_machine_file(folder);
+           has_machine_file(folder) || has_marked_model(folder);
   return is_locked_folder(folder) && has_copy;
 }
 
