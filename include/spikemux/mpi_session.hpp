@@ -24,7 +24,7 @@ class MpiSession {
   Rank size() const { return size_; }
   /// mpi_network_warning() as it was at the start.
   const std::string& network_warning() const { return network_warning_; }
-  /// Collective: each process exchanges a message with rank 0, and with those a power of two away. Unlike
+  /// Collective: each process exchanges a message with rank 0, and with its peers in collectives. Unlike
   /// MPI's own collectives, it can tell whom it cannot reach, and gives them to `on_missing` whenever they
   /// change. It returns after `limit` at last.
   void call_roll(Duration limit, const std::function<void(const std::vector<Rank>&)>& on_missing) const;

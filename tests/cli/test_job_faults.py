@@ -118,11 +118,12 @@ def test_only_the_node_that_mpi_cannot_reach_is_left_out(lab, node):
 
 
 @needs_mpi
-def test_an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out(lab):
-    for node, far in (("b", 3), ("d", 1)):
+@pytest.mark.parametrize("nodes, end", [("abcd", "d"), ("abcdef", "e")])
+def test_an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out(lab, nodes, end):
+    for node, far in (("b", nodes.index(end)), (end, 1)):
         mock = f"LD_PRELOAD={MOCKS}/libmpi_cut.so MOCK_CUT_FROM={far}"
         (lab.path / f"on-{node}").write_text(f"rm on-{node}; export {mock}")
-    Job(lab, "--timeout", 20, nodes="abcd", plugin="pmix").goes_on_without("d")
+    Job(lab, "--timeout", 20, nodes=nodes, plugin="pmix").goes_on_without(end)
 
 
 def test_a_spare_replaces_the_node_that_cannot_execute_the_program(lab):

@@ -189,9 +189,9 @@ class StartedRank {
       if (const auto theirs = static_cast<ReleaseTag>(words.at(rank) >> 32); theirs != own_release_tag())
         throw InputError(fmt::format("rank {} cannot take part: {}", rank, describe_other_release(theirs)));
     }
-    note_unreached({});
     task_.job = words.at(0);
     for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
+    note_unreached({});  // only now, since each collective may take other links
     muster_.emplace(*mpi_transports_.back(), timeouts);
     has_met_ = true;
   }

@@ -13,11 +13,21 @@
 namespace spikemux {
 namespace {
 
+/// A butterfly needs a power of two, so MPI first folds the lowest ranks in pairs, of which the odd one goes
+/// on.
+bool meet_in_butterfly(Rank one, Rank other, Rank size) {
+  const Rank pairs = size - std::bit_floor(size);
+  const auto goes_on = [&](Rank rank) { return rank >= 2 * pairs || rank % 2 == 1; };
+  const auto place = [&](Rank rank) { return rank < 2 * pairs ? rank / 2 : rank - pairs; };
+  return goes_on(one) && goes_on(other) && std::has_single_bit(place(one) ^ place(other));
+}
+
 /// Rank 0, and the peers that MPI's collectives usually have: in rings, trees and butterflies. It is mutual.
 std::vector<Rank> partners_of(Rank rank, Rank size) {
   const auto is_partner = [&](Rank other) {
     const Rank ahead = (other + size - rank) % size;
-    return rank == 0 || other == 0 || std::has_single_bit(ahead) || std::has_single_bit(size - ahead);
+    return rank == 0 || other == 0 || std::has_single_bit(ahead) || std::has_single_bit(size - ahead) ||
+           meet_in_butterfly(rank, other, size);
   };
   std::vector<Rank> partners;
   for (Rank other = 0; other < size; ++other) {
