@@ -21,10 +21,15 @@ Only the first cause of an attempt's end counts, with the waits of the 4 s befor
 | First cause | Who is left out |
 | --- | --- |
 | A timeout, and an awaited rank was not heard | Its node. If the rank had stated a failure of its own, only at the second time, and never if that was a full disk. |
-| A timeout, and all awaited ranks wait for others | The node that most others miss, and so on until none is missed. Nobody if no two nodes reach each other. |
+| A timeout, and all awaited ranks wait for others | The node that most others miss, and so on until none is missed. That clears the far ends of its failed links. Nobody if no two nodes reach each other. |
 | A task died without a word, or ended with status 1 | Its node, at the second time. |
 | A task exited before it began, while another began | Its node. |
 | Any other error, such as a full disk | Nobody. |
+
+A link has failed only if its two ends miss each other, since bystanders name both ends too.
+
+A timeout is in doubt if a fault of all may explain it: the script heard no node but its own, a silent rank's lines came late, all missed all earlier in the wait, or the disk hangs for the script too.
+The node then goes only if the next attempt blames it again and saves nothing. To demand that of every timeout was not built: it would double the cost of the commonest fault, one dead node.
 
 The old rule, that a rank which misses most others is cut off itself, is gone: it did not believe the one healthy node beside two paused ones.
 
@@ -34,4 +39,5 @@ The old rule, that a rank which misses most others is cut off itself, is gone: i
 - With a node's fast network down, Open MPI started, and all ranks hung in the first collective call. Four attempts blamed nobody. A roll call with rank 0 now names the node in the first.
 - Open MPI 4.1 under Slurm's PMIx now and then crashes inside `MPI_Init_thread`: once in 132 plain starts. Its TCP component calls a null pointer from `opal_progress`. The script tries again, and counts a crash of that node. The cause within Open MPI was not found.
 
-**Left open.** If every rank hangs, nobody gives up, and the job waits until its limit. A cut between two nodes that both reach rank 0 is not named in MPI's start.
+**Left open.** If every rank hangs, nobody gives up, and the job waits until its limit. MPI's start names only a cut on a link that the roll call tries.
+A rank does not state which ranks it misses at first hand, so by reading, several cut links at once can cost more nodes than needed, or pass for an outage if they touch every node.

@@ -136,6 +136,16 @@ note_failure_of() {
   failed_in[$1]=$attempts
 }
 
+# Takes a node and its fault. If there is a `doubt`, a fault of all may explain it, so the next attempt must repeat it.
+blame() {
+  if [[ -z $doubt ]] || ((fruitless > 0 && ${suspected_in[$1]:--2} == attempts - 1)); then
+    leave_out "$@"
+  elif [[ ${suspected_in[$1]} != "$attempts" ]]; then
+    echo "job.sh: keeping $1 for now, since $doubt" >&2
+    suspected_in[$1]=$attempts
+  fi
+}
+
 # Takes what a rank waits for, such as "2 5-7", and fills `ranks`.
 expand_ranks() {
   ranks=()
@@ -147,16 +157,22 @@ expand_ranks() {
 
 # Finds the ranks that others waited for, and that this script did not hear from either. Fails if there are none.
 blame_silent_ranks() {
-  local list rank silent=()
+  local list rank silent=() is_alone=yes
   local -A lists=()
   for list in "${awaited_by[@]}"; do lists[" $list"]=yes; done
   for list in "${!lists[@]}"; do
     expand_ranks "$list"
     for rank in "${ranks[@]}"; do [[ -v awaited_by[rank] ]] || silent[rank]=yes; done
   done
+  # Slurm's network may have failed too. This script then hears only its own node in time.
+  for rank in "${!node_of_rank[@]}"; do
+    [[ ${silent[rank]} || ${node_of_rank[rank]} == "${nodes[0]}" ]] || is_alone=''
+    if [[ ${silent[rank]} && ${heard_late[rank]} ]]; then doubt="Slurm's messages came late"; fi
+  done
+  if [[ $is_alone && ${chosen[*]} != "${nodes[0]}" ]]; then doubt="no other node was heard either"; fi
   for rank in "${!silent[@]}"; do
     case ${failed_early[rank]} in
-      '') leave_out "${node_of_rank[rank]}" "does not answer" ;;
+      '') blame "${node_of_rank[rank]}" "does not answer" ;;
       disk-full) ;; # The others were only quicker to take the last blocks.
       *) note_failure_of "${node_of_rank[rank]}" ;;
     esac
@@ -164,38 +180,56 @@ blame_silent_ranks() {
   ((${#silent[@]} > 0))
 }
 
-# Whether two nodes reach each other, by the caller's `misses`. While MPI starts, a node is sure to call only its
-# neighbours and the first node, so other pairs prove nothing.
-network_works() {
-  local i node other
-  for ((i = 1; i < ${#chosen[@]}; i++)); do
-    node=${chosen[i]}
-    for other in "${chosen[0]}" "${chosen[i - 1]}"; do
-      [[ " ${misses[$node]}" == *" $other "* || " ${misses[$other]}" == *" $node "* ]] || return 0
-    done
+# Takes a rank and what it has waited for, and adds that to the caller's `misses` and `missed_by`.
+note_misses() {
+  local other node=${node_of_rank[$1]}
+  expand_ranks "${2//any/}"
+  for other in "${ranks[@]}"; do
+    [[ ${awaited_by[other]#any} ]] || continue # It waits for something else.
+    other=${node_of_rank[other]}
+    [[ " $node ${misses[$node]}" != *" $other "* ]] || continue
+    misses[$node]+="$other " missed_by[$other]=$((${missed_by[$other]:-0} + 1))
+  done
+}
+
+# Bystanders name both ends of a cut too, so a link has failed only if its own ends miss each other.
+is_cut() { [[ " ${misses[$1]}" == *" $2 "* && " ${misses[$2]}" == *" $1 "* ]]; }
+
+# Whether a node has a failed link to one that is still in use.
+has_cut() {
+  local other
+  for other in ${misses[$1]}; do
+    if [[ -z ${blamed[$other]} ]] && is_cut "$1" "$other"; then return 0; fi
   done
   return 1
 }
 
-# All ranks live, so those on either side of a cut miss each other. The node that most others miss goes first, and
-# its own word then counts no more. Of equals the last goes, since at the start only rank 0 looks for all.
+# Whether two nodes reach each other. While MPI starts, a node is sure to call only its neighbours and the first node,
+# so other pairs prove nothing.
+network_works() {
+  local i
+  for ((i = 1; i < ${#chosen[@]}; i++)); do
+    is_cut "${chosen[i]}" "${chosen[0]}" && is_cut "${chosen[i]}" "${chosen[i - 1]}" || return 0
+  done
+  return 1
+}
+
+# All ranks live, so those on either side of a cut miss each other. The node that most others miss goes first, which
+# voids its own word and clears the far ends of its links. Of equals the last goes, since at the start only rank 0
+# looks for all.
 blame_cut_off_nodes() {
   local rank other node worst
-  local -A misses=() missed_by=()
-  for rank in "${!awaited_by[@]}"; do
-    node=${node_of_rank[rank]}
-    expand_ranks "${awaited_by[rank]#any}"
-    for other in "${ranks[@]}"; do
-      [[ ${awaited_by[other]#any} ]] || continue # It waits for something else.
-      other=${node_of_rank[other]}
-      [[ " $node ${misses[$node]}" != *" $other "* ]] || continue
-      misses[$node]+="$other " missed_by[$other]=$((${missed_by[$other]:-0} + 1))
-    done
-  done
+  local -A misses=() missed_by=() blamed=()
+  # After an outage the links return one by one.
+  for rank in "${!awaited_by[@]}"; do note_misses "$rank" "${ever_awaited_by[rank]//,/ }"; done
+  network_works || doubt="the whole network was down"
+  misses=() missed_by=()
+  for rank in "${!awaited_by[@]}"; do note_misses "$rank" "${awaited_by[rank]}"; done
   if ! network_works; then
     echo "job.sh: no node reaches another" >&2
     # Of two nodes, one that is cut off looks the same, and only time tells it from an outage.
     ((${#chosen[@]} == 2 && fruitless >= attempts_of_a_pair)) || return
+    doubt=''
   fi
   while :; do
     worst=${chosen[0]}
@@ -203,9 +237,12 @@ blame_cut_off_nodes() {
       if ((${missed_by[$node]:-0} >= ${missed_by[$worst]:-0})); then worst=$node; fi
     done
     ((${missed_by[$worst]:-0} > 0)) || return
-    leave_out "$worst" "the other ranks cannot reach"
-    missed_by[$worst]=0
-    for other in ${misses[$worst]}; do missed_by[$other]=$((${missed_by[$other]} - 1)); done
+    blame "$worst" "the other ranks cannot reach"
+    blamed[$worst]=yes missed_by[$worst]=0
+    for other in ${misses[$worst]}; do
+      missed_by[$other]=$((${missed_by[$other]} - 1))
+      if is_cut "$worst" "$other" && ! has_cut "$other"; then missed_by[$other]=0; fi
+    done
   done
 }
 
@@ -270,6 +307,9 @@ end_step_soon() {
   is_ending=yes
 }
 
+# No signal ends a write to a hung disk, so nothing waits for it.
+disk_answers() (read -r -t 2 < <(touch -c -- "$folder" 2>/dev/null; echo))
+
 # Takes how the attempt has ended, and on which node. Only the first counts, since all else may follow from it.
 note_cause() {
   [[ -z $cause ]] || return
@@ -278,6 +318,18 @@ note_cause() {
   for rank in "${!heard_at[@]}"; do
     ((SECONDS - heard_at[rank] <= heard_within_s)) || unset 'awaited_by[rank]'
   done
+  if [[ $cause == timed-out ]] && ! disk_answers; then doubt="the disk hung for this script too"; fi
+}
+
+# Takes a rank and what it waits for. `ever_awaited_by` keeps what it has stated twice in a row during this wait.
+note_wait() {
+  if [[ $cause ]]; then
+    heard_late[$1]=yes
+    return
+  fi
+  ((SECONDS - ${heard_at[$1]:-0} <= heard_within_s)) || ever_awaited_by[$1]=''
+  if [[ $2 == "${awaited_by[$1]}" && ,${ever_awaited_by[$1]} != *",$2,"* ]]; then ever_awaited_by[$1]+="$2,"; fi
+  awaited_by[$1]=$2 heard_at[$1]=$SECONDS
 }
 
 note_end() {
@@ -317,7 +369,7 @@ note_fact() {
       if [[ $terminated ]]; then on_sigterm; fi # The signal has overtaken this line.
       ;;
     asked-to-stop) stop_wanted=yes ;;
-    waits) [[ $cause ]] || awaited_by[$1]=$3 heard_at[$1]=$SECONDS ;;
+    waits) note_wait "$1" "$3" ;;
     ended) note_end "$1" "$3" ;;
   esac
 }
@@ -344,8 +396,9 @@ note_exit() {
 
 # Runs one step. Sets its `status`, the `cause` of its end, and what blame_nodes needs.
 attempt() {
-  cause='' first_step='' first_exited='' have_met='' has_finished='' is_ending=''
+  cause='' doubt='' first_step='' first_exited='' have_met='' has_finished='' is_ending=''
   has_begun=() never_began=() failed_early=() end_of=() awaited_by=() heard_at=() # by rank
+  ever_awaited_by=() heard_late=()
   ((fruitless++))
   local messages rank
   local fact='spikemux-fact ([0-9]+) ([-a-z]+) ?([-a-z0-9 ]*)$'
@@ -400,7 +453,7 @@ prepare_next_attempt() {
   choose_nodes && echo "job.sh: going on from step $(saved_step) on ${#chosen[@]} of ${#nodes[@]} nodes" >&2
 }
 
-declare -A tasks_on left_out failed_in
+declare -A tasks_on left_out failed_in suspected_in
 list_nodes
 spares=${SPIKEMUX_SPARE_NODES:-0}
 if [[ ! $spares =~ ^(0|[1-9][0-9]*)$ ]] || ((spares >= ${#nodes[@]})); then

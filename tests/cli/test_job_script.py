@@ -215,6 +215,50 @@ def test_a_node_is_left_out_only_if_others_fare_better(lab, failures, before, af
     assert job.steps()[len(failures) :] == [f"{','.join(after)} {len(after)}"]
 
 
+def cut_between(one, other, ranks):
+    """All ranks name both ends."""
+    return gave_up(dict.fromkeys(range(ranks), f"{one} {other}"))
+
+
+def nodes_after(lab, failures, nodes):
+    fail_steps(lab, *failures)
+    job = Job(lab, SLURM_JOB_NODELIST=",".join(nodes), SLURM_TASKS_PER_NODE=f"1(x{len(nodes)})")
+    (step,) = job.steps()[len(failures) :]
+    return step.split()[0].replace(",", "")
+
+
+@pytest.mark.parametrize(
+    "ends, before, after",
+    [((1, 2), "abc", "ab"), ((0, 1), "abc", "ac"), ((1, 2), "abcd", "abd"), ((0, 2), "abcd", "abd")],
+)
+def test_a_cut_link_costs_one_of_its_ends(lab, ends, before, after):
+    assert nodes_after(lab, [cut_between(*ends, len(before))], before) == after
+
+
+ONLY_A_IS_HEARD = gave_up({0: "1-3"})
+D_IS_HEARD_LATE = gave_up(dict.fromkeys(range(3), "3")) + "\nspikemux-fact 3 waits 0-2"
+ALL_MISS_ALL = facts("0 waits 1-3", "1 waits 0 2-3", "2 waits 0-1 3", "3 waits 0-2")
+D_RETURNS_LAST = ALL_MISS_ALL * 2 + cut_into([0, 1, 2], [3])
+
+
+@pytest.mark.parametrize(
+    "failure, rest",
+    [(ONLY_A_IS_HEARD, "a"), (D_IS_HEARD_LATE, "abc"), (D_RETURNS_LAST, "abc")],
+    ids=["only network", "late lines", "some links are back"],
+)
+@pytest.mark.parametrize("history", ["x", "xx", "x-x"])
+def test_what_an_outage_may_explain_counts_only_twice_in_a_row(lab, failure, rest, history):
+    failures = [failure if sign == "x" else "" for sign in history]
+    assert nodes_after(lab, failures, "abcd") == (rest if history == "xx" else "abcd")
+
+
+@pytest.mark.parametrize("times, after", [(1, "abcd"), (2, "abc")])
+def test_silence_while_the_disk_hangs_for_the_script_too_counts_only_twice_in_a_row(lab, times, after):
+    (lab.path / "touch").write_text("#!/bin/sh\nexec sleep 10\n")
+    (lab.path / "touch").chmod(0o755)
+    assert nodes_after(lab, [gave_up(dict.fromkeys(range(3), "3"))] * times, "abcd") == after
+
+
 def test_a_spare_replaces_the_node_that_real_ranks_name(lab):
     words = ("run", MODEL, "--out", "first", *ENDLESS, "--threads", 1, "--timeout", 5)
     ranks = [start_task(lab, task, 3, *words, SPIKEMUX_FACTS=1) for task in range(3)]
