@@ -40,4 +40,4 @@ The old rule, that a rank which misses most others is cut off itself, is gone: i
 - Open MPI 4.1 under Slurm's PMIx now and then crashes inside `MPI_Init_thread`: once in 132 plain starts. Its TCP component calls a null pointer from `opal_progress`. The script tries again, and counts a crash of that node. The cause within Open MPI was not found.
 
 **Left open.** If every rank hangs, nobody gives up, and the job waits until its limit. MPI's start names only a cut on a link that the roll call tries.
-A rank does not state which ranks it misses at first hand, so by reading, several cut links at once can cost more nodes than needed, or pass for an outage if they touch every node.
+A rank does not state which ranks it misses at first hand, so several cut links at once may cost more nodes than needed. Two separate cuts among four nodes cost two, as they must. Other shapes were not tried.
