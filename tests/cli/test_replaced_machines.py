@@ -231,6 +231,49 @@ def test_a_run_that_was_copied_whole_needs_none_after_a_crash_between_its_first_
     cluster.finish()
 
 
+def copy_whole(lab, cluster):
+    for folder in cluster.folders:
+        shutil.copytree((lab.path / folder).rename(lab.path / f"old-{folder}"), lab.path / folder)
+
+
+def crash_before_marks(cluster, gates, held, marked):
+    with gates.closed("sync", f"{held}/record/saved") as reached:
+        runs = [cluster.resume(each, "--duration", 70) for each in cluster.all]
+        reached()
+        glob = cluster.lab.path.glob
+        until(lambda: all([*glob(f"{folder}/record/*.running")] for folder in marked), "the other marks")
+        kill_all(runs)
+
+
+def test_nor_does_a_copy_whose_marks_were_uneven_after_another_crash(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 2).run_until(50), Gates(lab, monkeypatch)
+    crash_before_marks(cluster, gates, "disk1", ["run"])
+    copy_whole(lab, cluster)
+    crash_before_marks(cluster, gates, "", [])
+    cluster.finish()
+
+
+def test_nor_does_a_copy_of_three_disks_with_a_damaged_machine_file(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    copy_whole(lab, cluster)
+    (lab.path / "disk1/machine-1.json").write_text("damaged")
+    cluster.finish()
+
+
+@open_bug(822, "a machine that died before its mark goes on with one that was replaced before it")
+def test_one_that_died_in_the_recovery_of_a_successor_does_not_vouch_for_the_predecessor(lab, monkeypatch):
+    cluster = Cluster(lab, 3).run_until(50)
+    cluster.folders[2] = "new2"
+    crash_before_marks(cluster, Gates(lab, monkeypatch), "disk1", ["run", "new2"])
+    cluster.folders[1] = "new1"
+    cluster.resume_until(80)
+    saved = lab.status()["last_saved_step"]
+    reboot(lab, cluster, cluster.all)
+    cluster.folders = ["empty", "disk1", "disk2"]
+    runs = [cluster.resume(machine, "--duration", 90) for machine in cluster.all]
+    demand(ends(runs) != [0] * 3 or lab.report("empty")["first_step"] >= saved, runs[0].log)
+
+
 def switch_off_for_a_while(cluster, machine):
     """Calls to its launcher's port get no answer, since that has a listener whose queue is full."""
     address = ("127.0.0.1", cluster.ports[machine])

@@ -23,8 +23,8 @@ std::vector<Standing> those_up_to_date(Epoch epoch, std::span<const Standing> fo
   const auto is_current = [&](const Standing& each) {
     return each.epoch == epoch ? each.stored >= saved : each.has_reached(epoch);
   };
-  const bool is_moved_whole = std::ranges::all_of(
-      folders, [&](const Standing& each) { return each.is_gathered || each.is_copy_in(epoch); });
+  const bool is_moved_whole =
+      std::ranges::all_of(folders, [&](const Standing& each) { return each.is_gathered || each.is_copy; });
   std::vector<Standing> found;
   std::ranges::copy_if(folders, std::back_inserter(found), [&](const Standing& each) {
     return is_current(each) && (is_moved_whole || each.is_gathered || !each.is_copy_in(epoch));
