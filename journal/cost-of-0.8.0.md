@@ -12,7 +12,19 @@ The table has the geometric mean of `simulate_s` over the 13 models.
 | 3 | 0.84 s | 0.85 s |
 
 The difference lies within the noise. By the medians, the worst model was `many_areas`, with 1.08 of the time, and its own runs varied by 1.4. Each model's record digest began with the same five digits in all six runs.
-These are short runs of small models. A learning run with slices, a recovery and a script's loop were not timed.
+These are short runs of small models.
+
+The same suite ran again for `8d5fb2a6`, with further work, on the same kind of machine and in the same turns. By the medians, the suite's worst model was `wide_learning`, with 1.04 of the time.
+
+| Wall seconds for | 0.7.1 | With the fixes |
+| --- | --- | --- |
+| 600 ms of `hpc_56k` on 4 × 8 threads, with `--checkpoint-every 100 --weights-every 4checkpoints` | 9.02, 5.29, 5.59 | 5.75, 5.82, 5.67 |
+| Resuming that run for 3 ms | 3.40, 3.15, 3.28 | 3.57, 3.64, 3.44 |
+| A script's 2,000 turns of one `set`, 1 ms and one reading | 2.02, 1.82, 1.80 | 1.96, 2.10, 2.01 |
+| The same with `--out` | 2.01, 1.97, 1.81 | 3.08, 3.09, 2.93 |
+
+So a recovery and a script's loop take a tenth longer, and a kept script's loop half as long again. The learning run had the same record and weights in all six.
+With `--out`, a loop with 40 `set`s in each turn takes about 40 times as long as without, by one run on a busy machine.
 
 On a busy machine, [wider sums](range-of-the-sums.md) cost 9% with static weights that are uniform from 0, and 28% with a `Wmax` of 1e9 above weights near 0.5.
 A script's `set` of two checked parameters takes 50 µs in place of 27.
@@ -33,6 +45,6 @@ None of these was timed.
 
 ## Formats and protocol
 
-The format is still 5, with further fields. `run.json` has `judged_for`, and may have `quirks`, `script_end`, `scripts_gains`, `used_secrets` and `origins_place`. A model has `copy_id`, and may have `from_script`, `quirks` and `gain.script`.
-`saved-with.toml` may have `past_ranges`, and `machine-N.json` has `secret`, `folder`, `joined`, `tried`, `earlier` and `evicted`. A mark may have one more byte. A script's checkpoint has two more totals. One disk keeps its copies in folders of their own.
+The format is still 5, with further fields. `run.json` has `judged_for`, and may have `quirks`, `script_end`, `scripts_gains`, `used_secrets`, `barred_secrets` and `origins_place`. A model has `copy_id`, and may have `from_script`, `quirks` and `gain.script`.
+`saved-with.toml` may have `past_ranges`, and `machine-N.json` has `secret`, `folder`, `joined`, `tried`, `earlier` and `evicted`. A mark may have further bytes, and a kept run a file `unsent-changes-STEP`. A script's checkpoint has two more totals. One disk keeps its copies in folders of their own.
 The protocol is 7, and its handshake compares the release.

@@ -33,16 +33,20 @@ Models that tested 0.7.1 and its fixes saw or read these. None was shown to repe
 - Under MPI, a link below 260 kbit/s has its ends named. `mpiexec.mpich` exited with 0 after 5 of 49 signals in its first 0.1 s.
 - Folders that are gathered on a new machine are taken in only after the terms, so `resume` can be refused.
 - After an eviction, a rack of half the list may hold all copies. A damaged third copy may not be restored.
-- The library's `run()` takes a copied folder of the same epoch for the old disk, and demands no new secret over MPI.
+- The library's `run()` takes a copied folder of the same epoch for the old disk, and demands no new secret over MPI. It takes an earlier secret again, and knows none in folders of 0.7.1 or after a damaged mark.
+- A job whose folder cannot be made on a full disk is not retried. A SIGUSR1 before its tasks begin gets their nodes blamed. An MPI whose collectives use unusual links can hang without naming a node.
 
 ## Disks
 
 - With about half of the stated room, the second `resume` after a new list stopped on a full disk, where 0.7.1 may pass.
 - Learning sources that lie 4,096 ids apart may all fall into one slice.
+- A disk of 0.7.1 with five spoilt files is still refused as holding no run. Converting a folder of 0.5.0 can briefly fill a quota.
 - Not tried: real quotas, read errors under MPI, and faults among hubs.
 
 ## Scripts, models and old runs
 
+- Only the first machine has a script's unsent changes. After a SIGKILL of the whole job, the others alone go on without them, and say nothing.
+- `branch --model` with a new gain undoes an old script's weights, since the file shows them as a gain. `--audit=junk` says only "stoll".
 - Read errors that last over 10 s on another machine than the first end a script.
 - A `stream` up to the number of sections is still ignored beside `draws`. A population's stream of 3 becomes an old position once there are three populations.
 - A right branch that 0.7.0 made of a script's run is refused until it is accepted, if its origin is gone. Machines that see different origins can reach different verdicts.

@@ -13,4 +13,10 @@ inline bool are_enough_to_stay(std::size_t staying, std::size_t disks) {
   return staying > 1 && 2 * staying > disks;
 }
 
+/// Whether the disks that are left out would be enough for that among themselves. A lone disk needs a new
+/// secret as soon as it takes in another.
+inline bool leaves_rivals(std::size_t staying, std::size_t disks) {
+  return staying > 1 && staying < disks && are_enough_to_stay(disks - staying, disks);
+}
+
 }  // namespace spikemux

@@ -19,7 +19,7 @@ class Gates:
 
     @contextlib.contextmanager
     def closed(self, call, part, passes=0, error=None):
-        """`call` is sync, write, remove, read or pread. Gives a wait until one with `part` is held.
+        """`call` is sync, write, mkdir, remove, read or pread. Gives a wait until one with `part` is held.
 
         So many calls as `passes` go through first. With an `error`, the others fail and do not wait.
         """

@@ -317,3 +317,18 @@ def test_a_branch_may_remove_many_stimuli_before_one_with_draws(lab, written):
     lab.call("resume", "run", "--duration", 40)
     own, other = (rows(lab, "spikes", each, "--population", "A") for each in ("run", "branch"))
     assert own == other != []
+
+
+def test_a_silenced_later_twin_stays_behind_the_first(lab):
+    later = poisson_twin("B", 1).replace("poisson", "inhomogeneous_poisson")
+    first, silent = poisson_twin("A", 3), later.replace("rate = 900", "rate_times = [20]\nrate_values = [0]")
+    assert spikes_of_a(lab, "alone", first) == spikes_of_a(lab, "run", first + silent)
+
+
+@open_bug(835, "the model of a branch with a new stream refuses a further draws.stream")
+def test_the_model_of_a_branch_with_a_new_stream_takes_other_draws(lab):
+    lab.call("run", write(lab, poisson_twin("A", 1), "parrot_neuron"), "--out", "run")
+    lab.call("branch", "run", "--out", "trial", "--duration", 100, "--set", "stimulus.0.stream=2000")
+    done = lab.call("plan", "trial/model/model.toml", "--set", "stimulus.0.draws.stream=3000", expect=None)
+    demand("stream" not in done.stderr, done.stderr)
+    assert done.returncode == 0

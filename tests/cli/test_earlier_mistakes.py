@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from earlier import ACCEPT, DATA, DOUBT, files_of
+from known_bugs import demand, open_bug
 
 FOLDERS = DATA / "earlier-mistakes"
 CONTINUED = json.loads((FOLDERS / "continued.json").read_text())
@@ -189,6 +190,14 @@ def test_a_scripts_weights_outlast_a_branch_with_a_copy_of_the_old_model(lab, na
     lab.call("branch", "same", "--out", "halved", "--set", "projection.0.gain=0.5")
     before, after = (weights_of(lab, folder, ["static_synapse"]) for folder in ("run", "halved"))
     assert after == [each / 2 for each in before] != []
+
+
+@open_bug(833, "without its origins, an old second branch does not show which gains were a script's")
+def test_a_gain_acts_on_a_scripts_weights_in_an_old_branch_whose_origins_are_gone(lab):
+    stored(lab, "script-set-1")
+    lab.call("branch", "run", "--out", "halved", "--set", "projection.0.gain=0.5", ACCEPT)
+    before, after = (weights_of(lab, folder, ["static_synapse"]) for folder in ("run", "halved"))
+    demand(after == [each / 2 for each in before])
 
 
 @pytest.mark.parametrize("projection, reason", [(0, "undid the weights"), (1, "divided learned weights")])

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from cluster import Cluster
+from gates import Gates, needs_gates
 from lab import MODEL, PROGRAM, ROOT
 from seeds import seeds
 from test_identity import ends, spikes
@@ -181,3 +182,16 @@ def test_a_copy_with_a_damaged_run_json_never_writes_into_its_originals_files(la
     mend_links(lab, refused.log)
     assert ends([first, cluster.resume(1, "--duration", 40)]) == [0, 0]
     assert lab.report("copy0")["first_step"] == 200 and snapshot(lab.path / "large") == before
+
+
+@needs_gates
+def test_a_link_that_appears_while_a_folder_is_made_leaves_nothing_behind(lab, monkeypatch):
+    (lab.path / "other").mkdir()
+    gates = Gates(lab, monkeypatch)
+    run = lab.start_endless(1)
+    with gates.closed("mkdir", "checkpoints/step") as when_reached:
+        when_reached()
+        (lab.path / "run/checkpoints").rename(lab.path / "moved")
+        (lab.path / "run/checkpoints").symlink_to(lab.path / "other")
+    assert run.end() in (2, 3)
+    assert not any((lab.path / "other").iterdir())

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/model/document/model_file.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::conversion {
 namespace {
@@ -49,6 +50,13 @@ TEST(EarlierConductances, StimuliOfOneNeuronAddUp) {
     stimuli += fmt::format("weight = 1e4\nneurons = [{}, 4000]\n", nth + 1);
   }
   EXPECT_TRUE(is_extreme(stimuli));
+}
+
+TEST(EarlierConductances, AHubCountsWithAllOfItsSynapses) {
+  const std::string wire = "[[projection]]\nsource = 'E'\nrule = 'pairwise_bernoulli'\nweight = 1000\n";
+  ASSERT_TRUE(is_extreme(wire + "target = [1]\np = 1"));
+  SKIP_AS_OPEN_BUG(834, !is_extreme(wire + "target = 'E'\np = 'target_index < 1'"),
+                   "a hub counts with the mean number of synapses");
 }
 
 }  // namespace

@@ -299,6 +299,8 @@ TEST_F(EdgeGrammar, AColumnOfKindsOfSynapsesMayNameNoOtherType) {
 
 TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
   expect_refused({{header + "# - - [nA] [s]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# - - [pS] [ms]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# - - (pA) (seconds)\n1,2,1,1", "1: the comment in line 2"},
                   {header + "#,,,s\n1,2,1,1", "1: the comment in line 2"},
                   {"# source target weight delay\n# id id pA steps\n1 2 1 1", "1: the comment in line 2"},
                   {"source,target,weight_pA,delay\n#,,mV,\n1,2,1,1", "1: the comment in line 2"},

@@ -33,6 +33,12 @@ void refuse_newcomers_among_few(const Context& context, const MarkFile& own, Epo
   const std::uint64_t staying = reduced(stays ? 1 : 0, Reduction::sum);
   const std::uint64_t known = reduced(has_mark && own.format != 0 ? own.content.disks : 0, Reduction::max);
   const std::uint64_t disks = known != 0 ? known : context.sites.count();
+  if (leaves_rivals(staying, disks)) {
+    throw InputError(
+        fmt::format("the run needs a new secret to go on with only {} of its {} disks; give one to these "
+                    "machines alone, and start them all again",
+                    staying, disks));
+  }
   if (staying == context.sites.count() || are_enough_to_stay(staying, disks)) return;
   throw InputError(fmt::format(
       "the run needs a new secret to take in an empty or old folder, since it has kept only {} of its {} "

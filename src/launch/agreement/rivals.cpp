@@ -94,8 +94,6 @@ Absence find_absence(std::span<const Standing> folders) {
   };
   const Epoch missed = std::ranges::max_element(folders, {}, &Standing::missed)->missed;
   // A run on one disk needs no secret yet: it cannot take in another without a new one.
-  const bool leaves_rivals =
-      staying.size() > 1 && are_enough_to_stay(disks - std::min(disks, staying.size()), disks);
   return {.listed = newest.listed,
           .machines = without(away, newest.evicted),
           .disks = disks,
@@ -105,7 +103,8 @@ Absence find_absence(std::span<const Standing> folders) {
           .have_gone_on =
               std::ranges::none_of(folders, [&](const Standing& each) { return each.has_reached(missed); }),
           .has_newcomers = newcomers > 0,
-          .needs_new_secret = leaves_rivals || (newcomers > 0 && !are_enough_to_stay(staying.size(), disks)),
+          .needs_new_secret = leaves_rivals(staying.size(), disks) ||
+                              (newcomers > 0 && !are_enough_to_stay(staying.size(), disks)),
           .leaves_one_witness = marked_disks > 1 && here.size() == 1};
 }
 

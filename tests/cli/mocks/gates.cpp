@@ -64,6 +64,11 @@ extern "C" int utimensat(int fd, const char* path, const timespec* times, int fl
   return pass("write", path) ? real(fd, path, times, flags) : -1;
 }
 
+extern "C" int mkdir(const char* path, mode_t mode) noexcept {
+  pass("mkdir", path);
+  return systems<int(const char*, mode_t)>("mkdir")(path, mode);
+}
+
 extern "C" int remove(const char* filename) noexcept {
   pass("remove", filename);
   return systems<int(const char*)>("remove")(filename);

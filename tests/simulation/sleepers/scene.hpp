@@ -92,6 +92,10 @@ class Scene {
         &processes_.emplace_back(around_, plan_, model_.last_step, machines().ranks_on(box.machine)[position],
                                  box.computer, box.volume, box.launchers);
   }
+  /// All must be switched off.
+  void shorten_list(Machine count) {
+    plan_.machines = Machines::in_blocks(names_of(count), plan_.exchange.placement.processes());
+  }
   void set_secret(Digest trace) { network_.secret = trace; }
   static void empty_disk(Box& box) { *box.volume = {}; }
 

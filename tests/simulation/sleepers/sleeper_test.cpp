@@ -179,6 +179,17 @@ TEST(NewSecret, IsDemandedUnlessMostDisksStayAndNoEarlierOneWillDo) {
   });
 }
 
+TEST(NewSecret, IsDemandedOfAListThatLeavesOutMostDisks) {
+  Scene::play(5, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    scene.shorten_list(2);
+    for (const Machine machine : {0, 1}) scene.launch(scene[machine]);
+    expect_demand_for_secret(scene);
+  });
+}
+
 TEST(NewSecret, IsNotDemandedAfterAPowerLossBetweenTheFirstMarks) {
   int splits = 0;
   Scene::play(2, 1, [&](Scene& scene) {

@@ -14,12 +14,7 @@ class GuardedDisk final : public Disk {
   std::unique_ptr<File> create(const Path& file) override {
     check(file);
     auto created = disk_->create(file);
-    try {
-      check(file);
-    } catch (const DiskError&) {
-      disk_->remove(file);
-      throw;
-    }
+    undo_if_misplaced(file);
     return created;
   }
 
@@ -27,6 +22,7 @@ class GuardedDisk final : public Disk {
     if (disk_->is_folder(folder)) return;
     check(folder);
     disk_->make_folder(folder);
+    undo_if_misplaced(folder);
   }
 
   bool link(const Path& file, const Path& name) override {
@@ -57,6 +53,11 @@ class GuardedDisk final : public Disk {
   void check(const Path& path) const {
     check_folder_();
     require_no_link(folder_, path.parent_path());
+  }
+
+  void undo_if_misplaced(const Path& made) const try { check(made); } catch (const DiskError&) {
+    if (!disk_->is_folder(made) || disk_->list(made).empty()) disk_->remove(made);
+    throw;
   }
 
   Path folder_;

@@ -130,7 +130,10 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
   std::vector<Cell> cells;
   const auto below = [&](EdgeColumn column) { return cells[header.positions[column]].text; };
   const auto fits = [&](EdgeColumn column) {
-    return is_unit(below(column)) || plain_name(below(column)).empty();
+    const std::string_view cell = cells[header.positions[column]].text;
+    const bool is_in_brackets =
+        (cell.starts_with('[') && cell.ends_with(']')) || (cell.starts_with('(') && cell.ends_with(')'));
+    return is_in_brackets || is_unit(cell) || plain_name(cell).empty();
   };
   for (const char separator : cell_separators) {
     split_cells(comment, separator, cells);

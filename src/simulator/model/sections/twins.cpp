@@ -122,10 +122,14 @@ Digest digest_of_delays(const Model& model, const Stimulus& stimulus) {
   return listed.empty() ? value_digest(delay) : value_digest(listed);
 }
 
-/// A plain Poisson stimulus sends from the second step after its start on.
+/// As if none of its rates were 0.
 std::int64_t first_possible_step(const Stimulus& stimulus) {
-  return std::int64_t{stimulus.settings.start} +
-         (std::holds_alternative<PoissonSpikes>(stimulus.signal) ? 2 : 0);
+  StimulusSettings settings = stimulus.settings;
+  for (const StimulusParameter& each : stimulus.model->parameters) {
+    if (each.form == StimulusParameter::Form::rate) settings.values[each.name] = {1};
+    if (each.form == StimulusParameter::Form::rates) std::ranges::fill(settings.values[each.name], 1);
+  }
+  return first_drawing_step(stimulus.model->signal(settings));
 }
 
 /// At each target, the twin that sends first decides the train. So neither their order nor a later twin
