@@ -332,3 +332,16 @@ def test_the_model_of_a_branch_with_a_new_stream_takes_other_draws(lab):
     done = lab.call("plan", "trial/model/model.toml", "--set", "stimulus.0.draws.stream=3000", expect=None)
     demand("stream" not in done.stderr, done.stderr)
     assert done.returncode == 0
+
+
+@open_bug(853, "a silenced twin whose rates began with 0 takes the first one's turn")
+def test_a_silenced_twin_whose_rates_began_with_0_stays_behind_the_first(lab):
+    later = poisson_twin("B", 1).replace("poisson", "inhomogeneous_poisson")
+    later = later.replace("rate = 900", "rate_times = [1, 50]\nrate_values = [0, 900]")
+    spikes_of_a(lab, "run", poisson_twin("A", 3, start=10) + later)
+    trains = []
+    for name, change in ("same", []), ("silent", ["--set", "stimulus.1.rate_values=[0,0]"]):
+        lab.call("branch", "run", "--out", name, "--duration", 80, *change)
+        trains.append([row for row in rows(lab, "spikes", name, "--format", "gdf") if row[0] <= 37])
+    assert trains[0]
+    demand(trains[0] == trains[1])

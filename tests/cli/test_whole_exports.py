@@ -6,9 +6,10 @@ import os
 import resource
 import signal
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
 from lab import MODEL, PATIENCE_S, PROGRAM, until
 
 
@@ -132,3 +133,17 @@ def test_an_export_writes_through_no_link_that_lies_in_wait_for_its_draft(lab):
     lab.call("spikes", "run", "--output", "spikes", preexec_fn=plant)
     assert (lab.path / "victim").read_text() == "mine"
     assert (lab.path / "spikes").read_text() == lab.call("spikes", "run").stdout
+
+
+@open_bug(855, "an export does not wait for room in a non-blocking pipe")
+def test_an_export_waits_for_a_full_pipe_that_does_not_block(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 100)
+    out, into = os.pipe()
+    os.set_blocking(into, False)
+    filled = os.write(into, bytes(fcntl.fcntl(into, fcntl.F_GETPIPE_SZ)))
+    words = [PROGRAM, "spikes", lab.path / "run", "--output", "/dev/stdout"]
+    with subprocess.Popen(words, stdout=into) as export, open(out) as pipe:
+        os.close(into)
+        with suppress(subprocess.TimeoutExpired):
+            export.wait(5)
+        demand(pipe.read()[filled:] == lab.call("spikes", "run").stdout)

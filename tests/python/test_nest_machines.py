@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import pytest
 import spikemux
+from known_bugs import demand, open_bug
 from ports import reserve_ports
 from script_machines import FAILED, NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import attempt
@@ -198,3 +199,14 @@ def test_bad_options_are_refused_before_the_script_begins(options, words, tmp_pa
         result = run_text("print('begun')", "--hosts", hosts, *options.split(), folder=tmp_path)
     assert (result.returncode, result.stdout) == (2, "")
     assert words in result.stderr
+
+
+@open_bug(850, "only the first machine's disk knows that the run lacks changes")
+def test_a_run_lacks_its_last_changes_whichever_machine_is_the_first(tmp_path):
+    text = NETWORK + "nest.Simulate(10)\nfor i in range(101): neurons.I_e = float(i)\nos.kill(os.getpid(), 9)"
+    with Machines(tmp_path, text, 2, "--out", "kept") as machines:
+        machines.ends()
+        assert all(each.returncode == 2 for each in resume(machines, [0, 1], 50))
+        done = resume(machines, [1, 0], 50)
+    demand(any(each.returncode for each in done), done[0].stderr)
+    assert "lacks changes" in done[0].stderr

@@ -11,6 +11,7 @@ from contextlib import contextmanager
 import pytest
 import spikemux
 import spikemux.nest as nest
+from known_bugs import demand, open_bug
 from random_scripts import Script
 from spikemux.nest import kernel, live, parting_edit
 from spikemux.nest.server import Server
@@ -264,3 +265,31 @@ def test_a_value_can_be_put_back_after_an_undone_simulate(undone, later_ms, tmp_
     nest.Simulate(later_ms)
     nest.ResetKernel()
     assert_stays_silent(tmp_path / "run-2")
+
+
+@open_bug(851, "weights does not say that the run lacks the script's last weights")
+def test_weights_tells_of_lost_last_changes(tmp_path):
+    def script():
+        nest.Connect(neurons := nest.Create("iaf_psc_exp", 101), neurons, "one_to_one")
+        nest.Simulate(10)
+        for synapse in nest.GetConnections():
+            synapse.weight = 0.0
+        die()
+
+    done = attempt("weights", run_killed(script, tmp_path), "--synapse-type", "static_synapse")
+    demand("1,1,1,1" not in done.stdout or "lacks changes" in done.stderr, done.stderr)
+
+
+@open_bug(852, "calls that leave the model as it is mark the run as lacking changes")
+def test_a_loop_that_clears_recorders_lacks_nothing(tmp_path):
+    def script():
+        recorders = nest.Create("spike_recorder", 101)
+        nest.Connect(nest.Create("iaf_psc_exp"), recorders)
+        nest.Simulate(10)
+        for recorder in recorders:
+            recorder.n_events = 0
+        die()
+
+    done = attempt("resume", run_killed(script, tmp_path), "--duration", "100")
+    demand("lacks changes" not in done.stderr, done.stderr)
+    assert done.returncode == 0
