@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of bug 831, any cell in brackets is a unit, and only `ms` and `msec` pass for the delay's.
 
-**Open.** Remove the comment, or write `[ms]`.
+**Fix.** A comment is a row of units only if one of its two cells is a known unit. `milliseconds` counts as ms.
 
-**Test.** `test_a_comment_may_give_the_columns_types` in `tests/cli/test_edge_rows.py`, an expected failure.
+**Test.** `test_a_comment_may_give_the_columns_types` in `tests/cli/test_edge_rows.py`.

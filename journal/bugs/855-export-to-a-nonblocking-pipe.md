@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of bug 815, the export uses a duplicate of the caller's descriptor, which shares its `O_NONBLOCK`. The writer does not wait after `EAGAIN`.
 
-**Open.** Export to a file, or to a pipe that blocks.
+**Fix.** The writer waits for room.
 
-**Test.** `test_an_export_waits_for_a_full_pipe_that_does_not_block` in `tests/cli/test_whole_exports.py`, an expected failure.
+**Test.** `test_an_export_waits_for_a_full_pipe_that_does_not_block` in `tests/cli/test_whole_exports.py`.

@@ -3,8 +3,6 @@
 import json
 import shutil
 
-from known_bugs import demand, open_bug
-
 HEADER = "source,target,weight,delay\n"
 POPULATION = "simulation.duration_ms = 1\npopulation = [{ name = 'E', size = 900, model = 'iaf_psc_exp' }]\n"
 
@@ -66,9 +64,8 @@ def test_branches_keep_the_parts_of_a_file_and_one_that_was_set(lab):
     assert weights(lab, 3) == ["2,9,1,1", "3,9,1,1"]
 
 
-@open_bug(854, "any bracketed word below the header is taken for a wrong unit")
 def test_a_comment_may_give_the_columns_types(lab):
     write_model(lab, f"{HEADER}# (int) (int) (float) (float)\n1,2,3,1\n")
-    done = lab.call("plan", "m.toml", expect=None)
-    demand("the unit" not in done.stderr, done.stderr)
-    assert done.returncode == 0
+    lab.call("plan", "m.toml")
+    write_model(lab, f"{HEADER}# - - [pA] [milliseconds]\n1,2,3,1\n")
+    lab.call("plan", "m.toml")

@@ -9,7 +9,6 @@ import subprocess
 from contextlib import contextmanager, suppress
 
 from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
 from lab import MODEL, PATIENCE_S, PROGRAM, until
 
 
@@ -135,7 +134,6 @@ def test_an_export_writes_through_no_link_that_lies_in_wait_for_its_draft(lab):
     assert (lab.path / "spikes").read_text() == lab.call("spikes", "run").stdout
 
 
-@open_bug(855, "an export does not wait for room in a non-blocking pipe")
 def test_an_export_waits_for_a_full_pipe_that_does_not_block(lab):
     lab.call("run", MODEL, "--out", "run", "--duration", 100)
     out, into = os.pipe()
@@ -146,4 +144,4 @@ def test_an_export_waits_for_a_full_pipe_that_does_not_block(lab):
         os.close(into)
         with suppress(subprocess.TimeoutExpired):
             export.wait(5)
-        demand(pipe.read()[filled:] == lab.call("spikes", "run").stdout)
+        assert pipe.read()[filled:] == lab.call("spikes", "run").stdout

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -133,7 +134,18 @@ void OutputStream::finish() {
 }
 
 void OutputStream::flush() {
-  if (std::fwrite(buffer_.data(), 1, used_, stream_.get()) != used_) fail();
+  if (std::fflush(stream_.get()) != 0) fail();
+  pollfd sink = {fileno(stream_.get()), POLLOUT, 0};
+  for (std::size_t done = 0; done < used_;) {
+    const ssize_t written = ::write(sink.fd, buffer_.data() + done, used_ - done);
+    if (written >= 0) {
+      done += static_cast<std::size_t>(written);
+    } else if (errno == EAGAIN) {  // The caller's pipe may be one that does not block.
+      poll(&sink, 1, -1);
+    } else if (errno != EINTR) {
+      fail();
+    }
+  }
   used_ = 0;
 }
 

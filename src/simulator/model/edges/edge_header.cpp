@@ -74,7 +74,8 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
 }
 
 void take_unit(std::string_view cell, std::uint64_t line, EdgeTitle& title, std::string& fault) {
-  const std::string unit = plain_name(cell) == "msec" ? "ms" : plain_name(cell);
+  const std::string unit =
+      plain_name(cell) == "msec" || plain_name(cell).starts_with("millisec") ? "ms" : plain_name(cell);
   if (unit.empty() || unit == title.unit) return;
   const EdgeTitle joined = {fmt::format("{} {}", title.text, cell), title.name, unit};
   if (!title.unit.empty() || !has_its_unit(joined)) {
@@ -139,6 +140,7 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
     split_cells(comment, separator, cells);
     if (header.has_row_names) cells.emplace(cells.begin());
     if (!header.has_width(cells) || !fits(weight_column) || !fits(delay_column)) continue;
+    if (!is_unit(below(weight_column)) && !is_unit(below(delay_column))) continue;  // as in a row of types
     for (const EdgeColumn column : {weight_column, delay_column})
       take_unit(below(column), number, header.titles[header.positions[column]], header.fault);
     return;
