@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known_bugs import demand, open_bug
 from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
 from test_slurm import start_task
 
@@ -233,6 +234,13 @@ def nodes_after(lab, failures, nodes):
 )
 def test_a_cut_link_costs_one_of_its_ends(lab, ends, before, after):
     assert nodes_after(lab, [cut_between(*ends, len(before))], before) == after
+
+
+@open_bug(840, "all ranks name all ends of the cuts, so the last nodes go, and not their common end")
+def test_a_node_with_two_cut_links_goes_and_its_peers_stay(lab):
+    """The links from b to c and d are cut. These are the facts that real ranks then state."""
+    rest = nodes_after(lab, [gave_up(dict.fromkeys(range(4), "1-3"))], "abcd")
+    demand(rest == "acd", rest)
 
 
 ONLY_A_IS_HEARD = gave_up({0: "1-3"})

@@ -260,6 +260,19 @@ def test_nor_does_a_copy_of_three_disks_with_a_damaged_machine_file(lab):
     cluster.finish()
 
 
+@open_bug(841, "an original with a damaged machine file passes for a copy, so the run seems copied whole")
+def test_two_backups_need_a_new_secret_beside_an_original_with_a_damaged_machine_file(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    for machine in (1, 2):
+        shutil.copytree(lab.path / cluster.folders[machine], lab.path / f"backup{machine}")
+        cluster.folders[machine] = f"backup{machine}"
+    (lab.path / "run/machine-0.json").write_text("damaged")
+    runs = [cluster.resume(machine, "--duration", 70) for machine in cluster.all]
+    statuses = ends(runs)
+    demand(statuses != [0] * 3, runs[0].log)
+    assert statuses == [2] * 3 and REFUSAL in runs[0].log
+
+
 @open_bug(822, "a machine that died before its mark goes on with one that was replaced before it")
 def test_one_that_died_in_the_recovery_of_a_successor_does_not_vouch_for_the_predecessor(lab, monkeypatch):
     cluster = Cluster(lab, 3).run_until(50)
