@@ -45,7 +45,7 @@ Models that tested 0.7.1 and its fixes saw or read these. None was shown to repe
 
 ## Scripts, models and old runs
 
-- Only the first machine has a script's unsent changes. After a SIGKILL of the whole job, the others alone go on without them, and say nothing.
+- Rows of units such as `# units: - - [nA] [s]` or `# id id nA seconds` are still skipped as comments.
 - `branch --model` with a new gain undoes an old script's weights, since the file shows them as a gain. `--audit=junk` says only "stoll".
 - Read errors that last over 10 s on another machine than the first end a script.
 - A `stream` up to the number of sections is still ignored beside `draws`. A population's stream of 3 becomes an old position once there are three populations.
