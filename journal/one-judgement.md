@@ -17,6 +17,16 @@ and the first `resume` or `branch` stores the verdict: the reasons in `earlier_r
 
 `own_salt` is new too. Some fixes change results and no digest, and a rerun in a folder without `run.json` must not take an earlier release's checkpoints.
 
+## A second release with mistakes
+
+`judged_for` is 1 in a run that 0.8.0 began or judged. Such a run gets only the two later checks, and keeps its quirks. Judging it anew would have read the models of 0.8.0 with the quirks of 0.7.1.
+
+- A branch that 0.8.0 began is compared with its `origin.toml` for [shifted trains](first-twins.md).
+- A run that began before 0.8.0, as its salt shows, is checked for [hubs](bugs/834-hub-passes-the-judgement.md). So is a lost origin whose text has no `copy_id`, though without its stimuli.
+- A branch also takes these two reasons from its origin. If that is gone, a mistake of the origin's origin stays unknown, and so does a train that the origin shifted.
+
+A run of 0.8.0 that is no branch needs no look at its model. `own_salt` stays, since a branch with other trains has another digest.
+
 ## Options that lost
 
 | Option | Why not |

@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of bug 830, a silent twin's turn is as if none of its rates were 0. That is earlier than its turn in the origin, and can be before the first twin's.
 
-**Open.** Silence it with a rate of 1e-9, or give the twins equal delays. The stored key that [bug 794](794-changed-twin-shifts-the-others.md) needs should mend this too.
+**Fix.** The branch [stores the origin's first twins](../first-twins.md), so the present turns no longer count.
 
-**Test.** `test_a_silenced_twin_whose_rates_began_with_0_stays_behind_the_first` in `tests/cli/test_draws.py`, an expected failure.
+**Test.** The case `stepped` of `test_an_untouched_twin_keeps_its_train` in `tests/cli/test_branch_twins.py`.

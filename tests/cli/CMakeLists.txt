@@ -38,7 +38,7 @@ if(SPIKEMUX_SANITIZE)
 endif()
 # These are about input and folders, which one thread reads.
 if(SPIKEMUX_SANITIZE MATCHES thread)
-  leave_out(bad_input branch_keys copied_folders draws earlier_releases edge_rows doubtful_runs
+  leave_out(bad_input branch_keys branch_twins copied_folders draws earlier_releases edge_rows doubtful_runs
             folders_short_of_a_file foreign_files linked_folders machine_files migration mixed_models sampled_records
             tight_disks unusual_names)
 endif()

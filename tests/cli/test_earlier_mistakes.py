@@ -23,6 +23,9 @@ WRONG = {
     "populations": "two of its populations",
     "moved": "old position as its stream",
     "conductances": "iaf_cond_exp",
+    "hub": "iaf_cond_exp",
+    "hub-branch": "iaf_cond_exp",
+    "delayed-shifted": "shifted the train",
     "edges": "misread its edge file",
     "script-gain-branch": "divided learned weights",
     "lesion": "only one of its connections",
@@ -104,7 +107,18 @@ def test_the_first_command_of_a_wrong_run_needs_acceptance_too(lab, name):
 
 
 @pytest.mark.parametrize(
-    "name", ["plain", "small-weights", "script-mask", "script-mask-branch", "script-gain", "script-current"]
+    "name",
+    [
+        "plain",
+        "small-weights",
+        "script-mask",
+        "script-mask-branch",
+        "script-gain",
+        "script-current",
+        "delayed",
+        "delayed-silent",
+        "new-hub-branch",
+    ],
 )
 def test_a_right_run_goes_on_unasked_to_its_releases_record(lab, name):
     stored(lab, name)
@@ -148,6 +162,7 @@ def test_a_branch_with_a_biased_set_takes_its_own_command(lab):
     "name, options",
     [
         ("cut-branch", f"--set projection.0.gain=0.5 {ACCEPT}"),
+        ("delayed-silent", "--set stimulus.0.delay=2 --set stimulus.1.rate=0"),
         ("halved-gains", "--set projection.0.gain=2 --set projection.1.gain=0.5"),
         ("halved-repeat", "--model given.toml --set population.E.params.V_m=-60"),
     ],
@@ -161,6 +176,26 @@ def test_a_branchs_own_command_keeps_its_earlier_meaning(lab, name, options):
         lab.call(*command, *other, *LONGER, expect=2)
     lab.call(*command, *LONGER)
     assert lab.report("child")["record_digest"] == CONTINUED[name]
+
+
+def test_a_branch_with_a_shifted_train_takes_its_own_command_and_passes_its_reason_on(lab):
+    for name in "delayed", "delayed-shifted":
+        shutil.copytree(FOLDERS / name, lab.path / name)
+    stored(lab, "delayed-longer")
+    assert "shifted the train" in lab.call("resume", "run", *LONGER, expect=2).stderr
+    command = (
+        "branch",
+        "delayed",
+        "--out",
+        "delayed-shifted",
+        "--resume",
+        "--set",
+        "stimulus.0.delay=2",
+        *LONGER,
+    )
+    assert ACCEPT in lab.call(*command, expect=2).stderr
+    lab.call(*command, ACCEPT)
+    assert lab.report("delayed-shifted")["record_digest"] == CONTINUED["delayed-shifted"]
 
 
 def weights_of(lab, folder, kinds=("static_synapse", "stdp_synapse")):

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
 
 #include "simulator/model/document/model_file.hpp"
-#include "support/known_bugs.hpp"
 
 namespace spikemux::conversion {
 namespace {
@@ -55,8 +57,34 @@ TEST(EarlierConductances, StimuliOfOneNeuronAddUp) {
 TEST(EarlierConductances, AHubCountsWithAllOfItsSynapses) {
   const std::string wire = "[[projection]]\nsource = 'E'\nrule = 'pairwise_bernoulli'\nweight = 1000\n";
   ASSERT_TRUE(is_extreme(wire + "target = [1]\np = 1"));
-  SKIP_AS_OPEN_BUG(834, !is_extreme(wire + "target = 'E'\np = 'target_index < 1'"),
-                   "a hub counts with the mean number of synapses");
+  const std::string hub = wire + "target = 'E'\np = 'target_index == 777'";
+  EXPECT_TRUE(is_extreme(hub));
+  EXPECT_FALSE(is_extreme(hub, {"projection.0.weight=40"}));
+}
+
+TEST(EarlierConductances, AHubOfAnEdgeFileCountsWithItsOwnWeights) {
+  const auto with_hub = [](int weight) {
+    const std::filesystem::path file = testing::TempDir() + fmt::format("hub-{}.csv", getpid());
+    std::ofstream rows(file);
+    rows << "source,target,weight,delay\n1,5000,1000,1\n";
+    for (int source = 1; source <= 1000; ++source) rows << source << ",9," << weight << ",1\n";
+    rows.close();
+    const bool found =
+        is_extreme(fmt::format("[[projection]]\nrule = 'from_file'\nfile = '{}'", file.string()));
+    remove(file);
+    return found;
+  };
+  EXPECT_TRUE(with_hub(-1000));
+  EXPECT_FALSE(with_hub(10));
+}
+
+TEST(EarlierConductances, AParrotMayBeTheHub) {
+  const std::string relay = R"(
+projection = [{ source = "E", target = "P", rule = "pairwise_bernoulli", p = "target_index == 7" },
+              { source = "P", target = "E", rule = "fixed_indegree", indegree = 1, weight = 100 }]
+)";
+  EXPECT_TRUE(is_extreme(relay, {"population.P.size=100"}));
+  EXPECT_FALSE(is_extreme(relay, {"population.P.size=100", "projection.0.p=0.01"}));
 }
 
 }  // namespace

@@ -159,7 +159,7 @@ Manifest judged(const Path& folder, Manifest manifest) {
   const Path copy = model_folder(folder);
   if (manifest.is_earlier()) {
     judge(folder, manifest);
-  } else if (!manifest.is_judged()) {
+  } else if (needs_judgement(manifest)) {
     add_mistakes(folder, {sim::load_document(copy / manifest.name_of(launch::model_name), {}), copy},
                  manifest);
   }

@@ -2,33 +2,14 @@
 
 #include <numeric>
 
+#include "launch/conversion/drawn_connections.hpp"
 #include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/dynamics/input/projection_needs.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/branches/lineage.hpp"
-#include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::conversion {
 namespace {
-
-using BatchTest = std::function<bool(const sim::ConnectionBatch&, std::span<const SourceId> targets)>;
-
-/// Draws one projection's connections onto some ascending neurons, until a batch passes the test.
-bool any_batch(const sim::Model& model, std::size_t projection, std::span<const SourceId> targets,
-               const BatchTest& test) {
-  constexpr std::size_t at_once = 256;
-  sim::Model alone = model;
-  alone.projections = {model.projections[projection]};
-  const sim::Wiring wiring(alone,
-                           [&](SourceId neuron) { return std::ranges::binary_search(targets, neuron); });
-  bool is_found = false;
-  for (std::size_t first = 0; first < targets.size() && !is_found; first += at_once) {
-    const auto some = targets.subspan(first, std::min(at_once, targets.size() - first));
-    wiring.draw(some, sim::Detail::all,
-                [&](const sim::ConnectionBatch& batch) { is_found = is_found || test(batch, some); });
-  }
-  return is_found;
-}
 
 bool has_too_few_rows(const sim::Model& model, std::size_t projection, const sim::SetWeights& set) {
   if (!set.are_columns) return false;

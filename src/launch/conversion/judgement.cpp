@@ -13,7 +13,9 @@
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/changed_model.hpp"
 #include "simulator/changes/edit.hpp"
+#include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/twin_trains.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/gain_parts.hpp"
 
@@ -137,15 +139,22 @@ sim::Model after_edits(const StoredRun& run,
 }
 
 bool had_extreme_conductances(const StoredRun& run) {
-  bool found = has_extreme_conductances(run.model) ||
-               (run.model.origin && has_extreme_conductances(run.model.origin->model));
+  KnownFans known;
+  bool found = has_extreme_conductances(run.model, known) ||
+               (run.model.origin && has_extreme_conductances(run.model.origin->model, known));
   if (run.manifest.has_changes()) {
     after_edits(run, [&](const sim::Model& model, const sim::Edit& /*edit*/) {
-      found = found || has_extreme_conductances(model);
+      found = found || has_extreme_conductances(model, known);
     });
   }
   return found;
 }
+
+constexpr std::string_view of_conductances =
+    "in releases up to 0.7.1, the errors of iaf_cond_exp may have passed their bound under input as strong "
+    "as this model's";
+constexpr std::string_view of_trains =
+    "in release 0.8.0, a branch that changed one Poisson twin shifted the train of another";
 
 struct Mistake {
   std::string_view reason;
@@ -171,9 +180,7 @@ constexpr Mistake mistakes[] = {
      [](const StoredRun& run) { return ignores_a_rescale(run.model); }},
     {"in releases up to 0.7.1, two of its populations got the same random numbers",
      [](const StoredRun& run) { return shares_random_numbers(run.model); }},
-    {"in releases up to 0.7.1, the errors of iaf_cond_exp may have passed their bound under input as strong "
-     "as this model's",
-     had_extreme_conductances},
+    {of_conductances, had_extreme_conductances},
 };
 
 sim::Quirks quirks_of_edits(const StoredRun& run) {
@@ -227,9 +234,7 @@ std::string reason_of(const sim::QuirkText& quirk) {
   return fmt::format("in releases up to 0.7.1, {}", quirk.effect);
 }
 
-}  // namespace
-
-void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest) {
+void add_mistakes_up_to_0_7_1(const Path& folder, const StoredText& text, Manifest& manifest) {
   constexpr std::string_view of_redraws = "0.7.0 drew biased values from a redraw inside a redraw";
   const Manifest stored = manifest;
   const StoredRun run = {folder, stored, text, model_as_run(text, stored), judged_origin(folder, stored)};
@@ -264,6 +269,48 @@ void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest
     return undid_a_scripts_weights(run.model, {at}) || divided_by_an_idle_gain(run.model, {at}) ||
            (run.model.projections[at].gain == 0 && run.model.origin->model.projections[at].gain != 0);
   });
+}
+
+bool began_before_0_8(const Manifest& manifest) { return manifest.salt < 80; }
+
+bool has_iaf_cond_exp(const toml::table& document) {
+  const toml::array* populations = document["population"].as_array();
+  return populations != nullptr &&
+         std::any_of(populations->begin(), populations->end(),
+                     [](const toml::node& each) { return each.at_path("model") == "iaf_cond_exp"; });
+}
+
+/// For a run that 0.8.0 has begun or judged. Its judgement of conductances missed hubs.
+void add_mistakes_of_0_8_0(const Path& folder, const StoredText& text, Manifest& manifest) {
+  const Manifest stored = manifest;
+  const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
+  for (const std::string_view reason : {of_conductances, of_trains}) {
+    if (origin && origin->earlier_results.find(reason) != std::string::npos)
+      add_reason(reason, true, manifest);
+  }
+  const auto model = [&] { return launch::as_stored(text.model(stored.quirks), text.copy, stored); };
+  if (began_before_0_8(stored)) {
+    if (has_iaf_cond_exp(text.document) && had_extreme_conductances({folder, stored, text, model(), origin}))
+      add_reason(of_conductances, true, manifest);
+    return;
+  }
+  const toml::table origins_text = sim::load_document(text.copy / sim::origin_name, {});
+  const bool has_lost_old_origin = !origin && !origins_text.contains(sim::copy_mark_key);
+  if (has_lost_old_origin && has_iaf_cond_exp(text.document) &&
+      has_extreme_conductances(model().origin->model))
+    add_reason(of_conductances, true, manifest);
+  if (sim::has_shifted_train(origins_text, stored.quirks, text.document, stored.origin.value().step))
+    add_reason(of_trains, true, manifest);
+}
+
+}  // namespace
+
+bool needs_judgement(const Manifest& manifest) {
+  return !manifest.is_judged() && (manifest.judged_for == 0 || began_before_0_8(manifest) || manifest.origin);
+}
+
+void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest) {
+  (manifest.judged_for == 0 ? add_mistakes_up_to_0_7_1 : add_mistakes_of_0_8_0)(folder, text, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

@@ -1,6 +1,6 @@
-// The one place that says which known mistakes of the releases up to 0.7.1 have touched a stored run.
+// The one place that says which known mistakes of earlier releases have touched a stored run.
 //
-// A further mistake is a sim::Quirk if it lies in what a model's text means, and otherwise a row of the table
+// A further mistake is a sim::Quirk if it lies in what a model's text means, and otherwise a check
 // in judgement.cpp. With either, launch::known_mistakes goes up. See journal/one-judgement.md.
 #pragma once
 
@@ -8,8 +8,11 @@
 
 namespace spikemux::conversion {
 
-/// Gives the manifest its `quirks`, and adds to its `earlier_results`. It only reads `folder`. Throws
-/// InputError if `text` is not the run's model.
+/// False if run.json alone shows that there is nothing to add.
+bool needs_judgement(const launch::Manifest& manifest);
+
+/// Gives a manifest that needs it its `quirks`, and adds to its `earlier_results`. It only reads `folder`.
+/// Throws InputError if `text` is not the run's model.
 void add_mistakes(const Path& folder, const StoredText& text, launch::Manifest& manifest);
 
 }  // namespace spikemux::conversion

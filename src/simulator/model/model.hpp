@@ -235,6 +235,8 @@ struct Model {
   std::vector<Population> populations;
   std::vector<Projection> projections;
   std::vector<Stimulus> stimuli;
+  /// These send nothing, but come before all Poisson twins, in this order. See branches/twin_trains.hpp.
+  std::vector<Stimulus> first_twins;
   std::vector<Recorder> recorders;
   bool is_branch = false;                     ///< Then its state may come from steps with other parameters.
   std::shared_ptr<const OriginModel> origin;  ///< Those of a branch's first checkpoint: see lineage.hpp.

@@ -1,7 +1,7 @@
-"""Makes the folders beside it: runs that 0.7.1 and earlier releases got wrong, and like ones that are right.
+"""Makes the folders beside it: runs that 0.8.0 and earlier releases got wrong, and like ones that are right.
 
 Usage: make.py RELEASES [NAME...]. With names, it replaces only those folders.
-RELEASES is a folder that has 071/bin/spikemux and src071/python, and the same for 070 and 051.
+RELEASES is a folder that has 071/bin/spikemux and src071/python, and the same for 080, 070 and 051.
 continued.json gets the digests of each record after its own release has gone on to 60 ms.
 """
 
@@ -189,9 +189,25 @@ def make_all():
         )
 
 
+def make_those_of_080():
+    run("080", "delayed", NEURONS + MODELS["twins"])
+    for name, changes in [("shifted", ["0.delay=2"]), ("silent", ["0.delay=2", "1.rate=0"])]:
+        words = [f"--set=stimulus.{each}" for each in changes]
+        call("080", "branch", "delayed", "--duration", "30", *words, out=f"delayed-{name}")
+    call("080", "branch", "delayed-shifted", "--duration", "35", out="delayed-longer")
+    hub = 'source = "E"\ntarget = "S"\nrule = "pairwise_bernoulli"\np = "target_index < 1"\nweight = 2e4\n'
+    run("071", "hub", NEURONS + population("S", "", "iaf_cond_exp") + "[[projection]]\n" + hub)
+    call("080", "branch", "hub", "--duration", "30", out="hub-branch")
+    call("080", "run", "model.toml", "--resume", "--duration", "30", out="hub")
+    call("080", "run", "model.toml", "--threads", "1", out="new-hub")
+    call("080", "branch", "new-hub", "--duration", "30", out="new-hub-branch")
+    del made_by["new-hub"]
+
+
 with tempfile.TemporaryDirectory() as scratch:
     os.chdir(scratch)
     make_all()
+    make_those_of_080()
     continued = {}
     for name, release in made_by.items():
         if name in (sys.argv[2:] or made_by):

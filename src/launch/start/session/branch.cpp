@@ -321,6 +321,7 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     other.emplace(named, *there);
     inheritance = sim::inheritance_from(other->copy(), other->model(), 0);
   }
+  inheritance->keeps_trains = !stored.model().first_twins.empty();
   const bool has_duration = sets_duration(request);
   inherit(request, *inheritance, stored);
   // The command means what it meant to the release that began the branch.

@@ -5,11 +5,10 @@
 #include <vector>
 
 #include "simulator/dynamics/drive/poisson.hpp"
-#include "simulator/model/model.hpp"
+#include "simulator/model/stimulus_values.hpp"
 
 namespace spikemux::sim {
 
-RandomKey stimulus_key(const Model& model, const Stimulus& stimulus, Purpose purpose);
 /// The draws of a current count their steps from this one.
 Step first_noise_step(const Stimulus& stimulus);
 
@@ -21,22 +20,6 @@ struct StimulusSynapses {
   std::vector<Step> delays;
   Step min_delay = max_step;
   Step max_delay = 0;
-};
-
-/// The delays that count for some targets, by the Stimulus::earlier_twins. Empty without those.
-class TwinsDelays {
- public:
-  TwinsDelays() = default;
-  TwinsDelays(const Model& model, const Stimulus& stimulus, std::span<const SourceId> targets);
-
-  bool empty() const { return delays_.empty(); }
-  bool differ() const { return delays_.size() > 1; }
-  std::optional<Step> operator[](std::size_t nth) const {
-    return empty() ? std::nullopt : std::optional(delays_[differ() ? nth : 0]);
-  }
-
- private:
-  std::vector<Step> delays_;
 };
 
 /// The step whose Poisson count arrives in `step`. It is the same unless a twin's delay counts, so that

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "simulator/model/document/document.hpp"
+#include "simulator/model/sections/sections.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
@@ -37,6 +37,15 @@ void retire_stream(toml::table& stimulus, const std::vector<toml::table*>& all) 
   std::int64_t unused = 0;
   while (taken.contains(unused)) ++unused;
   stimulus.insert_or_assign("stream", unused);
+}
+
+void list_passed_streams(const std::vector<toml::table*>& stimuli, toml::table& document) {
+  toml::array passed;
+  for (const toml::table* each : stimuli) {
+    const auto own = (*each)["stream"].value_or(std::int64_t{0});
+    if (own > std::ssize(stimuli) && own == stream_of_draws(*each)) passed.push_back(own);
+  }
+  if (!passed.empty()) document.insert(passed_streams_key, std::move(passed));
 }
 
 }  // namespace
@@ -74,13 +83,13 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
   }
 }
 
-void pass_new_streams_to_draws(const Path& origins_model, toml::table& document) {
+void pass_new_streams_to_draws(toml::table& origin, toml::table& document) {
   const std::vector<toml::table*> now = sections_of(document, "stimulus");
   for (toml::table* stimulus : now) {
     if (!has_written_stream_beside_draws(stimulus)) retire_stream(*stimulus, now);
   }
+  document.erase(passed_streams_key);
   if (std::ranges::none_of(now, has_written_stream_beside_draws)) return;
-  toml::table origin = load_document(origins_model, {});
   const std::vector<toml::table*> ran = sections_of(origin, "stimulus");
   const std::set<std::int64_t> drawn = streams_of_draws(now);
   for (const auto& [before, at] : pair_sections("stimulus", ran, now)) {
@@ -96,6 +105,7 @@ void pass_new_streams_to_draws(const Path& origins_model, toml::table& document)
     }
     stimulus["draws"].as_table()->insert_or_assign("stream", stream);
   }
+  list_passed_streams(now, document);
 }
 
 }  // namespace spikemux::sim

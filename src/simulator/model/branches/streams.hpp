@@ -2,7 +2,6 @@
 #pragma once
 
 #include "simulator/model/document/document_difference.hpp"
-#include "spikemux/disk.hpp"
 
 namespace spikemux::sim {
 
@@ -14,6 +13,7 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
 /// Another `stream` asks for other noise, but `draws` would take its place. So they get it too, unless the
 /// branch has changed their stream as well. Throws InputError if other `draws` have it.
 /// A high `stream` that is only kept from the origin asks for nothing, and so becomes a low one.
-void pass_new_streams_to_draws(const Path& origins_model, toml::table& document);
+/// The document lists those that its `draws` have as `passed_streams`, so that a copy may get other `draws`.
+void pass_new_streams_to_draws(toml::table& origin, toml::table& document);
 
 }  // namespace spikemux::sim

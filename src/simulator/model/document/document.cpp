@@ -8,6 +8,7 @@
 #include "base/reading.hpp"
 #include "simulator/model/branches/inheritance.hpp"
 #include "simulator/model/branches/streams.hpp"
+#include "simulator/model/branches/twin_trains.hpp"
 #include "simulator/model/document/overrides.hpp"
 #include "simulator/model/document/toml_text.hpp"
 #include "spikemux/disk.hpp"
@@ -39,7 +40,10 @@ toml::table parse_document(std::string_view text, const Path& file, const ModelO
   } else {
     apply_overrides(overrides, document);
   }
-  if (overrides.inheritance) pass_new_streams_to_draws(overrides.inheritance->model, document);
+  if (!overrides.inheritance) return document;
+  toml::table origin = load_document(overrides.inheritance->model, {});
+  pass_new_streams_to_draws(origin, document);
+  if (overrides.inheritance->keeps_trains) keep_twins_trains(origin, overrides.quirks, document);
   return document;
 }
 

@@ -16,4 +16,7 @@ Model read_model(const toml::table& root, const std::filesystem::path& file, con
 /// Throws DiskError. Nothing is synced.
 void write_document(const toml::table& document, const std::filesystem::path& file);
 
+/// Only the neurons and the stimuli. Empty if a quirk says that no twin's delay counts for another.
+std::optional<Model> read_twins(const toml::table& root, Quirks quirks);
+
 }  // namespace spikemux::sim

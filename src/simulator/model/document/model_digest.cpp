@@ -144,6 +144,7 @@ Digest model_digest(const Model& model) {
   Digester add;
   add(model.seed, model.step_ms, model.synapse_types, model.populations, model.projections, model.stimuli);
   if (!model.recorders.empty()) add(model.recorders);
+  if (!model.first_twins.empty()) add(first_twin_key, model.first_twins);
   if (model.longest_tau_plus > 0) add(std::string_view("longest_tau_plus"), model.longest_tau_plus);
   return add.result();
 }

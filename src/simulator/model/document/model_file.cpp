@@ -72,12 +72,17 @@ double heap_bytes(const toml::node& node) {
   return bytes;
 }
 
-Model read_outline(const toml::table& root) {
-  const Table document(root, "the model", read_quirks(root));
+ModelDraft read_neurons(const Table& document) {
   ModelDraft draft;
   read_simulation(document, draft.model);
   read_synapse_types(document, draft);
   read_populations(document, draft);
+  return draft;
+}
+
+Model read_outline(const toml::table& root) {
+  const Table document(root, "the model", read_quirks(root));
+  ModelDraft draft = read_neurons(document);
   read_recorders(document, draft);
   return std::move(draft.model);
 }
@@ -87,8 +92,8 @@ Model read_outline(const toml::table& root) {
 Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
                  std::span<const Projection> surveyed) {
   const Table document(root, "the model", read_quirks(root).with(overrides.quirks));
-  document.allow_only(
-      {"simulation", "synapse_type", "population", "projection", "stimulus", "recorder", copy_mark_key});
+  document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder",
+                       copy_mark_key, first_twin_key, passed_streams_key});
   ModelDraft draft;
   draft.folder = file.parent_path();
   draft.model.quirks = document.quirks();
@@ -106,6 +111,15 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   draft.model.file = file;
   draft.model.parsed_bytes = heap_bytes(root);
   draft.model.digest = model_digest(draft.model);
+  return std::move(draft.model);
+}
+
+std::optional<Model> read_twins(const toml::table& root, Quirks quirks) {
+  const Table document(root, "the model", read_quirks(root).with(quirks).with({Quirk::shared_streams}));
+  if (document.quirks().has(Quirk::undelayed_twins)) return {};
+  ModelDraft draft = read_neurons(document);
+  read_stimuli(document, draft);
+  match_twins(document, draft.model);
   return std::move(draft.model);
 }
 

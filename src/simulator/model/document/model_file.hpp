@@ -27,6 +27,7 @@ struct Inheritance {
   std::set<Restart> restarts = {};           ///< What the branch does not take from the origin's state.
   std::vector<double> past_ranges = {};      ///< Of the origin's projections.
   std::set<std::size_t> idle_rescales = {};  ///< Those of them for which has_idle_rescale().
+  bool keeps_trains = true;                  ///< See twin_trains.hpp. A branch of 0.8.0 did not.
 };
 
 struct ModelOverrides {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "simulator/model/document/document_difference.hpp"
+
 namespace spikemux::sim {
 
 bool NameIndex::add(std::string_view name) {
@@ -29,12 +31,13 @@ std::size_t NameIndex::position_of(const Field& name) const {
 Stream StreamNumbers::read(const Table& section) {
   const auto field = section.find("stream");
   const auto stream = static_cast<Stream>(field ? field->whole_number(0, UINT32_MAX) : origins_.size());
-  if (stream > sections_ && section.find("draws") && !section.quirks().has(Quirk::ignored_streams) &&
+  const bool is_spent = passed_.contains(stream) && field && !is_from_option(field->node());
+  if (stream > sections_ && !is_spent && section.find("draws") &&
+      !section.quirks().has(Quirk::ignored_streams) &&
       section.get("draws").table().get("stream").whole_number(0, UINT32_MAX) != stream) {
     field.value_or(section).refuse(
         fmt::format("stream {0} would have no effect, since this {1} has draws; for other random numbers, "
-                    "set draws.stream "
-                    "to {0} instead",
+                    "set draws.stream to {0} instead, or else remove this key",
                     stream, section.key()));
   }
   const auto [entry, is_free] = origins_.emplace(stream, section.origin());

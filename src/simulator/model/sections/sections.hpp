@@ -1,6 +1,7 @@
 // Reads the sections of a model file, each into the model as far as it has been read.
 #pragma once
 
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -8,6 +9,10 @@
 #include "simulator/model/values/fields.hpp"
 
 namespace spikemux::sim {
+
+// Keys that `branch` writes at the top of a model.
+inline constexpr std::string_view first_twin_key = "first_twin";
+inline constexpr std::string_view passed_streams_key = "passed_streams";
 
 /// Gives the names of one section the positions 0, 1, ...
 class NameIndex {
@@ -32,7 +37,9 @@ class NameIndex {
 /// Reads the `stream` of each section of one kind, in their order.
 class StreamNumbers {
  public:
-  explicit StreamNumbers(std::size_t sections) : sections_(sections) {}
+  /// A branch has handed the `passed` ones on to `draws`, so they ask for nothing any more.
+  explicit StreamNumbers(std::size_t sections, std::set<Stream> passed = {})
+      : sections_(sections), passed_(std::move(passed)) {}
 
   /// Refuses one that is taken, since both sections would get the same random numbers. Also one that asks for
   /// new values, if `draws` would overrule it.
@@ -40,6 +47,7 @@ class StreamNumbers {
 
  private:
   std::size_t sections_;
+  std::set<Stream> passed_;
   std::unordered_map<Stream, std::string> origins_;
 };
 

@@ -5,6 +5,7 @@
 #include "simulator/model/sections/receptors.hpp"
 #include "simulator/model/values/values.hpp"
 #include "simulator/stimuli/ou_noise_generator.hpp"
+#include "simulator/stimuli/poisson_generator.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -191,6 +192,26 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   return stimulus;
 }
 
+Stimulus read_first_twin(const Table& table, const ModelDraft& draft) {
+  table.allow_only({"target", "neurons", "delay", "draws"});
+  table.get("draws");
+  Stimulus twin;
+  twin.model = &*std::ranges::find(stimulus_models(), PoissonGenerator::name, &StimulusModel::name);
+  const Population& population = draft.model.populations[draft.populations.position_of(table.get("target"))];
+  twin.targets = read_neuron_set(table.find("neurons"), population);
+  twin.draws = read_draws(table, draft.model.step_ms);
+  read_synapses(table, twin, draft.model.step_ms);
+  return twin;
+}
+
+std::set<Stream> read_passed_streams(const Table& document) {
+  std::set<Stream> streams;
+  if (const auto listed = document.find(passed_streams_key)) {
+    for (const Field& each : listed->elements()) streams.insert(each.whole_number(0, UINT32_MAX));
+  }
+  return streams;
+}
+
 }  // namespace
 
 void read_signal(const Table& table, const Model& model, Stimulus& stimulus) {
@@ -215,12 +236,14 @@ void make_signal(const Model& model, Stimulus& stimulus) {
 void read_stimuli(const Table& document, ModelDraft& draft) {
   NameIndex names("stimulus");
   const std::vector<Table> tables = document.tables("stimulus");
-  StreamNumbers streams(tables.size());
+  StreamNumbers streams(tables.size(), read_passed_streams(document));
   for (const Table& table : tables) {
     draft.model.stimuli.push_back(read_stimulus(table, draft));
     draft.model.stimuli.back().stream = streams.read(table);
     if (const auto name = table.find("name")) names.declare(*name);
   }
+  for (const Table& table : document.tables(first_twin_key))
+    draft.model.first_twins.push_back(read_first_twin(table, draft));
 }
 
 }  // namespace spikemux::sim

@@ -30,18 +30,6 @@ bool has_one_delay(const Stimulus& each) {
 }
 bool takes_sections_stream(const Distribution& value) { return !is_constant(value) && !value.draws; }
 
-/// The first step for which it draws spikes. Past max_step if there is none.
-std::int64_t first_drawing_step(const StimulusSignal& signal) {
-  constexpr std::int64_t never = std::int64_t{max_step} + 1;
-  const auto first_above = [](const Stretches& rates, double least) {
-    const auto found = std::ranges::find_if(rates, [&](const Stretch& each) { return each.value > least; });
-    return found == rates.end() ? +never : found->first;
-  };
-  if (const auto* spikes = std::get_if<PoissonSpikes>(&signal)) return first_above(spikes->rate_hz, 0);
-  const auto* spikes = std::get_if<ModulatedSpikes>(&signal);
-  return spikes == nullptr ? never : first_above(spikes->rate_hz, -std::abs(spikes->wave.amplitude));
-}
-
 StreamUse use_of(const Model& model, std::size_t position, Stream own, const std::optional<Draws>& given,
                  NeuronRange neurons, unsigned purposes) {
   const Draws draws = given.value_or(Draws{.stream = own});
@@ -136,25 +124,26 @@ std::int64_t first_possible_step(const Stimulus& stimulus) {
 /// changes it.
 void delay_twins(std::span<const StreamUse> uses, Model& model) {
   struct Twin {
-    std::tuple<std::int64_t, bool, Step, Digest> precedence;
+    TwinsTurn precedence;
     const StreamUse* use;
     std::shared_ptr<const Stimulus> copy = {};
     Digest delays() const { return std::get<Digest>(precedence); }
   };
+  const auto stimulus_of = [&, own = model.stimuli.size()](const StreamUse& use) -> Stimulus& {
+    return use.position < own ? model.stimuli[use.position] : model.first_twins[use.position - own];
+  };
   std::vector<Twin> twins;
   for (const StreamUse& use : uses) {
-    const Stimulus& each = model.stimuli[use.position];
-    // One that a branch has silenced keeps its turn, or the others' trains would shift.
-    const std::int64_t drawing = first_drawing_step(each.signal);
-    twins.push_back({{drawing > max_step ? first_possible_step(each) : drawing, !has_one_delay(each),
-                      shortest_delay(each.delay_ms, model.step_ms), digest_of_delays(model, each)},
-                     &use});
+    TwinsTurn turn = turn_of(model, stimulus_of(use));
+    if (const auto nth = static_cast<std::int64_t>(use.position) - std::ssize(model.stimuli); nth >= 0)
+      std::get<0>(turn) = nth - std::ssize(model.first_twins);
+    twins.push_back({turn, &use});
   }
   if (std::ranges::adjacent_find(twins, std::not_equal_to(), &Twin::delays) == twins.end()) return;
   std::ranges::sort(twins, {}, &Twin::precedence);
   for (auto twin = twins.begin(); twin != twins.end(); ++twin) {
     const StreamUse& own = *twin->use;
-    Stimulus& stimulus = model.stimuli[own.position];
+    Stimulus& stimulus = stimulus_of(own);
     twin->copy = std::make_shared<const Stimulus>(stimulus);
     bool differs = false;
     for (const Twin& earlier : std::span(twins.begin(), twin)) {
@@ -169,11 +158,10 @@ void delay_twins(std::span<const StreamUse> uses, Model& model) {
 }
 
 void delay_all_twins(std::vector<StreamUse> uses, Model& model) {
-  std::erase_if(uses, [&](const StreamUse& use) {
-    const StimulusSignal& signal = model.stimuli[use.position].signal;
-    const auto* modulated = std::get_if<ModulatedSpikes>(&signal);  // A shared train goes by its sending.
-    return modulated != nullptr ? modulated->is_shared : !std::holds_alternative<PoissonSpikes>(signal);
-  });
+  std::erase_if(uses,
+                [&](const StreamUse& use) { return !is_drawn_by_arrival(model.stimuli[use.position]); });
+  for (std::size_t position = model.stimuli.size(); const Stimulus& each : model.first_twins)
+    uses.push_back(use_of(model, position++, each.stream, each.draws, each.targets.range, 0));
   std::ranges::sort(uses, {}, [](const StreamUse& use) { return std::pair(use.stream, use.first); });
   for (auto first = uses.begin(), next = first; first != uses.end(); first = next) {
     std::int64_t end = first->end;
@@ -184,6 +172,31 @@ void delay_all_twins(std::vector<StreamUse> uses, Model& model) {
 }
 
 }  // namespace
+
+bool is_drawn_by_arrival(const Stimulus& stimulus) {
+  const auto* modulated =
+      std::get_if<ModulatedSpikes>(&stimulus.signal);  // A shared train goes by its sending.
+  return modulated != nullptr ? !modulated->is_shared
+                              : std::holds_alternative<PoissonSpikes>(stimulus.signal);
+}
+
+std::int64_t first_drawing_step(const StimulusSignal& signal, std::int64_t from) {
+  constexpr std::int64_t never = std::int64_t{max_step} + 1;
+  const auto first_above = [&](const Stretches& all, double least) {
+    const std::span<const Stretch> rates = from_step(all, from);
+    const auto found = std::ranges::find_if(rates, [&](const Stretch& each) { return each.value > least; });
+    return found == rates.end() ? +never : std::max(found->first, from);
+  };
+  if (const auto* spikes = std::get_if<PoissonSpikes>(&signal)) return first_above(spikes->rate_hz, 0);
+  const auto* spikes = std::get_if<ModulatedSpikes>(&signal);
+  return spikes == nullptr ? never : first_above(spikes->rate_hz, -std::abs(spikes->wave.amplitude));
+}
+
+TwinsTurn turn_of(const Model& model, const Stimulus& twin) {
+  const std::int64_t drawing = first_drawing_step(twin.signal);
+  return {drawing > max_step ? first_possible_step(twin) : drawing, !has_one_delay(twin),
+          shortest_delay(twin.delay_ms, model.step_ms), digest_of_delays(model, twin)};
+}
 
 void match_twins(const Table& document, Model& model) {
   if (!document.quirks().has(Quirk::shared_streams)) {
