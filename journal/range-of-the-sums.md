@@ -51,5 +51,5 @@ The rule's fixed point, `alpha` to the power of 1/(`mu` − 1), would be a guess
 
 ## What remains
 
-A sum that an earlier release saved after its overflow [still stops the run](bugs/771-old-overflowed-sum.md), unless the run has `sum_keys`. Such keys do not tell their grid, so wider sums take the rounded sum as it is.
+A sum that an earlier release saved after its overflow [still stops the run](bugs/771-old-overflowed-sum.md), also [on another grid](bugs/910-overflowed-sum-of-another-grid.md).
 For drawn weights, the limit holds 65,536 of the 99.9% quantile, and at least four of the largest possible draw.

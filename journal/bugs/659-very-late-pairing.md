@@ -10,4 +10,15 @@
 Their spikes and their memory stayed the same, but both got other weights, since some source is always silent for 560 ms. So the fix would change the bits of nearly every learning model, and every stored learning run would have to be refused or keep a quirk.
 That is worse than an error below 7e-13 of one step, so it was undone. No narrower fix is known: any pairing that is added changes the last digits of ordinary weights too, and a weight can reach 0 in any model that learns additively.
 
+**A second look** asked for a fix that changes only models whose error exceeds what the manual promises. There are none: the manual states the cut, and ordinary pairings differ more from NEST,
+since their exponentials are taken within 3e-12. These are the largest differences from NEST 3.11 after one pairing, with a `lambda` of 0.1 and a `tau_plus` of 20 ms:
+
+| `mu` | First weight | 63 lags up to the cut at 560 ms | 4 lags from 561 ms on |
+| ---: | ---: | ---: | ---: |
+| 0 | 0 | 1.1e-13, at 5 ms | 6.6e-14 |
+| 0.4 | 45 | 4.8e-13, at 9 ms | 3.0e-13 |
+| 0.4 | 2^-100 | 9.8e-26, at 5 ms | 6.0e-26 |
+
+The loss is large only beside a weight that is itself below about 1e-12 of a step. A later cut just for types that start there would change the bits of every additive model that learns from 0, and still miss weights that fall to 0.
+
 **Test.** `tests/cli/test_extreme_neurons.py`: `a_very_late_pairing_potentiates`, an expected failure.

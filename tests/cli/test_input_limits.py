@@ -115,6 +115,16 @@ def test_more_room_does_not_hide_that_an_earlier_release_saved_a_rounded_sum(lab
     assert "summed exactly" in done.stderr
 
 
+@pytest.mark.parametrize("name", ["overflowed-script", "overflowed-0.4.0"])
+@pytest.mark.parametrize("gain", [None, 1, 2])
+def test_a_rounded_sum_from_another_grid_stops_a_run_too(lab, name, gain):
+    shutil.copytree(ROOT / "tests/data/branches-0.7.1" / name, lab.path / "run")
+    branch = ("branch", "run", "--out", "branch", "--set", f"projection.0.gain={gain}")
+    for command in [branch, ("resume", "branch")] if gain else [("resume", "run")] * 2:
+        done = lab.call(*command, "--duration", 30, "--accept-earlier-results", expect=2)
+        assert "summed exactly" in done.stderr
+
+
 SMALL = """
 simulation = {{ duration_ms = 1.1, wiring = "{wiring}" }}
 population = [{{ name = "E", size = 100000, model = "iaf_psc_exp" }},

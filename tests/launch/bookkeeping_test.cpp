@@ -73,7 +73,7 @@ TEST(Manifest, KeepsWhatAConversionHasFoundOut) {
                           .salt = 0,
                           .earlier_results = "why",
                           .recordings_unknown_until = 3,
-                          .sum_keys = {1, 2},
+                          .sum_keys = {1, 2, 0x1p100},
                           .copy_digest = 4,
                           .origins_gains = 5};
   EXPECT_EQ(manifest_from(to_text(manifest)), manifest);

@@ -12,6 +12,8 @@
 
 namespace spikemux::conversion {
 
+inline bool began_before_0_8(const launch::Manifest& manifest) { return manifest.salt < 80; }
+
 /// Adds to the keys that all formats have what an earlier `text` implies without the model's files.
 launch::Manifest earlier_manifest(launch::Manifest common, std::string_view text);
 /// That text again, with the manifest's revision and options.

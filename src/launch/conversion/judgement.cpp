@@ -271,8 +271,6 @@ void add_mistakes_up_to_0_7_1(const Path& folder, const StoredText& text, Manife
   });
 }
 
-bool began_before_0_8(const Manifest& manifest) { return manifest.salt < 80; }
-
 bool has_iaf_cond_exp(const toml::table& document) {
   const toml::array* populations = document["population"].as_array();
   return populations != nullptr &&

@@ -10,6 +10,10 @@ namespace spikemux::sim {
 struct SumKeys {
   std::uint8_t own = 0;
   std::uint8_t origins = 0;  ///< In the checkpoint of a branch's first step.
+  /// That other grid's, where it exceeds the limit of the model's plain one. Infinite if it is not known.
+  double limit = 0;
+
+  SumKeys of_origin() const { return {origins, origins, limit}; }
   bool operator==(const SumKeys&) const = default;
 };
 

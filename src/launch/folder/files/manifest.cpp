@@ -57,8 +57,10 @@ Json json_of(const Manifest& manifest) {
   if (!manifest.earlier_results.empty()) json["earlier_results"] = manifest.earlier_results;
   if (manifest.recordings_unknown_until > 0)
     json["recordings_unknown_until"] = manifest.recordings_unknown_until;
-  if (manifest.sum_keys != sim::SumKeys())
+  if (manifest.sum_keys != sim::SumKeys()) {
     json["sum_keys"] = {manifest.sum_keys.own, manifest.sum_keys.origins};
+    if (std::isfinite(manifest.sum_keys.limit)) json["sum_limit"] = manifest.sum_keys.limit;
+  }
   if (!manifest.scripts_gains.empty()) json["scripts_gains"] = manifest.scripts_gains;
   if (manifest.copy_digest) json["copy_digest"] = hex(*manifest.copy_digest);
   if (manifest.origins_gains) json["origins_gains"] = hex(*manifest.origins_gains);
@@ -128,8 +130,9 @@ Manifest manifest_from(std::string_view text) try {
     manifest.barred_secrets.insert(from_hex(trace));
   manifest.earlier_results = json.value("earlier_results", "");
   manifest.recordings_unknown_until = json.value("recordings_unknown_until", Step());
+  const double unstated_limit = conversion::began_before_0_8(manifest) ? 0 : sim::infinity;
   if (const auto keys = json.find("sum_keys"); keys != json.end())
-    manifest.sum_keys = {keys->at(0), keys->at(1)};
+    manifest.sum_keys = {keys->at(0), keys->at(1), json.value("sum_limit", unstated_limit)};
   manifest.scripts_gains = json.value("scripts_gains", manifest.scripts_gains);
   manifest.copy_digest = digest_under("copy_digest", json);
   manifest.other_keys = other_keys_in(json, manifest);

@@ -40,10 +40,12 @@ sim::Model load_from(const Path& copy, const Manifest& manifest, std::span<const
                    copy, manifest);
 }
 
-/// Of the sums that were saved under those gains.
-std::uint8_t plane_bits_with(const std::map<std::size_t, sim::Gain>& gains, sim::Model model) {
+/// Notes that the sums were saved under those gains.
+void note_grid_with(const std::map<std::size_t, sim::Gain>& gains, sim::Model model, sim::SumKeys& keys) {
   for (const auto& [at, gain] : gains) model.projections[at] = with_gain(model, model.projections[at], gain);
-  return sim::plane_bits_for(sim::InputGrid(model).plain().planes());
+  const sim::InputGrid grid(model, sim::InputGrid::Extent::plain);
+  keys.own = sim::plane_bits_for(grid.planes());
+  keys.limit = std::max(keys.limit, grid.limit());
 }
 
 /// Private, like the run's own folder may be.
@@ -179,7 +181,7 @@ void StoredModel::copy_with_changes(const Path& folder, Step step) try {
   for (sim::Projection& each : model_.projections) {
     if (changed.learned_ranges.contains(each.type)) each.past_range = changed.learned_ranges.at(each.type);
   }
-  if (!changed.idle_gains.empty()) manifest_.sum_keys.own = plane_bits_with(changed.idle_gains, model_);
+  if (!changed.idle_gains.empty()) note_grid_with(changed.idle_gains, model_, manifest_.sum_keys);
 } catch (const std::filesystem::filesystem_error& error) {
   throw DiskError(error.what());
 }
@@ -204,7 +206,7 @@ void StoredModel::set_scripts_gains_apart() try {
     remove(copy_ / name);  // a link to the run's own file
     sim::write_document(document, copy_ / name);
   }
-  if (manifest_.sum_keys.own == 0) manifest_.sum_keys.own = plane_bits_with({}, model_);
+  if (manifest_.sum_keys.own == 0) note_grid_with({}, model_, manifest_.sum_keys);
   sim::Model model = sim::load_model(copy_ / model_name, overrides_of(manifest_), model_.projections);
   manifest_.copy_digest = model.digest;
   sim::keep_learned_ranges(model_);  // An idle gain was the room for the script's weights.

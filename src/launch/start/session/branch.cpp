@@ -271,7 +271,7 @@ void BranchPoint::pass_on(Manifest& branch, const sim::Model& model, bool accept
   branch.recordings_unknown_until = converted.recordings_unknown_until;
   const bool has_made_no_step = converted.origin && converted.origin->step == origin_->step;
   const std::uint8_t bits = has_made_no_step ? converted.sum_keys.origins : converted.sum_keys.own;
-  branch.sum_keys = {bits, bits};
+  branch.sum_keys = {bits, bits, converted.sum_keys.limit};
 }
 
 Digest BranchPoint::restarts(const Request& request) const {

@@ -113,7 +113,7 @@ void OriginSynapses::add_input(SourceId neuron, ByteReader& saved,
                                std::vector<std::vector<StepInput>>& inputs) const {
   std::vector<Sums> sums(population_of(origin_, neuron).ports);
   for (Sums& own : sums) {
-    read_stored_sums(grid_, branch_.sum_keys.origins, max_delay_steps, saved, [&](const StoredSum& sum) {
+    read_stored_sums(grid_, branch_.sum_keys.of_origin(), max_delay_steps, saved, [&](const StoredSum& sum) {
       planes_of(step_ + sum.ahead, sum.inhibitory, own)[sum.plane] += sum.value;
     });
   }

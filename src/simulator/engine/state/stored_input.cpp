@@ -62,22 +62,23 @@ void vouch_for_sums_from(double size, std::span<const KeyedRow> rows, std::span<
 
 std::uint8_t plane_bits_for(std::size_t planes) { return std::bit_width((planes - 1) | 1); }
 
-void read_stored_sums(const InputGrid& grid, std::uint8_t fixed_bits, Step max_delay, ByteReader& in,
+void read_stored_sums(const InputGrid& grid, SumKeys keys, Step max_delay, ByteReader& in,
                       const std::function<void(const StoredSum&)>& take) {
-  const unsigned shift = ahead_shift_for(grid, fixed_bits);
+  const unsigned shift = ahead_shift_for(grid, keys.own);
   const bool is_plain = grid.is_plain();
   std::vector<double> parts;
-  bool had_more_room = fixed_bits > 0;  // Such keys do not tell their grid.
+  bool had_more_room = false;
   while (const std::uint64_t key = in.varint()) {
     const std::uint64_t ahead = key >> shift;
-    const std::size_t plane = fixed_bits > 0 ? 0 : (key - (ahead << shift)) >> 1;
+    const std::size_t plane = keys.own > 0 ? 0 : (key - (ahead << shift)) >> 1;
     if (ahead == 0 || ahead > max_delay || plane >= grid.plain().planes())
       throw FormatError("a neuron's pending input does not fit the model");
     const StoredSum sum{static_cast<Step>(ahead), (key & inhibitory_bit) != 0, plane, in.get<double>()};
     had_more_room |= sum.value == 0;
     if (sum.value == 0) continue;
     // Earlier releases could save a plane that was no longer exact. That must stop even a run with more room.
-    if ((plane > 0 || !had_more_room) && !(std::abs(sum.value) < grid.plain().quanta()[plane] * 0x1p53)) {
+    const bool fitted = had_more_room || (keys.own > 0 && std::abs(sum.value) < keys.limit);
+    if ((plane > 0 || !fitted) && !(std::abs(sum.value) < grid.plain().quanta()[plane] * 0x1p53)) {
       take({sum.ahead, sum.inhibitory, 0, sum.inhibitory ? -grid.limit() : grid.limit()});
       continue;
     }
@@ -93,9 +94,9 @@ void read_stored_sums(const InputGrid& grid, std::uint8_t fixed_bits, Step max_d
   }
 }
 
-StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, std::uint8_t fixed_bits,
+StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, SumKeys keys,
                          PendingInput& input)
-    : geometry_(geometry), input_(input), grid_(grid), fixed_bits_(fixed_bits) {}
+    : geometry_(geometry), input_(input), grid_(grid), keys_(keys) {}
 
 bool StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
   queue_kept_rows(input_, worker, tile);
@@ -111,13 +112,12 @@ bool StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
       for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
         const std::size_t planes = block.settle(arrival);
         for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
-          const std::uint64_t key =
-              std::uint64_t{arrival - now} << ahead_shift_for(grid_, fixed_bits_) | sign;
+          const std::uint64_t key = std::uint64_t{arrival - now} << ahead_shift_for(grid_, keys_.own) | sign;
           // The other planes carry into the first.
           for (const double sum : std::span(block.sums_of(arrival, sign != 0, 0), neurons.size()))
             is_exact &= grid_.is_exact(0, sum);
           for (std::size_t plane = 0; plane < planes; ++plane)
-            rows.emplace_back(fixed_bits_ > 0 || !grid_.is_plain() ? key : key | plane << 1,
+            rows.emplace_back(keys_.own > 0 || !grid_.is_plain() ? key : key | plane << 1,
                               block.sums_of(arrival, sign != 0, plane), key_scratch);
         }
       }
@@ -130,7 +130,7 @@ bool StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
 }
 
 void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {
-  read_stored_sums(grid_, fixed_bits_, geometry_.max_delay, in, [&](const StoredSum& sum) {
+  read_stored_sums(grid_, keys_, geometry_.max_delay, in, [&](const StoredSum& sum) {
     input_.add_sum(worker, position, input_.now(worker) + sum.ahead, sum.inhibitory, sum.plane, sum.value);
   });
 }

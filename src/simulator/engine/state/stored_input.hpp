@@ -20,15 +20,14 @@ struct StoredSum {
 /// The bits that a stored sum's key has for the plane, on a grid of so many.
 std::uint8_t plane_bits_for(std::size_t planes);
 
-/// Passes on each of a neuron's sums, as one of the grid's. `fixed_bits` is from SumKeys.
-void read_stored_sums(const InputGrid& grid, std::uint8_t fixed_bits, Step max_delay, ByteReader& in,
+/// Passes on each of a neuron's sums, as one of the grid's.
+void read_stored_sums(const InputGrid& grid, SumKeys keys, Step max_delay, ByteReader& in,
                       const std::function<void(const StoredSum&)>& take);
 
 /// Of one port.
 class StoredInput {
  public:
-  StoredInput(const InputGeometry& geometry, const InputGrid& grid, std::uint8_t fixed_bits,
-              PendingInput& input);
+  StoredInput(const InputGeometry& geometry, const InputGrid& grid, SumKeys keys, PendingInput& input);
 
   /// Fills `neurons`, which has an element for each of the tile's. Returns whether all sums are exact.
   bool save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const;
@@ -43,7 +42,7 @@ class StoredInput {
   const InputGeometry& geometry_;
   PendingInput& input_;
   const InputGrid& grid_;
-  std::uint8_t fixed_bits_;
+  SumKeys keys_;
 };
 
 }  // namespace spikemux::sim
