@@ -25,7 +25,8 @@ and the first `resume` or `branch` stores the verdict: the reasons in `earlier_r
 - A run that began before 0.8.0, as its salt shows, is checked for [hubs](bugs/834-hub-passes-the-judgement.md). So is a lost origin whose text has no `copy_id`, though without its stimuli.
 - A branch also takes these two reasons from its origin. If that is gone, a mistake of the origin's origin stays unknown, and so does a train that the origin shifted.
 
-A run of 0.8.0 that is no branch needs no look at its model. `own_salt` stays, since a branch with other trains has another digest.
+A run of 0.8.0 that is no branch needs no look at its model.
+`own_salt` went up too. It first stayed, since other trains have another digest. But a new disk then kept the model that it had made from the origin, and refused to join a branch of 0.8.0.
 
 ## Options that lost
 

@@ -1,6 +1,7 @@
 """Runs of earlier releases meet new and old disks, and the commands that began them."""
 
 import errno
+import json
 import shutil
 
 import pytest
@@ -9,6 +10,7 @@ from earlier import (
     ACCEPT,
     CONTINUED,
     CONTINUED_BY_OWN_RELEASE,
+    DATA,
     DOUBT,
     earlier_model,
     files_of,
@@ -68,6 +70,22 @@ def test_another_list_loses_no_earlier_releases_save_unasked(lab, release, accep
         ]
         assert set(ends(runs)) == {status}
     assert lab.report()["first_step"] == 0
+
+
+@pytest.mark.parametrize("name, option", [("silent", "--set=stimulus.1.rate=0"), ("shifted", ACCEPT)])
+def test_a_new_disk_with_the_origin_joins_a_branch_that_has_no_first_twins(lab, name, option):
+    cluster = Cluster(lab, 2)
+    shutil.copytree(DATA / f"earlier-mistakes/delayed-{name}", lab.path / "run")
+    runs = []
+    for each, folder in enumerate(cluster.folders):
+        origin = shutil.copytree(DATA / "earlier-mistakes/delayed", lab.path / f"origin{each}")
+        words = ("--resume", "--set=stimulus.0.delay=2", option, "--duration", 60, "--processes", 2)
+        runs.append(
+            lab.start("branch", origin, "--out", folder, *words, *cluster.host_options(each), folder=folder)
+        )
+    assert set(ends(runs)) == {0}
+    digests = json.loads((DATA / "earlier-mistakes/continued.json").read_text())
+    assert lab.report()["record_digest"] == digests[f"delayed-{name}"]
 
 
 def test_a_refusal_leaves_a_shared_folder_as_it_was(lab):

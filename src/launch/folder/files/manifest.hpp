@@ -15,7 +15,7 @@ namespace spikemux::launch {
 
 inline constexpr int manifest_format = 5;
 /// Of a run that this release begins.
-inline constexpr std::uint64_t own_salt = 80;
+inline constexpr std::uint64_t own_salt = 81;
 /// Counts the releases that have mended wrong results since 0.7.1: see conversion/judgement.hpp.
 inline constexpr std::uint32_t known_mistakes = 2;
 

@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "launch/conversion/conversion.hpp"
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/files/change_file.hpp"
@@ -325,7 +326,7 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
   const bool has_duration = sets_duration(request);
   inherit(request, *inheritance, stored);
   // The command means what it meant to the release that began the branch.
-  const bool is_earlier = stored.manifest().salt != own_salt;
+  const bool is_earlier = conversion::began_before_0_8(stored.manifest());
   if (is_earlier) request.overrides.assignments = conversion::with_whole_gains(request.overrides.assignments);
   const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
   Manifest wanted = stored.manifest();
