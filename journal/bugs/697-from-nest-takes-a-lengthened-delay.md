@@ -1,4 +1,4 @@
-# Bug 697: `from_nest` takes a learning delay that was lengthened after `Connect`
+# Bug 697: `from_nest` took a learning delay that was lengthened after `Connect`
 
 **Found** in 0.7.1 as a lead of a model that had not written the code, in its test of scripts and the other clients.
 
@@ -6,9 +6,14 @@
 
 **Cause.** NEST forgets spikes that such a synapse still needs, as in [bug 367](367-lengthened-learning-delay.md). The model follows the learning rule.
 
-**Fix.** None; the bug is open. The statuses of the kernel, the neurons, the connection and its defaults were the same in both networks, so `from_nest` has nothing to refuse by. A `min_delay` below all delays would be a hint only in some networks, and also where nothing is wrong.
+**What failed.** No status tells how long a neuron keeps its spikes: those of the two networks differed only in timers and memory. To refuse every learning delay above `min_delay` would refuse most networks with drawn delays.
+`ignore_and_spike` would be the simplest way to make neurons fire in a trial, but of our models only `iaf_psc_delta` heeds it.
 
-**Test.** An expected failure in `tests/python/test_from_nest.py`, which needs NEST: `a_lengthened_learning_delay_gives_nests_spikes_or_is_refused`.
+**Fix.** `archiver_length` tells how many spikes a neuron holds. So a forked copy of NEST silences the network, and makes all neurons fire twice. Each target then fires at the last step at which it must still hold its first spike.
+One that has dropped it is refused. That is exact to the step, and the user's kernel and files stay as they are. If the copy fails or hangs, the network is refused too.
+The copy works on a new thread, since a fork does not copy OpenMP's team. NEST crashed there until OpenMP was told the number of threads again.
 
-**Second reading.** A model that had not written this built both networks in NEST 3.11. Their statuses differed only in timers and memory, and after 500 ms their weights were 1.22 and 0.59. NEST's source gives the neuron's longest delay to no status.
-So no exact refusal can go by statuses. That does not show that no fix is possible. `from_nest` could refuse every learning delay above `min_delay`, at the cost of many right networks, or try the network out in a forked copy of NEST. Neither was tried.
+**Cost.** Nothing where no learning delay is above `min_delay`. For a million synapses with 191 different delays, the trial took 10 s of the call's 41 s.
+No weight silences a `parrot_neuron`, so a learning synapse onto one is refused whenever its delay is above `min_delay`. NEST 3.10 and builds with MPI were not tried.
+
+**Tests.** `tests/python/test_from_nest_delays.py` runs with a stand-in, and also with NEST if that is installed. `test_from_nest.py` tries every neuron model in NEST.

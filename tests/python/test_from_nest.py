@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 import spikemux
-from known_bugs import demand, open_bug
 from spikemux.nest_rules.nodes import neuron_recordables, node_rules
 from spikemux.nest_rules.synapses import synapse_rules
 
@@ -457,7 +456,6 @@ def test_a_named_layer_keeps_its_positions_and_gives_the_spikes_of_nest(tmp_path
     assert own_spikes(model, tmp_path / "run") == nest_spikes(recorder, 60) != []
 
 
-@open_bug(697, "from_nest cannot see that a learning delay was lengthened after Connect")
 def test_a_lengthened_learning_delay_gives_nests_spikes_or_is_refused(tmp_path):
     neurons, recorder = nest.Create("iaf_psc_exp", 2, {"I_e": [3000.0, 600.0]}), nest.Create("spike_recorder")
     nest.Connect(*neurons, syn_spec={"synapse_model": "stdp_pl_synapse_hom", "weight": 50.0})
@@ -468,4 +466,33 @@ def test_a_lengthened_learning_delay_gives_nests_spikes_or_is_refused(tmp_path):
     except spikemux.UnsupportedError as refusal:
         assert "delay" in str(refusal)
     else:
-        demand(own_spikes(model, tmp_path / "run") == nest_spikes(recorder, 500))
+        assert own_spikes(model, tmp_path / "run") == nest_spikes(recorder, 500)
+
+
+@pytest.mark.parametrize("threads, step", [(1, 0.1), (3, 1.0)])
+@pytest.mark.parametrize("model", [name for name, rules in node_rules().items() if "V_m" in rules.carried])
+def test_a_learning_delay_is_refused_only_beyond_its_targets_longest_in_connect(
+    model, threads, step, tmp_path
+):
+    nest.set(local_num_threads=threads, resolution=step, data_path=str(tmp_path))
+    neurons, parrot = nest.Create(model, 3, {"V_m": -40.0}), nest.Create("parrot_neuron")
+    port = {"receptor_type": int("tau_syn" in node_rules()[model].carried)}
+    nest.Connect(nest.Create("poisson_generator", params={"rate": 900.0}), parrot)
+    nest.SetDefaults("static_synapse_hom_w", {"weight": 1e4})
+    nest.Connect(neurons + parrot, neurons, syn_spec={"synapse_model": "static_synapse_hom_w"} | port)
+    nest.SetDefaults("stdp_synapse", {"weight": -50.0, "Wmax": -90.0})
+    for nth, name in enumerate(["stdp_synapse", "stdp_synapse_hom", "stdp_pl_synapse_hom"]):
+        nest.Connect(
+            neurons + parrot, neurons[nth], syn_spec={"synapse_model": name, "delay": 2.0 + nth} | port
+        )
+    nest.Connect(nest.Create("voltmeter", params={"record_to": "ascii"}), neurons)
+    try:
+        synapse = nest.GetConnections(neurons[0], neurons[1], "stdp_synapse_hom")
+        for synapse.delay in 2.0, 3.0:
+            spikemux.from_nest()
+        synapse.delay = 3.0 + step
+        with pytest.raises(spikemux.UnsupportedError, match=r"lengthened.*node 2"):
+            spikemux.from_nest()
+    finally:
+        nest.data_path = "."
+    assert (nest.biological_time, synapse.weight, list(tmp_path.iterdir())) == (0, 1, [])

@@ -16,6 +16,7 @@ from ..nest_rules.synapses import by_receptor
 from ..program import PathLike
 from ..runs import plan
 from .connections import Connections, read_connections
+from .forgetting import check_learning_delays
 from .nodes import Nodes, read_nodes
 from .refusals import Refusals
 
@@ -49,6 +50,8 @@ def from_nest(
     _check_kernel(nest)
     nodes = read_nodes(nest, refusals)
     connections = read_connections(nest, nodes, refusals)
+    refusals.raise_if_any()
+    check_learning_delays(nest, nodes, connections, refusals)
     refusals.raise_if_any()
 
     model = NestModel(duration_ms, step_ms=nest.resolution, seed=nest.rng_seed)

@@ -41,6 +41,7 @@ class Connections:
     """With NEST's ids."""
 
     edges: dict[SynapseKind, list[Rows]] = field(default_factory=lambda: defaultdict(list))
+    rules: dict[str, SynapseRules] = field(default_factory=dict)  # Of the models that are in use.
     drives: list[Rows] = field(default_factory=list)  # From generators.
     recorded: set[int] = field(default_factory=set)
     # For each multimeter, its neurons.
@@ -58,7 +59,8 @@ def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections
         defaults = nest.GetDefaults(name)
         rules = originals.get(_fingerprint(defaults))
         unread = defaults["num_connections"]
-        for count, values in _query(nest, name, unread, nodes):
+        for part in in_parts(nest, name, unread, nodes):
+            count, values = len(part), part.get()
             # cont_delay_synapse_hpc has the fingerprint of static_synapse_hom_w, but weights of its own.
             if rules is None or ("weight" in values and "weight" in rules.common):
                 refusals.add(f"the synapse model {name}")
@@ -69,6 +71,7 @@ def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections
                     " (connect with stdp_synapse itself, or copy stdp_synapse_hom)"
                 )
                 break
+            connections.rules[name] = rules
             _check_values(name, rules, defaults, values, refusals)
             values = {"receptor": 0, **defaults, **values}  # What all connections share is in the defaults.
             keys = ["source", "target", "weight", "delay", "receptor", *rules.parameters]
@@ -87,8 +90,8 @@ def _fingerprint(defaults: Table) -> tuple[frozenset[str], int | None]:
     return frozenset(defaults), defaults.get("sizeof")
 
 
-def _query(nest: Any, name: str, total: int, nodes: Nodes) -> Iterator[tuple[int, Table]]:
-    """Numbers of connections and their values. In parts, since PyNEST makes a dict of each connection."""
+def in_parts(nest: Any, name: str, total: int, nodes: Nodes) -> Iterator[Any]:
+    """A model's connections in several SynapseCollections, since PyNEST makes a dict of each connection."""
     if total == 0:
         return
     size = nest.network_size
@@ -98,7 +101,7 @@ def _query(nest: Any, name: str, total: int, nodes: Nodes) -> Iterator[tuple[int
     for ids in (run[first : first + most] for run in runs for first in range(0, len(run), most)):
         found = nest.GetConnections(source=nest.NodeCollection(ids), synapse_model=name)
         if len(found) > 0:
-            yield len(found), found.get()
+            yield found
 
 
 def _check_values(name: str, rules: SynapseRules, defaults: Table, values: Table, refusals: Refusals) -> None:
