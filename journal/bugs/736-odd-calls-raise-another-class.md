@@ -1,12 +1,16 @@
-# Bug 736: some odd calls raise another class than in NEST
+# Bug 736: some odd calls raised another class than in NEST
 
 **Found** by the model that fixed [bug 730](730-value-errors-of-nest-are-missed.md), in its comparison of errors with NEST 3.11.
 
-**How it shows.** `nodes.set(V_m={"distribution": "normal"})` raises `NESTError`, and `KeyError` in NEST. For several connections that all lack the key, `get("U")` raises `KeyError`,
-where NEST gives `[]`. A script that catches such an error may take another path than in NEST.
+**How it showed.** `nodes.set(V_m={"distribution": "normal"})` raised `NESTError`, and `KeyError` in NEST. For several connections that all lack the key, `get("U")` raised `KeyError`,
+where NEST gives `[]`. A script that caught such an error could take another path than in NEST.
 
-**Cause.** NEST has no check for most of these arguments, so its outcome follows from how it happens to use them.
+**Cause.** NEST has no check for most of these arguments, so its outcome follows from how it happens to use them. Its `set`, for one, indexes whatever can be iterated.
 
-**Still open.** No fix was tried for these twenty calls.
+**Fix.** Of the twenty calls, 17 now end as in NEST. Three are refused: two matrices, whose outcome NEST leaves to NumPy, and a dimension that no layer has.
+We then compared about 135 neighbouring calls, which showed some 45 more such differences and [bug 915](915-a-label-beside-a-list.md). Those are mended or refused too.
 
-**Test.** An expected failure in `tests/python/test_nest_errors.py`: `an_odd_call_ends_as_in_nest_or_is_refused`, with the calls of `tests/data/pynest/errors_that_differ.txt`.
+Three of them stay as they were, since NEST raises and we do what they ask: `record_to` or one list of `spike_times` beside a list for each node, and `CollocatedSynapses` with arrays of ids.
+To raise there would only break scripts that work. The comparison is by examples, so yet other odd calls may differ.
+
+**Tests.** `tests/python/test_nest_errors.py` and `test_nest_calls.py`, with NEST's outcomes in `errors.txt` and `calls.txt` of `tests/data/pynest`.

@@ -17,7 +17,7 @@ LEARNING = "stdp_pl_synapse_hom"
 
 
 class StandIn:
-    """It holds the network in spikemux.nest, and keeps spikes for as long as NEST does after `connected_ms`."""
+    """spikemux.nest holds the network. This keeps spikes as long as NEST does after `connected_ms`."""
 
     __name__ = "nest"
 

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 import spikemux.nest
-from known_bugs import demand, open_bug
 from spikemux.nest.boundary import noting_refusals
 from test_nest_calls import fresh_kernel, result_of  # noqa: F401
 
@@ -17,7 +16,7 @@ def table(name):
     return dict(line.split("  -> ") for line in lines if can_plot or not re.search("[Pp]lot|_trace", line))
 
 
-ERRORS, DIFFERING = table("errors.txt"), table("errors_that_differ.txt")
+ERRORS = table("errors.txt")
 
 
 @pytest.fixture(autouse=True)
@@ -43,20 +42,13 @@ def test_a_mistake_raises_the_class_that_it_raises_in_nest(call):
     assert not refusals
 
 
-@open_bug(736, "an odd call raises another class than in NEST, or where NEST raises nothing")
-@pytest.mark.parametrize("call", DIFFERING)
-def test_an_odd_call_ends_as_in_nest_or_is_refused(call):
-    with noting_refusals() as refusals:
-        raised = classes_raised(call, spikemux.nest)
-    assert raised & {"SpikemuxError", "nothing"}
-    demand(refusals or DIFFERING[call] in raised, raised)
-
-
 @pytest.mark.parametrize(
     "call, named",
     [
         ("nest.CopyModel('iaf_psc_exp', 'own', {'V_m': nest.random.uniform()})", "the default of V_m"),
         ("nest.SetKernelStatus({'grng_seed': 1, 'dict_miss_is_error': False})", "dict_miss_is_error"),
+        ("nest.NodeCollection(np.array([[1]]))", "shape"),
+        ("nest.spatial.pos.n(5)", "dimension 5"),
     ],
 )
 def test_what_is_no_mistake_in_nest_is_refused(call, named):
@@ -65,8 +57,15 @@ def test_what_is_no_mistake_in_nest_is_refused(call, named):
     assert refusals
 
 
+@pytest.mark.parametrize(
+    "call", ["nest.CopyModel('iaf_psc_exp', 'own', {'V_m': M})", "a.set([{'V_m': M}] * 3)", "a.set(no=M)"]
+)
+def test_a_matrix_that_nest_leaves_to_numpy_is_refused(call):
+    with noting_refusals() as refusals, pytest.raises(spikemux.UnsupportedError, match="shape"):
+        result_of(f"M = np.ones((3, 2)); {call}", spikemux.nest)
+    assert refusals
+
+
 def test_the_stored_classes_are_those_of_nest():
     nest = pytest.importorskip("nest", minversion="3.11")
-    assert [
-        call for call, name in (ERRORS | DIFFERING).items() if name not in classes_raised(call, nest)
-    ] == []
+    assert [call for call, name in ERRORS.items() if name not in classes_raised(call, nest)] == []

@@ -10,11 +10,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .boundary import entries
-from .conversion import key_list, require_plain, to_json
-from .errors import Mistake, NESTError, WrongIndex, WrongType, WrongValue, missing_name, unsupported
+from .conversion import key_list, refuse_matrices, require_plain, to_json
+from .errors import (
+    Mistake,
+    NESTError,
+    WrongIndex,
+    WrongObject,
+    WrongSign,
+    WrongType,
+    WrongValue,
+    missing_name,
+    unsupported,
+)
 from .kernel import Kernel, changing_model, current
 from .layers import Layer
-from .node_status import get_values, keys_of, set_each, set_values, status_of
+from .node_status import as_indexed, get_values, keys_of, set_each, set_values, status_of
 from .nodes import Ids
 from .parameters import Parameter
 
@@ -140,7 +150,10 @@ class NodeCollection:
         keys = key_list(path[-1])
         if len(path) == 2:
             tables = get_values(kernel, ids, path[0])
-            for key in (key for key in keys if not isinstance(tables[0], Mapping) or key not in tables[0]):
+            if not isinstance(tables[0], Mapping):
+                error = WrongObject if isinstance(tables[0], str) else WrongType
+                raise error(f"{path[0]} is no dict, and so has no keys")
+            for key in (key for key in keys if key not in tables[0]):
                 raise missing_name(f"reading {key} within {path[0]}", is_in_nest=False)
             columns = {key: [table[key] for table in tables] for key in keys}
         else:
@@ -154,7 +167,11 @@ class NodeCollection:
         if len(self) == 0:
             return
         given = one_of(params, kwargs)
-        tables = [given] if isinstance(given, Mapping) else given
+        if isinstance(given, Mapping):
+            tables = [as_indexed(self._kernel, ids_of(self), given)]
+        else:
+            for table in (tables := given):
+                refuse_matrices(table)
         if len(tables) not in (1, len(self)):
             raise NESTError(f"set needs a dict for each of the {len(self)} nodes, not {len(tables)}")
         with changing_model():
@@ -204,16 +221,18 @@ def one_of(params: Any, keywords: Mapping[str, Any]) -> Mapping[str, Any] | list
     return tables
 
 
-def existing_ids(data: Any) -> Ids:
+def existing_ids(data: Any, if_negative: type[Mistake] = WrongSign) -> Ids:
     if not isinstance(data, NodeCollection):
         require_plain(data)
     ids = np.asarray(list(data) if isinstance(data, Iterable) and not hasattr(data, "__array__") else data)
+    refuse_matrices({"node ids": data})
     if ids.ndim != 1 or ids.dtype.kind not in "biuf":
         raise WrongType("node ids must be a flat list of integers")
     if ids.dtype.kind == "f" and (ids != np.floor(ids)).any():
         raise unsupported("node ids that are not whole numbers")
     if len(ids) > 0 and not 1 <= ids.min() <= ids.max() <= current().nodes.size:
-        raise NESTError(f"node ids must be from 1 to {current().nodes.size}")
+        error = if_negative if ids.min() < 0 else NESTError
+        raise error(f"node ids must be from 1 to {current().nodes.size}")
     return ids.astype(np.int32)
 
 

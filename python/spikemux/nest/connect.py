@@ -156,7 +156,7 @@ class Connector:
         synapse = self._catalog.synapse(given.pop("synapse_model", "static_synapse"))
         for key in given.keys() & {"receptor", "rport"}:
             raise unaccessed(f"{key} in a syn_spec, which calls it receptor_type")
-        common = synapse_rules()[synapse.original].common
+        common = (*synapse_rules()[synapse.original].common, "weight_recorder")
         for key in given.keys() & common:
             raise NESTError(f"all connections of {synapse.name} share {key}; use SetDefaults or CopyModel")
         with partly_done_if(lambda: np.ndim(given.get("synapse_label", 0))):  # Some may be right.

@@ -10,7 +10,7 @@ import numpy as np
 
 from ..nest_rules.values import RANGES
 from ..plain_values import refuse_units
-from .errors import NESTError, WrongObject, WrongType, unsupported
+from .errors import NESTError, WrongIndex, WrongKey, WrongObject, WrongType, unsupported
 from .parameters import Parameter
 
 
@@ -40,6 +40,20 @@ def by_position(value: Any) -> Any:
     if has_other_labels or isinstance(value, Mapping | Set):  # NEST asks for `value[0]`, and so on.
         raise unsupported(f"a {type(value).__name__} whose values go by label or have no order; give a list")
     return np.asarray(value) if hasattr(value, "__array__") else list(value)
+
+
+def require_entries(key: str, value: Any, members: int) -> None:
+    """In place of a number, NEST's `set` indexes even a text or a dict, before it sets anything."""
+    if isinstance(value, Mapping) or (isinstance(value, str) and len(value) < members):
+        error = WrongIndex if isinstance(value, str) else WrongKey
+        raise error(f"{key} must be a number, a Parameter or a list of numbers, not {value!r}")
+
+
+def refuse_matrices(values: Mapping[str, Any]) -> None:
+    """For the values of one node or model. What NEST makes of these depends on the version of NumPy."""
+    for key, value in values.items():
+        if isinstance(value, np.ndarray) and value.ndim > 1:
+            raise unsupported(f"an array of the shape {value.shape} as {key}")
 
 
 def without_labels(value: Any) -> Any:

@@ -35,6 +35,14 @@ class WrongKey(Mistake, KeyError):
     pass
 
 
+class WrongSign(Mistake, OverflowError):
+    pass
+
+
+class FailedCast(Mistake, RuntimeError):
+    pass
+
+
 class WrongObject(WrongType, AttributeError):
     """NEST does not check this type. It fails as it uses the object, with an AttributeError."""
 

@@ -18,8 +18,8 @@ from .backends import default_options, foreign_keys
 from .catalog import NestModel
 from .collection import NodeCollection, collection_of, ids_of, layer_of
 from .conn_spec import read_rule, uses_positions
-from .connect_arguments import check_syn_spec, read_ends
-from .conversion import as_reported, by_position, is_sequence, key_list, single, to_json
+from .connect_arguments import check_arrays_without_amount, check_collocated_arrays, check_syn_spec, read_ends
+from .conversion import as_reported, by_position, is_sequence, key_list, refuse_matrices, single, to_json
 from .devices import Devices, changed
 from .errors import (
     DynamicModuleManagementError,
@@ -113,6 +113,7 @@ def _require_single_values(model: NestModel, params: Any) -> None:
 def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
     if not isinstance(params, Mapping):
         raise WrongObject("a model's defaults must be given as a dict")
+    refuse_matrices(params)
     known, is_synapse = model.known_part(params), model.rules.role == "synapse"
     with partly_done_if(lambda: is_synapse and len(known) > 1):
         _set_known_defaults(model, known)
@@ -168,7 +169,7 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     values = {
         key: as_reported(key, found.defaults[key]) for key in found.rules.defaults() if key not in foreign
     }
-    names = None if keys is None else key_list(keys)
+    names = None if keys is None else key_list(keys if np.iterable(keys) else [keys])
     if found.rules.role != "synapse":
         values |= facts_of(found) | {"type_id": found.original}
     else:
@@ -273,6 +274,9 @@ def PrintNodes() -> None:
 
 def GetStatus(nodes_or_conns: Any, keys: Any = None, output: str = "") -> Any:
     size = len(nodes_or_conns)
+    if isinstance(keys, str) and size > 1:
+        column = tuple(nodes_or_conns.get(keys))
+        return to_json(column) if output == "json" else column
     names = [] if keys is None else key_list(keys)
     columns: Any = {} if size == 0 else nodes_or_conns.get(names) if names else nodes_or_conns.get()
     rows: list[Any] = [tuple(columns.values())] if size == 1 else list(zip(*columns.values(), strict=True))
@@ -292,6 +296,7 @@ def Connect(
 ) -> SynapseCollection | None:
     is_spatial = uses_positions(conn_spec, _syn_specs(syn_spec))
     layers = (layer_of(pre, WrongType), layer_of(post, WrongType)) if is_spatial else None
+    check_arrays_without_amount(conn_spec, syn_spec)
     rule = read_rule(conn_spec, is_spatial)
     are_arrays = rule["rule"] == "one_to_one" and not all(
         isinstance(each, NodeCollection) for each in (pre, post)
@@ -299,6 +304,8 @@ def Connect(
     sources, targets = read_ends(pre, post, are_arrays)
     if isinstance(syn_spec, Mapping):
         check_syn_spec(syn_spec, rule, (len(sources), len(targets)), are_arrays)
+    elif are_arrays:
+        check_collocated_arrays(_syn_specs(syn_spec), rule, len(sources))
     if are_arrays and return_synapsecollection:
         raise WrongValue("Connect cannot return the connections of arrays of ids")
     if are_arrays and not rule["allow_autapses"] and np.any(sources == targets):

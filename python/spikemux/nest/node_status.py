@@ -15,7 +15,7 @@ from ..nest_rules.nodes import PORT_LIST, UNSEEN_STATE, shares_train
 from . import ports
 from .backends import ALL_KEYS, foreign_keys
 from .catalog import NestModel
-from .conversion import by_position, is_sequence
+from .conversion import by_position, is_sequence, refuse_matrices, require_entries
 from .devices import Devices, recordables
 from .errors import Mistake, NESTError, WrongIndex, script_line, unaccessed, unsupported
 from .kernel import Kernel
@@ -124,6 +124,17 @@ def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
     return key in STATE and kernel.settings.step > 0 and not kernel.new_state.has_all(population, key)
 
 
+def as_indexed(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> Mapping[str, Any]:
+    """Of one dict for all nodes. If it has a list of numbers, NEST gives each node one letter of a label."""
+    defaults = kernel.nodes.creation_of(int(ids[0])).model.defaults
+    numbers = {key: by_position(values[key]) for key in values if isinstance(defaults.get(key), int | float)}
+    for key, value in numbers.items():
+        require_entries(key, value, len(ids))
+    if isinstance(values.get("label"), str) and any(map(is_sequence, numbers.values())):
+        return {**values, "label": list(values["label"])}
+    return values
+
+
 def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
     """A list has a value for each node, unless the node's value is itself a list."""
     values = {key: by_position(value) for key, value in values.items()}
@@ -137,6 +148,7 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
         if unknown := values.keys() - creation.model.known_part(
             values
         ):  # NEST raises once it has set one node.
+            refuse_matrices({key: values[key] for key in unknown})
             firsts = {key: each[:1] for key, each in lists.items()}
             _set_in_turn(kernel, creation, ids[part][:1], *map(creation.model.known_part, (own, firsts)))
             creation.model.check_keys({key: values[key] for key in values if key in unknown})
@@ -173,6 +185,8 @@ def _keys_by_node(model: NestModel, values: Table, nodes: int) -> list[str]:
             )
         if size < nodes or (size > nodes and not numbers):
             error = WrongIndex if model.known_part(lists).keys() & numbers else NESTError
+            if error is NESTError:
+                refuse_matrices(lists)
             raise error(f"{key} has {size} {'values' if key in numbers else 'lists'} for {nodes} nodes")
     return keys
 

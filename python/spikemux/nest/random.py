@@ -4,7 +4,7 @@ from numbers import Integral
 from typing import Any
 
 from ..plain_values import refuse_units
-from .errors import NESTError
+from .errors import FailedCast, NESTError
 from .laws import Law
 from .parameters import Parameter
 
@@ -24,7 +24,8 @@ def uniform(min: float = 0.0, max: float = 1.0) -> Parameter:
 
 def uniform_int(max: int) -> Parameter:
     if not isinstance(max, Integral) or max <= 0:
-        raise NESTError(f"a uniform_int Parameter needs an integer max > 0, not {max}")
+        error = NESTError if isinstance(max, Integral) else FailedCast
+        raise error(f"a uniform_int Parameter needs an integer max > 0, not {max}")
     return Parameter(
         lambda rng, places: rng.integers(max, size=places.size).astype(float),
         f"uniform_int({int(max)})",

@@ -1,11 +1,12 @@
 """`nest.spatial`: where nodes lie, and Parameters of their positions."""
 
 from dataclasses import dataclass
+from numbers import Integral
 from typing import Any
 
 from .boundary import entries
 from .conversion import is_sequence
-from .errors import NESTError, WrongType, WrongValue
+from .errors import FailedCast, NESTError, WrongType, WrongValue, unsupported
 from .parameters import Parameter
 from .places import AXES
 
@@ -45,15 +46,19 @@ class _Input(Parameter):
         super().__init__(lambda _, places: places[name], name)
 
 
+@entries
 class _Axes:
     def __init__(self, prefix: str, first: int = 0) -> None:
         self.x, self.y, self.z = axes = [_Input(prefix + axis) for axis in AXES]
         self._numbered = dict(enumerate(axes, first))
 
     def n(self, dimension: int) -> Parameter:
-        if dimension not in self._numbered:
-            raise NESTError(f"the dimension must be one of {sorted(self._numbered)}, not {dimension}")
-        return self._numbered[dimension]
+        if dimension in self._numbered:
+            return self._numbered[dimension]
+        if isinstance(dimension, Integral) and dimension > 0:  # NEST minds it only where it is used.
+            raise unsupported(f"the dimension {dimension}, which is not one of {sorted(self._numbered)}")
+        error = NESTError if isinstance(dimension, Integral) else FailedCast
+        raise error(f"the dimension must be one of {sorted(self._numbered)}, not {dimension}")
 
 
 class _Distance(_Input, _Axes):

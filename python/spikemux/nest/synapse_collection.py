@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from itertools import product
 from typing import Any, NoReturn
@@ -16,8 +16,17 @@ from .boundary import entries
 from .collection import OUTPUTS, as_output, one_of
 from .connect import MOST_LISTED
 from .connection_order import Order, Query
-from .conversion import by_position, is_sequence, key_list
-from .errors import NESTError, WrongIndex, WrongType, missing_name, partly_done_if, unsupported
+from .conversion import by_position, is_sequence, key_list, require_entries
+from .errors import (
+    NESTError,
+    UnknownName,
+    WrongIndex,
+    WrongType,
+    WrongValue,
+    missing_name,
+    partly_done_if,
+    unsupported,
+)
 from .kernel import Kernel, changing_model, current
 from .link_status import Rows
 from .links import Link
@@ -165,8 +174,9 @@ class SynapseCollection:
         return SynapseCollection(self._found, chosen if self._chosen is None else self._chosen[chosen])
 
     def __getattr__(self, key: str) -> Any:
-        if key.startswith("_") or key == "disconnect":
-            raise missing_name(f"{key} of these connections", is_in_nest=key in ("_datum", "disconnect"))
+        is_in_nest = key in ("_datum", "disconnect")
+        if is_in_nest or key.startswith("__") or key in self.__annotations__ or hasattr(type(self), key):
+            raise missing_name(f"{key} of these connections", is_in_nest)
         return self._distances() if key == "distance" else self.get(key)
 
     def _distances(self) -> list[float]:
@@ -203,6 +213,12 @@ class SynapseCollection:
     def get(self, keys: Any = None, output: str = "") -> Any:
         if len(self) == 0:
             return as_output({}, False, output, list, list) if keys is None or output in OUTPUTS else ()
+        if isinstance(keys, str) and len(self) > 1 and keys not in self._keys():
+            with suppress(UnknownName):  # NEST then gives an empty list.
+                self._refusal()(keys)
+            if output == "pandas":
+                raise WrongValue(f"these connections have no {keys}")
+            return as_output({keys: []}, True, output, list, list)
         columns = self._read(sorted(self._keys()) if keys is None else key_list(keys))
         result = as_output(columns, isinstance(keys, str), output, lambda: self._column("source"), list)
         return Status(result, self._refusal()) if keys is None and output not in OUTPUTS else result
@@ -236,6 +252,8 @@ class SynapseCollection:
             return
         values = {key: by_position(value) for key, value in given.items()} if links else {}
         known = [key for key in values if any(link_status.has_key(link, key) for link in links)]
+        for key in (key for key in known if isinstance(values[key], str | Mapping)):
+            require_entries(key, values[key], len(self))
         if is_listed := any(map(is_sequence, values.values())):
             with partly_done_if(lambda: known):
                 self._require_of_all(values)

@@ -1,7 +1,7 @@
 """Finds the neurons that would forget spikes which a learning synapse still needs.
 
-In NEST, a neuron keeps its spikes for the longest learning delay that Connect gave it, plus min_delay. A delay
-that was set later does not count. No status tells that time, so it is tried out in a forked copy of NEST.
+In NEST, a neuron keeps its spikes for the longest learning delay that Connect gave it, plus min_delay.
+A delay that was set later does not count. No status tells that time, so a forked copy of NEST tries it out.
 """
 
 import ctypes
