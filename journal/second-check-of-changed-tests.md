@@ -58,3 +58,27 @@ Any change of the library's disk calls or messages shifts a seed's history, so a
 
 With their fixes taken out, the test of [bug 557](bugs/557-posted-spikes-out-of-order.md) fails, and so do all three cases of that of [bug 642](bugs/642-sonata-drops-samples.md).
 So do the new tests of bugs 598 and 601.
+
+## From there to 0.8.0
+
+Another model, which had written none of them, read the changes from `18362e66` to `395cf31c`. Nobody has checked its two restorations.
+
+| What had become looser | What was done |
+| --- | --- |
+| With one cut link, the mock `mpi_cut` hung in `MPI_Comm_dup`, and no longer in the first gather. That is bug 823's case, but bug 709's was gone. | Both run now, and pass. |
+| The runaway weight of `test_nest_live.py` got a `lambda` of 1e60 in place of 1e30. The old time of failure was outdated, since that weight is now summed, and agrees with NEST's. | Both run now. With 1e30 the failure comes one spike later. |
+| With the stand-ins, `test_nest_status.py` lost its comparison of all keys with NEST's. Its other removed tests were of stand-ins only. | It is back, and demands that exactly the keys in the manual are lacking. |
+| `InheritedVotes` checked that votes are dropped, and then only that they count as outdated. The old moment was bug 785, but the simulation has its own copy of the new rule. | Handed to the fixer of that code, to test the function that drops them. |
+| The test that no slices begin under a small quota moved to `test_quotas.py`, with the same checks and more cases. But all of those have a quota that the system tells. | The code does less since bug 813, and bugs 618, 810 and 811 showed that. The missing case was handed to their fixer. |
+| The loops of `test_nest_parting.py` came with 100 turns, and were cut to 33 to fit a new limit of 100 changes. Beyond it, a killed script's run must now say that it lacks changes. | Not restored, since the limit is in the code and the manual. It is a weaker promise. |
+
+| Sound change | Why it is sound |
+| --- | --- |
+| Two calls left `test_nest_interface.py`. | They had demanded another class than NEST's. `errors.txt` has both, and NEST confirms them. |
+| `test_model_refusals.py` shares stream 4 in place of 1. | The old model is now valid for all three commands. The new one gets the refusal that the case is about. |
+| `test_whole_exports.py` seeks before it reads. | The export now moves the caller's position, as a new test demands. The whole text is still compared. |
+| Bug 710's expected failure became a test with secrets. | It demands two refusals and then the saved step. It does not cover a transport without a secret, and neither does the fix. |
+| `other_machines` of the promises gives a new secret to two disks of five. | Its claims are the same, and `a_list_that_leaves_out_most_disks_needs_a_new_secret` has the old case. |
+| Bug 698's expected failure now demands another count than NEST's. | That is a decision that it is no bug, and not a fix. The new count is exact, and worked out in the test. |
+| The tests of bug 477 did not change in this span. Before it, one that had demanded the bug was turned round. | It keeps its check of the first save, and adds the bound of 30 s. |
+| `test_quotas.py` does not run under sanitizers. | Nor did the file that its test came from. |

@@ -118,10 +118,14 @@ def test_only_the_node_that_mpi_cannot_reach_is_left_out(lab, node):
 
 
 @needs_mpi
-@pytest.mark.parametrize("nodes, end", [("abcd", "d"), ("abcdef", "e")])
-def test_an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out(lab, nodes, end):
+@pytest.mark.parametrize(
+    "nodes, end, is_late", [("abcd", "d", False), ("abcd", "d", True), ("abcdef", "e", True)]
+)
+def test_an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out(lab, nodes, end, is_late):
     for node, far in (("b", nodes.index(end)), (end, 1)):
-        mock = f"LD_PRELOAD={MOCKS}/libmpi_cut.so MOCK_CUT_FROM={far}"
+        mock = (
+            f"LD_PRELOAD={MOCKS}/libmpi_cut.so MOCK_CUT_FROM={far}" + is_late * " MOCK_CUT_SPARES_GATHERS=1"
+        )
         (lab.path / f"on-{node}").write_text(f"rm on-{node}; export {mock}")
     Job(lab, "--timeout", 20, nodes=nodes, plugin="pmix").goes_on_without(end)
 

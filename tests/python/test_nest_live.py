@@ -332,16 +332,17 @@ def test_a_learned_weight_needs_the_sign_of_its_own_wmax(bound, weight):
         nest.GetConnections(neuron, neuron).weight = weight
 
 
-def test_a_failure_comes_at_its_simulate_and_leaves_the_state_before_it():
+@pytest.mark.parametrize("rate, calls, failure_ms", [(1e30, 12, 24.9), (1e60, 11, 22.8)])
+def test_a_failure_comes_at_its_simulate_and_leaves_the_state_before_it(rate, calls, failure_ms):
     neuron, _ = driven_neuron()
-    nest.CopyModel(LEARNING, "runaway", {"lambda": 1e60, "mu": 2.0, "alpha": 0.0})
+    nest.CopyModel(LEARNING, "runaway", {"lambda": rate, "mu": 2.0, "alpha": 0.0})
     nest.Connect(neuron, neuron, syn_spec={"synapse_model": "runaway", "weight": 1.0})
-    for _ in range(11):
+    for _ in range(calls):
         nest.Simulate(2)
     potential = neuron.V_m
-    with pytest.raises(spikemux.InputError, match="at 22.8 ms"):
+    with pytest.raises(spikemux.InputError, match=f"at {failure_ms} ms"):
         nest.Simulate(2)
-    assert (nest.biological_time, neuron.V_m) == (22, potential)
+    assert (nest.biological_time, neuron.V_m) == (2 * calls, potential)
 
 
 @pytest.mark.usefixtures("ctrl_c_raises")

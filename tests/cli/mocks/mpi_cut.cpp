@@ -1,5 +1,6 @@
 // A rank whose fast network is down. MPI starts, since the starter has its own, but no message arrives.
-// With $MOCK_CUT_FROM, only the messages to that rank are lost, and only a later collective needs the link.
+// With $MOCK_CUT_FROM, only the messages to that rank are lost.
+// With $MOCK_CUT_SPARES_GATHERS, only a later collective needs the link.
 #include <dlfcn.h>
 #include <unistd.h>
 
@@ -26,7 +27,7 @@ extern "C" int MPI_Test(Word request, int* is_done, Word status) {
 }
 
 extern "C" int MPI_Allgather(Word own, Word count, Word type, Word gathered, Word each, Word kind, Word all) {
-  while (std::getenv("MOCK_CUT_FROM") == nullptr) pause();
+  while (std::getenv("MOCK_CUT_SPARES_GATHERS") == nullptr) pause();
   return reinterpret_cast<decltype(&MPI_Allgather)>(dlsym(RTLD_NEXT, "MPI_Allgather"))(
       own, count, type, gathered, each, kind, all);
 }
