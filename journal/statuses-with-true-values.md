@@ -21,6 +21,9 @@ JSON, NumPy and pandas turn it into plain text, or go by its hash. A tester's te
 The stand-ins are gone. A status and its copies hold only true values, and whatever they list can be used. That is the least harm: what stays wrong takes a copy and a script
 that passes over a missing key. Bug 528 is open for that.
 
+Later, each key got its value where that takes no simulation. `y_0` and `y_1` did not, although they are 0 at first: a script that compares a generator's statuses before and after `Simulate` would then be refused.
+Nor did `sizeof` and the ids of models, which depend on how NEST was built, or `port` and `thread_local_id`, which change as NEST orders its tables.
+
 These were rejected by reasoning, and not built.
 
 | Option | Why not |

@@ -12,8 +12,12 @@ given or refused.
 
 `pop` with a default stays silent, since scripts strip the keys that cannot be set with it.
 
-**Still open.** `dict(status)`, loops, JSON and pandas lack those keys. To index one there raises `KeyError`, but a script that allows for a missing key gets no refusal.
+**Second fix.** Keys whose value is a constant, or follows from the script, now have it. Among them are `node_uses_wfr`, `has_connections`, `target_thread`, ten of the kernel's, and `t_spike` before the first `Simulate`.
+
+**Still open.** [29 keys](../../docs/pynest-reference.md#keys-that-statuses-lack) remain, and 11 of `build_info`. Of the 29, 11 are state that the program does not report, and 18 describe NEST's own tables, memory and timers.
+`dict(status)`, loops, JSON and pandas lack them. To index one there raises `KeyError`, but a script that allows for a missing key gets no refusal.
 Stand-ins for the values were built and taken out again, since they did more harm. [The design](../statuses-with-true-values.md) has the options.
 
 **Test.** `tests/python/test_nest_status.py`: `a_key_that_only_nest_has_is_refused_by_name` and `a_status_has_the_count_of_spikes_of_its_time`.
-What remains is an expected failure there: `a_plain_copy_of_a_status_has_nests_key_or_refuses`.
+`tests/data/pynest/calls.txt` has NEST's values for the new keys. Where NEST is installed, `statuses_lack_only_the_keys_of_nest_that_the_manual_names` checks the list of the rest.
+What remains is an expected failure, which now asks for `t_spike` after a `Simulate`: `a_plain_copy_of_a_status_has_nests_key_or_refuses`.

@@ -103,7 +103,7 @@ def swallowing(call, then=""):
     "call, then, named",
     [
         ("nest.Create('hh_psc_alpha')", "", "the model hh_psc_alpha"),
-        ("nest.Create('iaf_psc_exp').t_spike", "raise SystemExit(0)", "reading t_spike of iaf_psc_exp"),
+        ("nest.Create('iaf_psc_exp').model_id", "raise SystemExit(0)", "reading model_id of iaf_psc_exp"),
         (
             "nest.Create('hh_psc_alpha')",
             "print(end='', flush=True); __import__('os')._exit(0)",

@@ -4,7 +4,9 @@ import contextlib
 import copy
 import json
 import pickle
+import re
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -68,6 +70,13 @@ def test_statuses_are_compared_by_their_values():
     assert nodes[0].get() != nodes[0].get() | {"V_m": 0.0}
 
 
+def simulated(*size):
+    nest.ResetKernel()
+    nodes = drawn(*size)
+    nest.Simulate(1)
+    return nodes
+
+
 QUESTIONS = [
     "status.get(key)",
     "key in status",
@@ -83,10 +92,11 @@ QUESTIONS = [
 @pytest.mark.parametrize(
     "status, key",
     [
-        (lambda: nest.GetStatus(drawn())[1], "t_spike"),
-        (lambda: nest.GetStatus(drawn(1))[0], "t_spike"),
+        (lambda: nest.GetStatus(simulated())[1], "t_spike"),
+        (lambda: nest.GetStatus(simulated(1))[0], "t_spike"),
         (lambda: nest.GetStatus(nest.Connect(drawn(), drawn(), return_synapsecollection=True))[0], "port"),
-        (lambda: drawn().get(), "t_spike"),
+        (lambda: simulated().get(), "t_spike"),
+        (lambda: drawn().get(), "model_id"),
         (lambda: nest.GetDefaults("static_synapse"), "sizeof"),
         (lambda: nest.Connect(drawn(), drawn(), return_synapsecollection=True).get(), "port"),
         (nest.GetKernelStatus, "time_communicate_prepare"),
@@ -151,14 +161,35 @@ def test_each_key_and_value_that_a_status_lists_can_be_used(loop):
 
 
 def test_a_script_can_strip_a_key_that_only_nest_has():
-    status = drawn().get()
+    status = simulated().get()
     status.pop("t_spike", None)
     assert "t_spike" not in dict(status)
 
 
+def statuses_in(simulator):
+    for model in nest.Models():
+        simulator.ResetKernel()
+        yield simulator.GetDefaults(model)
+        made = simulator.Create(model if model in nest.node_models else "iaf_psc_exp")
+        if model in nest.synapse_models:
+            simulator.Connect(made, made, syn_spec=model)
+        for _ in range(2):
+            yield (simulator.GetConnections() if model in nest.synapse_models else made).get()
+            simulator.Simulate(1)
+        yield simulator.GetKernelStatus()
+
+
+def test_statuses_lack_only_the_keys_of_nest_that_the_manual_names():
+    pairs = zip(statuses_in(pytest.importorskip("nest", minversion="3.11")), statuses_in(nest), strict=True)
+    manual = (Path(__file__).parents[2] / "docs/pynest-reference.md").read_text()
+    rows = re.findall(r"^\|.*\|(.*)\|$", manual.split("## Keys that statuses lack")[1].split("##")[0], re.M)
+    lacking = {key for real, own in pairs for key in set(real) - set(own)}
+    assert lacking == set(re.findall(r"`(\w+)`", "".join(rows)))
+
+
 @open_bug(528, "a plain copy of a status lacks NEST's other keys without a refusal")
 def test_a_plain_copy_of_a_status_has_nests_key_or_refuses():
-    status = nest.Create("iaf_psc_exp").get()
+    status = simulated().get()
     assert "V_m" in status
     with contextlib.suppress(spikemux.UnsupportedError):
         demand("t_spike" in dict(status))

@@ -22,7 +22,14 @@ BUILD_INFO: dict[str, Any] = {
     **{f"have_{part}": True for part in ("gsl", "threads")},
     **{f"have_{part}": False for part in ("boost", "hdf5", "mpi", "music", "sionlib")},
 }
-_SETTABLE = ("biological_time", "min_delay", "max_delay", "total_num_virtual_procs")
+_SETTABLE = (
+    "biological_time",
+    "min_delay",
+    "max_delay",
+    "total_num_virtual_procs",
+    "structural_plasticity_synapses",
+)
+MOST_TICS = 2**60 - 1  # Of a finite time in NEST.
 
 # The attributes that follow from the kernel's state.
 _DERIVED: dict[str, Callable[[Kernel], Any]] = {
@@ -38,6 +45,17 @@ _DERIVED: dict[str, Callable[[Kernel], Any]] = {
     "off_grid_spiking": lambda _: False,
     "prepared": lambda kernel: kernel.preparation is not None,
     "to_do": lambda _: 0,
+    "T_max": lambda kernel: kernel.settings.nest_ms(MOST_TICS // kernel.settings.step_us),
+    "T_min": lambda kernel: -get_attribute(kernel, "T_max"),
+    "max_num_syn_models": lambda _: 511,
+    "growth_factor_buffer_spike_data": lambda _: 1.5,
+    # Only what is refused here makes use of these.
+    "growth_curves": lambda _: ["gaussian", "linear", "sigmoid"],
+    "structural_plasticity_synapses": lambda _: {},
+    "stimulation_backends": lambda _: [],
+    "num_corrections": lambda _: 0,
+    "recv_buffer_size_secondary_events": lambda _: 0,
+    "send_buffer_size_secondary_events": lambda _: 0,
     "network_size": lambda kernel: kernel.nodes.size,
     "num_connections": lambda kernel: kernel.listing.total(kernel.connector.links),
     "num_processes": lambda _: 1,  # However many simulate, one script sees all nodes and all spikes.

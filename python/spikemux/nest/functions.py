@@ -171,9 +171,12 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     }
     names = None if keys is None else key_list(keys if np.iterable(keys) else [keys])
     if found.rules.role != "synapse":
-        values |= facts_of(found) | {"type_id": found.original}
+        values |= facts_of(found) | {"type_id": found.original, "global_id": 0, "thread": -1, "vp": -1}
+        if "record_to" in values:
+            values |= {"n_events": 0, "events": {"senders": np.empty(0), "times": np.empty(0)}}
     else:
         values |= {"synapse_model": model, "has_delay": True, "element_type": "synapse"}
+        values["requires_symmetric"] = False
         if names is None or "num_connections" in names:
             links = [link for link in kernel.connector.links if link.synapse is found]
             values["num_connections"] = kernel.listing.total(links)

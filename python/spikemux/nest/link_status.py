@@ -26,7 +26,9 @@ RECEPTOR_KEYS = ("receptor", "receptor_type", "rport")
 
 
 def keys_of(kernel: Kernel, link: Link) -> set[str]:
-    keys = {"source", "target", "synapse_model", "receptor", *link.values} - {"receptor_type"}
+    keys = {"source", "target", "synapse_model", "receptor", "target_thread", *link.values} - {
+        "receptor_type"
+    }
     return keys - set(SYNAPSE_STATE) if kernel.settings.step > 0 else keys
 
 
@@ -56,6 +58,9 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
     listed = kernel.listing.listed(link)
     if key in ("source", "target"):
         return (listed.sources if key == "source" else listed.targets)[rows]
+    if key == "target_thread":  # A neuron reaches the copy of a recorder that is on its own thread.
+        ends = listed.sources if link.roles == ("neuron", "spike_recorder") else listed.targets
+        return np.asarray(ends[rows] % kernel.settings.values["local_num_threads"])
     if key == "synapse_model":
         return np.full(len(rows), link.synapse.name)
     if key == "receptor":

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from ..errors import InputError
 from ..interrupts import uninterrupted
 from ..model import Table
-from ..nest_rules.nodes import PORT_LIST, UNSEEN_STATE, shares_train
+from ..nest_rules.nodes import PORT_LIST, UNSEEN_STATE, sends_spikes, shares_train
 from . import ports
 from .backends import ALL_KEYS, foreign_keys
 from .catalog import NestModel
@@ -25,17 +25,22 @@ from .parameters import Parameter
 from .status import Later, Status, refusal
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
+EMPTY_HISTORY = {"t_spike": -1.0, "post_trace": 0.0, "archiver_length": 0}
 
 
 def facts_of(model: NestModel) -> Table:
-    """What is the same for all nodes of a model."""
+    """What is the same for all new nodes of a model."""
     facts = {
         "model": model.name,
         "element_type": ELEMENT_TYPES.get(model.rules.role, "recorder"),
         "local": True,
+        "node_uses_wfr": False,
+        **(EMPTY_HISTORY if model.rules.role == "neuron" else {}),
     }
+    if model.rules.role == "generator" and not sends_spikes(model.original):
+        return facts | {"recordables": ["I"]}  # Also where a Connect would refuse to record it.
     if PORT_LIST in model.defaults:  # Those of a node follow its own list.
-        return facts | ports.facts(model, len(model.defaults[PORT_LIST]))
+        return facts | ports.facts(model, len(model.defaults[PORT_LIST])) | {"has_connections": False}
     return facts | ({"recordables": names} if (names := sorted(recordables(model))) else {})
 
 
@@ -88,7 +93,9 @@ def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:
     settings, offsets = kernel.settings, ids - creation.first_node
-    if key in creation.model.defaults and not _is_lost(kernel, key):
+    if _is_lost(kernel, key):
+        return None
+    if key in creation.model.defaults:
         if isinstance(creation, Neurons) and _is_in_run(kernel, creation, key):
             return list(kernel.state(creation, key, offsets).tolist())
         return creation.get(offsets, key, settings)
@@ -100,6 +107,8 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
         return list((ids % threads).tolist())
     if isinstance(creation, Neurons) and creation.ports and key in ports.facts(creation.model, 1):
         return [ports.facts(creation.model, count)[key] for count in creation.ports.counts[offsets].tolist()]
+    if isinstance(creation, Neurons) and creation.ports and key == "has_connections":
+        return list(creation.ports.connected[offsets].tolist())
     if key in (facts := facts_of(creation.model)):
         return [facts[key]] * len(ids)
     if creation.first_node not in kernel.recorders.of_node:
@@ -115,8 +124,8 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
 
 
 def _is_lost(kernel: Kernel, key: str) -> bool:
-    """NEST's spikes change the calcium, which is not simulated here, and currents that are not recorded."""
-    return key in ("Ca", UNSEEN_STATE) and kernel.settings.step > 0
+    """Spikes change these in NEST, and the program does not report them."""
+    return key in ("Ca", UNSEEN_STATE, *EMPTY_HISTORY) and kernel.settings.step > 0
 
 
 def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
