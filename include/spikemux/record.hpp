@@ -82,6 +82,8 @@ std::uint32_t format_of_mark(Disk& disk, const Path& folder);
 struct EpochProgress {
   Step saved = 0;
   Step stored = 0;  ///< By the names of its files, whatever has become of their contents.
+  bool is_copy =
+      false;  ///< Its mark shows that another folder came so far, or that it was put back from one.
 };
 
 EpochProgress progress_in_last_epoch(Disk& disk, const Path& run_folder);

@@ -13,10 +13,15 @@ inline bool are_enough_to_stay(std::size_t staying, std::size_t disks) {
   return staying > 1 && 2 * staying > disks;
 }
 
-/// Whether the disks that are left out would be enough for that among themselves. A lone disk needs a new
-/// secret as soon as it takes in another.
-inline bool leaves_rivals(std::size_t staying, std::size_t disks) {
-  return staying > 1 && staying < disks && are_enough_to_stay(disks - staying, disks);
+/// Whether the other disks would be enough for that among themselves.
+inline bool are_absent_ones_enough(std::size_t staying, std::size_t disks) {
+  return staying < disks && are_enough_to_stay(disks - staying, disks);
+}
+
+/// A newcomer works in an empty, old or copied folder. A lone disk needs no new secret until it takes one in.
+inline bool needs_new_secret(std::size_t staying, std::size_t disks, bool has_newcomers) {
+  return (staying > 1 && are_absent_ones_enough(staying, disks)) ||
+         (has_newcomers && !are_enough_to_stay(staying, disks));
 }
 
 }  // namespace spikemux

@@ -19,7 +19,9 @@ def take_snapshot(lab, folder):
 
 
 def put_back(lab, folder):
-    for entry in (lab.path / folder).iterdir():
+    """The folder, its `record` and all files keep their inodes."""
+    record = lab.path / folder / "record"
+    for entry in {*record.parent.iterdir(), *record.iterdir()} - {record}:
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
     shutil.copytree(lab.path / "snapshot", lab.path / folder, copy_function=os.link, dirs_exist_ok=True)
 

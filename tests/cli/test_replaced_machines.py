@@ -1,5 +1,6 @@
 """A machine is replaced, its successor saves and goes down, and the only other disk forgets that."""
 
+import os
 import shutil
 import socket
 import time
@@ -260,31 +261,70 @@ def test_nor_does_a_copy_of_three_disks_with_a_damaged_machine_file(lab):
     cluster.finish()
 
 
-@open_bug(841, "an original with a damaged machine file passes for a copy, so the run seems copied whole")
-def test_two_backups_need_a_new_secret_beside_an_original_with_a_damaged_machine_file(lab):
+def expect_demand(cluster):
+    runs = [cluster.resume(machine, "--duration", 90) for machine in cluster.all]
+    assert ends(runs) == [2] * len(runs) and REFUSAL in runs[0].log
+
+
+@pytest.mark.parametrize(
+    "damaged", [["run/machine-*"], ["run/machine-*", "run/record/saved*"], ["*/machine-*"]]
+)
+def test_two_backups_need_a_new_secret_beside_an_original_with_a_damaged_machine_file(lab, damaged):
     cluster = Cluster(lab, 3).run_until(50)
     for machine in (1, 2):
         shutil.copytree(lab.path / cluster.folders[machine], lab.path / f"backup{machine}")
         cluster.folders[machine] = f"backup{machine}"
-    (lab.path / "run/machine-0.json").write_text("damaged")
-    runs = [cluster.resume(machine, "--duration", 70) for machine in cluster.all]
-    statuses = ends(runs)
-    demand(statuses != [0] * 3, runs[0].log)
-    assert statuses == [2] * 3 and REFUSAL in runs[0].log
+    for pattern in damaged:
+        for file in lab.path.glob(pattern):
+            file.write_text("damaged")
+    expect_demand(cluster)
+    cluster.renew_secret().finish()
 
 
-@open_bug(822, "a machine that died before its mark goes on with one that was replaced before it")
-def test_one_that_died_in_the_recovery_of_a_successor_does_not_vouch_for_the_predecessor(lab, monkeypatch):
+@pytest.mark.parametrize("copy", [shutil.copy2, os.link])
+def test_files_that_are_copied_back_into_their_folder_take_no_step_back(lab, copy):
+    cluster = Cluster(lab, 2).run_until(50)
+    old = cluster.only(cluster.all)
+    shutil.copytree(lab.path / "run", lab.path / "backup", copy_function=copy)
+    cluster.folders[1] = "successor"
+    cluster.renew_secret().resume_until(70)
+    reboot(lab, cluster, cluster.all)
+    for entry in (lab.path / "run").iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    shutil.copytree(lab.path / "backup", lab.path / "run", copy_function=copy, dirs_exist_ok=True)
+    expect_demand(old)
+
+
+@pytest.mark.parametrize("old", [["empty", "disk1", "disk2"], ["disk1", "disk2"]])
+def test_one_that_died_in_the_recovery_of_a_successor_does_not_vouch_for_the_predecessor(
+    lab, monkeypatch, old
+):
     cluster = Cluster(lab, 3).run_until(50)
     cluster.folders[2] = "new2"
     crash_before_marks(cluster, Gates(lab, monkeypatch), "disk1", ["run", "new2"])
     cluster.folders[1] = "new1"
     cluster.resume_until(80)
-    saved = lab.status()["last_saved_step"]
     reboot(lab, cluster, cluster.all)
-    cluster.folders = ["empty", "disk1", "disk2"]
-    runs = [cluster.resume(machine, "--duration", 90) for machine in cluster.all]
-    demand(ends(runs) != [0] * 3 or lab.report("empty")["first_step"] >= saved, runs[0].log)
+    cluster.folders[-len(old) :] = old
+    expect_demand(cluster.only(cluster.all[-len(old) :]))
+
+
+def test_a_crash_between_marks_and_any_lost_disk_of_three_need_no_new_secret(lab, monkeypatch):
+    cluster = Cluster(lab, 3).run_until(50)
+    crash_before_marks(cluster, Gates(lab, monkeypatch), "disk1", ["run", "disk2"])
+    reboot(lab, cluster, cluster.all)
+    shutil.rmtree(lab.path / "run")
+    cluster.finish()
+
+
+def test_successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mark(lab, monkeypatch):
+    cluster = Cluster(lab, 3).run_until(50)
+    cluster.folders[1:] = ["second1", "second2"]
+    crash_before_marks(cluster.renew_secret(), Gates(lab, monkeypatch), "run", cluster.folders[1:])
+    reboot(lab, cluster, cluster.all)
+    cluster.folders[1:] = ["third1", "third2"]
+    expect_demand(cluster)
+    cluster.renew_secret().finish()
 
 
 def switch_off_for_a_while(cluster, machine):

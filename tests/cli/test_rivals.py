@@ -223,22 +223,26 @@ def restore_images_of_a_majority(lab, machines=3):
     # Only the marks are kept, since a pause for copying the rest could begin another epoch.
     marks = {}
     for record in parts[1::2]:
-        marks.update(until(functools.partial(read_marks, record), "a mark"))
+        marks.update(until(functools.partial(keep_mark, record), "a mark"))
     for _ in range(3):  # Its status may be a save behind their marks.
         first.when_saved_again()
     kill_all(others)
     reboot(lab, cluster, cluster.all[rest:])
     for part in parts:
-        shutil.rmtree(part)
-        part.mkdir()
-    for mark, content in marks.items():
-        mark.write_bytes(content)
+        for entry in part.iterdir():
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    for mark, kept in marks.items():
+        kept.rename(mark)
     return cluster, first
 
 
-def read_marks(record):
+def keep_mark(record):
     with contextlib.suppress(FileNotFoundError):  # The next one has replaced it.
-        return {mark: mark.read_bytes() for mark in record.glob("*.running")}
+        for mark in record.glob("*.running"):
+            kept = record.parent.with_suffix(".mark")
+            kept.hardlink_to(mark)
+            return {mark: kept}
+    return {}
 
 
 def test_old_images_of_two_disks_do_not_stand_for_their_machines(lab):

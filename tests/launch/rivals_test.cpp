@@ -45,6 +45,50 @@ TEST(Rivals, ACrashBetweenTwoMarksAndALostDiskOfThreeNeedNoWord) {
   EXPECT_TRUE(find_absence(folders).needs_new_secret && find_absence(folders).may_have_gone_on);
 }
 
+Standing one_of(Machine disks, Machine machine, Epoch marked, std::vector<Meeting> meetings) {
+  for (Meeting& meeting : meetings) meeting.disk = machine;
+  return {.listed = disks,
+          .places = {machine},
+          .disk = machine,
+          .epoch = marked,
+          .joined = meetings.empty() ? marked : meetings.back().epoch,
+          .disks = disks,
+          .meetings = meetings};
+}
+
+TEST(Rivals, AMeetingCountsOnlyOnceAllHaveNotedIt) {
+  std::array folders{Standing(), one_of(3, 1, 1, {{.id = 7, .epoch = 2}}), one_of(3, 2, 1, {})};
+  EXPECT_FALSE(find_absence(folders).needs_new_secret || find_absence(folders).may_have_gone_on);
+  folders[1].meetings[0].disks = 3;
+  EXPECT_TRUE(find_absence(folders).needs_new_secret && find_absence(folders).may_have_gone_on);
+  folders[2] = one_of(3, 2, 1, {{.id = 7, .epoch = 2}});
+  EXPECT_FALSE(find_absence(folders).needs_new_secret || find_absence(folders).may_have_gone_on);
+}
+
+TEST(Rivals, OneDiskMayBeLostInTheMiddleOfAnEviction) {
+  const Meeting three{.id = 7, .epoch = 2, .disks = 3};
+  const std::array folders{Standing(), one_of(4, 1, 1, {three}), one_of(4, 2, 1, {three}),
+                           one_of(4, 3, 1, {})};
+  EXPECT_FALSE(find_absence(folders).needs_new_secret);
+}
+
+TEST(Rivals, AFailedMeetingDoesNotPassForAnotherOfItsEpoch) {
+  const Meeting failed{.id = 7, .epoch = 2, .disks = 3}, marked{.id = 5, .epoch = 2, .disks = 3};
+  std::array folders{Standing(), one_of(3, 1, 2, {failed, marked}), one_of(3, 2, 1, {failed})};
+  EXPECT_TRUE(find_absence(folders).needs_new_secret);
+  folders[2] = one_of(3, 2, 1, {failed, marked});
+  EXPECT_FALSE(find_absence(folders).needs_new_secret);
+}
+
+TEST(Rivals, AnImageFromBeforeTheFirstMarkOfAnEpochLacksItsSaves) {
+  const Meeting meeting{.id = 7, .epoch = 2, .disks = 3};
+  std::array folders{one_of(3, 0, 2, {meeting}), one_of(3, 1, 1, {meeting}), one_of(3, 2, 1, {meeting})};
+  for (Standing& folder : folders) folder.saved = folder.stored = 10;
+  EXPECT_FALSE(find_absence(folders).needs_new_secret);
+  folders[0].saved = folders[0].stored = 20;
+  EXPECT_TRUE(find_absence(folders).needs_new_secret);
+}
+
 TEST(Rivals, AFolderOfAnEarlierReleaseStillKnowsTheFileOfItsSecret) {
   const TestFolder folder;
   folder.write(

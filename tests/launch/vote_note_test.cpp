@@ -30,8 +30,11 @@ TEST_F(InheritedVotes, BindTheNextLauncher) {
   vote_and_crash();
   History history = restarted().inherited_history(settled_).value();
   EXPECT_FALSE(history.follow({history.ran, {{2, {2, 3, 4}, {2, 3, 4}}}}, 2));
+  VoteNote::drop_if_outdated(note_, restarted().predecessor, history);
+  EXPECT_TRUE(restarted().inherited_history(settled_));
   EXPECT_TRUE(history.follow({history.ran, {{2, {1, 2, 3}, {1, 2, 3}}}}, 2));
-  EXPECT_TRUE(restarted().predecessor.value().is_outdated_by(history));
+  VoteNote::drop_if_outdated(note_, restarted().predecessor, history);
+  EXPECT_FALSE(restarted().inherited_history(settled_));
 }
 
 TEST_F(InheritedVotes, NeedTheSameCommandEpochAndDisk) {

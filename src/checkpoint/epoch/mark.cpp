@@ -13,7 +13,13 @@
 namespace spikemux::checkpoint {
 namespace {
 
-Bytes describe(const Mark& mark, const MarkContent& content) {
+/// A copy by hard links differs only in its folder. 0 if the disk does not tell.
+Digest identity_in_folder(Disk& disk, const Path& file) {
+  const std::uint64_t own = disk.identity(file);
+  return own == 0 ? 0 : checksum(bytes_of(own), disk.identity(file.parent_path()));
+}
+
+Bytes describe(const Mark& mark, const MarkContent& content, Digest identity) {
   Bytes fixed;
   ByteWriter output(fixed);
   output.array(mark.name());
@@ -24,8 +30,10 @@ Bytes describe(const Mark& mark, const MarkContent& content) {
   output.varint(0);  // pairs of neighbours
   output.varint(content.lists.size());
   for (const SegmentList& list : content.lists) list.write(output);
-  if (content.awaits_record || !content.secrets.empty()) output.varint(content.awaits_record ? 1 : 0);
-  if (!content.secrets.empty()) output.array(content.secrets);
+  const bool has_secrets = !content.secrets.empty() || identity != 0;
+  if (content.awaits_record || has_secrets) output.varint(content.awaits_record ? 1 : 0);
+  if (has_secrets) output.array(content.secrets);
+  if (identity != 0) output.put(identity);
   return encode_description(fixed, content.run, {}, content.whereabouts);
 }
 
@@ -42,6 +50,7 @@ MarkContent read_content(ByteReader& input, const Mark& mark, const Description&
   if (content.lists.empty()) content.lists.emplace_back(mark.epoch);
   content.awaits_record = !input.empty() && input.varint() != 0;
   if (!input.empty()) content.secrets = input.array<Digest>();
+  if (!input.empty()) content.identity = input.get<Digest>();
   return content;
 }
 
@@ -170,11 +179,18 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
   return file ? std::optional(file->mark) : std::nullopt;
 }
 
+bool is_copied(Disk& disk, const MarkFile& file) {
+  if (file.content.identity == 0) return false;
+  const Digest found = identity_in_folder(disk, file.path);
+  return found != 0 && found != file.content.identity;
+}
+
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
   const Path folder = record_in(run_folder);
   const std::vector<std::string> before = disk.list(folder);
   NewFile file(disk, folder / mark.name());
-  seal(file.file(), FileKind::mark, body_offset, describe(mark, content));
+  const Digest identity = content.disks > 1 ? identity_in_folder(disk, file.unfinished_path()) : 0;
+  seal(file.file(), FileKind::mark, body_offset, describe(mark, content, identity));
   file.publish();
   disk.sync_folder(folder);
   for (const MarkFile& old : read_marks(disk, run_folder, before)) {

@@ -20,6 +20,7 @@ struct MarkContent {
   SegmentLists lists = {};           ///< As it is read, there is at least that of the original series.
   bool awaits_record = false;        ///< The folder is to keep the record, whose first segment is on its way.
   std::vector<Digest> secrets = {};  ///< Traces of all that the run has had on several disks.
+  Digest identity = 0;               ///< Of the file and its folder. put_mark() sets it, on several disks.
 };
 
 struct MarkFile {
@@ -47,6 +48,9 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
 /// were merged: one that was resumed by itself has a later epoch, though it may not have come as far.
 std::optional<MarkFile> furthest_mark_file(Disk& disk, const Path& run_folder,
                                            const std::vector<std::string>& names);
+
+/// Whether the file shows that it is not the one that the run wrote, or lies in another folder.
+bool is_copied(Disk& disk, const MarkFile& file);
 
 /// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});

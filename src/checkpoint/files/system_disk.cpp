@@ -12,6 +12,7 @@
 #include "base/reading.hpp"
 #include "base/renaming.hpp"
 #include "checkpoint/files/system_quota.hpp"
+#include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux {
@@ -179,6 +180,11 @@ class SystemDisk final : public Disk {
     struct stat parent {};
     return ::stat(path.c_str(), &own) == 0 && ::stat((path / "..").c_str(), &parent) == 0 &&
            own.st_dev != parent.st_dev;
+  }
+
+  std::uint64_t identity(const Path& path) override {
+    const Birth birth = birth_of(path);
+    return birth.inode == 0 ? 0 : checksum(bytes_of(birth));
   }
 
   std::uint64_t free_bytes(const Path& folder) override {

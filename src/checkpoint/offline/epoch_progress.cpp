@@ -8,7 +8,8 @@ namespace spikemux {
 EpochProgress progress_in_last_epoch(Disk& disk, const Path& run_folder) {
   using namespace checkpoint;
   const std::vector<std::string> names = list_record(disk, run_folder);
-  const Mark mark = newest_mark_file(disk, run_folder, names).value_or(MarkFile()).mark;
+  const MarkFile file = newest_mark_file(disk, run_folder, names).value_or(MarkFile());
+  const Mark& mark = file.mark;
   Step stored = mark.reached();
   for (const SegmentId& id : parse_all<SegmentId>(names)) {
     if (id.epoch >= mark.epoch) stored = std::max(stored, id.range.last);
@@ -18,7 +19,7 @@ EpochProgress progress_in_last_epoch(Disk& disk, const Path& run_folder) {
       if (id.epoch >= mark.epoch) stored = std::max(stored, id.step);
     }
   }
-  return {mark.saved, stored};
+  return {mark.saved, stored, is_copied(disk, file)};
 }
 
 }  // namespace spikemux

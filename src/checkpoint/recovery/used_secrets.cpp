@@ -7,6 +7,7 @@
 #include "base/secrets.hpp"
 #include "checkpoint/epoch/collectives.hpp"
 #include "exchange/group/member.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -26,22 +27,30 @@ bool has_probe_of(const Context& context, Epoch epoch) {
 
 void refuse_newcomers_among_few(const Context& context, const MarkFile& own, Epoch marked) {
   const bool has_mark = own.mark.epoch == marked;
-  const bool stays = context.leads() && (has_mark || has_probe_of(context, marked));
-  const auto reduced = [&](std::uint64_t value, Reduction how) {
-    return all_reduce(context.communicator, Channel::main, {value}, how)[0];
-  };
-  const std::uint64_t staying = reduced(stays ? 1 : 0, Reduction::sum);
-  const std::uint64_t known = reduced(has_mark && own.format != 0 ? own.content.disks : 0, Reduction::max);
-  const std::uint64_t disks = known != 0 ? known : context.sites.count();
-  if (leaves_rivals(staying, disks)) {
+  const EpochProgress progress =
+      context.leads() ? progress_in_last_epoch(context.disk, context.folder) : EpochProgress();
+  const std::vector<std::uint64_t> most =
+      all_reduce(context.communicator, Channel::main,
+                 {has_mark && own.format != 0 ? own.content.disks : 0, has_mark ? progress.saved : 0,
+                  context.leads() && !progress.is_copy ? 1U : 0U},
+                 Reduction::max);
+  const std::uint64_t disks = most[0] != 0 ? most[0] : context.sites.count(), saved = most[1];
+  const bool is_moved_whole = most[2] == 0;
+  const bool stays = context.leads() && progress.stored >= saved &&
+                     (has_mark ? is_moved_whole || !progress.is_copy : has_probe_of(context, marked));
+  const std::uint64_t staying =
+      all_reduce(context.communicator, Channel::main, {stays ? 1U : 0U}, Reduction::sum)[0];
+  const bool has_newcomers = staying < context.sites.count();
+  if (!needs_new_secret(staying, disks, has_newcomers)) return;
+  if (!has_newcomers) {
     throw InputError(
         fmt::format("the run needs a new secret to go on with only {} of its {} disks; give one to these "
                     "machines alone, and start them all again",
                     staying, disks));
   }
-  if (staying == context.sites.count() || are_enough_to_stay(staying, disks)) return;
   throw InputError(fmt::format(
-      "the run needs a new secret to take in an empty or old folder, since it has kept only {} of its {} "
+      "the run needs a new secret to take in an empty, old or copied folder, since it has kept only {} of "
+      "its {} "
       "disks. If one of these machines was once replaced, start its successor instead, which may have saved "
       "later steps. If not, give a new secret to these machines alone, and start them all again",
       staying, disks));

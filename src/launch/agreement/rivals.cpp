@@ -1,6 +1,7 @@
 #include "launch/agreement/rivals.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace spikemux::launch {
 namespace {
@@ -13,22 +14,83 @@ void for_each_number(Each& standing, Visit visit) {
        standing.is_copy, standing.is_gathered);
 }
 
-/// The folders that lack nothing that another one knows to have happened. A copy in a machine's place says
-/// nothing of that machine, unless the whole run was copied.
-std::vector<Standing> those_up_to_date(Epoch epoch, std::span<const Standing> folders) {
+template <class Each, class Visit>
+void for_each_number_of_meeting(Each& meeting, Visit visit) {
+  const auto each = [&](auto&... field) { (visit(field), ...); };
+  each(meeting.id, meeting.epoch, meeting.disk, meeting.disks, meeting.is_inherited);
+}
+
+bool was_in(const Standing& folder, const Meeting& meeting, bool or_its_original) {
+  const auto found = std::ranges::find(folder.meetings, meeting.id, &Meeting::id);
+  return found != folder.meetings.end() && (or_its_original || !found->is_inherited);
+}
+
+/// A copy in a machine's place says nothing of that machine, unless the whole run was copied.
+bool is_moved_whole(std::span<const Standing> folders) {
+  return std::ranges::all_of(folders, [](const Standing& each) { return each.is_gathered || each.is_copy; });
+}
+
+/// What the folders with a mark of that epoch know of it.
+struct MarkedEpoch {
+  Epoch epoch = 0;
   Step saved = 0;
-  for (const Standing& each : folders) {
-    if (each.epoch == epoch) saved = std::max(saved, each.saved);
+  Machine disks = 0;
+  bool is_at_rest = false;
+  const Meeting* meeting = nullptr;  ///< Null if none has noted it.
+};
+
+MarkedEpoch marked_epoch(Epoch epoch, std::span<const Standing> folders) {
+  MarkedEpoch marked{epoch};
+  for (const Standing& folder : folders) {
+    if (folder.epoch != epoch) continue;
+    marked.saved = std::max(marked.saved, folder.saved);
+    marked.disks = std::max(marked.disks, folder.disks);
+    marked.is_at_rest |= folder.is_at_rest;
+    for (const Meeting& meeting : folder.meetings) {
+      if (meeting.epoch == epoch) marked.meeting = &meeting;
+    }
   }
-  const auto is_current = [&](const Standing& each) {
-    return each.epoch == epoch ? each.stored >= saved : each.has_reached(epoch);
-  };
-  const bool is_moved_whole =
-      std::ranges::all_of(folders, [&](const Standing& each) { return each.is_gathered || each.is_copy; });
+  return marked;
+}
+
+/// The folders that have themselves taken part in that epoch, and lack nothing that another has marked in it.
+std::vector<Standing> those_up_to_date(const MarkedEpoch& marked, std::span<const Standing> folders) {
+  const bool copies_count = is_moved_whole(folders);
+  // A folder that has lost its notes may have lost those of a later meeting. But a job keeps none, and on two
+  // disks one lost file must not need a person.
+  const bool needs_notes = marked.disks > 2 && std::ranges::any_of(folders, [](const Standing& each) {
+                             return !each.is_gathered && (each.listed != 0 || each.epoch == 0);
+                           });
   std::vector<Standing> found;
   std::ranges::copy_if(folders, std::back_inserter(found), [&](const Standing& each) {
-    return is_current(each) && (is_moved_whole || each.is_gathered || !each.is_copy_in(epoch));
+    const bool may_be_copy = copies_count || each.is_gathered;
+    const bool has_joined = each.epoch == marked.epoch ||
+                            (each.has_reached(marked.epoch) &&
+                             (marked.meeting == nullptr || was_in(each, *marked.meeting, may_be_copy)));
+    const bool is_original = !each.is_copy && (each.listed != 0 || !needs_notes);
+    return has_joined && each.stored >= marked.saved &&
+           (is_original || each.has_joined_itself(marked.epoch) || may_be_copy);
   });
+  return found;
+}
+
+/// The meetings after that epoch whose absent disks may have marks of them, and would be enough to go on.
+std::vector<Meeting> meetings_with_rivals(Epoch marked, std::span<const Standing> folders) {
+  const bool copies_count = is_moved_whole(folders);
+  std::map<std::uint64_t, Meeting> complete;
+  std::map<std::uint64_t, std::set<Machine>> present;
+  for (const Standing& folder : folders) {
+    for (const Meeting& each : folder.meetings) {
+      if (each.epoch <= marked) continue;
+      if (each.disks != 0) complete.emplace(each.id, each);
+      if (!folder.is_gathered && (copies_count || !each.is_inherited)) present[each.id].insert(each.disk);
+    }
+  }
+  std::vector<Meeting> found;
+  for (const auto& [id, meeting] : complete) {
+    if (are_absent_ones_enough(present[id].size(), meeting.disks)) found.push_back(meeting);
+  }
+  std::ranges::sort(found, {}, &Meeting::epoch);
   return found;
 }
 
@@ -44,22 +106,34 @@ SecretTraces get_traces(ByteReader& reader) {
 }
 
 void Standing::put(ByteWriter& writer) const {
-  for_each_number(*this, [&](std::uint64_t field) { writer.varint(field); });
+  const auto put_number = [&](std::uint64_t field) { writer.varint(field); };
+  for_each_number(*this, put_number);
   put_machines(writer, places);
   put_machines(writer, evicted);
   put_traces(writer, secret);
   writer.varint(tried.size());
   for (const MachineSet& each : tried) put_machines(writer, each);
+  writer.varint(meetings.size());
+  for (const Meeting& each : meetings) {
+    for_each_number_of_meeting(each, put_number);
+    put_traces(writer, each.secret);
+  }
 }
 
 Standing Standing::get(ByteReader& reader) {
   Standing standing;
-  for_each_number(standing, [&]<class Field>(Field& field) { field = static_cast<Field>(reader.varint()); });
+  const auto get_number = [&]<class Field>(Field& field) { field = static_cast<Field>(reader.varint()); };
+  for_each_number(standing, get_number);
   standing.places = get_machines(reader, standing.listed);
   standing.evicted = get_machines(reader, standing.listed);
   standing.secret = get_traces(reader);
   for (std::uint64_t left = reader.varint(); left > 0; --left)
     standing.tried.insert(get_machines(reader, standing.listed));
+  standing.meetings.resize(reader.count());
+  for (Meeting& each : standing.meetings) {
+    for_each_number_of_meeting(each, get_number);
+    each.secret = get_traces(reader);
+  }
   return standing;
 }
 
@@ -68,13 +142,24 @@ Absence find_absence(std::span<const Standing> folders) {
   const Standing& newest = *std::ranges::max_element(folders, {}, [](const Standing& each) {
     return std::tuple(each.epoch, each.listed != 0, each.joined, each.evicted.size());
   });
+  const MarkedEpoch marked = marked_epoch(newest.epoch, folders);
+  std::vector<Standing> current = those_up_to_date(marked, folders);
+  std::size_t disks = marked.disks != 0 ? marked.disks : newest.listed - newest.evicted.size();
+  const bool copies_count = is_moved_whole(folders);
+  SecretTraces secrets;
+  for (const Meeting& meeting : meetings_with_rivals(marked.epoch, folders)) {
+    std::erase_if(current, [&](const Standing& each) {
+      return !was_in(each, meeting, copies_count || each.is_gathered);
+    });
+    disks = meeting.disks;
+    secrets.insert(meeting.secret.begin(), meeting.secret.end());
+  }
+
   MachineSet away = all_machines(newest.listed);
   std::set<MachineSet> evictions{newest.evicted};
   std::set<Digest> here, staying;
-  Machine marked_disks = 0;
-  bool is_at_rest = false;
   auto newcomers = std::ranges::count(folders, false, &Standing::is_gathered);
-  for (const Standing& folder : those_up_to_date(newest.epoch, folders)) {
+  for (const Standing& folder : current) {
     here.insert(folder.disk);
     if (!folder.is_gathered) staying.insert(folder.disk);
     if (!folder.is_gathered) --newcomers;
@@ -82,13 +167,7 @@ Absence find_absence(std::span<const Standing> folders) {
     away = without(away, folder.places);
     evictions.insert(folder.tried.begin(), folder.tried.end());
   }
-  for (const Standing& folder : folders) {
-    if (folder.epoch != newest.epoch) continue;
-    marked_disks = std::max(marked_disks, folder.disks);
-    is_at_rest |= folder.is_at_rest;
-  }
 
-  const std::size_t disks = marked_disks != 0 ? marked_disks : newest.listed - newest.evicted.size();
   const auto leaves_majority_away = [&](const MachineSet& evicted) {
     return newest.listed == 0 || 2 * without(away, evicted).size() > newest.listed - evicted.size();
   };
@@ -98,14 +177,14 @@ Absence find_absence(std::span<const Standing> folders) {
           .machines = without(away, newest.evicted),
           .disks = disks,
           .staying = staying.size(),
-          .may_have_gone_on =
-              !is_at_rest && disks > here.size() + 1 && std::ranges::any_of(evictions, leaves_majority_away),
+          .may_have_gone_on = !marked.is_at_rest && disks > here.size() + 1 &&
+                              std::ranges::any_of(evictions, leaves_majority_away),
           .have_gone_on =
               std::ranges::none_of(folders, [&](const Standing& each) { return each.has_reached(missed); }),
           .has_newcomers = newcomers > 0,
-          .needs_new_secret = leaves_rivals(staying.size(), disks) ||
-                              (newcomers > 0 && !are_enough_to_stay(staying.size(), disks)),
-          .leaves_one_witness = marked_disks > 1 && here.size() == 1};
+          .needs_new_secret = needs_new_secret(staying.size(), disks, newcomers > 0),
+          .leaves_one_witness = marked.disks > 1 && here.size() == 1,
+          .secrets = std::move(secrets)};
 }
 
 }  // namespace spikemux::launch

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "base/descriptor.hpp"
@@ -101,13 +100,7 @@ bool is_superseded(const std::string& name, const Path& folder) {
 }  // namespace
 
 Digest identity_of(const Path& folder, std::uint64_t run) {
-  struct statx status {};
-  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 && shows_broken_file(errno))
-    throw ReadFailure("examine", folder, errno);
-  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  const std::array<std::uint64_t, 3> words{
-      status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
-  return checksum(std::as_bytes(std::span(words)), run);
+  return checksum(bytes_of(birth_of(folder)), run);
 }
 
 MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint64_t run)

@@ -75,6 +75,44 @@ void for_each_key(Each& standing, Visit visit) {
   visit("copy", standing.is_copy);
 }
 
+template <class Each, class Visit>
+void for_each_key_of_meeting(Each& meeting, Visit visit) {
+  visit("id", meeting.id);
+  visit("epoch", meeting.epoch);
+  visit("disk", meeting.disk);
+  visit("disks", meeting.disks);
+  visit("secret", meeting.secret);
+  visit("inherited", meeting.is_inherited);
+}
+
+/// It takes the place of an earlier note of the same meeting, which can only be the last.
+void add_meeting(Json& file, const Meeting& meeting) {
+  Json& all = file["meetings"];
+  if (all.empty() || all.back().at("id") != meeting.id) all.push_back(Json::object());
+  for_each_key_of_meeting(meeting, [&](const char* key, const auto& field) { all.back()[key] = field; });
+}
+
+std::vector<Meeting> meetings_in(const Json& file, Epoch first, bool is_copy) {
+  std::vector<Meeting> meetings;
+  for (const Json& each : file.value("meetings", Json::array())) {
+    Meeting meeting;
+    for_each_key_of_meeting(meeting, [&](const char* key, auto& field) { each.at(key).get_to(field); });
+    meeting.is_inherited |= is_copy;
+    if (meeting.epoch >= first) meetings.push_back(std::move(meeting));
+  }
+  return meetings;
+}
+
+/// Machines that share a folder each note a meeting, and a crash can come between them.
+void merge_meetings(std::vector<Meeting>& latest, const std::vector<Meeting>& others) {
+  for (const Meeting& other : others) {
+    auto same = std::ranges::find(latest, other.id, &Meeting::id);
+    if (same == latest.end()) same = latest.insert(latest.begin(), other);
+    same->disks = std::max(same->disks, other.disks);
+    same->is_inherited &= other.is_inherited;
+  }
+}
+
 /// Empty if the file is damaged.
 Standing standing_in(const Path& file, Epoch epoch) try {
   const Json json = parse_checked(read_file(file).value_or(""), format_version);
@@ -89,12 +127,14 @@ Standing standing_in(const Path& file, Epoch epoch) try {
       .joined = json.value("joined", Epoch()),
       .secret = json.value("secret", SecretTraces{trace_of_secret_file(path_from(json.at("secret_file")))}),
       .is_copy = json.value("folder", identity) != identity};
+  latest.meetings = meetings_in(json, epoch, latest.is_copy);
   if (!json.contains("earlier") || json["earlier"].at("epoch") != epoch) return latest;
   Standing earlier;
   for_each_key(earlier, [&](const char* key, auto& field) { json["earlier"].at(key).get_to(field); });
   earlier.joined = std::max(earlier.joined, latest.joined);
   earlier.joined_itself = latest.is_copy ? 0 : std::max(earlier.joined_itself, latest.joined);
   earlier.is_copy |= latest.is_copy;
+  earlier.meetings = std::move(latest.meetings);
   if (!latest.evicted.empty()) latest.tried.insert(latest.evicted);
   if (earlier.listed == latest.listed) earlier.tried.merge(latest.tried);
   return earlier;
@@ -191,6 +231,7 @@ void remember_host_options(const Path& folder, const MachineCommand& command, co
                {"folder", identity_of(folder)}};
   if (found.disks > 1 || found.missed != 0)
     for_each_key(found, [&](const char* key, const auto& field) { json["earlier"][key] = field; });
+  for (const Meeting& meeting : found.meetings) add_meeting(json, meeting);
   const std::string text = checked_text(json);
   const Path file = machine_file(folder, *host_options.index);
   if (is_known_to_hold(file, text)) return;
@@ -199,7 +240,7 @@ void remember_host_options(const Path& folder, const MachineCommand& command, co
 }
 
 void remember_generations(Disk& disk, const Path& folder, const HostOptions& host_options, Machine listed,
-                          const History& history, Epoch joined) try {
+                          const History& history, const Meeting* joined) try {
   const Path file = machine_file(folder, host_options.index.value());
   const std::string before = read_file(file).value_or("");
   Json json = parse_checked(before, format_version);
@@ -209,7 +250,10 @@ void remember_generations(Disk& disk, const Path& folder, const HostOptions& hos
   };
   if (!evicted_in(history.ran).empty()) json["evicted"] = evicted_in(history.ran);
   for (const Generation& each : history.entered) json["tried"].push_back(evicted_in(each));
-  if (joined != 0) json["joined"] = joined;
+  if (joined != nullptr) {
+    json["joined"] = joined->epoch;
+    add_meeting(json, *joined);
+  }
   if (const std::string text = checked_text(json); text != before) replace_file(file, text, disk);
 } catch (const FormatError&) {  // A folder that has lost the file is judged more strictly.
 }
@@ -220,9 +264,10 @@ Standing recall_standing(const Path& folder, Epoch epoch) {
   for (const Path& file : files) {
     Standing each = standing_in(file, epoch);
     // A folder that all share knows all, and a thousand machines must not each read a thousand files.
-    if (each.listed == files.size() && each.joined == 0 && each.missed == 0 && each.tried.empty())
+    if (each.listed == files.size() && each.joined == 0 && each.missed == 0 && each.tried.empty() &&
+        each.meetings.empty())
       return {.listed = each.listed, .places = all_machines(each.listed), .epoch = epoch};
-    if (each.listed != 0 || each.missed != 0) all.push_back(std::move(each));
+    if (each.listed != 0 || each.missed != 0 || !each.meetings.empty()) all.push_back(std::move(each));
   }
   if (all.empty()) return {.epoch = epoch};
   Standing standing = std::ranges::max(
@@ -231,6 +276,7 @@ Standing recall_standing(const Path& folder, Epoch epoch) {
   for (const Standing& each : all) {
     standing.missed = std::max(standing.missed, each.missed);
     standing.is_copy &= each.is_copy;  // Machines may see one folder differently.
+    merge_meetings(standing.meetings, each.meetings);
     if (each.listed != standing.listed) continue;
     places.insert(each.places.begin(), each.places.end());
     if (each.joined == standing.joined) standing.tried.insert(each.tried.begin(), each.tried.end());

@@ -49,9 +49,9 @@ struct MachineCommand {
 void remember_host_options(const Path& folder, const MachineCommand& command, const Standing& found,
                            EarlierFiles& earlier, Disk& disk);
 
-/// Before this machine joins the latest generation of `history`, and when it has `joined` an epoch.
+/// Before this machine joins the latest generation of `history`, and when it has `joined` a meeting.
 void remember_generations(Disk& disk, const Path& folder, const HostOptions& host_options, Machine listed,
-                          const History& history, Epoch joined = 0);
+                          const History& history, const Meeting* joined = nullptr);
 /// As much of it as these files tell, if the folder's mark has that `epoch`.
 Standing recall_standing(const Path& folder, Epoch epoch);
 

@@ -1,6 +1,7 @@
 #include "launch/start/launcher/fence.hpp"
 
 #include "launch/start/session/gathering.hpp"
+#include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -15,7 +16,7 @@ void judge_newcomers(const Fence& fence, Communicator& communicator) {
   if (fence.disk != nullptr) {
     own.accepts_lost_steps = job.accepts_lost_steps && !has_simulated;
     own.secret = fence.secret;
-    own.standings = standings_in(job.folder, evicts);
+    own.standings = standings_in(job.folder, evicts, /*has_secret=*/true);
   }
   std::vector<FolderState> folders;
   for (const Bytes& each : communicator.all_gather(Channel::main, own.encode()))
@@ -36,12 +37,23 @@ void Fence::before_joining(Disk& own_disk) {
   if (has_other_disks) remember_generations(*disk, job.folder, host_options, listed, history);
 }
 
-// The collectives that follow keep all ranks from writing a mark until this is stored.
 void Fence::on_join(Communicator& communicator) const {
   judge_newcomers(*this, communicator);
-  if (disk == nullptr || !has_other_disks) return;
-  remember_generations(*disk, job.folder, host_options, listed, {history.latest()},
-                       communicator.liveness().epoch);
+  Meeting meeting{.id = all_reduce(communicator, Channel::main, {communicator.rank() == 0 ? random_id() : 0},
+                                   Reduction::max)[0],
+                  .epoch = communicator.liveness().epoch,
+                  .secret = secret};
+  const bool notes = disk != nullptr && has_other_disks;
+  const auto note = [&] {
+    if (notes) remember_generations(*disk, job.folder, host_options, listed, {history.latest()}, &meeting);
+  };
+  if (notes) meeting.disk = *std::ranges::find_if(history.latest().machines, is_on_own_disk);
+  note();
+  // This sum also shows that all have noted the meeting. The collectives that follow keep all ranks from
+  // writing a mark until all have noted that too.
+  const unsigned counts = notes && meeting.disk == host_options.index ? 1 : 0;
+  meeting.disks = static_cast<Machine>(all_reduce(communicator, Channel::main, {counts}, Reduction::sum)[0]);
+  note();
 }
 
 }  // namespace spikemux::launch

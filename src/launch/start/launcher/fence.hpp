@@ -16,7 +16,8 @@ struct Fence {
   SecretTraces secret;
   bool is_unjudged = false;  ///< See Session.
   bool has_other_disks = false;
-  Disk* disk = nullptr;  ///< Of the one rank that calls before_joining().
+  std::function<bool(Machine)> is_on_own_disk;  ///< True of this machine too.
+  Disk* disk = nullptr;                         ///< Of the one rank that calls before_joining().
 
   /// See Job.
   void before_joining(Disk& own_disk);

@@ -24,6 +24,11 @@ std::optional<Predecessor> VoteNote::read(const MachineNote& note, Machine machi
   return {};
 }
 
+void VoteNote::drop_if_outdated(const MachineNote& note, const std::optional<Predecessor>& predecessor,
+                                const History& history) {
+  if (!predecessor || predecessor->is_outdated_by(history)) note.remove_votes();
+}
+
 VoteNote::VoteNote(MachineNote note, const MemberState& state)
     : note_(std::move(note)), command_(state.terms.value().command), writer_(random_id()) {
   if (state.history.votes) note_start(state.attended);

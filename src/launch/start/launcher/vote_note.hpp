@@ -8,8 +8,10 @@ namespace spikemux::launch {
 
 class VoteNote {
  public:
-  /// The caller must remove the note before it enters a history that outdates it.
+  /// The caller must call drop_if_outdated() before it enters a history.
   static std::optional<Predecessor> read(const MachineNote& note, Machine machine_count);
+  static void drop_if_outdated(const MachineNote& note, const std::optional<Predecessor>& predecessor,
+                               const History& history);
 
   /// `state` has terms.
   VoteNote(MachineNote note, const MemberState& state);

@@ -39,10 +39,9 @@ Standing standing_of(const Path& folder) {
   const EpochProgress progress = progress_in_last_epoch(*make_system_disk(), folder);
   standing.saved = progress.saved;
   standing.stored = progress.stored;
+  standing.is_copy |= progress.is_copy;
   if (standing.listed == 0) {
     standing.disk = record_identity(folder);
-    // Nothing shows that it is the original. But on two disks, one lost file must not need a person.
-    standing.is_copy = standing.disks > 2;
     // An unread file may tell of a later command, so only other folders can say that the run rests.
     standing.is_at_rest = recalled && mark.epoch != 0 && mark.ended;
     return standing;
@@ -56,7 +55,7 @@ Standing standing_of(const Path& folder) {
 
 }  // namespace
 
-std::vector<Standing> standings_in(const Path& folder, bool needed) {
+std::vector<Standing> standings_in(const Path& folder, bool evicts, bool has_secret) {
   std::vector<Standing> standings;
   try {
     standings.push_back(standing_of(folder));
@@ -64,7 +63,7 @@ std::vector<Standing> standings_in(const Path& folder, bool needed) {
     for (const Path& copy : copied_folders_in(folder))
       standings.emplace_back(standing_of(copy)).is_gathered = true;
   } catch (const DiskError&) {
-    if (needed) throw;
+    if (evicts || (has_secret && standings.empty())) throw;
   }
   return standings;
 }
@@ -93,6 +92,7 @@ Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines,
     marked_epoch_ = std::max(marked_epoch_, each.epoch);
   }
   absence_ = find_absence(standings);
+  used_secrets_.merge(SecretTraces(absence_.secrets));
   if (absence_.needs_new_secret) barred_secrets_.merge(SecretTraces(used_secrets_));
 }
 

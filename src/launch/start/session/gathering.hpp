@@ -5,8 +5,9 @@
 
 namespace spikemux::launch {
 
-/// See FolderState::standings. Unless they are `needed`, a failed read ends the list.
-std::vector<Standing> standings_in(const Path& folder, bool needed);
+/// See FolderState::standings. A failed read ends the list, unless a verdict may rest on what it hides: a run
+/// that evicts needs them all, and one with a secret needs the folder's own.
+std::vector<Standing> standings_in(const Path& folder, bool evicts, bool has_secret);
 
 class Gathering {
  public:
@@ -23,9 +24,7 @@ class Gathering {
   /// See common_end().
   std::optional<ScriptEnd> script_end() const;
   /// Whether the disks that are not here could take in others under the same secret.
-  bool lacks_most_disks() const {
-    return are_enough_to_stay(absence_.disks - std::min(absence_.disks, absence_.staying), absence_.disks);
-  }
+  bool lacks_most_disks() const { return are_absent_ones_enough(absence_.staying, absence_.disks); }
   bool rests_on_one_disk() const { return absence_.leaves_one_witness; }
 
  private:

@@ -31,7 +31,8 @@ class Session {
   /// Whether the others had settled the job before this member came with a folder that may be new, old or
   /// copied.
   bool is_unjudged() const {
-    return has_come_late_ && (standing_.missed != 0 || standing_.is_copy || !is_folder_current_);
+    return has_come_late_ &&
+           (standing_.missed != 0 || standing_.is_copy || standing_.listed == 0 || !is_folder_current_);
   }
   /// Takes the status file over from the deputy, which looks after the process until this call or agree().
   StatusFile& status();

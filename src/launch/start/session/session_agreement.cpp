@@ -95,7 +95,7 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
   deputy_.reset();
   Agreement::Callbacks calls = callbacks(transport.machines());
   calls.on_entering = [note, predecessor = first.predecessor](const History& history) {
-    if (!predecessor || predecessor->is_outdated_by(history)) note.remove_votes();
+    VoteNote::drop_if_outdated(note, predecessor, history);
   };
   Startup startup(transport, group_, job_.folder, std::move(first), own_settings(), std::move(calls),
                   *status_, ranks_of_members());
@@ -120,7 +120,8 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
 }
 
 FolderState Session::survey_folder() {
-  const auto standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after);
+  const auto standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after,
+                                      !group_.secret.empty());
   if (!standings.empty()) standing_ = standings.front();
   return {.manifest = damage_.empty() ? stored_ : std::nullopt,
           .saved = saved_here_,
