@@ -51,11 +51,30 @@ So replaced disks are either too few to pass this check themselves, or have anot
 | Which folders stay? | Those that have joined the epoch of the newest mark, and [have its step](bugs/780-disk-images-count-as-staying.md). Each notes the epoch in `machine-N.json` before any disk has the mark. | Any mark at all: bug 665, and two of three that are replaced one by one. The newest mark itself: a crash between two marks would ask for a person. |
 | Does a copy stay? | No. The file has a digest of the folder's inode and time of birth. If [all members' folders](bugs/781-two-backups-count-as-staying.md) are copies, they count. | A long run has one epoch, so last night's backup has the newest. |
 | When is a secret new? | If `run.json` has neither 16 bits of its text nor its path. More bits would let a reader confirm a guess. | Users overwrite a file in a shared home folder, and the old machine's boot script reads it. |
-| When is it used up? | When a mark is written under it. Until then `machine-N.json` keeps its earlier facts. | After a failed start, the user would need a third secret. |
+| When is it used up? | When a mark is written under it, or may have been on enough absent disks. Until then `machine-N.json` keeps its earlier facts. | After a failed start, the user would need a third secret. |
 | And a shorter list? | It needs one only if it [leaves out most disks](bugs/782-shorter-list-avoids-the-new-secret.md), and keeps several. A run that has gone on with one disk needs one when it takes others in. | Going alone first would be a way round the rule. |
 | And a script? | It needs none, since its first machine knows every epoch. If more than half of its disks are replaced at once, it starts anew in another run. | We first demanded a new secret for a kept run without the first machine's disk. That is one lost disk of three. |
 
 `--accept-lost-steps` does not stand for a new secret. It accepts a past loss, and the secret prevents a later one.
+
+## Meetings
+
+A folder that dies in a recovery has no mark of it, though the others may have one, and may replace it under the same secret ([bug 822](bugs/822-two-replaced-machines-go-on-unasked.md)). These ways were weighed on paper, and the last was built.
+
+| Way | Why not |
+| --- | --- |
+| Count against the newest epoch that any folder has joined, or note who joined it. | One lost disk of three needs a person if only one of the others had noted the epoch. |
+| Count against the disks with which the secret was first used. | The second lost disk of three needs a person, however long after the first. |
+| Note the epoch twice, and count against the newest that all had noted. | Of four disks, one is being evicted, and another is lost. That heals both before and after, but not in between. |
+| Note it twice, and count against it only if its absent disks would be enough to go on. | |
+
+A mark exists only once every folder knows that all have noted the meeting. So a folder that could be replaced unasked knows that. And whoever knows it finds the meeting in every other folder that was there, so one lost disk is one absent disk.
+A meeting has a random id, since an epoch's number can be used twice. Each epoch costs one more synced write of `machine-N.json`, and two more small collectives. The file grows by one entry for each epoch of a command.
+
+## Copies
+
+A mark on several disks holds a digest of the inodes and times of birth of its own file and of `record`. So two files can each show that a folder is a copy, and neither's loss is taken for that ([bug 841](bugs/841-damaged-machine-file-lets-backups-count.md)).
+The mark also tells files that were copied back into the same folder. The time of the last change would tell more, but `chmod` and a backup by hard links change it.
 
 ## What it shows, and costs
 
@@ -100,7 +119,7 @@ A model that had not written these arguments tried to refute them, by reading al
 | History | Verdict |
 | --- | --- |
 | 565 or 566, while the old machines still run | **Not impossible, but open.** Step 3 fails: a running command need only wait for `--timeout`, and a rule can make H last longer than that. Leases do so, and ended both in the simulation above. The deleted knocks had ended a part of 566 in the real program. Both were given up for their costs. |
-| 566, if the backup's files are copied into the folder that A had | **Not impossible, but open.** Step 3 fails: the files and subfolders have other inodes or times than after a crash, and only the run folder's own are looked at. The expected failure puts A back in this way, so it shows the loss, but not that no rule can end it. |
+| 566, if the backup's files are copied into the folder that A had | **Not impossible, and [since mended](#copies).** Step 3 fails: the files have other inodes than after a crash. |
 | 565, resumed | It holds only while one lost disk of three must heal unasked. A new secret for every lost disk would turn it into 567. |
 | 566, resumed on a snapshot of the whole disk, and 567 | They hold. Nothing on the machines that are up differs from T. |
 | B and C replaced one by one | It holds. It needs no misuse of a secret, and has no expected failure of its own. |

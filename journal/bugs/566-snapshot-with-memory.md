@@ -8,7 +8,9 @@
 
 **Fix.** Replacing one of two needs [a new secret](../replaced-machines.md). The bug's script gives none, so it is refused in its set-up. A first fix, the knocks, had ended less than half of the simulated cases.
 
-**What remains.** The run still goes back if the snapshot brings the old secret back too. [No rule can end that](../replaced-machines.md#what-no-rule-can-end) if it is of the whole disk, and both machines are resumed.
-[Two other cases](../replaced-machines.md#a-second-reading) could be ended, and are not: files that are copied back into the same folder, and an old machine that still runs. The knocks had caught a part of the second.
+**A second fix.** A backup whose files were copied back into the same folder passed for the original. [The mark now tells](../replaced-machines.md#copies), also for hard links.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `it_takes_no_step_back_with_a_machine_that_was_put_back_with_its_memory` and `its_waiting_resume_takes_no_step_back`. The expected failure is `a_snapshot_with_the_old_secret_takes_no_step_back`.
+**What remains.** The run still goes back if the snapshot is an exact image, and brings the old secret back too. If both machines are resumed, [no rule can end that](../replaced-machines.md#what-no-rule-can-end).
+If the old machine still runs, the snapshot must also bring `/dev/shm` back. [Leases would end that](../replaced-machines.md#a-second-reading), but were only simulated. The knocks had caught a part of it, and caused two bugs.
+
+**Test.** `tests/cli/test_replaced_machines.py`: `it_takes_no_step_back_with_a_machine_that_was_put_back_with_its_memory`, `its_waiting_resume_takes_no_step_back` and `files_that_are_copied_back_into_their_folder_take_no_step_back`. The expected failure is `a_snapshot_with_the_old_secret_takes_no_step_back`.

@@ -11,7 +11,20 @@ Names are enough, so damage changes nothing. The ranks now also judge when a reb
 
 **Cost.** A few folder listings at each start. One of two disks that is put back within an epoch now takes a new secret, as the manual already said.
 
-**Still open.** If the images are fresh, or every disk that knows better is lost, the machines have the same disks, memory and commands as after a reboot of all and one lost disk. That must heal without a person,
-so [no rule can end it](../replaced-machines.md#what-no-rule-can-end). An image from the moment between joining an epoch and its first mark also passes; that could be told, and was not tried.
+**A second fix.** An image from the moment between joining an epoch and its first mark passed whatever had been saved since. It now needs the last saved step too.
+And files that are copied into the folder of an image [no longer pass](../replaced-machines.md#copies).
 
-**Test.** In `tests/cli/test_rivals.py`, `old_images_of_two_disks_do_not_stand_for_their_machines` and `nor_do_they_while_two_of_five_machines_wait`. `nor_do_they_once_the_third_disk_is_lost` is the expected failure.
+**Still open.** Exact images of a majority's disks pass if they are fresh, or if every disk that knows better is lost. The machines then have the same disks, memory and commands as after their reboot and one lost disk, which must heal without a person.
+
+A model that had not written this argument checked it. **It holds for all that a run can store on its disks or in memory.** It leaves out the hardware, which does differ, so no proof covers that:
+
+| Fact | Why it was not used |
+| --- | --- |
+| `/etc/machine-id`, the file system's UUID | They are in the image. |
+| The boot's id | It changes in the twin too. |
+| The board's UUID | Only root may read it. |
+| A network card's address, a disk's serial number | A container or virtual machine can get a new one at each start, or show none. One lost disk would then need a person. |
+
+This is reasoning; none of them was built. The expected failure made its images by writing new files, so it had not shown the claim. It now keeps every inode.
+
+**Test.** In `tests/cli/test_rivals.py`, `old_images_of_two_disks_do_not_stand_for_their_machines` and `nor_do_they_while_two_of_five_machines_wait`. `Rivals.AnImageFromBeforeTheFirstMarkOfAnEpochLacksItsSaves`. `nor_do_they_once_the_third_disk_is_lost` is the expected failure.

@@ -6,7 +6,9 @@
 
 **Cause.** `find_absence` judges by the newest mark that is present. B and C both have only the old one, and so count as two of three. That B has joined a later epoch, and this C has not, is not used.
 
-**Open; no fix was tried.** Judging by the newest epoch that any has joined would end it. But then one lost disk of three would need a person if it fails when only one of the others has noted an epoch.
-To tell the two apart, `machine-N.json` would have to note which folders joined.
+**Fix.** Each folder notes every start or recovery twice before any has its mark: that it has joined, and that all have. If the absent disks of such a *meeting* would be enough to go on, a start counts against that meeting.
+See [the meetings](../replaced-machines.md#meetings) for the ways that were rejected, and the cost.
 
-**Test.** `one_that_died_in_the_recovery_of_a_successor_does_not_vouch_for_the_predecessor` in `tests/cli/test_replaced_machines.py` is an expected failure.
+The same mistake stood in two more places. Successors could have marks under a new secret that the staying disk took for unused, and gave to their own successors. And a start that fails early leaves its epoch's number to the next, so its folders passed for members of that one.
+
+**Tests.** In `tests/cli/test_replaced_machines.py`: `one_that_died_in_the_recovery_of_a_successor_does_not_vouch_for_the_predecessor` and `successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mark`. The tests of meetings in `tests/launch/rivals_test.cpp`.

@@ -7,6 +7,9 @@
 
 **Cause.** Since bugs [781](781-two-backups-count-as-staying.md) and 825, `standing_of` takes a folder without that file for a copy. If it is the only original, `those_up_to_date` finds that the run was copied whole.
 
-**Still open.** End the old machines, and give a new secret whenever a successor gets a backup. A fix could keep the folder's identity in the mark too; that was not tried.
+**Fix.** A folder is a copy only if a file shows that. The mark now can, since it holds [the identity of its own file](../replaced-machines.md#copies). On three disks or more, a folder without `machine-N.json` still does not stay, but it no longer makes the run look copied whole.
+A folder whose mark could not be listed was left out of the count, with the same effect. That failure now ends the command.
 
-**Test.** `two_backups_need_a_new_secret_beside_an_original_with_a_damaged_machine_file` in `tests/cli/test_replaced_machines.py` is the expected failure.
+**Cost.** Two `statx` for each mark on several disks. A run of 0.8.0 that was copied whole, and has lost one of those files, needs a new secret once.
+
+**Test.** `two_backups_need_a_new_secret_beside_an_original_with_a_damaged_machine_file` in `tests/cli/test_replaced_machines.py`.

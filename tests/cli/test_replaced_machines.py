@@ -324,7 +324,7 @@ def test_successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mar
     reboot(lab, cluster, cluster.all)
     cluster.folders[1:] = ["third1", "third2"]
     expect_demand(cluster)
-    cluster.renew_secret().finish()
+    cluster.renew_secret().resume_until(90)
 
 
 def switch_off_for_a_while(cluster, machine):

@@ -61,6 +61,7 @@ class Volume {
   /// Copies a folder of another volume, if it is there, and syncs all.
   void import(const Volume& from, const Path& folder, const Path& to);
 
+  std::uint64_t identity = 0;  ///< Of all its files. Changing it makes them copies.
   Duration full_until{};
   unsigned power_losses = 0;
   /// Files may be damaged or missing, from when that was done until a recovery has mended them.

@@ -190,22 +190,81 @@ TEST(NewSecret, IsDemandedOfAListThatLeavesOutMostDisks) {
   });
 }
 
+TEST(NewSecret, IsDemandedForACopyUnlessAllAreCopies) {
+  Scene::play(2, 1, [](Scene& scene) {
+    for (const unsigned identity : {1, 2}) {
+      switch_all_off(scene);
+      scene[0].volume->identity = scene[1].volume->identity = identity;
+      restart_with(scene, 1);
+      scene.advance();
+    }
+    switch_all_off(scene);
+    scene[1].volume->identity = 3;
+    restart_with(scene, 1);
+    expect_demand_for_secret(scene);
+  });
+}
+
+TEST(NewSecret, IsDemandedForAnOldImageOfTheSameEpoch) {
+  Scene::play(2, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    const Volume image = scene[1].volume->clone();
+    scene.advance();
+    switch_all_off(scene);
+    *scene[1].volume = image;
+    restart_with(scene, 1);
+    expect_demand_for_secret(scene);
+  });
+}
+
+bool has_mark(Scene& scene, Machine machine) {
+  const std::string end = fmt::format("epoch{}.running", scene[machine].leader().epoch);
+  const Inode::Pointer record = scene[machine].volume->find(Path(run_folder) / "record");
+  return record && std::ranges::any_of(record->durable_entries, [&](const auto& entry) { return entry.first.ends_with(end); });
+}
+
 TEST(NewSecret, IsNotDemandedAfterAPowerLossBetweenTheFirstMarks) {
   int splits = 0;
   Scene::play(2, 1, [&](Scene& scene) {
-    const auto has_mark = [&](Machine machine) {
-      const std::string end = fmt::format("epoch{}.running", scene[machine].leader().epoch);
-      return std::ranges::any_of(scene[machine].volume->find(Path(run_folder) / "record")->durable_entries,
-                                 [&](const auto& entry) { return entry.first.ends_with(end); });
-    };
     scene.advance();
     restart_with(scene, 1);
-    while (!has_mark(0) && !has_mark(1)) scene.wait(10us);
-    splits += has_mark(0) != has_mark(1) ? 1 : 0;
+    while (!has_mark(scene, 0) && !has_mark(scene, 1)) scene.wait(10us);
+    splits += has_mark(scene, 0) != has_mark(scene, 1) ? 1 : 0;
     restart_with(scene, 1);
     scene.advance();
   });
   EXPECT_GT(splits, 0);
+}
+
+TEST(NewSecret, IsDemandedOfOneThatDiedInTheRecoveryOfAnothersSuccessor) {
+  int splits = 0, starts = 0;
+  Scene::play(3, 1, [&](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    const Volume replaced = scene[2].volume->clone();
+    restart_with(scene, 1, {2});
+    while (!has_mark(scene, 0) && !has_mark(scene, 2)) scene.wait(10us);
+    if (has_mark(scene, 1)) return;
+    ++splits;
+    switch_all_off(scene);
+    const Volume unmarked = scene[1].volume->clone();
+    restart_with(scene, 1, {1});
+    scene.advance();
+    switch_all_off(scene);
+    *scene[1].volume = unmarked;
+    *scene[2].volume = replaced;
+    restart_with(scene, 1, {0});
+    while (scene[0].leader().failure.empty() && scene[0].volume->files_in(Path(run_folder) / "record").empty()) scene.wait(10us);
+    if (scene[0].leader().failure.empty()) {
+      ++starts;  // It takes in the old record.
+    } else {
+      expect_demand_for_secret(scene);
+    }
+  });
+  ASSERT_GT(splits, 0);
+  OPENBUG
 }
 
 /// Of two machines, one comes back empty. Nothing shows that the other was replaced, so it takes part.
