@@ -71,6 +71,14 @@ A folder that dies in a recovery has no mark of it, though the others may have o
 A mark exists only once every folder knows that all have noted the meeting. So a folder that could be replaced unasked knows that. And whoever knows it finds the meeting in every other folder that was there, so one lost disk is one absent disk.
 A meeting has a random id, since an epoch's number can be used twice. Each epoch costs one more synced write of `machine-N.json`, and two more small collectives. The file grows by one entry for each epoch of a command.
 
+## The same machines
+
+A wiped folder looked like a successor's ([bug 925](bugs/925-lost-folder-needs-a-new-secret.md)). Now each machine notes its last meeting in `/dev/shm`, under its folder's path and its index.
+No new secret is needed if **every** disk of the newest marked meeting stays, or has a machine that remembers this meeting as its last.
+
+The first idea was to count such a machine like a disk. That is unsafe: if B's disk moves to a new machine while C is replaced, the disk counts beside A, and the old machine beside the old C.
+After a reboot, a machine with an empty disk has nothing that a successor lacks, so it still needs the secret.
+
 ## Copies
 
 A mark on several disks holds a digest of the inodes and times of birth of its own file and of `record`. So two files can each show that a folder is a copy, and neither's loss is taken for that ([bug 841](bugs/841-damaged-machine-file-lets-backups-count.md)).

@@ -192,9 +192,9 @@ struct RunOptions {
   /// Tells this run's files from those of another run of the same model, which are then refused. It is the
   /// same in every call. With 0, any run's files of this model and origin will do.
   std::uint64_t id = 0;
-  /// Under a secret that the run has had, it takes in an empty or old folder only if more than half of its
-  /// disks stay, and at least two. Otherwise that is an InputError, since a replaced machine could take saved
-  /// steps back. False is for an application that shuts such machines out by itself.
+  /// Under a secret that the run has had, it takes in an empty, old or copied folder only if more than half
+  /// of its disks stay, and at least two. Otherwise that is an InputError, since a replaced machine could
+  /// take saved steps back. False is for an application that shuts such machines out by itself.
   bool demands_new_secret = true;
 };
 

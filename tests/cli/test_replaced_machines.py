@@ -138,6 +138,7 @@ def test_machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other(lab)
 def test_a_new_secret_is_needed_unless_most_disks_stay(lab, disks, lost):
     cluster, runs = begin(lab, disks)
     cluster.stop(runs)
+    reboot(lab, cluster, cluster.all)
     for folder in lost:
         shutil.rmtree(lab.path / folder)
     if disks != "abc":
@@ -145,6 +146,40 @@ def test_a_new_secret_is_needed_unless_most_disks_stay(lab, disks, lost):
         cluster.renew_secret()
     first, *_ = resume_unless_refused(cluster)
     assert ("only one of the run's disks" in first.log) == ("c" not in disks)
+
+
+@pytest.mark.parametrize(("disks", "lost"), [("ab", [0]), ("ab", [1]), ("aab", [0, 1]), ("abcd", [2, 3])])
+@pytest.mark.parametrize("end", ["stop", "crash"])
+def test_machines_that_have_only_lost_their_folders_need_no_new_secret(lab, disks, lost, end):
+    cluster, runs = begin(lab, disks)
+    cluster.stop(runs) if end == "stop" else kill_all(runs)
+    saved = lab.status()["last_saved_step"]
+    for folder in {cluster.folders[machine] for machine in lost}:
+        shutil.rmtree(lab.path / folder)
+    cluster.finish(at_least=saved)
+
+
+@pytest.mark.parametrize("later", ["successor", "other list", "alone"])
+def test_a_machine_that_has_gone_on_and_lost_its_folder_does_not_vouch_for_an_old_one(lab, later):
+    old = Cluster(lab, 2).run_until(50)
+    new = Cluster(lab, 2) if later == "other list" else old.only(old.all)
+    new.folders[1] = "successor"
+    (new.only([0]) if later == "alone" else new.renew_secret()).resume_until(70)
+    shutil.rmtree(lab.path / "run")
+    expect_demand(old)
+
+
+def test_a_machine_whose_disk_was_moved_does_not_vouch_for_a_replaced_one(lab):
+    old = Cluster(lab, 3).run_until(50)
+    memory = {note: note.read_bytes() for note in notes_of(lab, old, 1)}
+    new = Cluster(lab, 3)
+    new.folders[1:] = ["moved", "successor"]
+    (lab.path / "disk1").rename(lab.path / "moved")
+    new.resume_until(70)
+    for note, content in memory.items():
+        note.write_bytes(content)
+    shutil.rmtree(lab.path / "run")
+    expect_demand(old)
 
 
 def test_a_secret_is_new_only_if_the_run_has_had_neither_its_text_nor_its_file(lab):
@@ -203,6 +238,7 @@ def test_the_old_secret_stays_refused_once_a_new_one_was_needed(lab):
 def test_the_new_secret_still_serves_after_a_start_that_has_failed(lab):
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)
+    reboot(lab, cluster, [1])
     shutil.rmtree(lab.path / "b")
     direct = cluster.renew_secret().only(cluster.all)
     Cable(cluster, lambda offset, position, data: data if offset == 0 else b"")

@@ -11,7 +11,7 @@ void for_each_number(Each& standing, Visit visit) {
   const auto each = [&](auto&... field) { (visit(field), ...); };
   each(standing.listed, standing.disk, standing.epoch, standing.joined, standing.joined_itself,
        standing.missed, standing.disks, standing.saved, standing.stored, standing.is_at_rest,
-       standing.is_copy, standing.is_gathered);
+       standing.is_copy, standing.is_gathered, standing.of_machine.meeting, standing.of_machine.disk);
 }
 
 template <class Each, class Visit>
@@ -72,6 +72,21 @@ std::vector<Standing> those_up_to_date(const MarkedEpoch& marked, std::span<cons
            (is_original || each.has_joined_itself(marked.epoch) || may_be_copy);
   });
   return found;
+}
+
+/// Whether each disk of that meeting is here, or else its machine, which has joined nothing since. Most of
+/// them would not do: a disk that was moved would count both here and where it went.
+bool has_replaced_none(const Meeting& meeting, std::span<const Standing> current,
+                       std::span<const Standing> folders) {
+  std::set<Machine> disks;
+  for (const Standing& each : current) {
+    const auto noted = std::ranges::find(each.meetings, meeting.id, &Meeting::id);
+    if (noted != each.meetings.end() && !each.is_gathered) disks.insert(noted->disk);
+  }
+  for (const Standing& each : folders) {
+    if (each.of_machine.meeting == meeting.id) disks.insert(each.of_machine.disk);
+  }
+  return meeting.disks > 1 && disks.size() == meeting.disks;
 }
 
 /// The meetings after that epoch whose absent disks may have marks of them, and would be enough to go on.
@@ -147,11 +162,13 @@ Absence find_absence(std::span<const Standing> folders) {
   std::size_t disks = marked.disks != 0 ? marked.disks : newest.listed - newest.evicted.size();
   const bool copies_count = is_moved_whole(folders);
   SecretTraces secrets;
+  bool has_same_machines = marked.meeting != nullptr && has_replaced_none(*marked.meeting, current, folders);
   for (const Meeting& meeting : meetings_with_rivals(marked.epoch, folders)) {
     std::erase_if(current, [&](const Standing& each) {
       return !was_in(each, meeting, copies_count || each.is_gathered);
     });
     disks = meeting.disks;
+    has_same_machines = false;
     secrets.insert(meeting.secret.begin(), meeting.secret.end());
   }
 
@@ -182,7 +199,7 @@ Absence find_absence(std::span<const Standing> folders) {
           .have_gone_on =
               std::ranges::none_of(folders, [&](const Standing& each) { return each.has_reached(missed); }),
           .has_newcomers = newcomers > 0,
-          .needs_new_secret = needs_new_secret(staying.size(), disks, newcomers > 0),
+          .needs_new_secret = !has_same_machines && needs_new_secret(staying.size(), disks, newcomers > 0),
           .leaves_one_witness = marked.disks > 1 && here.size() == 1,
           .secrets = std::move(secrets)};
 }

@@ -28,6 +28,13 @@ struct Meeting {
   bool is_inherited = false;  ///< From the folder of which this is a copy.
 };
 
+/// The last meeting that a machine has joined, as its memory tells. No disk brings that back or to a
+/// successor.
+struct Recollection {
+  std::uint64_t meeting = 0;  ///< 0 if it remembers none.
+  Machine disk = 0;
+};
+
 /// What a folder knows of the last generation that it was in.
 struct Standing {
   Machine listed = 0;                  ///< The length of that list. 0 if the folder remembers none.
@@ -47,6 +54,7 @@ struct Standing {
   bool is_copy = false;                ///< Another folder did that work, and may still exist.
   bool is_gathered = false;            ///< The user has put it into a member's folder.
   std::vector<Meeting> meetings = {};  ///< From the mark's epoch on, in their order.
+  Recollection of_machine = {};
 
   /// Whether it has taken part in that epoch, or in a later one.
   bool has_reached(Epoch wanted) const { return epoch >= wanted || (joined >= wanted && missed < wanted); }

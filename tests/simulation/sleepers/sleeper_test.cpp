@@ -3,6 +3,7 @@
 
 #include "exchange/group/plan.hpp"
 #include "simulation/sleepers/scene.hpp"
+#include "support/known_bugs.hpp"
 
 // Killed processes run no destructors.
 extern "C" int __lsan_is_turned_off() { return 1; }  // NOLINT(bugprone-reserved-identifier)
@@ -221,7 +222,8 @@ TEST(NewSecret, IsDemandedForAnOldImageOfTheSameEpoch) {
 bool has_mark(Scene& scene, Machine machine) {
   const std::string end = fmt::format("epoch{}.running", scene[machine].leader().epoch);
   const Inode::Pointer record = scene[machine].volume->find(Path(run_folder) / "record");
-  return record && std::ranges::any_of(record->durable_entries, [&](const auto& entry) { return entry.first.ends_with(end); });
+  return record && std::ranges::any_of(record->durable_entries,
+                                       [&](const auto& entry) { return entry.first.ends_with(end); });
 }
 
 TEST(NewSecret, IsNotDemandedAfterAPowerLossBetweenTheFirstMarks) {
@@ -256,7 +258,9 @@ TEST(NewSecret, IsDemandedOfOneThatDiedInTheRecoveryOfAnothersSuccessor) {
     *scene[1].volume = unmarked;
     *scene[2].volume = replaced;
     restart_with(scene, 1, {0});
-    while (scene[0].leader().failure.empty() && scene[0].volume->files_in(Path(run_folder) / "record").empty()) scene.wait(10us);
+    while (scene[0].leader().failure.empty() &&
+           scene[0].volume->files_in(Path(run_folder) / "record").empty())
+      scene.wait(10us);
     if (scene[0].leader().failure.empty()) {
       ++starts;  // It takes in the old record.
     } else {
@@ -264,7 +268,7 @@ TEST(NewSecret, IsDemandedOfOneThatDiedInTheRecoveryOfAnothersSuccessor) {
     }
   });
   ASSERT_GT(splits, 0);
-  OPENBUG
+  SKIP_AS_OPEN_BUG(900, starts, testing::Gt(0));
 }
 
 /// Of two machines, one comes back empty. Nothing shows that the other was replaced, so it takes part.

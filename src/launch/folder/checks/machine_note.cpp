@@ -28,6 +28,13 @@ struct Content {
   Digest folder = 0;  ///< Its identity.
 };
 
+struct NotedMeeting {
+  std::uint64_t id = 0;
+  Epoch epoch = 0;
+  std::uint64_t disk = 0;
+  Digest folder = 0;  ///< Its identity.
+};
+
 /// The start of all users' names for a note.
 std::string name_for(Digest subject) { return fmt::format("{}{:016x}-", prefix, subject); }
 
@@ -63,8 +70,9 @@ Descriptor open_private(const Path& file, int flags) {
   return is_private ? std::move(opened) : Descriptor();
 }
 
-std::optional<Content> read_note(const std::string& name) {
-  Content noted;
+template <class Noted = Content>
+std::optional<Noted> read_note(const std::string& name) {
+  Noted noted;
   const Descriptor file = open_private(own_file(name), O_RDONLY);
   return pread(file.get(), &noted, sizeof noted, 0) == sizeof noted ? std::optional(noted) : std::nullopt;
 }
@@ -106,7 +114,9 @@ Digest identity_of(const Path& folder, std::uint64_t run) {
 MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint64_t run)
     : folder_(std::move(folder)),
       identity_(identity_of(folder_, run)),
-      name_of_votes_(name_for(mix(identity_) + host_options.index.value_or(0))) {
+      name_of_votes_(name_for(mix(identity_) + host_options.index.value_or(0))),
+      name_of_meeting_(name_for(checksum(text_bytes((absolute(folder_) / "").lexically_normal().native()),
+                                         host_options.index.value_or(0)))) {
   const std::string& list = host_options.hosts;
   // A machine by itself only corrects what it has noted as one of several.
   if (!list.empty() || !notes_named(name_for(identity_)).empty()) names_.push_back(name_for(identity_));
@@ -135,6 +145,19 @@ MachineNote::Memory MachineNote::recall(Epoch in_folder) const {
 void MachineNote::write(Epoch begun, Epoch in_folder) const {
   const Content content{begun, in_folder, time_since_boot(), identity_};
   for (const std::string& name : names_) write_note(name, 0, bytes_of(content));
+}
+
+void MachineNote::write_meeting(const Meeting& meeting) const {
+  write_note(name_of_meeting_, 0, bytes_of(NotedMeeting{meeting.id, meeting.epoch, meeting.disk, identity_}));
+}
+
+Recollection MachineNote::recall_meeting() const {
+  const auto meeting = read_note<NotedMeeting>(name_of_meeting_);
+  if (!meeting || is_superseded(name_for(meeting->folder), folder_)) return {};
+  const std::optional<Content> since = read_note(name_for(meeting->folder));
+  // An orderly end counts as one more epoch begun.
+  if (!since || since->in_folder > meeting->epoch || since->begun > meeting->epoch + 1) return {};
+  return {meeting->id, static_cast<Machine>(meeting->disk)};
 }
 
 Bytes MachineNote::read_votes() const {

@@ -28,6 +28,11 @@ class MachineNote {
   /// Touches no disk, and forgets everything if it fails.
   void write(Epoch begun, Epoch in_folder) const;
 
+  /// A further note, which outlasts the loss of the folder. Call it before the folder notes the meeting.
+  void write_meeting(const Meeting& meeting) const;
+  /// Empty if the folder of that time has since gone on in any other way.
+  Recollection recall_meeting() const;
+
   /// A further note, for VoteNote. A write that fails removes it.
   Bytes read_votes() const;
   void remove_votes() const;
@@ -37,6 +42,7 @@ class MachineNote {
   Path folder_;
   Digest identity_;  // of the folder
   std::string name_of_votes_;
+  std::string name_of_meeting_;  // by the path, since an empty folder does not know its run
   // The note is kept twice: a folder can change its list of machines, and a machine its folder.
   std::vector<std::string> names_;
 };

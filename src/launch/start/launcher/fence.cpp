@@ -17,6 +17,7 @@ void judge_newcomers(const Fence& fence, Communicator& communicator) {
     own.accepts_lost_steps = job.accepts_lost_steps && !has_simulated;
     own.secret = fence.secret;
     own.standings = standings_in(job.folder, evicts, /*has_secret=*/true);
+    if (!has_simulated) own.standings.front().of_machine = fence.recollection;
   }
   std::vector<FolderState> folders;
   for (const Bytes& each : communicator.all_gather(Channel::main, own.encode()))
@@ -48,6 +49,7 @@ void Fence::on_join(Communicator& communicator) const {
     if (notes) remember_generations(*disk, job.folder, host_options, listed, {history.latest()}, &meeting);
   };
   if (notes) meeting.disk = *std::ranges::find_if(history.latest().machines, is_on_own_disk);
+  if (disk != nullptr) machine_note.write_meeting(meeting);
   note();
   // This sum also shows that all have noted the meeting. The collectives that follow keep all ranks from
   // writing a mark until all have noted that too.

@@ -3,6 +3,7 @@
 // the ranks do, since an epoch needs all of them.
 #pragma once
 
+#include "launch/folder/checks/machine_note.hpp"
 #include "launch/folder/files/host_options.hpp"
 #include "launch/rank/job.hpp"
 
@@ -17,7 +18,9 @@ struct Fence {
   bool is_unjudged = false;  ///< See Session.
   bool has_other_disks = false;
   std::function<bool(Machine)> is_on_own_disk;  ///< True of this machine too.
-  Disk* disk = nullptr;                         ///< Of the one rank that calls before_joining().
+  MachineNote machine_note;
+  Recollection recollection;  ///< See Session.
+  Disk* disk = nullptr;       ///< Of the one rank that calls before_joining().
 
   /// See Job.
   void before_joining(Disk& own_disk);

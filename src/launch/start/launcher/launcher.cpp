@@ -256,7 +256,8 @@ class Launcher {
     const auto is_on_own_disk = [this](Machine other) { return other == machine_ || shares_disk_(other); };
     const auto fence = std::make_shared<Fence>(
         Fence{job, request_.host_options, list_.count(), history, secret_traces(), session_.is_unjudged(),
-              !std::ranges::all_of(history.ran.machines, is_on_own_disk), is_on_own_disk});
+              !std::ranges::all_of(history.ran.machines, is_on_own_disk), is_on_own_disk,
+              MachineNote(job.folder, request_.host_options, job.manifest.run), session_.recollection()});
     job.before_joining = std::bind_front(&Fence::before_joining, fence);
     job.on_join = std::bind_front(&Fence::on_join, fence);
   }

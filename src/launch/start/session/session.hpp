@@ -34,6 +34,8 @@ class Session {
     return has_come_late_ &&
            (standing_.missed != 0 || standing_.is_copy || standing_.listed == 0 || !is_folder_current_);
   }
+  /// As this command has found it.
+  Recollection recollection() const { return standing_.of_machine; }
   /// Takes the status file over from the deputy, which looks after the process until this call or agree().
   StatusFile& status();
   Deputy& deputy() { return deputy_.value(); }

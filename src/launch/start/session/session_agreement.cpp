@@ -120,8 +120,10 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
 }
 
 FolderState Session::survey_folder() {
-  const auto standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after,
-                                      !group_.secret.empty());
+  auto standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after,
+                                !group_.secret.empty());
+  if (!group_.secret.empty())
+    standings.front().of_machine = MachineNote(job_.folder, request_.host_options, 0).recall_meeting();
   if (!standings.empty()) standing_ = standings.front();
   return {.manifest = damage_.empty() ? stored_ : std::nullopt,
           .saved = saved_here_,
