@@ -11,6 +11,6 @@
 A folder stays if it has a mark or a probe of the newest marked epoch. By marks alone, a crash between an epoch's first marks would ask for a new secret.
 That costs a folder's sync and up to three small collectives in each epoch, and one lost disk of two no longer heals unasked. The program turns it off, since its launchers know more.
 
-**What remains.** `Disk` shows no inodes, so a successor that begins with a copy from the same epoch passes for the old disk. A transport without a secret, such as MPI's, gets no check.
+**What remains.** [Bug 900](900-library-takes-two-replaced-machines-back.md). A transport without a secret, such as MPI's, gets no check.
 
 **Tests.** `Sleeper.TakesNoStepBackBesideAnEmptyDiskThoughTheSecretIsTheSame`, and the two of `NewSecret`.
