@@ -9,3 +9,5 @@
 **Fix.** By [the one rule for copies](../where-copies-lie.md#one-rule-for-all-files), a recovery stores such a checkpoint anew, or moves it if it is a link of a chain.
 
 **Tests.** `SavedSteps.OutlastEachRackAfterEachCheckpoint`, for the kinds `anchor` and `slices`.
+
+The script that first showed it also reboots the machines, and is refused since 0.8.0, because that takes [a new secret](925-lost-folder-needs-a-new-secret.md). A copy that gives one passes.

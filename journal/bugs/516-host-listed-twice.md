@@ -9,3 +9,5 @@
 **Fix.** The ring of [the one rule for copies](../where-copies-lie.md#one-rule-for-all-files) is one of hosts. It compares their names, so a host under two different names still counts twice. If all entries name one host, each folder counts, as before.
 
 **Tests.** `SavedSteps.OutlastAHostThatIsListedTwice`.
+
+The script that first showed it also reboots the machines, and is refused since 0.8.0, because that takes [a new secret](925-lost-folder-needs-a-new-secret.md). A copy that gives one passes.

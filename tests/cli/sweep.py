@@ -18,7 +18,7 @@ from lab import MOCKS, until
 READS = ("open", "stat", "read", "list")
 RESULTS = ("state", "last_step", "record_digest", "sample_digest", "weights_digest", "earlier_results")
 # Ids, inodes, epochs, and what a command adds when it is given again.
-OF_EACH_TRY = {"run", "checksum", "revision", "folder", "joined", "earlier", "used_secrets"}
+OF_EACH_TRY = {"run", "checksum", "revision", "folder", "joined", "meetings", "earlier", "used_secrets"}
 
 
 class Sweep:

@@ -141,18 +141,21 @@ def test_a_pause_in_the_start_needs_no_word_if_a_second_disk_vouches(lab, disks,
     cluster.finish()
 
 
-@pytest.mark.parametrize("fate", ["lost", "rebooted"])
+@pytest.mark.parametrize("fate", ["lost", "rebooted", "lost and rebooted"])
 def test_of_two_disks_the_printed_command_is_the_operators_word(lab, fate):
     cluster, (first, waiting) = begin(lab, "ab")
     first.crash()
     saved = lab.status()["last_saved_step"]
-    shutil.rmtree(lab.path / "run") if fate == "lost" else reboot(lab, cluster, [0])
+    if "rebooted" in fate:
+        reboot(lab, cluster, [0])
+    if "lost" in fate:
+        shutil.rmtree(lab.path / "run")
     first = cluster.resume(0)
     until(lambda: waiting.process.poll() or "going on from" in first.log, "an outcome")
     assert waiting.process.poll() == 3 and "no second disk vouches" in waiting.log
     _, *words = shlex.split(waiting.log.partition("to go on: ")[2], comments=True)
     runs = [first, lab.start(*words, folder="b")]
-    if fate == "lost":
+    if fate == "lost and rebooted":
         assert all(run.end() == 2 and "needs a new secret" in run.log for run in runs)
         cluster.renew_secret()
         runs = [cluster.resume(machine) for machine in cluster.all]
