@@ -8,6 +8,6 @@
 
 **Fix.** A quota that the system tells of is part of the free room at every save, so whole checkpoints end in time.
 
-**What is open.** It still happens where the system tells no quota, as on NFS. The older checkpoint would have to go before the copy is made, which leaves a single copy for that time. That was not built.
+**What is open.** It still happens where the system tells no quota, as on NFS. The older checkpoint would have to go before the copy is made, which leaves a single copy for that time. That was not built, nor were [the other ways](../refused-writes.md#whole-checkpoints-on-one-disk).
 
 **Test.** `test_whole_checkpoints_leave_the_room_to_go_on_without_them`, whose second case is the expected failure.

@@ -8,6 +8,9 @@
 
 **Fix.** `Disk::free_bytes` includes the quotas that the system tells of, so everything that plans by it heeds them.
 
-**What is open.** It still happens where the system tells no quota, as on NFS. A recovery would have to take its moves back after a refused write. That was not tried.
+Where the system tells none, as on NFS, a recovery now learns from the refused write. [The design](../refused-writes.md) has the three places that needed it, the costs, and what failed.
 
-**Test.** `test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota`, whose second case is the expected failure.
+**What is left.** A link that only just fits can still stop the run at a later save. That is [bug 920](920-a-link-takes-the-last-room.md). All tests mock the quota.
+
+**Tests.** `test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota` and `test_slices_move_past_the_one_machine_whose_quota_refuses_them`.
+`SlicesUnderAQuota` refuses each call of a move in turn, crashes at each change of a name on the way back, and then loses a disk.

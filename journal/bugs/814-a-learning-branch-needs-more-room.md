@@ -7,6 +7,7 @@
 **Cause.** `FormChoice::choose` makes a branch's first own checkpoint whole, whatever the room, since the one before was saved under other parameters. It stays for a whole cycle of slices, beside that of the branch's first step.
 By calculation, the peak is about 8 times the weights on four or more disks, and 6 times on fewer.
 
-**Open.** No fix was tried.
+**Open.** No fix was built. By reading, a chain cannot simply build on the first checkpoint. `BranchItems` scales its weights and resets its traces only when it is loaded, and neither a replay nor `weights` does that.
+A branch of the branch would also need the first origin's model. A mistake there gives wrong weights, which is worse than this stop.
 
 **Test.** The expected failure `test_a_learning_branch_stores_slices_in_the_stated_room`.

@@ -49,11 +49,11 @@ std::vector<T> reduce_lists(Communicator& communicator, Channel channel, const s
 
 /// All processes' values, in an order that may differ between them. Meant for lists that are mostly empty.
 template <Plain T>
-std::vector<T> concatenate_all(Communicator& communicator, const std::vector<T>& values) {
-  return reduce_lists(communicator, Channel::main, values,
-                      [](std::vector<T>& total, const std::vector<T>& part) {
-                        total.insert(total.end(), part.begin(), part.end());
-                      });
+std::vector<T> concatenate_all(Communicator& communicator, const std::vector<T>& values,
+                               Channel channel = Channel::main) {
+  return reduce_lists(communicator, channel, values, [](std::vector<T>& total, const std::vector<T>& part) {
+    total.insert(total.end(), part.begin(), part.end());
+  });
 }
 
 }  // namespace spikemux::checkpoint

@@ -69,7 +69,7 @@ class PairChoice {
 
   /// The moves would fill a disk that is too small for its share, and leave no room to save or to replay.
   std::uint64_t most_load_of(const Site& site) const {
-    if (site.capacity >= even_load_ + even_load_ / 8) return site.capacity;
+    if (site.capacity >= even_load_ + working_room(even_load_)) return site.capacity;
     return std::max(site.load, site.capacity - std::min(site.capacity, even_load_ / 2));
   }
 

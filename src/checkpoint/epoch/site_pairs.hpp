@@ -14,6 +14,9 @@ struct PlacedPart {
   std::optional<Holders> usual = {};  ///< Where a save would put it, if today's processes wrote it.
 };
 
+/// What a site needs to save and to replay, beside an even share of so many bytes of a chain.
+inline std::uint64_t working_room(std::uint64_t share) { return share / 8; }
+
 /// By link and part: its new sites. None for one that is apart, or that no pair has room for. The links move
 /// in turn, and each frees its old places. It spares full disks first, then evens out the load, and then
 /// sends little.

@@ -45,7 +45,9 @@ std::vector<Transfer> plan_transfers(const Context& context, const Link& link, s
 }
 
 /// Collective. The parts of today's ranks go where a save would put them, and the others where there is room.
-CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
+/// The `full` sites have none, whatever their disks say.
+CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
+                     std::span<const Machine> full) {
   const Machine sites = context.sites.count();
   CopyPlan plan;
   auto& distances = plan.distances;
@@ -60,7 +62,8 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   }
   if (bytes.size() == sites) return plan;
 
-  if (context.leads()) bytes[context.site()] = context.disk.free_bytes(context.folder);
+  if (context.leads() && std::ranges::count(full, context.site()) == 0)
+    bytes[context.site()] = context.disk.free_bytes(context.folder);
   bytes = all_reduce(context.communicator, checkpoint_channel, bytes, Reduction::max);
   SecondSites second_sites{std::span(bytes).first(sites)};
   std::size_t next = sites;
@@ -126,15 +129,43 @@ class Mending {
 
   void copy_files() {
     context_.communicator.barrier(checkpoint_channel);  // every folder now has a mark
-    const CopyPlan plan = plan_copies(context_, chain_, links_);
+    CopyPlan plan = plan_copies(context_, chain_, links_, full_);
     for (const Way way : {Way::home, Way::elsewhere}) {
       if (way == Way::elsewhere && plan.waits_for_replay) await_replay();
       for (std::size_t nth = 0; nth < links_.size(); ++nth) {
-        mend_link(context_, chain_.links[nth], mended_links_[nth], plan.distances[nth], way);
+        if (way == Way::elsewhere && context_.sites.count() > 1 &&
+            !has_same_ranks(context_, chain_.links[nth])) {
+          copy_where_room_is(nth, plan);
+        } else {
+          mend_link(context_, chain_.links[nth], mended_links_[nth], plan.distances[nth], way);
+        }
         ++mended_;
         news_->notify();
       }
     }
+  }
+
+  /// What a quota refuses goes to another site, until only those are left that have refused.
+  void copy_where_room_is(std::size_t nth, CopyPlan& plan) {
+    const Link& link = chain_.links[nth];
+    PartSurvey& parts = mended_links_[nth];
+    const auto is_to_full_site = [&](const Transfer& each) {
+      return std::ranges::count(full_, context_.sites.of(each.to)) > 0;
+    };
+    for (;;) {
+      const auto transfers = plan_transfers(context_, link, parts.lone, plan.distances[nth], Way::elsewhere);
+      if (std::ranges::any_of(transfers, is_to_full_site)) {
+        transfer_parts(context_, link, parts, transfers);
+        break;
+      }
+      const std::vector<Machine> found = offer_parts(context_, link, parts, transfers);
+      if (found.empty()) break;
+      full_.insert(full_.end(), found.begin(), found.end());
+      std::erase_if(parts.lone,
+                    [&](LonePart each) { return parts.places[each.part].sites.all().size() > 1; });
+      plan = plan_copies(context_, chain_, mended_links_, full_);
+    }
+    parts.lone.clear();
   }
 
   void await_replay() {
@@ -168,6 +199,7 @@ class Mending {
   const Chain& chain_;
   std::span<const PartSurvey> links_;
   std::vector<PartSurvey> mended_links_;  // the copying task's
+  std::vector<Machine> full_;             // likewise
   std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
   std::atomic<std::size_t> mended_ = 0;
   std::unique_ptr<Signal> end_of_replay_ = context_.communicator.scheduler().make_signal();

@@ -2,12 +2,16 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/site_pairs.hpp"
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/recovery/part_transfer.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
+
+/// Each may move many files there and back, which a recovery has to wait for.
+constexpr int most_attempts = 2;
 
 std::vector<Link> close_links(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
   const auto is_apart = [&](const PartPlace& place) { return context.ring.are_apart(place.sites.all()); };
@@ -18,11 +22,20 @@ std::vector<Link> close_links(const Context& context, const Chain& chain, std::s
   return close;
 }
 
-/// Collective.
-auto plan_moves(const Context& context, std::span<const PartSurvey> links) {
+using Places = std::vector<SiteSet>;  // of a link, by part
+
+struct Plan {
+  std::vector<Places> before;
+  std::vector<Places> after;
+  std::uint64_t held_bytes = 0;  ///< The room that this site keeps from the moves.
+};
+
+/// Collective. The `full` sites have no room, whatever their disks say.
+Plan plan_moves(const Context& context, std::span<const PartSurvey> links, std::span<const Machine> full) {
   const Machine sites = context.sites.count();
   std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each part
-  if (context.leads()) bytes[context.site()] = context.disk.free_bytes(context.folder);
+  if (context.leads() && std::ranges::count(full, context.site()) == 0)
+    bytes[context.site()] = context.disk.free_bytes(context.folder);
   for (const PartSurvey& parts : links) {
     for (Rank part = 0; part < parts.places.size(); ++part)
       bytes.push_back(
@@ -40,27 +53,67 @@ auto plan_moves(const Context& context, std::span<const PartSurvey> links) {
       if (parts.places.size() == usual.size()) link.back().usual = usual[part];
     }
   }
-  return choose_pairs(context.ring, std::span(bytes).first(sites), placed);
+  const auto pairs = choose_pairs(context.ring, std::span(bytes).first(sites), placed);
+
+  Plan plan{std::vector<Places>(links.size()), std::vector<Places>(links.size())};
+  std::uint64_t total = 0;
+  std::uint64_t arriving = 0;
+  for (std::size_t nth = 0; nth < links.size(); ++nth) {
+    for (std::size_t part = 0; part < placed[nth].size(); ++part) {
+      const PlacedPart& old = placed[nth][part];
+      const std::optional<Holders>& pair = pairs[nth][part];
+      plan.before[nth].push_back(old.sites);
+      const SiteSet& after = plan.after[nth].emplace_back(pair ? SiteSet(*pair) : old.sites);
+      total += 2 * old.bytes;
+      if (after.contains(context.site()) && !old.sites.contains(context.site())) arriving += old.bytes;
+    }
+  }
+  // On a disk that is known to be tight, the choice of pairs has seen to that room.
+  const std::uint64_t wanted = working_room(total / sites);
+  if (arriving > 0 && arriving + 2 * wanted <= bytes[context.site()]) plan.held_bytes = wanted;
+  return plan;
 }
 
-void move_link(const Context& context, const Link& link, PartSurvey& parts,
-               std::span<const std::optional<Holders>> pairs) {
-  std::vector<Transfer> transfers;
-  std::vector<Rank> needless;  // on this site
-  for (Rank part = 0; part < pairs.size(); ++part) {
-    const std::optional<Holders>& pair = pairs[part];
-    if (!pair) continue;
-    const auto& [held, supplier] = parts.places[part];
-    for (const Machine site : *pair) {
-      if (!held.contains(site))
-        transfers.push_back({part, supplier, examiner_of(context.sites.ranks_on(site), part)});
+/// Keeps the moves from taking the room that a replay or a save needs, even if a crash ends them. The file
+/// never gets its name, so the next recovery removes it first.
+class HeldRoom {
+ public:
+  explicit HeldRoom(const Context& context)
+      : context_(context), folder_(context.folder_of(context.id_at(1), StateKind::base)) {}
+
+  void take(std::uint64_t bytes) {
+    if (bytes == 0 || !context_.leads()) return;
+    context_.disk.make_folder(folder_);
+    File& file = file_.emplace(context_.disk, folder_ / "base0").file();
+    // Zeros would take no room on a disk that compresses.
+    std::vector<Digest> noise(std::min<std::uint64_t>(bytes, 1 << 17));
+    for (std::uint64_t offset = 0; offset < bytes; offset += noise.size() * sizeof(Digest)) {
+      std::ranges::generate(noise, [next = offset]() mutable { return mix(++next); });
+      const ByteView chunk = std::as_bytes(std::span(noise));
+      write_and_sync_early(file, offset, chunk.first(std::min<std::uint64_t>(chunk.size(), bytes - offset)));
     }
-    if (held.contains(context.site()) && std::ranges::count(*pair, context.site()) == 0)
+    file.sync();
+  }
+
+  void release() {
+    if (!file_) return;
+    file_.reset();
+    discard(context_.disk, folder_);
+  }
+
+ private:
+  const Context& context_;
+  Path folder_;
+  std::optional<NewFile> file_;
+};
+
+/// Collective. Removes each part's files from the sites that are among the `former` and not the `kept`.
+void vacate(const Context& context, const Link& link, const Places& former, const Places& kept) {
+  std::vector<Rank> needless;
+  for (Rank part = 0; part < kept.size(); ++part) {
+    if (former[part].contains(context.site()) && !kept[part].contains(context.site()))
       needless.push_back(part);
   }
-  if (transfers.empty()) return;
-  transfer_parts(context, link, parts, transfers);
-  context.communicator.barrier(Channel::main);  // all new files are durable
   if (context.leads() && !needless.empty()) {
     throw_if_overtaken(context);
     for (const Path& states : states_and_copies_in(context.folder, link.kind())) {
@@ -72,9 +125,48 @@ void move_link(const Context& context, const Link& link, PartSurvey& parts,
     }
   }
   context.communicator.barrier(Channel::main);  // the next link needs that room
-  for (Rank part = 0; part < pairs.size(); ++part) {
-    if (const std::optional<Holders>& pair = pairs[part]) parts.places[part].sites = SiteSet(*pair);
+}
+
+/// Collective. If any sites refuse their files, the link stays where it is, and they are returned.
+std::vector<Machine> move_link(const Context& context, const Link& link, PartSurvey& parts,
+                               const Places& wanted) {
+  std::vector<Transfer> transfers;
+  Places held;
+  for (Rank part = 0; part < wanted.size(); ++part) {
+    const auto& [sites, supplier] = parts.places[part];
+    held.push_back(sites);
+    for (const Machine site : wanted[part].all()) {
+      if (!sites.contains(site))
+        transfers.push_back({part, supplier, examiner_of(context.sites.ranks_on(site), part)});
+    }
   }
+  if (transfers.empty()) return {};
+  PartSurvey moved = parts;
+  if (std::vector<Machine> full = offer_parts(context, link, moved, std::move(transfers)); !full.empty()) {
+    vacate(context, link, wanted, held);
+    return full;
+  }
+  vacate(context, link, held, wanted);  // all new files are durable
+  parts = std::move(moved);
+  for (Rank part = 0; part < wanted.size(); ++part) parts.places[part].sites = wanted[part];
+  return {};
+}
+
+/// Collective. Likewise for all links. Those that have moved have used up the quota, so they go back.
+std::vector<Machine> move_chain(const Context& context, const Chain& chain, std::span<PartSurvey> links,
+                                const Plan& plan) {
+  HeldRoom room(context);
+  Refusals refusals;
+  refusals.attempt([&] { room.take(plan.held_bytes); });
+  std::vector<Machine> full = refusals.sites(context);
+  std::size_t nth = 0;
+  for (; nth < links.size() && full.empty(); ++nth)
+    full = move_link(context, chain.links[nth], links[nth], plan.after[nth]);
+  room.release();
+  context.communicator.barrier(Channel::main);
+  // In this order, no disk holds more than it did on the way here.
+  while (!full.empty() && nth-- > 0) move_link(context, chain.links[nth], links[nth], plan.before[nth]);
+  return full;
 }
 
 }  // namespace
@@ -82,9 +174,12 @@ void move_link(const Context& context, const Link& link, PartSurvey& parts,
 std::vector<Link> spread_chain(const Context& context, const Chain& chain, std::vector<PartSurvey> links,
                                RunObserver& observer) {
   if (context.sites.count() == 1 || close_links(context, chain, links).empty()) return {};
-  const auto pairs = plan_moves(context, links);
-  for (std::size_t nth = 0; nth < links.size(); ++nth)
-    move_link(context, chain.links[nth], links[nth], pairs[nth]);
+  std::vector<Machine> full;
+  for (int attempt = 0; attempt < most_attempts; ++attempt) {
+    const std::vector<Machine> found = move_chain(context, chain, links, plan_moves(context, links, full));
+    if (found.empty()) break;
+    full.insert(full.end(), found.begin(), found.end());
+  }
   std::vector<Link> close = close_links(context, chain, links);
   if (!close.empty() && is_first_on_machine(context.communicator)) {
     observer.on_notice(

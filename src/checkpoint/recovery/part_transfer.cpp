@@ -4,11 +4,14 @@
 #include <map>
 
 #include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/streaming.hpp"
 #include "checkpoint/files/part.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
+
+Rank part_in(const Path& file) { return PartName::parse(file.filename().native()).value().part; }
 
 /// A file that this process sends. Only its header may have been read so far, so it can turn out to be
 /// damaged.
@@ -30,16 +33,17 @@ class SuppliedFile {
   }
 
  private:
-  static Rank part_in(const Path& file) { return PartName::parse(file.filename().native()).value().part; }
-
   Path path_;
   std::unique_ptr<File> file_;
 };
 
 std::string name_for(Rank part, Rank holder) { return PartName{part, part != holder}.name(); }
 
+/// Takes each step in which a receiver changes its disk.
+using Storing = std::function<void(const std::function<void()>& step)>;
+
 void transfer_round(const Context& context, const Path& folder, const PartSurvey& parts,
-                    std::span<const Transfer> round) {
+                    std::span<const Transfer> round, const Storing& storing) {
   std::optional<SuppliedFile> sent;
   std::optional<Outflow> outflow;
   std::deque<NewFile> copies;
@@ -48,19 +52,51 @@ void transfer_round(const Context& context, const Path& folder, const PartSurvey
     if (from == context.rank()) {
       outflow = sent.emplace(context.disk, parts, part).outflow_to(to);
     } else if (to == context.rank()) {
-      context.disk.make_folder(folder);
-      copies.emplace_back(context.disk, folder / name_for(part, to), writer_tag(context.epoch));
-      inflows.push_back(inflow_to(copies.back().file(), from));
+      Inflow inflow;
+      storing([&, part = part, from = from] {
+        context.disk.make_folder(folder);
+        copies.emplace_back(context.disk, folder / name_for(part, context.rank()), writer_tag(context.epoch));
+        inflow = inflow_to(copies.back().file(), from);
+      });
+      inflows.push_back(
+          {from, [&storing, inflow](ByteView chunk) { storing([&] { inflow.take_chunk(chunk); }); }});
     }
   }
   stream(context.communicator, checkpoint_channel, std::move(outflow), std::move(inflows));
   if (copies.empty()) return;
-  for (NewFile& copy : copies) {
-    PartReader(context.disk, copy.unfinished_path()).verify();
-    copy.replace();
+  storing([&] {
+    for (NewFile& copy : copies) {
+      copy.file().sync();  // A file server may refuse the bytes only now, which must not pass for damage.
+      PartReader(context.disk, copy.unfinished_path()).verify();
+      copy.replace();
+    }
+    for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
+      context.disk.sync_folder(each);
+  });
+}
+
+void send_parts(const Context& context, const Link& link, const PartSurvey& parts,
+                std::span<const Transfer> transfers, const Storing& storing) {
+  std::vector<std::vector<Transfer>> rounds;  // In each, a process sends at most one file.
+  std::map<Rank, std::size_t> sent;
+  for (const Transfer& each : transfers) {
+    const std::size_t round = sent[each.from]++;
+    if (round == rounds.size()) rounds.emplace_back();
+    rounds[round].push_back(each);
   }
-  for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
-    context.disk.sync_folder(each);
+  const Path folder = context.folder_of(link.id, link.kind());
+  for (const std::vector<Transfer>& round : rounds) transfer_round(context, folder, parts, round, storing);
+}
+
+void note_transfers(const Context& context, const Link& link, PartSurvey& parts,
+                    std::span<const Transfer> transfers) {
+  for (const Transfer& each : transfers) {
+    parts.places[each.part].sites.add(context.sites.of(each.to));
+    parts.places[each.part].supplier = each.to;
+    std::erase_if(parts.supplied, [&](const Path& file) { return part_in(file) == each.part; });
+    if (each.to == context.rank())
+      parts.supplied.push_back(context.folder_of(link.id, link.kind()) / name_for(each.part, each.to));
+  }
 }
 
 }  // namespace
@@ -71,20 +107,21 @@ std::uint64_t supplied_bytes(Disk& disk, const PartSurvey& parts, Rank part) {
 
 void transfer_parts(const Context& context, const Link& link, PartSurvey& parts,
                     std::span<const Transfer> transfers) {
-  std::vector<std::vector<Transfer>> rounds;  // In each, a process sends at most one file.
-  std::map<Rank, std::size_t> sent;
-  for (const Transfer& each : transfers) {
-    const std::size_t round = sent[each.from]++;
-    if (round == rounds.size()) rounds.emplace_back();
-    rounds[round].push_back(each);
-  }
-  const Path folder = context.folder_of(link.id, link.kind());
-  for (const std::vector<Transfer>& round : rounds) transfer_round(context, folder, parts, round);
-  for (const auto [part, from, to] : transfers) {
-    parts.places[part].sites.add(context.sites.of(to));
-    parts.places[part].supplier = to;
-    if (to == context.rank()) parts.supplied.push_back(folder / name_for(part, to));
-  }
+  send_parts(context, link, parts, transfers, [](const auto& step) { step(); });
+  note_transfers(context, link, parts, transfers);
+}
+
+std::vector<Machine> offer_parts(const Context& context, const Link& link, PartSurvey& parts,
+                                 std::vector<Transfer> transfers) {
+  if (transfers.empty()) return {};
+  Refusals refusals;
+  send_parts(context, link, parts, transfers, std::bind_front(&Refusals::attempt, &refusals));
+  std::vector<Machine> full = refusals.sites(context, checkpoint_channel);
+  std::erase_if(transfers, [&](const Transfer& each) {
+    return std::ranges::count(full, context.sites.of(each.to)) > 0;
+  });
+  note_transfers(context, link, parts, transfers);
+  return full;
 }
 
 }  // namespace spikemux::checkpoint

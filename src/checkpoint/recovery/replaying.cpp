@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "checkpoint/epoch/refusals.hpp"
+#include "checkpoint/files/memory_disk.hpp"
 #include "checkpoint/recovery/rewrite.hpp"
 #include "checkpoint/saving/commit.hpp"
 
@@ -14,29 +16,67 @@ struct NoItems final : ItemWriter {
   }
 };
 
+class PassedItems final : public ItemWriter {
+ public:
+  explicit PassedItems(std::function<void(SourceId, ByteView)> take) : take_(std::move(take)) {}
+  void add(SourceId id, ByteView item) override { take_(id, item); }
+
+ private:
+  std::function<void(SourceId, ByteView)> take_;
+};
+
+/// Enough for the widest link that automatic saves owe, and for a whole checkpoint that counts as cheap.
+std::uint64_t most_scratch_in_memory(const Replayer& host) {
+  return (160 << 20) + host.replayable_bytes() / 5;
+}
+
 /// This process's items of some stored parts. Unless those are at hand, they pass through a file that never
-/// gets its name.
+/// gets its name, or through memory if a quota refuses that.
 class OwnItems {
  public:
   /// Collective. Any two of one recovery differ in their purpose or in `nth`.
-  OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose,
-           std::size_t nth = 0) {
+  OwnItems(const Context& context, const Replayer& host, Step step, const PartSurvey& parts,
+           std::string_view purpose, std::size_t nth = 0) {
+    const Path folder = context.folder_of(context.id_at(step), StateKind::base);
+    const std::size_t number = nth * context.communicator.size() + context.rank();
+    const auto begin = [&](Disk& disk) {
+      disk.make_folder(folder);
+      scratch_.emplace(disk, folder / fmt::format("{}{}", purpose, number), context.placement, context.rank(),
+                       parts.anchor);
+    };
+    const auto end = [&](Disk& disk) {
+      scratch_.value().seal(header_of(context, {step, step}), context.run(), {}, {});
+      reader_.emplace(disk, scratch_.value().output().unfinished_path());
+    };
+
+    std::vector<Path> sent = parts.supplied;
+    Refusals refusals;
     if (parts.own) {
-      std::vector<Path> others = parts.supplied;
-      std::erase(others, *parts.own);
+      std::erase(sent, *parts.own);
       NoItems none;
-      counts_ = gather_own_items(context, others, none);
+      counts_ = gather_own_items(context, sent, none);
       counts_.add(reader_.emplace(context.disk, *parts.own).counts());
+    } else {
+      refusals.attempt([&] { begin(context.disk); });
+      PassedItems to_disk(
+          [&](SourceId id, ByteView item) { refusals.attempt([&] { scratch_.value().add(id, item); }); });
+      counts_ = gather_own_items(context, sent, to_disk);
+      refusals.attempt([&] { end(context.disk); });
+    }
+    const std::optional<OverQuota> refusal = refusals.own();
+    if (refusal) scratch_.reset();
+    if (refusals.sites(context).empty()) return;
+
+    // A file server may also have dropped what it took before it refused, so all is sent again.
+    PassedItems ignored([](SourceId, ByteView) {});
+    if (!refusal) {
+      gather_own_items(context, sent, ignored);
       return;
     }
-    const Path folder = context.folder_of(context.id_at(step), StateKind::base);
-    context.disk.make_folder(folder);
-    const std::size_t number = nth * context.communicator.size() + context.rank();
-    PartWriter& part = scratch_.emplace(context.disk, folder / fmt::format("{}{}", purpose, number),
-                                        context.placement, context.rank(), parts.anchor);
-    counts_ = gather_own_items(context, parts.supplied, part);
-    part.seal(header_of(context, {step, step}), context.run(), {}, {});
-    reader_.emplace(context.disk, part.output().unfinished_path());
+    MemoryDisk& memory = memory_.emplace(most_scratch_in_memory(host), *refusal);
+    begin(memory);
+    gather_own_items(context, sent, scratch_.value());
+    end(memory);
   }
 
   PartReader& reader() { return *reader_; }
@@ -44,6 +84,7 @@ class OwnItems {
   const Counts& counts() const { return counts_; }
 
  private:
+  std::optional<MemoryDisk> memory_;
   std::optional<PartWriter> scratch_;
   std::optional<PartReader> reader_;
   Counts counts_;
@@ -70,7 +111,7 @@ SpikeLog replay_chain(const Context& context, Replayer& host, PartReader& brief,
   const Step step = brief.header().checkpoint.step;
   const auto open = [&](std::size_t nth) {
     if (chain.links[nth].id.step == 0) return std::unique_ptr<OwnItems>();
-    return std::make_unique<OwnItems>(context, step, links(nth), "base", nth);
+    return std::make_unique<OwnItems>(context, host, step, links(nth), "base", nth);
   };
   std::unique_ptr<OwnItems> base = open(0);
   const auto replay_up_to = [&](std::size_t nth, PartReader& logged) {
@@ -91,14 +132,14 @@ SpikeLog replay_log(const Context& context, Replayer& host, PartReader& brief, c
   if (!chain.empty()) return replay_chain(context, host, brief, chain, links);
   const Step step = brief.header().checkpoint.step;
   std::optional<OwnItems> base;
-  if (start.id) base.emplace(context, start.step(), start.parts, "base");
+  if (start.id) base.emplace(context, host, start.step(), start.parts, "base");
   return replay_stage(context, host, {step, start.step(), nullptr, {}}, base ? &base->reader() : nullptr,
                       brief);
 }
 
 CheckpointId make_checkpoint_whole(const Context& context, Replayer& host, Step step, const PartSurvey& parts,
                                    const ReplayStart& start) {
-  OwnItems brief(context, step, parts, "brief");
+  OwnItems brief(context, host, step, parts, "brief");
   replay_log(context, host, brief.reader(), parts.chain, start,
              [&](std::size_t nth) { return start.links[nth]; });
   std::unique_ptr<PartWriter> whole = begin_part(context, step);

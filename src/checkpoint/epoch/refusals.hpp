@@ -1,0 +1,33 @@
+// A quota that the system does not tell shows only when it refuses a write, perhaps amid a collective. That
+// goes on to its end without the disk, and then all processes take a way that needs less room.
+#pragma once
+
+#include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/context.hpp"
+
+namespace spikemux::checkpoint {
+
+class Refusals {
+ public:
+  /// Takes a step that changes the disk, unless an earlier one was refused.
+  void attempt(const std::function<void()>& step) {
+    try {
+      if (!own_) step();
+    } catch (const OverQuota& refusal) {
+      own_ = refusal;
+    }
+  }
+
+  const std::optional<OverQuota>& own() const { return own_; }
+
+  /// Collective. The sites that have refused a step. If there is none, all processes have taken all of
+  /// theirs.
+  std::vector<Machine> sites(const Context& context, Channel channel = Channel::main) const {
+    return concatenate_all(context.communicator, std::vector<Machine>(own_ ? 1 : 0, context.site()), channel);
+  }
+
+ private:
+  std::optional<OverQuota> own_;
+};
+
+}  // namespace spikemux::checkpoint
