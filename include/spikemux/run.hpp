@@ -165,6 +165,12 @@ class SaveWitness {
   virtual Save last_noted() = 0;
 };
 
+/// One that the run goes on without, though the user has listed it.
+struct LeftOutMachine {
+  Machine position = 0;  ///< In the full list.
+  std::string name;
+};
+
 struct RunOptions {
   /// The run uses `checkpoints` and `record` in it, and goes on from what they hold. The processes of one
   /// machine must name the same folder.
@@ -196,6 +202,9 @@ struct RunOptions {
   /// of its disks stay, and at least two. Otherwise that is an InputError, since a replaced machine could
   /// take saved steps back. False is for an application that shuts such machines out by itself.
   bool demands_new_secret = true;
+  /// Ascending, and alike on all processes. Third copies then lie so that they outlast a rack of the full
+  /// list.
+  std::vector<LeftOutMachine> left_out = {};
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

@@ -3,6 +3,7 @@
 
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/stored_runs.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -101,6 +102,45 @@ TEST_P(SavedSteps, OutlastARackBesideOneThatSharesAFolder) {
   }
 }
 
+TEST_P(SavedSteps, OutlastEachRackOfTheFullListAfterAnEviction) {
+  store(4, 4);
+  back_up();
+  std::vector<Step> steps;
+  for (Machine evicted = 0; evicted < 4; ++evicted) {
+    for (Machine rack = 0; rack < 4; ++rack) {
+      put_back();
+      left_out = {{evicted, "evicted"}};
+      folder_of = [&](Machine machine) { return machine < evicted ? machine : machine + 1; };
+      finish(3, 3, 100);
+      left_out = {};
+      folder_of = [](Machine machine) { return machine; };
+      for (const Machine machine : {rack, (rack + 1) % 4}) fs::remove_all(folder(machine));
+      steps.push_back(run_all(4, 4, 100)[0].result.first_step);
+    }
+  }
+  if (model.has_slices) SKIP_AS_OPEN_BUG(856, steps, testing::Contains(testing::Lt(100U)));
+  EXPECT_THAT(steps, testing::Each(100U));
+}
+
+using StepsWithoutSlices = SavedSteps;
+INSTANTIATE_TEST_SUITE_P(Kinds, StepsWithoutSlices, testing::Values("whole", "branch"), name_of_kind);
+
+TEST_P(StepsWithoutSlices, OutlastAnyTwoOfFourDisksInTwoOrThreeHosts) {
+  store(4, 4);
+  Step step = 80;
+  for (const auto& list : {std::vector<std::string>{"a:1", "a:2", "b:1", "b:2"},
+                           {"a:1", "a:2", "a:3", "b"},
+                           {"a:1", "b", "a:2", "c"}}) {
+    names = list;
+    finish(4, 4, step += 20);
+    std::vector<std::vector<Path>> pairs;
+    for (Machine one = 0; one < 4; ++one) {
+      for (Machine other = 0; other < one; ++other) pairs.push_back({folder(one), folder(other)});
+    }
+    expect_to_outlast(pairs, 4, step);
+  }
+}
+
 // Releases up to 0.7.1 made no third copy.
 TEST_P(SavedSteps, OutlastTwoOppositeDisksOnceARunWithoutThirdCopiesIsResumed) {
   store(6, 6);
@@ -190,6 +230,87 @@ TEST_P(SavedSlices, OnOneDiskOutlastAPartWhoseCopyWasMendedInTheSameCall) {
       disk.remove(folder() / "checkpoints/slices" / copy.parent_path().filename() / "part0.state");
   };
   EXPECT_THAT(finish(1, 1, 90).starts, testing::ElementsAre(80, 90));
+}
+
+/// A run of two machines goes on with four, so that its slices move.
+class SlicesUnderAQuota : public SavedSteps {
+ protected:
+  void SetUp() override {
+    store(2, 2);
+    back_up();
+    before_disk = [this](std::string_view operation, const Path& path) { before_change(operation, path); };
+    disk.before_removal = [this](const Path& path) { before_change("remove", path); };
+  }
+
+  /// From the stored run. Whether a quota has refused a call.
+  bool move(int allowed_calls, int changes_until_crash = never) {
+    put_back();
+    allowed_ = allowed_calls;
+    until_crash_ = changes_until_crash;
+    outcomes = run_all(4, 4, 80);
+    has_crashed = until_crash_.exchange(never) < 0;
+    return allowed_.exchange(never) < 0;
+  }
+
+  static constexpr int never = 1 << 30;
+  std::vector<Machine> limited = {2, 3};
+  std::vector<Outcome> outcomes;
+  bool has_crashed = false;
+
+ private:
+  /// The crash counts the changes of names since the first refusal.
+  void before_change(std::string_view operation, const Path& path) {
+    if (allowed_ < 0 && (operation == "remove" || operation == "rename")) --until_crash_;
+    if (until_crash_ < 0) throw DiskError("crashed");
+    const auto has_path = [&](Machine machine) {
+      return path.native().starts_with(folder(machine).native());
+    };
+    const bool is_of_move = path.filename().native().find(".epoch") != std::string::npos ||
+                            path.native().find("bases/step0000000001") != std::string::npos;
+    if (operation != "remove" && is_of_move && (allowed_ < 0 || --allowed_ < 0) &&
+        std::ranges::any_of(limited, has_path))
+      throw OverQuota("over quota");
+  }
+
+  std::atomic<int> allowed_ = never;
+  std::atomic<int> until_crash_ = never;
+};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SlicesUnderAQuota, testing::Values("slices"), name_of_kind);
+
+TEST_P(SlicesUnderAQuota, KeepTwoCopiesWhicheverCallIsRefused) {
+  // With the last, the way back is refused too.
+  for (const std::vector<Machine>& machines : {std::vector<Machine>{3}, {2, 3}, {0, 1, 2, 3}}) {
+    limited = machines;
+    int calls = 0;
+    for (; move(calls) && !HasFailure(); ++calls) {
+      SCOPED_TRACE(testing::PrintToString(std::pair(machines, calls)));
+      for (const Outcome& outcome : outcomes) EXPECT_EQ(outcome.error, "");
+      expect_to_outlast({{folder(0)}, {folder(1)}}, 4, 80);
+    }
+    EXPECT_GT(calls, 20);
+  }
+}
+
+TEST_P(SlicesUnderAQuota, GiveItsRoomBack) {
+  ASSERT_TRUE(move(0));
+  const std::size_t files = files_below(folder(3)).size();
+  for (int calls = 1; move(calls); ++calls) {
+    EXPECT_THAT(outcomes[0].notices, testing::HasSubstr("lack the room")) << calls;
+    EXPECT_EQ(files_below(folder(3)).size(), files) << calls;
+  }
+  EXPECT_GT(files_below(folder(3)).size(), files);
+}
+
+TEST_P(SlicesUnderAQuota, OutlastACrashAndALostDiskOnTheirWayBack) {
+  int calls = 0;
+  while (move(calls + 1)) ++calls;
+  int changes = 0;
+  for (; move(calls, changes) && has_crashed && !HasFailure(); ++changes) {
+    SCOPED_TRACE(changes);
+    expect_to_outlast({{folder(0)}, {folder(1)}, {folder(2)}, {folder(3)}}, 4, 80);
+  }
+  EXPECT_GT(changes, 20);
 }
 
 TEST_P(SavedSteps, OnOneDiskHaveTheirCopiesAgainAfterAnyFileWasHarmedInTheRun) {

@@ -89,6 +89,7 @@ class ToyRun : public testing::Test {
   Scratch scratch;
   ToyModel model;
   std::vector<std::string> names;  // of the machines, unless any will do
+  std::vector<LeftOutMachine> left_out;
   CheckpointPolicy policy = {When::periodic, 20};
   SkippingScheduler scheduler;
   std::function<unsigned(Machine)> folder_of = [](Machine machine) { return machine; };
@@ -141,18 +142,19 @@ class ToyRun : public testing::Test {
   void run_rank(Transport& transport, Step last_step, Outcome& outcome) {
     Communicator communicator(transport, scheduler, {});
     const Rank rank = communicator.rank();
-    const RunOptions options{folder(communicator.machines().of(rank)),
-                             placement_for(communicator.size()),
-                             model.interval_steps,
-                             last_step,
-                             policy,
-                             origin_on(communicator.machines().of(rank)),
-                             true,
-                             model.seed,
-                             accepts_lost_steps,
-                             needs_final_state,
-                             nullptr,
-                             id};
+    RunOptions options{folder(communicator.machines().of(rank)),
+                       placement_for(communicator.size()),
+                       model.interval_steps,
+                       last_step,
+                       policy,
+                       origin_on(communicator.machines().of(rank)),
+                       true,
+                       model.seed,
+                       accepts_lost_steps,
+                       needs_final_state,
+                       nullptr,
+                       id};
+    options.left_out = left_out;
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);

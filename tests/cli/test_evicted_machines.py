@@ -28,6 +28,18 @@ def test_one_that_hangs_does_not_show_in_a_shared_folder_after_the_end(lab):
     cluster.only([0, 1]).finish()
 
 
+def test_the_other_rack_may_still_be_lost(lab):
+    cluster = Cluster(lab, 4)
+    runs = cluster.start_endless(4, *EVICT)
+    runs[3].crash()
+    runs[0].when_logged("going on without")
+    runs[0].when_saved_again()
+    cluster.stop(runs[:3])
+    for folder in cluster.folders[:2]:
+        shutil.rmtree(lab.path / folder)
+    cluster.renew_secret().finish()
+
+
 @pytest.mark.parametrize("is_copy", [False, True])
 def test_one_that_serves_another_run_at_its_old_address_displaces_nobody(lab, is_copy):
     cluster = Cluster(lab, 3)

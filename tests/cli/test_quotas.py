@@ -43,6 +43,13 @@ def test_a_run_begins_no_slices_that_its_quota_could_not_complete(lab, monkeypat
     assert lab.report()["recoveries"] == 0
 
 
+@pytest.mark.parametrize("factor", [1.5, 3])
+def test_a_run_stores_slices_until_a_quota_that_is_not_told_refuses_them(lab, monkeypatch, factor):
+    set_quota(lab, monkeypatch, factor, "no")
+    assert ("make room in your quota" in run_layers(lab, "8checkpoints").stderr) == (factor < 2.5)
+    assert lab.report()["recoveries"] == (factor < 2.5)
+
+
 @pytest.mark.parametrize(
     "told",
     ["user-hard", pytest.param("no", marks=open_bug(810, "two whole checkpoints leave no room for a copy"))],
@@ -59,32 +66,47 @@ def test_whole_checkpoints_leave_the_room_to_go_on_without_them(lab, monkeypatch
     demand(done.returncode == 0, done.stderr)
 
 
-@pytest.mark.parametrize(
-    "told",
-    ["user-hard", pytest.param("no", marks=open_bug(811, "a recovery learns nothing from a refused write"))],
-)
-def test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota(lab, monkeypatch, told):
+def resume_on_six(lab, monkeypatch, machines, limited, factor, told):
+    """A run of so many `machines` goes on with six, of which the last `limited` have a quota."""
     cluster = Cluster(lab, 6)
-    run_on(cluster.only([0, 1]), "8checkpoints", 150)
-    set_quota(lab, monkeypatch, 0.2, told, cluster.folders[2:])
+    run_on(cluster.only(range(machines)), "8checkpoints", 150)
+    set_quota(lab, monkeypatch, factor, told, cluster.folders[-limited:])
     cluster.renew_secret()
-    runs = [cluster.resume(each, "--duration", 180) for each in cluster.all]
-    ends = [run.end() for run in runs]
-    logs = "".join(run.log for run in runs)
+    runs = [cluster.resume(each, "--duration", 240) for each in cluster.all]
+    return [run.end() for run in runs], "".join(run.log for run in runs)
+
+
+@pytest.mark.parametrize(("told", "machines"), [("user-hard", 2), ("no", 2), ("no", 1)])
+def test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota(lab, monkeypatch, told, machines):
+    ends, logs = resume_on_six(lab, monkeypatch, machines, 4, 0.2, told)
+    assert not any(ends), logs
+    assert "lack the room to move" in logs
+    lab.call("run", "m.toml", "--out", "whole", "--duration", 240, "--weights-every", "checkpoint")
+    assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
+
+
+def test_slices_move_past_the_one_machine_whose_quota_refuses_them(lab, monkeypatch):
+    ends, logs = resume_on_six(lab, monkeypatch, 2, 1, 0.2, "no")
+    assert not any(ends) and "lack the room to move" not in logs, logs
+
+
+@pytest.mark.parametrize(
+    "factor", [0.04, pytest.param(0.05, marks=open_bug(920, "a link takes the room of the next checkpoints"))]
+)
+def test_a_run_goes_on_whether_or_not_its_last_slices_just_fit(lab, monkeypatch, factor):
+    ends, logs = resume_on_six(lab, monkeypatch, 2, 4, factor, "no")
     assert not any(ends) or "quota exceeded" in logs
     demand(not any(ends), logs)
 
 
-@open_bug(812, "the third copies of several disks go to one")
-def test_a_disk_beside_a_shared_folder_holds_three_shares_of_a_checkpoint(lab):
+def test_the_disks_beside_a_shared_folder_hold_equal_shares_of_a_checkpoint(lab):
     cluster = Cluster(lab, 6)
     cluster.folders[:3] = ["run"] * 3
     run_on(cluster, "checkpoint", 15)
     shares = [
-        len([*lab.path.glob(f"{disk}/checkpoints/step0000000150*/*.state")]) for disk in cluster.folders[3:]
+        len([*lab.path.glob(f"{disk}/checkpoints/step0000000150*/*.state")]) for disk in cluster.folders[2:]
     ]
-    assert min(shares) > 0
-    demand(max(shares) <= 3, shares)
+    assert shares == [6, 4, 4, 4]  # Each of the six shares is on three disks.
 
 
 @open_bug(814, "a branch's first own checkpoint is whole, whatever the room")

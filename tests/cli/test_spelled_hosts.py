@@ -15,4 +15,4 @@ def test_all_agree_on_the_places_of_copies_however_they_spell_the_hosts(lab, sec
     cluster.host_options = host_options
     cluster.run_until(60, "--processes", 4, "--checkpoint-every", 30, "--progress-timeout", 60)
     holders = {file.parts[-4] for file in lab.path.glob("*/checkpoints/step*/copy0.state")}
-    assert holders == ({"disk2", "disk3"} if second_host == "127.0.0.1" else {"disk2"})
+    assert holders == ({"disk2", "disk3"} if second_host == "127.0.0.1" else {"disk1", "disk2"})

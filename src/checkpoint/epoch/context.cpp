@@ -75,15 +75,30 @@ void require_one_folder_a_machine(const Context& context, bool sees_probe) {
                   machines.ranks_on(machine).front(), apart, machines.name(machine)));
 }
 
-/// The second keeper lies apart from the first, and the third anywhere else. One that has the record stays,
-/// since a new one must be sent all of it.
+/// For the record beside the first site and `second`: the usual site if that will do, or else any.
+std::optional<Machine> third_keeper_beside(const Context& context, Machine second) {
+  const Ring& ring = context.ring;
+  const auto fits = [&](Machine site) { return ring.are_enough(std::array{Machine{0}, second, site}); };
+  if (const Machine opposite = ring.site_for(0, Spacing::opposite); fits(opposite)) return opposite;
+  for (Machine distance = 0; distance < context.sites.count(); ++distance) {
+    const Machine site = (ring.site_for(0, Spacing::beyond) + distance) % context.sites.count();
+    if (fits(site)) return site;
+  }
+  return std::nullopt;
+}
+
+/// The keepers lie like the files of a checkpoint's part. One that has the record stays, since a new one must
+/// be sent all of it.
 Machine next_keeper(const Context& context, const std::vector<Sighting>& sightings) {
+  const Ring& ring = context.ring;
+  const bool is_second = context.keepers.size() == 1;
   const auto fits = [&](Machine site) {
-    return !context.is_keeper(site) &&
-           (context.keepers.size() > 1 || context.ring.are_apart(Holders{0, site}));
+    if (context.is_keeper(site)) return false;
+    return is_second ? ring.are_apart(Holders{0, site}) && third_keeper_beside(context, site)
+                     : ring.are_enough(std::array{Machine{0}, context.keepers[1], site});
   };
-  const Machine opposite = context.ring.site_for(0, Spacing::opposite);
-  std::pair<Step, Machine> best = {0, fits(opposite) ? opposite : context.ring.site_for(0, Spacing::beyond)};
+  std::pair<Step, Machine> best = {0, is_second ? ring.site_for(0, Spacing::opposite)
+                                                : third_keeper_beside(context, context.keepers[1]).value()};
   for (const Sighting& each : sightings) {
     const Machine site = context.sites.of(context.communicator.machines().ranks_on(each.by).front());
     if (each.held > 0 && fits(site)) best = std::max(best, {each.held, site});
@@ -98,7 +113,7 @@ bool is_first_on_machine(const Communicator& communicator) {
   return machines.ranks_on(machines.of(communicator.rank())).front() == communicator.rank();
 }
 
-void find_sites(Context& context) {
+void find_sites(Context& context, std::span<const LeftOutMachine> left_out) {
   Communicator& communicator = context.communicator;
   Disk& disk = context.disk;
   const Path folder = checkpoints_in(context.folder);
@@ -130,7 +145,9 @@ void find_sites(Context& context) {
   if (first != probe.machine || held > 0) sightings.push_back({probe.machine, first, held});
   sightings = concatenate_all(communicator, sightings);
   context.sites = group_by_sightings(machines, sightings);
-  context.ring = Ring(context.sites, context.sites.count() > 1 ? agree_on_hosts(communicator) : machines);
+  const FullList full_list = agree_on_full_list(communicator, left_out);
+  context.ring =
+      Ring(context.sites, context.sites.count() > 1 ? agree_on_hosts(communicator) : machines, full_list);
   while (context.keepers.size() <= context.ring.spacings().size())
     context.keepers.push_back(next_keeper(context, sightings));
 }

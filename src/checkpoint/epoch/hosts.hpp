@@ -1,13 +1,17 @@
 // Entries of the list whose names differ only in the port are on one host, and may be on one disk.
 #pragma once
 
-#include "spikemux/communicator.hpp"
+#include "checkpoint/epoch/ring.hpp"
+#include "spikemux/run.hpp"
 
 namespace spikemux::checkpoint {
 
 /// Collective. The ranks by host, in the order of the list. Each command may spell the names differently, so
 /// two entries are on one host if any says so. If all are, each counts as a host of its own.
 Machines agree_on_hosts(Communicator& communicator);
+
+/// Collective. Likewise for the list as it was with the machines that are `left_out`. Throws UsageError.
+FullList agree_on_full_list(Communicator& communicator, std::span<const LeftOutMachine> left_out);
 
 /// Makes one group of those for which `key_of` gives the same, unless just one would be left.
 Machines joined_by(const Machines& groups, const std::function<Machine(Machine)>& key_of);

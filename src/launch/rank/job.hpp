@@ -20,7 +20,7 @@ struct Job {
   bool can_evict = false;  ///< The launcher then decides when to give up, and the ranks never do.
   /// Whether the others may be able to evict this machine, and to do without its disk.
   std::function<bool()> is_disk_dispensable = [] { return false; };
-  bool lacks_machines = false;  ///< Some machines of --hosts are evicted.
+  std::vector<LeftOutMachine> evicted = {};
   bool accepts_lost_steps = false;
   std::string misfit = {};  ///< Why the ranks do not fit into this machine without those.
   /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.

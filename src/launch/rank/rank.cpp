@@ -85,13 +85,14 @@ class RankRun {
                        job_.model.last_step,
                        checkpoint_policy(job_.settings, job_.model.step_ms),
                        origin_to_load(job_.manifest),
-                       !job_.lacks_machines,
+                       job_.evicted.empty(),
                        label_of(job_.manifest),
                        job_.accepts_lost_steps && context_.notes.started == 0,
                        /*needs_final_state=*/false,
                        job_.witness.get(),
                        job_.manifest.run,
                        /*demands_new_secret=*/false};  // The launchers do, who also know copied folders.
+    options.left_out = job_.evicted;
     if (steered_) steered_->adjust(options);
     Simulation& simulation = steered_ ? static_cast<Simulation&>(*steered_) : *engine_;
     RunResult result = spikemux::run(simulation, communicator_, *disk_, options, monitor_);

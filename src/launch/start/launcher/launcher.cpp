@@ -279,7 +279,8 @@ class Launcher {
           job.settings.engine.shares.push_back(whole.settings.engine.shares[rank]);
       }
     }
-    job.lacks_machines = true;
+    for (const Machine machine : without(all_machines(list_.count()), generation.machines))
+      job.evicted.push_back({machine, all.name(machine)});
     try {
       job.misfit = find_misfit(job.model, job.settings, group);
       job.largest_share = largest_share(job.model, job.settings, group, job.folder);
