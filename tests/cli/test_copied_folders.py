@@ -129,3 +129,35 @@ def test_an_older_backup_that_is_put_back_shortens_no_run(lab, machines, lost):
     commands = [cluster.resume(each) for each in cluster.all]
     assert [each.end() for each in commands] == [0] * machines and lab.report()["last_step"] == 900
     lab.check()
+
+
+@pytest.mark.parametrize("restored", [0, 2])
+@pytest.mark.parametrize("tried", ["first", "last"])
+def test_one_disk_from_a_tried_backup_shortens_no_run(lab, restored, tried):
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3))
+    backup = cluster.only(cluster.all)
+    backup.folders = [f"backup-{folder}" for folder in cluster.folders]
+    for folder in cluster.folders:
+        back_up(lab, folder)
+    end_of_trial = lab.status()["last_saved_step"] + 10
+
+    def go_on(*options):
+        runs = [cluster.resume(each, *options) for each in cluster.all]
+        for run in runs:
+            run.when_running()
+            run.when_saved_again()
+        cluster.stop(runs)
+
+    if tried == "last":
+        go_on()
+    backup.resume_until(end_of_trial / 10)
+    if tried == "first":
+        go_on()
+    shutil.rmtree(lab.path / cluster.folders[restored])
+    shutil.copytree(lab.path / backup.folders[restored], lab.path / cluster.folders[restored])
+    if tried == "last":
+        runs = [cluster.resume(each) for each in cluster.renew_secret().all]
+        assert [run.end() for run in runs] == [2] * 3 and "as --duration" in runs[0].log
+    go_on(*ENDLESS if tried == "last" else ())
+    cluster.finish()

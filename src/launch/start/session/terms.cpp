@@ -1,5 +1,7 @@
 #include "launch/start/session/terms.hpp"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "launch/folder/checks/identity.hpp"
@@ -16,14 +18,44 @@ std::optional<Manifest> get_manifest(ByteReader& reader) {
   return text.empty() ? std::optional<Manifest>() : manifest_from(text);
 }
 
-/// The later revision of a run comes first. Two commands give the same one if the first never ran; the other
-/// has then left a later epoch.
-bool supersedes(const FolderState& one, const FolderState& other) {
-  const auto precedence = [](const FolderState& state) {
-    return std::tuple(state.manifest->revision, state.doubt.empty(), state.newest_epoch);
+/// By revision of the options, the newest epoch of any folder that has them.
+using LastUses = std::map<std::uint64_t, Epoch>;
+
+LastUses last_uses(const std::vector<FolderState>& folders, std::uint64_t run) {
+  LastUses uses;
+  for (const FolderState& folder : folders) {
+    if (!folder.manifest || folder.manifest->run != run) continue;
+    Epoch& last = uses[folder.manifest->revision];
+    if (run != 0) last = std::max(last, folder.newest_epoch);
+  }
+  return uses;
+}
+
+/// The revision that ran last comes first, since a backup that was resumed by itself may have a higher one.
+/// Two commands give the same one if the first never ran; the other has then left a later epoch.
+bool supersedes(const FolderState& one, const FolderState& other, const LastUses& uses) {
+  const auto precedence = [&](const FolderState& state) {
+    const std::uint64_t revision = state.manifest->revision;
+    return std::tuple(uses.at(revision), revision, state.doubt.empty(), state.newest_epoch);
   };
   if (one.manifest->run == 0 && !other_identity(*other.manifest, *one.manifest).empty()) return false;
   return precedence(one) > precedence(other);
+}
+
+/// Why the duration that only `newest` has cannot be trusted, if so. A folder that ran last, but has not come
+/// as far as another, may be a backup that was tried.
+std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& folders) {
+  const Manifest& manifest = newest.manifest.value();
+  if (!newest.doubt.empty() || manifest.run == 0 || manifest.has_changes()) return newest.doubt;
+  for (const FolderState& other : folders) {
+    if (!other.manifest || other.manifest->run != manifest.run) continue;
+    if (other.saved <= newest.saved || other.newest_epoch >= newest.newest_epoch) continue;
+    return fmt::format(
+        "the folder that was resumed last has a duration of {} ms, but one that has come further has {} ms; "
+        "give the one that you want as --duration",
+        manifest.options.at("duration"), other.manifest->options.at("duration"));
+  }
+  return {};
 }
 
 /// The begun run that most folders hold, and of equals the earliest machine's. 0 if there is none.
@@ -86,13 +118,14 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
   RunTerms terms{.manifest = {}, .launchers = Launchers(machine_count)};
   const std::vector<FolderState> folders = folders_of(states);
   const std::uint64_t run = prevailing_run(folders);
+  const LastUses uses = last_uses(folders, run);
   const FolderState* newest = nullptr;
   for (auto next = folders.begin(); const auto& [machine, state] : states) {
     const FolderState& folder = *next++;
     terms.launchers[machine] = folder.launcher;
     terms.newest_epoch = std::max(terms.newest_epoch, folder.newest_epoch);
     if (!folder.manifest || folder.manifest->run != run) continue;
-    if (newest != nullptr && !supersedes(folder, *newest)) continue;
+    if (newest != nullptr && !supersedes(folder, *newest, uses)) continue;
     newest = &folder;
     terms.origin = machine;
   }
@@ -109,8 +142,11 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
     witnesses += folder.manifest->options.at("duration") == manifest.options.at("duration") ? 1 : 0;
   }
   if (newest == nullptr) return terms;
-  if (witnesses == 1 && !is_duration_given) terms.refusal = newest->doubt;
+  if (witnesses == 1 && !is_duration_given) terms.refusal = doubt_of(*newest, folders);
   if (!terms.refusal.empty()) return terms;
+  // A member would take terms below its own revision for an earlier command's.
+  if (const std::uint64_t highest = uses.rbegin()->first; highest > manifest.revision)
+    manifest.revision = highest + 1;
   terms.manifest = manifest;
   terms.manifest->files.clear();
   return terms;
