@@ -45,7 +45,7 @@ attempts_of_a_pair=2
 heard_within_s=4
 
 status_of() { spikemux status "$folder" --json 2>/dev/null | grep -Po "\"$1\":\"?\K\w+"; }
-saved_step() { status_of last_saved_step || echo 0; }
+saved_step() { status_of last_saved_step || echo "${1:-0}"; }
 
 # A step is this job's only if its own ranks have simulated up to it: another job may be using the folder.
 note_progress() {
@@ -368,6 +368,7 @@ note_fact() {
       first_step=$3
       if [[ $terminated ]]; then on_sigterm; fi # The signal has overtaken this line.
       ;;
+    saved) has_saved=yes fruitless=0 ;; # The folder may be unreadable when the attempt ends.
     asked-to-stop) stop_wanted=yes ;;
     waits) note_wait "$1" "$3" ;;
     ended) note_end "$1" "$3" ;;
@@ -450,7 +451,7 @@ prepare_next_attempt() {
   leave_out_lost_nodes
   blame_nodes
   ((attempts++))
-  choose_nodes && echo "job.sh: going on from step $(saved_step) on ${#chosen[@]} of ${#nodes[@]} nodes" >&2
+  choose_nodes && echo "job.sh: going on from step $(saved_step '?') on ${#chosen[@]} of ${#nodes[@]} nodes" >&2
 }
 
 declare -A tasks_on left_out failed_in suspected_in

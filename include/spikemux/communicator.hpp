@@ -63,6 +63,8 @@ struct Liveness {
   Duration has_held_up{};  ///< For so long, others have waited for this process while it lacked no message.
   /// While `waiting_for` names silent ranks: a peer on another machine that does not answer this process.
   std::optional<Rank> unreachable = {};
+  /// While a link is cut: `waiting_for` without the ends of others' links, and with this rank. Ascending.
+  std::vector<Rank> own_view = {};
 };
 
 class StandIns;

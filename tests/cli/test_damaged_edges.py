@@ -1,9 +1,10 @@
-"""An edge file that is damaged while the run goes on is no bad input."""
+"""A file of the model that is damaged while the run goes on is no bad input."""
 
 import signal
 
 import pytest
 from cluster import Cluster
+from gates import Gates, needs_gates
 from lab import send, until
 
 DAMAGES = {
@@ -38,3 +39,35 @@ def test_one_machine_stops_with_a_fault(lab):
     damage(lab, "run", "row")
     send(run.status()["pids"][:1], signal.SIGKILL)
     assert run.end() == 3 and "edges_0.rows was changed" in run.log
+
+
+def spoil_model(lab, folder):
+    file = lab.path / folder / "model/model.toml"
+    whole = file.read_bytes()
+    file.write_bytes(whole[:-1] + b"?")
+    return lambda: file.read_bytes() == whole
+
+
+@pytest.mark.parametrize("killed", [0, 1])
+def test_a_recovery_mends_another_disks_model(lab, killed):
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(4)
+    is_mended = spoil_model(lab, "disk1")
+    send(runs[killed].status()["pids"][-1:], signal.SIGKILL)
+    runs[1].when_logged("getting the model")
+    runs[0].when_saved_again()
+    runs[1].when_saved_again()
+    assert is_mended()
+    cluster.stop(runs)
+    cluster.finish()
+
+
+@needs_gates
+def test_a_finished_run_has_its_model_on_every_disk(lab, monkeypatch):
+    cluster = Cluster(lab, 2)
+    with Gates(lab, monkeypatch).closed("write", "disk1/checkpoints/step") as reached:
+        runs = [cluster.run(each) for each in cluster.all]
+        reached()
+        is_mended = spoil_model(lab, "disk1")
+    assert [run.end() for run in runs] == [0, 0] and is_mended()
+    lab.check()

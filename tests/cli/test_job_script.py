@@ -8,7 +8,6 @@ import time
 from pathlib import Path
 
 import pytest
-from known_bugs import demand, open_bug
 from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
 from test_slurm import start_task
 
@@ -236,11 +235,23 @@ def test_a_cut_link_costs_one_of_its_ends(lab, ends, before, after):
     assert nodes_after(lab, [cut_between(*ends, len(before))], before) == after
 
 
-@open_bug(840, "all ranks name all ends of the cuts, so the last nodes go, and not their common end")
-def test_a_node_with_two_cut_links_goes_and_its_peers_stay(lab):
-    """The links from b to c and d are cut. These are the facts that real ranks then state."""
-    rest = nodes_after(lab, [gave_up(dict.fromkeys(range(4), "1-3"))], "abcd")
-    demand(rest == "acd", rest)
+@pytest.mark.parametrize(
+    "links, before, after",
+    [
+        ("bc", "abc", "ab"),
+        ("ab", "abcd", "acd"),
+        ("bc bd", "abcd", "acd"),
+        ("ab ac", "abcd", "bcd"),
+        ("bc bd be bf bg", "abcdefg", "acdefg"),
+        ("bc bd ef eg", "abcdefg", "acdfg"),
+    ],
+)
+def test_a_node_with_several_cut_links_goes_and_its_peers_stay(lab, links, before, after):
+    def view_of(node):
+        named = {node}.union(*(link for link in links.split() if node in link))
+        return " ".join(str(before.index(each)) for each in sorted(named))
+
+    assert nodes_after(lab, [gave_up(dict(enumerate(map(view_of, before))))], before) == after
 
 
 ONLY_A_IS_HEARD = gave_up({0: "1-3"})
@@ -349,3 +360,16 @@ def test_a_node_that_is_lost_as_the_run_ends_does_not_hold_up_the_job(lab):
     job = Job(lab, LOST_AT_THE_END="yes")
     assert job.end() == 0 and len(job.steps()) == 1 and job.requeues() == []
     lab.check()
+
+
+def test_a_job_that_has_saved_is_requeued_although_its_folder_is_out_of_reach(lab):
+    job = Job(lab)
+    saved = lab.status()["last_saved_step"]
+    until(lambda: lab.status()["last_saved_step"] > saved + 60)  # The ranks have then heard of the first.
+    for number in range(2, 13):
+        (lab.path / f"failure-{number}").write_text(facts(*(f"{rank} ended failed" for rank in range(7))))
+    (lab.path / "spikemux").write_text("#!/bin/sh\nexit 3\n")  # for `status`
+    (lab.path / "spikemux").chmod(0o755)
+    job.signal_step(signal.SIGKILL)
+    job.script.wait(PATIENCE_S)
+    assert (lab.path / "requeued").read_text() == "requeue 7\n"

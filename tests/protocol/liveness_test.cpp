@@ -107,6 +107,19 @@ TEST(Liveness, NamesBothEndsOfALinkThatIsCutOneWay) {
   }
 }
 
+TEST(Liveness, TellsARanksOwnCutLinksFromThoseOfOthers) {
+  LiveRun run({4, 4}, {.routing = Routing::direct});
+  ASSERT_TRUE(run.advances());
+  run.network.cut([](Rank from, Rank to) { return from == 1 && to > 1; });
+  const std::vector<Ranks> views{{0}, {1, 2, 3}, {1, 2}, {1, 3}};
+  EXPECT_TRUE(run.agree_on(run.all_but({}), {1, 2, 3}));
+  for (const Rank rank : run.all_but({}))
+    EXPECT_TRUE(eventually([&] { return run[rank].group.liveness().own_view == views[rank]; })) << rank;
+  run.network.heal();
+  EXPECT_TRUE(run.advances());
+  run.finish();
+}
+
 TEST(Liveness, EachSideOfAPartitionNamesTheOther) {
   LiveRun run({16, 8});
   ASSERT_TRUE(run.advances());

@@ -297,6 +297,7 @@ Liveness Member::liveness() const {
       liveness.waited = watch_.waited();
       liveness.are_only_slow = watch_.silent().empty();
       liveness.unreachable = watch_.unreachable();
+      liveness.own_view = watch_.own_view();
     }
   }
   return liveness;

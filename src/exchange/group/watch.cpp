@@ -189,6 +189,16 @@ std::optional<Rank> Watch::unreachable() const {
   return silent_.empty() || peer == needed_.end() ? std::nullopt : std::optional(*peer);
 }
 
+std::vector<Rank> Watch::own_view() const {
+  const std::vector<Rank> ends = signs_.in_state(RankState::cut, with_slack(missing_after));
+  if (ends.empty() || silent_.empty()) return {};
+  std::set<Rank> view{roster_.rank()};
+  std::ranges::set_difference(silent_, ends, std::inserter(view, view.end()));
+  std::ranges::copy_if(needed_, std::inserter(view, view.end()),
+                       [&](Rank rank) { return unanswered_for(rank) >= with_slack(spreads_within); });
+  return {view.begin(), view.end()};
+}
+
 void Watch::judge_links() {
   links_ = RankState::quiet;
   if (!stall_) return;

@@ -87,6 +87,7 @@ class Watch {
   const std::vector<Rank>& silent() const { return silent_; }
   /// See Liveness.
   std::optional<Rank> unreachable() const;
+  std::vector<Rank> own_view() const;
   /// The ranks that this process probes.
   std::vector<Rank> watched() const;
   bool are_datagrams_blocked() const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/status/facts.hpp"
 #include "spikemux/record.hpp"
@@ -73,17 +74,25 @@ void Monitor::on_start(Step step) {
   has_other_disks_ = job_.witness && job_.witness->last_noted().epoch >= epoch;
   const bool speaks = speaks_for_machine(communicator_.rank(), communicator_.machines(), {});
   if (speaks) job_.note_epochs(epoch, epoch);
+  if (epoch != simulates_in_) check_further_model_copy();
   // Only ranks that have joined all others know that theirs is the newest generation, unless they have slept
   // since.
   if (!started_ && speaks && saved_step_in(job_.folder) <= step && !job_.has_gone_on_since(epoch)) {
     if (!job_.witness || speaks_for_folder()) remove_drafts_of_report(job_.folder);
     if (!notes_.has_reported) remove_report(job_.folder, *make_guarded_disk(job_.folder, job_.check_folder));
   }
+  first_step_ = step;
   on_saved(step);
   state_start(step);
   simulates_in_ = epoch;
   if (started_.exchange(true) || step > 0) progress_.tell_of_start(step, outbox_);
   interval_began_ = Clock::now();
+}
+
+void Monitor::check_further_model_copy() {
+  if (communicator_.rank() == 0 || !speaks_for_folder()) return;
+  job_.check_folder();
+  disk_watch_.during("read", model_folder(job_.folder), job_.model.on_unreadable_edges);
 }
 
 /// For what one rank can do for all that share its folder.
@@ -98,7 +107,10 @@ void Monitor::on_interval(Interval /*interval*/) {
   interval_times_.add(now - std::exchange(interval_began_, now));
 }
 
-void Monitor::on_saved(Step step) { saved_step_ = step; }
+void Monitor::on_saved(Step step) {
+  saved_step_ = step;
+  if (step > first_step_) state_save();
+}
 
 void Monitor::on_notice(const std::string& text) { outbox_.post(text); }
 
@@ -177,7 +189,8 @@ Liveness Monitor::refresh_status() {
   if (stands_for_disk_ && status.waiting_for.empty()) status.waiting_for = {communicator_.rank()};
   if (stands_for_disk_ || (started_ && is_recovering)) status.state = State::waiting;
   if (user_wants_stop()) state_request_to_stop();
-  if (!status.waiting_for.empty()) state_wait(status.waiting_for);
+  if (!status.waiting_for.empty())
+    state_wait(liveness.own_view.empty() ? status.waiting_for : liveness.own_view);
   speaks_for_folder() ? status_.refresh() : status_.refresh_sparingly();
   notes_.last_sign = Clock::now();
   notes_.done_step = status.done_step;

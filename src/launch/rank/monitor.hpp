@@ -50,6 +50,9 @@ class Monitor final : public RunObserver {
   /// Ends the process without a word to the others, if they can do without its failing disk. Safe from any
   /// thread.
   void on_failure(const std::exception& error);
+  /// The other disks' copies of the model must be able to stand in for the first's. A machine whose copy is
+  /// damaged leaves, and fetches it as it comes back.
+  void check_further_model_copy();
   /// The last call.
   void finish(const Outcome& outcome);
 
@@ -108,6 +111,7 @@ class Monitor final : public RunObserver {
   std::atomic<bool> building_{false};
   std::atomic<bool> has_other_disks_{false};
   std::atomic<bool> started_{false};
+  std::atomic<Step> first_step_{max_step};  // of the latest start
   std::atomic<Epoch> simulates_in_{0};
   std::atomic<Step> saved_step_{0};
   std::mutex leaving_;

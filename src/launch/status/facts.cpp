@@ -101,6 +101,10 @@ void state_start(Step step) {
   if (states_facts()) facts->state_once(fmt::format("simulates {}", step));
 }
 
+void state_save() {
+  if (states_facts()) facts->state_once("saved");
+}
+
 void state_request_to_stop() {
   if (states_facts()) facts->state_once("asked-to-stop");
 }

@@ -11,8 +11,8 @@ namespace spikemux::launch {
 
 struct Outcome;
 
-/// The first call. Of the children that this process forks later, only starts and requests to stop are
-/// stated.
+/// The first call. Of the children that this process forks later, only starts, saves and requests to stop
+/// are stated.
 void state_beginning();
 bool states_facts();
 
@@ -20,6 +20,8 @@ bool states_facts();
 void state_meeting();
 /// Before the first interval. Any later step that the folder shows as saved is then this command's.
 void state_start(Step step);
+/// This command has saved a step beyond the one that it began at.
+void state_save();
 void state_request_to_stop();
 
 /// Call one of these several times a second while this task waits: it is also its sign of life. The ranks
