@@ -6,6 +6,7 @@
 
 **Cause.** Every rank names all ends of all cuts, so the healthy peers seem to miss each other too. All have as many votes against them, and of equals the last goes.
 
-**Still open.** A rank would have to state whom it misses at first hand. Until then, submit the job again without the bad node.
+**Fix.** While links are cut, a rank's fact names only itself, the missing ranks and the far ends of its own links (`Liveness::own_view`). `status` still names all ends, and the script's vote is unchanged.
+A further fact with `Liveness::unreachable` was rejected, since that has only one peer.
 
-**Test.** `a_node_with_two_cut_links_goes_and_its_peers_stay` in `tests/cli/test_job_script.py` is the expected failure. It replays today's facts, so a fix that changes them must change its input.
+**Test.** `Liveness.TellsARanksOwnCutLinksFromThoseOfOthers` has what the ranks see. `a_node_with_several_cut_links_goes_and_its_peers_stay` in `tests/cli/test_job_script.py` replays it; it replaces the expected failure, which replayed the old facts.

@@ -181,6 +181,10 @@ Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
     own.add_entries(cut.spikes);
     own.add_sample_digest(cut.samples.sample_digest);
   }
+  if (step_ == start_.step && step_ < wanted_end()) {
+    so_far_.passes_early_end = true;
+    std::rethrow_exception(go_back(context_, "the run goes on beyond its earlier end"));
+  }
   const TimePoint closed = close(true);
   if (so_far_.result.finished) {
     own.add({.totals = simulation_.totals()});

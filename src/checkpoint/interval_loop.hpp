@@ -18,6 +18,8 @@ struct RunSoFar {
   bool stop_requested = false;
   /// The application has learned of its end in the interval after this step.
   std::optional<Step> before_sudden_end;
+  /// The application goes on where it had ended a run that has finished without a checkpoint.
+  bool passes_early_end = false;
   bool has_met_quota = false;
   double told_percent = 0;      ///< The cost of saving, as the user has last heard it.
   Duration told_replay{};       ///< Likewise.
@@ -36,7 +38,8 @@ class IntervalLoop {
   Counts run();
 
  private:
-  Step last_step() const { return std::min(options_.last_step, simulation_.last_step()); }
+  Step wanted_end() const { return std::min(options_.last_step, simulation_.last_step()); }
+  Step last_step() const { return std::min(wanted_end(), start_.repeats_from ? start_.step : max_step); }
   /// A clock that stands while the simulation waits for a save, since a recovery does not repeat that.
   TimePoint work_until(TimePoint now) const { return now - so_far_.result.checkpoint; }
   /// False if the processes agreed to stop.

@@ -88,6 +88,8 @@ class Runner {
 
   RunResult run_epoch() {
     Context context = join();
+    context.called_for = options_.last_step;
+    recovery_.passes_early_end = so_far_.passes_early_end;
     StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;
     recovery_.accepts_lost_steps = false;  // The user has not accepted later losses.

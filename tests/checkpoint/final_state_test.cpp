@@ -47,6 +47,38 @@ TEST_F(FinalState, ThatComesOutOtherwiseIsRefusedAndTheRecordStays) {
   EXPECT_THAT(finish(4, 2, 60).intervals, testing::IsEmpty());
 }
 
+TEST_F(FinalState, OfAnEarlyEndThatComesOutOtherwiseIsRefusedAndTheRecordStays) {
+  policy.when = When::never;
+  const auto right = simulate_plainly(model, 60);
+  model.early_end = 60;
+  for (int call = 0; call < 2; ++call) {
+    const RunResult result = run_all(4, 2, 100)[0].result;
+    EXPECT_TRUE(result.finished);
+    EXPECT_EQ(result.record_digest, right.record_digest);
+  }
+  model.disturbed_from = 10;
+  for (const bool needs_state : {true, false}) {
+    needs_final_state = needs_state;
+    for (const Step stop : {max_step, Step{25}}) {
+      wants_stop = [stop](Rank, Step step) { return step == stop; };
+      for (const Outcome& outcome : run_all(4, 2, 100)) EXPECT_EQ(outcome.status, 2);
+      EXPECT_EQ(read_record(folder()), right.record);
+    }
+  }
+}
+
+TEST_F(FinalState, AnEarlyEndDoesNotBindALaterCall) {
+  policy.when = When::never;
+  for (const Step end : {40, 60, 100}) {
+    needs_final_state = end == 60;
+    model.early_end = end;
+    model.disturbed_from = end / 2;
+    for (const Outcome& outcome : run_all(4, 2, 100))
+      EXPECT_EQ(outcome.result.last_step, end) << outcome.error;
+    EXPECT_EQ(read_record(folder()), simulate_plainly(model, end).record);
+  }
+}
+
 TEST_F(FinalState, CanBeStoppedAndTheRunStaysFinished) {
   finish(4, 2, 20);
   policy.when = When::never;

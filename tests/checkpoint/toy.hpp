@@ -19,6 +19,7 @@ struct ToyModel {
   Step kicked_from = max_step;     ///< From this step on it behaves otherwise. It changes the digest.
   bool replays = false;            ///< It lets checkpoints be brief, though they leave nothing out.
   Step disturbed_from = max_step;  ///< Like a kick, but from outside the model, so the digest stays.
+  Step early_end = max_step;       ///< Likewise.
   bool has_slices = false;         ///< Each link then has all state.
 };
 
@@ -36,6 +37,7 @@ class Toy final : public PortionedSimulation, Replayer {
 
   Digest connect() override { return mix(model_.seed + (max_step - model_.kicked_from)); }
 
+  Step last_step() const override { return model_.early_end; }
   void reset() override {
     for (std::uint32_t i = 0; i < states_.size(); ++i) states_[i] = mix(model_.seed + source(i));
     totals_ = {0, 0};

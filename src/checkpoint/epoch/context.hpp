@@ -29,6 +29,7 @@ struct Context {
   std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
   Ring ring = Ring(sites);
   std::vector<Digest> secrets = {};  ///< For its marks.
+  Step called_for = 0;               ///< RunOptions::last_step.
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {id, model, origin}; }

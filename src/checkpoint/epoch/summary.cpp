@@ -17,7 +17,8 @@ Bytes read_summary(const Context& context, const Path& folder, Step step) {
       Description description = file.read_description();
       ByteReader input(description.fixed);
       description.run.digest = input.get<Digest>();
-      if (!is_same_run(description.run, context.run()) || input.get<Step>() != step) continue;
+      if (!is_same_run(description.run, context.run())) continue;
+      if (input.get<Step>() != context.called_for && step != context.called_for) continue;
       file.sync();
       return {input.rest().begin(), input.rest().end()};
     } catch (const FormatError&) {  // the run can compute it again
@@ -41,7 +42,7 @@ void put_summary(const Context& context, Step step, const Counts& counts) {
   Bytes description;
   ByteWriter output(description);
   output.put(context.model);
-  output.put(step);
+  output.put(context.called_for);
   output.raw(counts.to_bytes());
   for (const Series series : context.kept_series()) {
     NewFile file(context.disk, folder / SummaryId{step, context.epoch, series == Series::copy}.name());
@@ -53,13 +54,13 @@ void put_summary(const Context& context, Step step, const Counts& counts) {
   }
 }
 
-std::optional<Counts> find_summary(const Context& context, const SearchPath& folders, Step step) {
+std::optional<Summary> find_summary(const Context& context, const SearchPath& folders, Step step) {
   Bytes own;
   for (const SearchedFolder& folder : folders) {
     if (own.empty() && !folder.of_origin) own = read_summary(context, record_in(folder.path(context)), step);
   }
   const Bytes found = any_of_all(context.communicator, std::move(own));
-  return found.empty() ? std::nullopt : std::optional(Counts::from_bytes(found));
+  return found.empty() ? std::nullopt : std::optional(Summary{step, Counts::from_bytes(found)});
 }
 
 Step unsaved_end_in(Disk& disk, const Origin& origin) {

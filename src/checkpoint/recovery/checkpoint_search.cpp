@@ -67,14 +67,17 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
                 RunObserver& observer) {
   const SearchPath folders = search_path(context, with_origin);
   RecordSurvey record(context, folders, mark.epoch, observer);
+  const Step end = std::min(options.last_step, record.whole_through());
+  const auto has_any_passed = [&] {
+    return holds_anywhere(context.communicator, Channel::main, options.passes_early_end);
+  };
   const bool summary_would_do = options.checkpoints.when == CheckpointPolicy::When::never &&
-                                record.whole_through() >= options.last_step;
-  std::optional<Counts> summary =
-      summary_would_do ? find_summary(context, folders, options.last_step) : std::nullopt;
+                                (end == options.last_step || (end > 0 && !has_any_passed()));
+  std::optional<Summary> summary = summary_would_do ? find_summary(context, folders, end) : std::nullopt;
   CheckpointChoice choice = choose_checkpoint(context, folders, options, mark.saved, record, observer);
   // A checkpoint of that step is the newer one.
-  if ((choice.id || options.needs_final_state) && choice.step() == options.last_step) summary.reset();
-  if (summary && !fits_summary(context, record, options.last_step, *summary)) {
+  if ((choice.id || options.needs_final_state) && choice.step() == end) summary.reset();
+  if (summary && !fits_summary(context, record, end, summary->counts)) {
     summary.reset();
     choice.doubts_later_record = true;
   }
@@ -93,7 +96,7 @@ Findings search_folders(const Context& context, const RecoveryOptions& options, 
   }
   Findings all = search(context, true, options, mark, observer);
   refuse_loss_by_failed_reads(context, all, mark, held, options);
-  if ((all.summary && !options.needs_final_state) || all.choice.step() >= context.origin->step) return all;
+  if (spares_simulating(all.summary, options) || all.choice.step() >= context.origin->step) return all;
   throw InputError(
       fmt::format("the checkpoint of step {} cannot be loaded: {}; {} the steps up to {} without {}",
                   std::max(saved, context.origin->step), all.choice.loss, lost_origin_words,

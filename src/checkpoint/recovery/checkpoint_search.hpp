@@ -1,6 +1,7 @@
 // Finds the newest checkpoint that a recovery can load, and what is left of the record. It changes nothing.
 #pragma once
 
+#include "checkpoint/epoch/summary.hpp"
 #include "checkpoint/record/record_survey.hpp"
 #include "checkpoint/recovery/base_survey.hpp"
 #include "checkpoint/recovery/recovery.hpp"
@@ -26,7 +27,7 @@ struct CheckpointChoice {
 /// What the folders hold.
 struct Findings {
   RecordSurvey record;
-  std::optional<Counts> summary;  ///< If the run has finished without a checkpoint.
+  std::optional<Summary> summary;  ///< If the run has finished without a checkpoint.
   CheckpointChoice choice;
 };
 
@@ -35,5 +36,10 @@ struct Findings {
 /// Fault if a read has failed, and saved steps seem lost.
 Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark, Step held,
                         RunObserver& observer);
+
+/// Only the steps themselves tell whether the application ends early again.
+inline bool spares_simulating(const std::optional<Summary>& summary, const RecoveryOptions& options) {
+  return summary && summary->step == options.last_step && !options.needs_final_state;
+}
 
 }  // namespace spikemux::checkpoint

@@ -232,14 +232,14 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }
 
-  const bool needs_state = !summary || options.needs_final_state;
+  const bool needs_state = !spares_simulating(summary, options);
   if (choice.parts.anchor && needs_state && choice.replay.step() < choice.step() &&
       is_first_on_machine(context.communicator)) {
     observer.on_notice(fmt::format("replaying the spikes of steps {} to {}, for what was learned from them",
                                    choice.replay.step() + 1, choice.step()));
   }
 
-  StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
+  StartingPoint start{.step = summary ? summary->step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, choice.doubts_later_record ? 0 : std::min(held, record.whole_through()));
   const CleanUp clean_up(context, simulation, options, observer);
   ReplayStart first;
@@ -266,7 +266,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   }
   if (summary) {
     if (needs_state) start.repeats_from = start.counts;
-    start.counts = context.rank() == 0 ? *summary : Counts();
+    start.counts = context.rank() == 0 ? summary->counts : Counts();
   }
   if (!needs_log(context, options.checkpoints, simulation.replayer())) {
     start.log.reset();
