@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/summary.hpp"
 #include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
