@@ -33,6 +33,23 @@ The node then goes only if the next attempt blames it again and saves nothing. T
 
 The old rule, that a rank which misses most others is cut off itself, is gone: it did not believe the one healthy node beside two paused ones.
 
+## The order of the lines
+
+`srun` learns of an exit by another way than it gets the task's output, so its line can overtake all of that task's facts. The script first judged each line as it came, and took a crash back
+if the task's `ended` followed. But it had by then ended the step, and so destroyed the evidence (bugs 890 and 891).
+
+| Way | Verdict |
+| --- | --- |
+| Take more back | Not built. An ended step cannot be taken back. |
+| Hold an exit line for some seconds | Not built. It only makes the race rarer. |
+| Collect while the step runs, and judge afterwards | Chosen. |
+
+The script ends a step if a rank has timed out, a node is lost, all tasks are gone, or a task has exited once the ranks have met or are to stop. No later line can make one of these false.
+`find_cause` then goes through the tasks in the order in which they went, with all that each has stated. Early failures count as a refusal of the run only if all of them are refusals.
+
+**Cost.** A task that cannot be executed, or dies before the ranks have met, now costs the timeout of 30 s in place of 2 s, unless the starter ends the step itself.
+The order between different tasks still counts, since nothing else tells a task that was killed first from one that `MPI_Abort` has killed.
+
 ## What the tests showed
 
 - My first rule called an attempt refused only when every rank had said so. Open MPI's `mpirun` kills the others at the first exit, so a wrong option was tried again. An early failure now counts if the step ends before anyone has given up on it.

@@ -310,20 +310,21 @@ end_step_soon() {
 # No signal ends a write to a hung disk, so nothing waits for it.
 disk_answers() (read -r -t 2 < <(touch -c -- "$folder" 2>/dev/null; echo))
 
-# Takes how the attempt has ended, and on which node. Only the first counts, since all else may follow from it.
-note_cause() {
-  [[ -z $cause ]] || return
-  cause=$1 node_of_cause=$2
+# Keeps the waits as they are when the first rank gives up.
+note_timeout() {
+  [[ -z $has_timed_out ]] || return
+  has_timed_out=yes
+  end_step_soon
   local rank
   for rank in "${!heard_at[@]}"; do
     ((SECONDS - heard_at[rank] <= heard_within_s)) || unset 'awaited_by[rank]'
   done
-  if [[ $cause == timed-out ]] && ! disk_answers; then doubt="the disk hung for this script too"; fi
+  disk_answers || doubt="the disk hung for this script too"
 }
 
 # Takes a rank and what it waits for. `ever_awaited_by` keeps what it has stated twice in a row during this wait.
 note_wait() {
-  if [[ $cause ]]; then
+  if [[ $has_timed_out ]]; then
     heard_late[$1]=yes
     return
   fi
@@ -332,11 +333,16 @@ note_wait() {
   awaited_by[$1]=$2 heard_at[$1]=$SECONDS
 }
 
+# Takes a rank. Its own word or srun's, whichever comes first, gives it its place in `ends`.
+note_gone() {
+  [[ ${is_gone[$1]} ]] || ends+=("$1")
+  is_gone[$1]=yes
+}
+
 note_end() {
   local rank=$1 how=$2
   end_of[rank]=$how
-  # srun's word of an exit can overtake the task's own.
-  if [[ $cause == crashed && $rank == "$first_exited" ]]; then cause=''; fi
+  note_gone "$rank"
   case $how in
     finished)
       # No rank is left to miss a node that is lost now.
@@ -344,18 +350,8 @@ note_end() {
       has_finished=yes
       ;;
     stopped) stop_wanted=yes ;;
-    timed-out) end_step_soon ;;
-    *)
-      # The fault is this node's only if others get further. They then give up on it.
-      if [[ -z $have_met ]]; then
-        failed_early[rank]=$how
-        [[ $cause ]] || unset 'awaited_by[rank]'
-        ((${#failed_early[@]} == ${#node_of_rank[@]})) || return
-        end_step_soon
-      fi
-      ;;
+    timed-out) note_timeout ;;
   esac
-  note_cause "$how" "${node_of_rank[rank]}"
 }
 
 # Takes a rank, what it states, and the details. docs/slurm.md lists them.
@@ -375,35 +371,76 @@ note_fact() {
   esac
 }
 
-# A starter may end the step for the first task that fails, before the others can give up on it.
-note_early_failure_as_cause() {
+# Takes tasks that have failed, such as "2,5-7", and srun's words for it.
+note_exits() {
   local rank
-  for rank in "${!failed_early[@]}"; do note_cause "${failed_early[rank]}" "${node_of_rank[rank]}"; done
+  expand_ranks "${1//,/ }"
+  for rank in "${ranks[@]}"; do
+    exit_of[rank]=$2
+    note_gone "$rank"
+  done
 }
 
-# Takes a node, the first of its tasks that have failed, and srun's words for it.
-note_exit() {
-  if [[ -z ${has_begun[$2]} && $3 != Killed ]]; then
-    never_began[$2]=yes
-  elif [[ -z ${end_of[$2]} ]]; then
-    note_early_failure_as_cause
-    [[ $cause ]] || first_exited=$2
-    note_cause crashed "$1"
-    end_step_soon
-  elif [[ $cause || $have_met ]]; then
-    end_step_soon
+# Before the ranks have met, a fault is one node's only if others get further. So they get the time to give up on it.
+is_step_spent() {
+  if [[ $have_met$has_finished$stop_wanted ]]; then
+    ((${#exit_of[@]} > 0))
+  else
+    ((${#is_gone[@]} == ${#node_of_rank[@]}))
   fi
+}
+
+# Takes how the attempt has ended, and on which node. Only the first counts, since all else may follow from it.
+note_cause() { [[ $cause ]] || cause=$1 node_of_cause=$2; }
+
+# Takes a rank that has exited without stating its end.
+judge_wordless_exit() {
+  if [[ ${has_begun[$1]} || ${exit_of[$1]} == Killed ]]; then
+    # A starter may end the step for the first task that fails, before the others can give up on it.
+    ((${#failed_early[@]} > 0)) || note_cause crashed "${node_of_rank[$1]}"
+  elif ((${#has_begun[@]} > 0)); then
+    leave_out "${node_of_rank[$1]}" "cannot start spikemux"
+    note_cause lost
+  fi
+}
+
+# srun's word of an exit can overtake all that the task has stated, so this needs all lines of the attempt.
+find_cause() {
+  cause='' failed_early=()
+  local rank
+  for rank in "${ends[@]}"; do
+    if [[ $rank == lost ]]; then
+      note_cause lost
+    elif [[ -z ${end_of[rank]} ]]; then
+      judge_wordless_exit "$rank"
+    elif [[ $have_met || ${end_of[rank]} =~ ^(finished|stopped|timed-out)$ ]]; then
+      note_cause "${end_of[rank]}" "${node_of_rank[rank]}"
+    else
+      failed_early[rank]=${end_of[rank]}
+      [[ $cause ]] || unset 'awaited_by[rank]'
+    fi
+  done
+  # If no rank has got further, the early failures are the run's. It is refused only if they agree on that.
+  for rank in "${!failed_early[@]}"; do
+    [[ ${failed_early[rank]} == refused ]] || note_cause "${failed_early[rank]}" "${node_of_rank[rank]}"
+  done
+  ((${#failed_early[@]} == 0)) || note_cause refused
+}
+
+have_all_finished() {
+  local rank
+  for rank in "${!node_of_rank[@]}"; do [[ ${end_of[rank]} == finished ]] || return; done
 }
 
 # Runs one step. Sets its `status`, the `cause` of its end, and what blame_nodes needs.
 attempt() {
-  cause='' doubt='' first_step='' first_exited='' have_met='' has_finished='' is_ending=''
-  has_begun=() never_began=() failed_early=() end_of=() awaited_by=() heard_at=() # by rank
-  ever_awaited_by=() heard_late=()
+  doubt='' first_step='' have_met='' has_finished='' has_timed_out='' is_ending=''
+  has_begun=() end_of=() exit_of=() is_gone=() awaited_by=() ever_awaited_by=() heard_at=() heard_late=() # by rank
+  ends=() # ranks as they went, and `lost` for a node
   ((fruitless++))
-  local messages rank
+  local messages
   local fact='spikemux-fact ([0-9]+) ([-a-z]+) ?([-a-z0-9 ]*)$'
-  local task_failed='^srun: error: ([^ :]+): tasks? ([0-9]+)[-0-9,]*: (.*)'
+  local task_failed='^srun: error: [^ :]+: tasks? ([0-9][-0-9,]*): (.*)'
   local node_lost='^srun: error: (Node failure on|Task launch .* failed on node) ([^] :[]+)(:|$)'
   { exec {messages}< <(become_step "$@" 2>&1 >&3); } 3>&1
   step=$!
@@ -413,17 +450,14 @@ attempt() {
     else
       printf '%s\n' "$REPLY" >&2
       if [[ $REPLY =~ $task_failed ]]; then
-        note_exit "${BASH_REMATCH[@]:1}"
+        note_exits "${BASH_REMATCH[@]:1}"
       elif [[ $REPLY =~ $node_lost ]]; then
         leave_out "${BASH_REMATCH[2]}" "srun cannot use"
-        note_cause lost
+        ends+=(lost)
         end_step_soon
       fi
     fi
-    if ((${#never_began[@]} > 0 && ${#has_begun[@]} > 0)); then
-      note_cause lost
-      end_step_soon
-    fi
+    if is_step_spent; then end_step_soon; fi
   done
   exec {messages}<&-
   # Each signal ends a wait.
@@ -431,14 +465,13 @@ attempt() {
   wait "$step"
   status=$?
   note_progress
-  note_early_failure_as_cause
-  for rank in "${!never_began[@]}"; do
-    [[ ${has_begun[rank]} || ${#has_begun[@]} == 0 ]] || leave_out "${node_of_rank[rank]}" "cannot start spikemux"
-  done
+  find_cause
+  # This needs no look at the folder, which the script's own node may be unable to read.
+  if ((status == 0)) && have_all_finished; then return; fi
   # The tasks that srun has killed hide a refusal, or the run's end.
   if [[ $cause == refused ]]; then status=2; fi
   if [[ $has_finished ]]; then status=0; fi
-  # Only the folder knows whether the run has finished: a starter may exit with 0 all the same.
+  # Otherwise only the folder knows whether the run has finished: a starter may exit with 0 all the same.
   if ((status == 0)) && [[ $(status_of state) != finished ]]; then status=3; fi
 }
 

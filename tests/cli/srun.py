@@ -1,6 +1,7 @@
 """Stands in for srun. It starts real tasks with the variables of their "nodes", and tells of their exits.
 
 A task first runs the file `on-NODE`, if there is one, in its shell. For MPI, mpirun starts them.
+If the file `late-NODE` names a fact, the task's exit is told of before that fact and all later lines.
 """
 
 import os
@@ -15,9 +16,19 @@ export SLURM_PROCID=${SLURM_PROCID:-${OMPI_COMM_WORLD_RANK:-$PMI_RANK}}
 nodes=($NODES); node=${nodes[SLURM_PROCID]}
 echo $$ > pid-$node
 if [[ $SLURM_LABELIO ]]; then exec 2> >(sed -u "s/^/$SLURM_PROCID: /" | grep --line-buffered '' >&2); fi
+if [[ -e late-$node ]]; then exec 2> held-$node; fi
 if [[ -e on-$node ]]; then source on-$node; fi
 exec "$@"
 """
+
+
+def tell_of_exit(node, rank, words):
+    lines, place = [], 0
+    if (late := Path(f"late-{node}")).exists():
+        lines = Path(f"held-{node}").read_text().splitlines(keepends=True)
+        place = len(list(takewhile(lambda line: f"fact {rank} {late.read_text()}" not in line, lines)))
+    lines.insert(place, f"srun: error: {node}: task {rank}: {words}\n")
+    os.write(2, "".join(lines).encode())
 
 
 def main():
@@ -47,7 +58,7 @@ def main():
         rank, status = ranks.pop(pid), os.waitstatus_to_exitcode(how)
         if status != 0:
             words = f"Exited with exit code {status}" if status > 0 else signal.strsignal(-status)
-            os.write(2, f"srun: error: {nodes[rank]}: task {rank}: {words}\n".encode())
+            tell_of_exit(nodes[rank], rank, words)
         worst = max(worst, status if status >= 0 else 128 - status)
     return worst
 

@@ -18,6 +18,7 @@ from test_tasks import OPEN_MPI, needs_mpi
 SRUN = f'exec "{sys.executable}" "{Path(__file__).with_name("srun.py")}" "$@"'
 PLUGINS = ["none", pytest.param("pmix", marks=needs_mpi)]
 HANG = "kill -STOP $$"
+NO_MODEL = 'set -- "$1" "$2" missing.toml "${@:4}"'
 
 
 class Job(Command):
@@ -139,8 +140,38 @@ def test_a_spare_replaces_the_node_that_cannot_execute_the_program(lab):
 
 @pytest.mark.parametrize("plugin", PLUGINS)
 def test_a_node_that_alone_cannot_read_the_model_is_left_out(lab, plugin):
-    (lab.path / "on-a").write_text('set -- "$1" "$2" missing.toml "${@:4}"')
+    (lab.path / "on-a").write_text(NO_MODEL)
     Job(lab, plugin=plugin).goes_on_without("a", attempts=2)
+
+
+@pytest.mark.parametrize("overtaken", ["began", "ended"])
+def test_a_node_that_fails_faster_than_its_words_travel_is_left_out(lab, overtaken):
+    (lab.path / "on-a").write_text(NO_MODEL)
+    (lab.path / "late-a").write_text(overtaken)
+    Job(lab).goes_on_without("a", attempts=2)
+
+
+def hide_folder_from_script(lab):
+    (lab.path / "spikemux").write_text(f'#!/bin/sh\n[ "$1" != status ] || exit 3\nexec "{PROGRAM}" "$@"\n')
+    (lab.path / "spikemux").chmod(0o755)
+
+
+def test_a_warned_job_is_requeued_although_the_script_cannot_read_the_folder(lab):
+    hide_folder_from_script(lab)
+    job = Job(lab)
+    job.when_saved_again()
+    job.process.send_signal(signal.SIGUSR1)
+    assert job.end() == 3 and (lab.path / "requeued").read_text() == "requeue 7\n"
+
+
+@pytest.mark.parametrize("plugin", PLUGINS)
+@pytest.mark.parametrize("nodes", ["a", "abc"])
+def test_a_job_finishes_although_the_script_cannot_read_the_folder(lab, plugin, nodes):
+    hide_folder_from_script(lab)
+    for _ in ("new", "finished before"):
+        job = Job(lab, "--duration", 60, nodes=nodes, plugin=plugin)
+        assert job.end() == 0 and "job.sh:" not in job.log and not (lab.path / "requeued").exists()
+        assert lab.status()["state"] == "finished"
 
 
 @pytest.mark.parametrize("plugin", PLUGINS)

@@ -254,6 +254,37 @@ def test_a_node_with_several_cut_links_goes_and_its_peers_stay(lab, links, befor
     assert nodes_after(lab, [gave_up(dict(enumerate(map(view_of, before))))], before) == after
 
 
+GIVE_UP_ON_B = ["0 waits 1", "2 waits 1", "0 ended timed-out"]
+# What is stated once rank 0 has begun, and the nodes that are left after so many such attempts.
+ENDS_OF_B = {
+    "never begins": (["2 began", *GIVE_UP_ON_B], "ac", 1),
+    "refuses alone": (["1 began", "2 began", "1 ended refused", *GIVE_UP_ON_B], "ac", 2),
+    "fails alone": (["1 began", "2 began", "1 waits 0", "1 ended failed", *GIVE_UP_ON_B], "ac", 2),
+    "lacks room": (["1 began", "2 began", "1 ended disk-full", *GIVE_UP_ON_B], "abc", 2),
+    "fails like all": (
+        ["1 began", "2 began", "0 ended failed", "2 ended failed", "1 ended refused"],
+        "abc",
+        2,
+    ),
+    "crashes": (["1 began", "2 began", "1 met", "1 ended crashed", "0 ended failed"], "ac", 2),
+    "dies": (["1 began", "2 began", "1 met"], "ac", 2),
+    "fails later": (["1 began", "2 began", "1 met", "1 ended failed", "0 ended failed"], "abc", 2),
+    "gives up": (["1 began", "2 began", "0 waits 2", "1 waits 2", "1 ended timed-out"], "ab", 1),
+}
+
+
+@pytest.mark.parametrize(
+    "story, place",
+    [(story, place) for story, (stated, *_) in ENDS_OF_B.items() for place in range(len(stated) + 1)],
+)
+def test_it_does_not_matter_when_srun_tells_of_an_exit(lab, story, place):
+    stated, after, attempts = ENDS_OF_B[story]
+    lines = [f"spikemux-fact {fact}" for fact in stated]
+    lines.insert(place, "srun: error: b: task 1: Exited with exit code 2")
+    failure = "\n".join(["spikemux-fact 0 began", *lines])
+    assert nodes_after(lab, [failure] * attempts, "abc") == after
+
+
 ONLY_A_IS_HEARD = gave_up({0: "1-3"})
 D_IS_HEARD_LATE = gave_up(dict.fromkeys(range(3), "3")) + "\nspikemux-fact 3 waits 0-2"
 ALL_MISS_ALL = facts("0 waits 1-3", "1 waits 0 2-3", "2 waits 0-1 3", "3 waits 0-2")
