@@ -325,7 +325,8 @@ note_timeout() {
 # Takes a rank and what it waits for. `ever_awaited_by` keeps what it has stated twice in a row during this wait.
 note_wait() {
   if [[ $has_timed_out ]]; then
-    heard_late[$1]=yes
+    # A paused task begins only now, if the starter wakes it to end it. That is no sign of a slow network.
+    [[ ${has_begun[$1]} == late ]] || heard_late[$1]=yes
     return
   fi
   ((SECONDS - ${heard_at[$1]:-0} <= heard_within_s)) || ever_awaited_by[$1]=''
@@ -357,7 +358,7 @@ note_end() {
 # Takes a rank, what it states, and the details. docs/slurm.md lists them.
 note_fact() {
   case $2 in
-    began) has_begun[$1]=yes ;;
+    began) if [[ $has_timed_out ]]; then has_begun[$1]=late; else has_begun[$1]=yes; fi ;;
     met) have_met=yes ;;
     simulates)
       [[ -z $first_step ]] || return

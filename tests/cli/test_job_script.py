@@ -302,6 +302,11 @@ def test_what_an_outage_may_explain_counts_only_twice_in_a_row(lab, failure, res
     assert nodes_after(lab, failures, "abcd") == (rest if history == "xx" else "abcd")
 
 
+def test_a_task_that_begins_only_after_the_others_have_given_up_costs_its_node(lab):
+    stated = ["0 began", "2 began", *GIVE_UP_ON_B, "1 began", "1 waits any"]
+    assert nodes_after(lab, ["\n".join(f"spikemux-fact {fact}" for fact in stated)], "abc") == "ac"
+
+
 @pytest.mark.parametrize("times, after", [(1, "abcd"), (2, "abc")])
 def test_silence_while_the_disk_hangs_for_the_script_too_counts_only_twice_in_a_row(lab, times, after):
     (lab.path / "touch").write_text("#!/bin/sh\nexec sleep 10\n")
