@@ -88,6 +88,20 @@ def test_a_new_disk_with_the_origin_joins_a_branch_that_has_no_first_twins(lab, 
     assert lab.report()["record_digest"] == digests[f"delayed-{name}"]
 
 
+@pytest.mark.parametrize("with_origin", "ab")
+def test_all_machines_keep_a_reason_that_only_one_has_found(lab, with_origin):
+    cluster = Cluster(lab, 2)
+    cluster.folders = ["a/run", "b/run"]
+    for folder in cluster.folders:
+        shutil.copytree(DATA / "earlier-mistakes/delayed-longer", lab.path / folder)
+    shutil.copytree(DATA / "earlier-mistakes/delayed-shifted", lab.path / with_origin / "delayed-shifted")
+    assert set(
+        ends([cluster.resume(each, "--duration", 60, "--processes", 2, ACCEPT) for each in cluster.all])
+    ) == {0}
+    for folder in cluster.folders:
+        assert lab.status(folder).get("earlier_results", "").count("shifted the train") == 1
+
+
 def test_a_refusal_leaves_a_shared_folder_as_it_was(lab):
     cluster = Cluster(lab, 3, shared_folder=True)
     before = files_of(stored(lab, "0.5.1/edges"))

@@ -224,9 +224,11 @@ Bias bias_of_redraws(const StoredRun& run) {
   return is_first_command ? Bias::none : Bias::unknown;
 }
 
+constexpr std::string_view between_reasons = "; ";
+
 void add_reason(std::string_view reason, bool needs_acceptance, Manifest& manifest) {
   if (manifest.earlier_results.find(reason) != std::string::npos) return;
-  manifest.earlier_results.append(manifest.earlier_results.empty() ? "" : "; ").append(reason);
+  manifest.earlier_results.append(manifest.earlier_results.empty() ? "" : between_reasons).append(reason);
   manifest.awaits_acceptance |= needs_acceptance;
 }
 
@@ -302,6 +304,14 @@ void add_mistakes_of_0_8_0(const Path& folder, const StoredText& text, Manifest&
 }
 
 }  // namespace
+
+void add_reasons_of(const Manifest& other, Manifest& manifest) {
+  for (std::string_view rest = other.earlier_results; !rest.empty();) {
+    const std::string_view reason = rest.substr(0, rest.find(between_reasons));
+    add_reason(reason, false, manifest);
+    rest.remove_prefix(std::min(rest.size(), reason.size() + between_reasons.size()));
+  }
+}
 
 bool needs_judgement(const Manifest& manifest) {
   return !manifest.is_judged() && (manifest.judged_for == 0 || began_before_0_8(manifest) || manifest.origin);

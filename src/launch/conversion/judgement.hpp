@@ -15,4 +15,7 @@ bool needs_judgement(const launch::Manifest& manifest);
 /// Throws InputError if `text` is not the run's model.
 void add_mistakes(const Path& folder, const StoredText& text, launch::Manifest& manifest);
 
+/// Adds what another machine has found, and its user has accepted. It may see origins that this one does not.
+void add_reasons_of(const launch::Manifest& other, launch::Manifest& manifest);
+
 }  // namespace spikemux::conversion

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/reading.hpp"
+#include "launch/conversion/judgement.hpp"
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/files/host_options.hpp"
 #include "launch/folder/files/room.hpp"
@@ -94,6 +95,12 @@ Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines,
   absence_ = find_absence(standings);
   used_secrets_.merge(SecretTraces(absence_.secrets));
   if (absence_.needs_new_secret) barred_secrets_.merge(SecretTraces(used_secrets_));
+}
+
+void Gathering::add_reasons_to(Manifest& run) const {
+  for (const FolderState& each : folders_) {
+    if (each.manifest && each.manifest->run == run.run) conversion::add_reasons_of(*each.manifest, run);
+  }
 }
 
 std::string Gathering::refusal(const Path& folder) const {

@@ -21,6 +21,8 @@ class Gathering {
   /// Those that replaced machines may have, once this command has gone on.
   const SecretTraces& barred_secrets() const { return barred_secrets_; }
   Epoch marked_epoch() const { return marked_epoch_; }
+  /// Gives `run` the `earlier_results` of all its folders.
+  void add_reasons_to(Manifest& run) const;
   /// See common_end().
   std::optional<ScriptEnd> script_end() const;
   /// Whether the disks that are not here could take in others under the same secret.

@@ -235,6 +235,7 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
     if (newest.has_changes()) newest.script_end = gathering.script_end();
     if (const std::string refusal = gathering.refusal(job_.folder); !refusal.empty())
       throw InputError(refusal);
+    gathering.add_reasons_to(newest);
     newest.used_secrets = gathering.used_secrets();
     newest.barred_secrets = gathering.barred_secrets();
   }
