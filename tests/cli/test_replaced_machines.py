@@ -206,6 +206,16 @@ def test_a_disk_that_has_lost_its_machine_file_still_knows_its_secret(lab):
     cluster.renew_secret().finish()
 
 
+def test_a_disk_that_has_lost_its_mark_still_asks_for_a_new_secret(lab):
+    cluster = Cluster(lab, 2).run_until(50)
+    for mark in (lab.path / "run/record").glob("saved*"):
+        mark.unlink()
+    cluster.folders[1] = "successor"
+    expect_demand(cluster)
+    cluster.renew_secret().resume_until(90)
+    lab.check()
+
+
 def test_going_on_alone_first_does_not_spare_the_new_secret(lab):
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)

@@ -221,9 +221,7 @@ def restore_images_of_a_majority(lab, machines=3):
     first, others = runs[0], runs[rest:]
     parts = [lab.path / each / part for each in cluster.folders[rest:] for part in ("checkpoints", "record")]
     # Only the marks are kept, since a pause for copying the rest could begin another epoch.
-    marks = {}
-    for record in parts[1::2]:
-        marks.update(until(functools.partial(keep_mark, record), "a mark"))
+    marks = until(functools.partial(keep_marks, parts[1::2]), "marks of one save")
     for _ in range(3):  # Its status may be a save behind their marks.
         first.when_saved_again()
     kill_all(others)
@@ -236,10 +234,20 @@ def restore_images_of_a_majority(lab, machines=3):
     return cluster, first
 
 
+def keep_marks(records):
+    """Of one save, as in images of one moment. Otherwise the later image would give the earlier away."""
+    marks = {}
+    for record in records:
+        marks.update(keep_mark(record))
+    steps = [mark.name.split("-")[0] for mark in marks]
+    return marks if steps == steps[:1] * len(records) else {}
+
+
 def keep_mark(record):
     with contextlib.suppress(FileNotFoundError):  # The next one has replaced it.
         for mark in record.glob("*.running"):
             kept = record.parent.with_suffix(".mark")
+            kept.unlink(missing_ok=True)
             kept.hardlink_to(mark)
             return {mark: kept}
     return {}

@@ -90,20 +90,25 @@ bool has_replaced_none(const Meeting& meeting, std::span<const Standing> current
 }
 
 /// The meetings after that epoch whose absent disks may have marks of them, and would be enough to go on.
+/// If no mark is left, the last meeting says which disks the run had.
 std::vector<Meeting> meetings_with_rivals(Epoch marked, std::span<const Standing> folders) {
   const bool copies_count = is_moved_whole(folders);
   std::map<std::uint64_t, Meeting> complete;
   std::map<std::uint64_t, std::set<Machine>> present;
+  Epoch last = 0;
   for (const Standing& folder : folders) {
     for (const Meeting& each : folder.meetings) {
       if (each.epoch <= marked) continue;
       if (each.disks != 0) complete.emplace(each.id, each);
+      if (each.disks != 0) last = std::max(last, each.epoch);
       if (!folder.is_gathered && (copies_count || !each.is_inherited)) present[each.id].insert(each.disk);
     }
   }
   std::vector<Meeting> found;
   for (const auto& [id, meeting] : complete) {
-    if (are_absent_ones_enough(present[id].size(), meeting.disks)) found.push_back(meeting);
+    const bool stands_for_marks = marked == 0 && meeting.epoch == last && present[id].size() < meeting.disks;
+    if (stands_for_marks || are_absent_ones_enough(present[id].size(), meeting.disks))
+      found.push_back(meeting);
   }
   std::ranges::sort(found, {}, &Meeting::epoch);
   return found;

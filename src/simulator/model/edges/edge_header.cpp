@@ -73,10 +73,17 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
   return header;
 }
 
+/// Such as `float64`. Any other word in brackets may be a unit.
+bool is_type(std::string_view word) {
+  constexpr std::string_view types[] = {"int",    "uint", "integer", "long",   "float",
+                                        "double", "real", "number",  "numeric"};
+  return std::ranges::count(types, word.substr(0, word.find_first_of("0123456789"))) > 0;
+}
+
 void take_unit(std::string_view cell, std::uint64_t line, EdgeTitle& title, std::string& fault) {
   const std::string unit =
       plain_name(cell) == "msec" || plain_name(cell).starts_with("millisec") ? "ms" : plain_name(cell);
-  if (unit.empty() || unit == title.unit) return;
+  if (unit.empty() || unit == title.unit || is_type(unit)) return;
   const EdgeTitle joined = {fmt::format("{} {}", title.text, cell), title.name, unit};
   if (!title.unit.empty() || !has_its_unit(joined)) {
     fault = fmt::format(
@@ -140,7 +147,6 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
     split_cells(comment, separator, cells);
     if (header.has_row_names) cells.emplace(cells.begin());
     if (!header.has_width(cells) || !fits(weight_column) || !fits(delay_column)) continue;
-    if (!is_unit(below(weight_column)) && !is_unit(below(delay_column))) continue;  // as in a row of types
     for (const EdgeColumn column : {weight_column, delay_column})
       take_unit(below(column), number, header.titles[header.positions[column]], header.fault);
     return;
