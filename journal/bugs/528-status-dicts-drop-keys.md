@@ -12,7 +12,7 @@ given or refused.
 
 `pop` with a default stays silent, since scripts strip the keys that cannot be set with it.
 
-**Second fix.** Keys whose value is a constant, or follows from the script, now have it. Among them are `node_uses_wfr`, `has_connections`, `target_thread`, ten of the kernel's, and `t_spike` before the first `Simulate`.
+**Second fix.** Keys whose value is a constant, or follows from the script, now have it. Among them are `node_uses_wfr`, `target_thread`, ten of the kernel's, and `t_spike` before the first `Simulate`.
 
 **Still open.** [29 keys](../../docs/pynest-reference.md#keys-that-statuses-lack) remain, and 11 of `build_info`. Of the 29, 11 are state that the program does not report, and 18 describe NEST's own tables, memory and timers.
 `dict(status)`, loops, JSON and pandas lack them. To index one there raises `KeyError`, but a script that allows for a missing key gets no refusal.

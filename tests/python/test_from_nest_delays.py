@@ -41,7 +41,11 @@ class StandIn:
 
     def Simulate(self, duration_ms):  # noqa: N802
         now = self.biological_time + own.resolution
-        for neuron in (each for each in own.GetNodes() if each.V_m > each.V_th):
+        for generator in (each for each in own.GetNodes() if each.model == "spike_generator"):
+            for each in own.GetConnections(generator):  # Only parrots have one.
+                self._spikes[each.target] = [time_ms + each.delay for time_ms in generator.spike_times]
+        neurons = (each for each in own.GetNodes() if each.model == "iaf_psc_exp")
+        for neuron in (each for each in neurons if each.V_m > each.V_th):
             neuron.V_m, kept = neuron.E_L, self._spikes[neuron.global_id]
             if len(kept) > 1 and now - kept[1] > self._connected_ms + own.min_delay + 1e-6:
                 del kept[0]
@@ -78,6 +82,14 @@ def test_any_other_is_taken_and_the_kernel_stays_as_it_is(build, delays):
     nest = build(*delays)
     spikemux.from_nest()
     assert (nest.biological_time, nest.GetConnections().weight) == (0, [1, 1])
+
+
+@pytest.mark.parametrize("defaults", [{"spike_weights": [1.0, 2.0]}, {"spike_multiplicities": [0, 2]}, {}])
+def test_the_trial_does_not_take_the_defaults_of_generators(build, defaults):
+    nest = build(5.0, 5.0)
+    nest.Create("parrot_neuron")
+    nest.SetDefaults("spike_generator", {"spike_times": [1.0, 2.0]} | defaults)
+    assert "parrot_neuron" in str(vars(spikemux.from_nest()))
 
 
 @pytest.mark.parametrize(

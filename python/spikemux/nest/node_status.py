@@ -40,7 +40,7 @@ def facts_of(model: NestModel) -> Table:
     if model.rules.role == "generator" and not sends_spikes(model.original):
         return facts | {"recordables": ["I"]}  # Also where a Connect would refuse to record it.
     if PORT_LIST in model.defaults:  # Those of a node follow its own list.
-        return facts | ports.facts(model, len(model.defaults[PORT_LIST])) | {"has_connections": False}
+        return facts | ports.facts(model, len(model.defaults[PORT_LIST]))
     return facts | ({"recordables": names} if (names := sorted(recordables(model))) else {})
 
 
@@ -107,8 +107,6 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
         return list((ids % threads).tolist())
     if isinstance(creation, Neurons) and creation.ports and key in ports.facts(creation.model, 1):
         return [ports.facts(creation.model, count)[key] for count in creation.ports.counts[offsets].tolist()]
-    if isinstance(creation, Neurons) and creation.ports and key == "has_connections":
-        return list(creation.ports.connected[offsets].tolist())
     if key in (facts := facts_of(creation.model)):
         return [facts[key]] * len(ids)
     if creation.first_node not in kernel.recorders.of_node:

@@ -19,6 +19,14 @@ from .refusals import Refusals
 
 FIRING_MV = 100.0  # Above the default threshold of each model.
 SILENT_SYNAPSE = {"weight": 0.0, "lambda": 0.0, "Wmax": 1.0}
+PLAIN_GENERATOR = {  # For one spike. The user may have changed any of these defaults.
+    "origin": 0.0,
+    "start": 0.0,
+    "stop": UNLIMITED,
+    "spike_weights": [1.0],
+    "spike_multiplicities": [1],
+    "precise_times": False,
+}
 PARROT = "parrot_neuron"
 
 Steps = NDArray[np.int64]  # By node id.
@@ -74,8 +82,7 @@ def _forgetful(nest: Any, nodes: Nodes, connections: Connections, longest: Steps
     _silence(nest, nodes, connections)
     if parrots := [node for node, neuron in nodes.neurons.items() if neuron.model == PARROT]:
         times = [(second - shortest) * nest.resolution]
-        window = {"origin": 0.0, "start": 0.0, "stop": UNLIMITED}
-        generator = nest.Create("spike_generator", params=window | {"spike_times": times})
+        generator = nest.Create("spike_generator", params=PLAIN_GENERATOR | {"spike_times": times})
         synapse = {"delay": nest.min_delay, "receptor_type": 0}
         nest.Connect(generator, nest.NodeCollection(parrots), syn_spec=synapse)
     for step in 1, second:
