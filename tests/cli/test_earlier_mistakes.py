@@ -198,6 +198,23 @@ def test_a_branch_with_a_shifted_train_takes_its_own_command_and_passes_its_reas
     assert lab.report("delayed-shifted")["record_digest"] == CONTINUED["delayed-shifted"]
 
 
+@pytest.mark.parametrize("damage", ["zeroed", "removed", "edited"])
+@pytest.mark.parametrize("name", ["run.json", "model/model.toml", "model/origin.toml"])
+def test_spares_stand_in_when_a_branchs_origin_is_judged(lab, name, damage):
+    origin = shutil.copytree(FOLDERS / "delayed-shifted", lab.path / "delayed-shifted")
+    stored(lab, "delayed-longer")
+    text = (origin / name).read_bytes()
+    (origin / name).unlink()
+    if damage != "removed":  # With one text in both files, the origin seems to have changed nothing.
+        other = origin / "model" / ("model.toml" if "origin" in name else "origin.toml")
+        (origin / name).write_bytes(other.read_bytes() if damage == "edited" else bytes(len(text)))
+    before = files_of(origin)
+    assert "shifted the train" in lab.call("resume", "run", *LONGER, expect=2).stderr
+    lab.call("resume", "run", *LONGER, ACCEPT)
+    assert "shifted the train" in lab.report()["earlier_results"]
+    assert files_of(origin) == before
+
+
 def weights_of(lab, folder, kinds=("static_synapse", "stdp_synapse")):
     tables = (lab.call("weights", folder, "--synapse-type", kind) for kind in kinds)
     return [float(row.split(",")[2]) for table in tables for row in table.stdout.splitlines()[1:]]

@@ -67,9 +67,9 @@ Meaning meaning_of(const Path& copy, Manifest& manifest) {
           has_edges || read.edition == Release::v0_2 || !read.has_todays_defaults};
 }
 
-Meaning judge(const Path& folder, Manifest& manifest) {
-  Meaning meaning = meaning_of(model_folder(folder), manifest);
-  add_mistakes(folder, {meaning.document, model_folder(folder), edge_reader_of(meaning.edition)}, manifest);
+Meaning judge(const Path& folder, const Path& copy, Manifest& manifest) {
+  Meaning meaning = meaning_of(copy, manifest);
+  add_mistakes(folder, {meaning.document, copy, edge_reader_of(meaning.edition)}, manifest);
   return meaning;
 }
 
@@ -156,9 +156,12 @@ std::string text_of_earlier(const Manifest& manifest) {
 }
 
 Manifest judged(const Path& folder, Manifest manifest) {
-  const Path copy = model_folder(folder);
+  return judged(folder, model_folder(folder), std::move(manifest));
+}
+
+Manifest judged(const Path& folder, const Path& copy, Manifest manifest) {
   if (manifest.is_earlier()) {
-    judge(folder, manifest);
+    judge(folder, copy, manifest);
   } else if (needs_judgement(manifest)) {
     add_mistakes(folder, {sim::load_document(copy / manifest.name_of(launch::model_name), {}), copy},
                  manifest);
@@ -173,7 +176,7 @@ Step recordings_unknown_until(const Path& folder, const Manifest& manifest) {
 
 std::pair<Manifest, sim::Model> read_in_memory(const Path& folder, Manifest manifest,
                                                sim::ModelOverrides overrides) {
-  const Meaning meaning = judge(folder, manifest);
+  const Meaning meaning = judge(folder, model_folder(folder), manifest);
   return {manifest, model_of(meaning.document, model_folder(folder) / launch::model_name, meaning.edition,
                              std::move(overrides))};
 }
@@ -182,7 +185,7 @@ std::pair<Manifest, Path> convert_into(const std::function<Path()>& make_scratch
                                        const Manifest& manifest) try {
   const Path copy = model_folder(folder);
   Manifest converted = manifest;
-  Meaning meaning = judge(folder, converted);
+  Meaning meaning = judge(folder, copy, converted);
   if (!meaning.needs_files) return {converted, copy};
   const Path scratch = make_scratch();
   write_files(copy, std::move(meaning), scratch, converted);
@@ -206,7 +209,7 @@ Manifest convert_in_place(const Path& folder, const Manifest& manifest, Rank mem
     return *staged;
   }
   Manifest converted = manifest;
-  Meaning meaning = judge(folder, converted);
+  Meaning meaning = judge(folder, model_folder(folder), converted);
   if (!is_accepted) launch::refuse_earlier_results(folder, converted);
   if (!meaning.needs_files) return converted;
   const launch::ModelCopyDraft draft(folder, member);

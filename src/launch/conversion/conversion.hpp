@@ -22,6 +22,8 @@ std::string text_of_earlier(const launch::Manifest& manifest);
 /// The manifest in today's form, but for its files: it only reads `folder`. Throws InputError if the model's
 /// copy is damaged.
 launch::Manifest judged(const Path& folder, launch::Manifest manifest);
+/// The same, with the model's files from another `copy` than the folder's.
+launch::Manifest judged(const Path& folder, const Path& copy, launch::Manifest manifest);
 
 /// One value of it, for a branch. That takes less work and fewer intact files.
 Step recordings_unknown_until(const Path& folder, const launch::Manifest& manifest);

@@ -9,6 +9,7 @@
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/conversion/earlier_weights.hpp"
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/files/spares.hpp"
 #include "launch/status/report_file.hpp"
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/changed_model.hpp"
@@ -26,7 +27,8 @@ using launch::Manifest;
 using sim::Quirk;
 
 struct FoundOrigin : Manifest {
-  Path folder;
+  Path copy;                                     ///< Of its model.
+  std::shared_ptr<launch::ScratchFolder> links;  ///< Holds that, if spares stand in.
 };
 
 struct StoredRun {
@@ -56,18 +58,38 @@ sim::Model model_as_run(const StoredText& text, const Manifest& manifest) {
   return launch::as_stored(std::move(model), text.copy, manifest);
 }
 
-std::optional<FoundOrigin> judged_origin(const Path& own_folder, const Manifest& branch) try {
+std::optional<FoundOrigin> try_to_judge(const Path& folder, const Path& copy, const Manifest& origin) try {
+  return FoundOrigin{judged(folder, copy, origin), copy, nullptr};
+} catch (const InputError&) {  // A branch needs no intact origin.
+  return {};
+}
+
+/// Empty if the folder has another run, or cannot be judged even with its spares.
+std::optional<FoundOrigin> origin_in(const Path& folder, std::uint64_t run) try {
+  std::optional<Manifest> found = launch::readable_manifest(folder);
+  if (!found) found = launch::spare_manifest(folder);
+  if (!found || found->run != run) return {};
+  const Path copy = launch::model_folder(folder);
+  std::vector<launch::StoredFile> texts = found->files;  // They are small, and may parse although damaged.
+  std::erase_if(texts, [](const launch::StoredFile& file) { return !file.name.ends_with(".toml"); });
+  if (launch::find_unusable(copy, texts).empty()) {
+    if (auto origin = try_to_judge(folder, copy, *found)) return origin;
+  }
+  auto links = std::make_shared<launch::ScratchFolder>();
+  links->path = launch::new_scratch_folder();
+  launch::link_model_with_spares(folder, found->files, links->path);
+  std::optional<FoundOrigin> origin = try_to_judge(folder, links->path, *found);
+  if (origin) origin->links = std::move(links);
+  return origin;
+} catch (const InputError&) {  // as for a later format
+  return {};
+}
+
+std::optional<FoundOrigin> judged_origin(const Path& own_folder, const Manifest& branch) {
   if (!branch.origin || branch.origins_run == 0) return {};
   for (const Path& folder : {branch.origin->folder, own_folder / ".." / branch.origin->folder.filename()}) {
-    auto origin = unless_denied([&]() -> std::optional<FoundOrigin> {
-      const std::optional<Manifest> found = launch::readable_manifest(folder);
-      if (!found || found->run != branch.origins_run) return {};
-      return FoundOrigin{judged(folder, *found), folder};
-    });
-    if (origin) return origin;
+    if (auto origin = unless_denied([&] { return origin_in(folder, branch.origins_run); })) return origin;
   }
-  return {};
-} catch (const InputError&) {  // A branch needs no intact origin.
   return {};
 }
 
@@ -101,7 +123,7 @@ bool may_have_model_of_another_step(const StoredRun& run) {
            read_file(run.text.copy / sim::origin_name) == read_file(run.text.copy / sim::origin_given_name);
   }
   if (!run.origin->has_changes()) return false;
-  const Path copy = launch::model_folder(run.origin->folder);
+  const Path& copy = run.origin->copy;
   const sim::ChangedModel right = sim::changed_model(copy, manifest.origin->step);
   toml::table wanted = sim::parse_document(right.text, copy, {});
   for (const auto& idle : right.idle_gains) {  // which another row judges

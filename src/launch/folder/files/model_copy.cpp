@@ -48,7 +48,8 @@ void note_grid_with(const std::map<std::size_t, sim::Gain>& gains, sim::Model mo
   keys.limit = std::max(keys.limit, grid.limit());
 }
 
-/// Private, like the run's own folder may be.
+}  // namespace
+
 Path new_scratch_folder() {
   std::string name = sim::temporary_folder() / "spikemux-XXXXXX";
   make_system_disk()->make_folder(sim::temporary_folder());
@@ -57,8 +58,6 @@ Path new_scratch_folder() {
         fmt::format("cannot create a folder in {}: {}", sim::temporary_folder().string(), errno_text()));
   return name;
 }
-
-}  // namespace
 
 Path model_folder(const Path& folder) { return folder / "model"; }
 
@@ -147,7 +146,7 @@ ReadModel read_model_copy(const Path& folder, const Manifest& manifest) {
   return {judged, sim::parse_model(changed.text, copy / model_name, overrides_of(judged))};
 }
 
-StoredModel::Scratch::~Scratch() {
+ScratchFolder::~ScratchFolder() {
   if (!path.empty()) remove_tree(path);
 }
 

@@ -15,6 +15,14 @@ void remove_model_copy(const Path& folder, Disk& disk);
 /// As far as it can.
 void remove_tree(const Path& path);
 
+/// A temporary one. It is private, like the run's own folder may be.
+Path new_scratch_folder();
+/// Removes its folder, if it has one.
+struct ScratchFolder {
+  ~ScratchFolder();
+  Path path;
+};
+
 /// Empty if there is no such file. `take` gets the bytes that are described, and their offset.
 std::optional<StoredFile> describe_file(const Path& copy, const std::string& name,
                                         const std::function<void(std::uint64_t, ByteView)>& take = {});
@@ -65,14 +73,9 @@ class StoredModel {
   const Path& copy() const { return copy_; }
 
  private:
-  struct Scratch {
-    ~Scratch();
-    Path path;
-  };
-
   void copy_with_changes(const Path& folder, Step step);
 
-  Scratch scratch_;
+  ScratchFolder scratch_;
   Manifest manifest_;
   Path copy_;
   sim::Model model_;

@@ -123,6 +123,20 @@ void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& fil
   disk->sync_folder(copy);
 }
 
+void link_model_with_spares(const Path& folder, const std::vector<StoredFile>& files, const Path& to) try {
+  const Path copy = absolute(model_folder(folder));
+  std::map<std::string, std::string> targets;
+  for (const std::string& name : make_system_disk()->list(copy)) targets[name] = name;
+  for (const StoredFile& file : files) {
+    // Not is_intact(): a spare that cannot be read just now must not count as lost.
+    if (!is_intact(copy, file) && find_damage(copy, {spare_of(file)}).empty())
+      targets[file.name] = spare_of(file).name;
+  }
+  for (const auto& [name, target] : targets) create_symlink(copy / target, to / name);
+} catch (const std::filesystem::filesystem_error& error) {
+  throw DiskError(error.what());
+}
+
 std::string how_to_mend(const Path& folder) try {
   std::vector<std::string> commands;
   std::optional<Manifest> manifest = readable_manifest(folder);

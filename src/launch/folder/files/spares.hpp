@@ -16,6 +16,9 @@ void write_spare_manifest(const Path& folder, const Manifest& manifest, Disk& di
 std::optional<Manifest> spare_manifest(const Path& folder);
 bool has_spare_manifest(const Path& folder);
 
+/// Fills `to` with links to the model's copy. An intact spare stands in for any of `files` that is damaged.
+void link_model_with_spares(const Path& folder, const std::vector<StoredFile>& files, const Path& to);
+
 /// For a run that has kept no spares yet. Throws InputError if a file of the user's has the name of one.
 void refuse_foreign_spares(const Path& folder, const Manifest& manifest);
 
