@@ -1,12 +1,15 @@
 """A folder that lacks one file, or cannot take one, goes on or says how to."""
 
+import errno
 import os
 import shutil
 import subprocess
 
 import pytest
 from cluster import Cluster
+from gates import needs_gates
 from lab import MODEL
+from sweep import arm
 from trees import snapshot
 
 
@@ -91,3 +94,41 @@ def test_a_machine_rejoins_with_only_its_model_and_its_steps_intact(lab):
     first, second = (cluster.resume(machine, "--duration", 210) for machine in cluster.all)
     assert second.end() == 0, second.log
     assert first.end() == 0
+
+
+def test_a_machine_rejoins_with_only_its_steps_intact(lab):
+    cluster = Cluster(lab, 3).run_until(30)
+    disk = lab.path / "disk1"
+    shutil.rmtree(disk / "model")
+    for name in ("run.json", "run.json.spare", "lock"):
+        (disk / name).unlink()
+    os.truncate(disk / "machine-1.json", 10)
+    runs = [cluster.resume(machine, "--duration", 60) for machine in (1, 0, 2)]
+    for run in runs:
+        assert run.end() == 0, run.log
+    assert lab.report("disk1")["first_step"] == 300
+
+
+@pytest.mark.parametrize(
+    ("damage", "place"), [("truncate -s 40 model/model.toml", "first"), ("rm -r model", "first/run")]
+)
+def test_the_model_is_put_back_from_a_gathered_folder(lab, damage, place):
+    Cluster(lab, 2).run_until(30)
+    shutil.copytree(lab.path / "run", lab.path / "disk1" / place)
+    subprocess.run(f"rm -f model/*.spare && {damage}", shell=True, check=True, cwd=lab.path / "disk1")
+    alone = ("resume", "disk1", "--hosts", "localhost", "--duration", 60)
+    advice = lab.call(*alone, expect=2).stderr.partition("put it back with: ")[2]
+    subprocess.run(advice, shell=True, check=True, cwd=lab.path)
+    lab.call(*alone)
+    assert lab.report("disk1")["first_step"] == 300
+    lab.check("disk1")
+
+
+@needs_gates
+@pytest.mark.parametrize("error", [errno.ENOSPC, errno.EDQUOT])
+@pytest.mark.parametrize("site", ["make *run", "open *run/lock"])
+def test_a_disk_without_room_for_the_folder_is_no_bad_input(lab, site, error):
+    (lab.path / "disk").mkdir()
+    full = os.environ | arm(lab.path / "fault", lab.path / "disk", site, 1, error)
+    done = lab.call("run", MODEL, "--out", "disk/run", env=full, expect=3)
+    assert os.strerror(error) in done.stderr

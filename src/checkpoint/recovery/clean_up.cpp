@@ -46,13 +46,14 @@ void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const 
   context_.disk.sync_folder(folder);
 }
 
-void CleanUp::remove_outdated(StartingPoint& start) const {
+std::optional<SavedCheckpoint> CleanUp::remove_outdated(StartingPoint& start) const {
   start.reserve.later = later_than(start.saved);
   const auto [older, is_in_doubt] = best_before(start.saved);
   if (!is_in_doubt)
     remove_leftovers(context_, start.checkpoint.value_or(SavedCheckpoint()), older, start.reserve);
   if (context_.leads() && context_.sites.count() > 1)
     SeriesArchive(context_, Series::copy).give_up(start.held);
+  return older;
 }
 
 /// A save, or an earlier recovery's rewriting. Only the mark shows that it was never saved, and a loss takes

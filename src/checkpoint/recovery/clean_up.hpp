@@ -18,8 +18,8 @@ class CleanUp {
   /// nothing else would tell of it.
   void note_loss(const CheckpointChoice& choice, const Mark& mark) const;
   /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it, which it adds to its
-  /// reserve. Once the record is on two disks, its copy on one goes.
-  void remove_outdated(StartingPoint& start) const;
+  /// reserve. Once the record is on two disks, its copy on one goes. Returns the one before.
+  std::optional<SavedCheckpoint> remove_outdated(StartingPoint& start) const;
 
  private:
   struct Fallback {

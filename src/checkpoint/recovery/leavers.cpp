@@ -31,9 +31,13 @@ bool is_of_another_list(const Context& context, const MarkContent& mark) {
 /// For a site's leader, if the site has that mark intact.
 std::optional<MarkFile> own_file_of(const Context& context, const Mark& mark) {
   if (!context.leads() || mark.epoch == 0) return {};
-  auto file = newest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder));
-  const bool is_intact = file && file->format != 0;
-  return is_intact && file->mark.epoch == mark.epoch && file->mark.saved == mark.saved ? file : std::nullopt;
+  const std::vector<std::string> names = list_record(context.disk, context.folder);
+  for (const auto find : {newest_mark_file, furthest_mark_file}) {
+    auto file = find(context.disk, context.folder, names);
+    const bool is_intact = file && file->format != 0;
+    if (is_intact && file->mark.epoch == mark.epoch && file->mark.saved == mark.saved) return file;
+  }
+  return {};
 }
 
 bool has_a_copy_of(const Context& context, const IncompleteCheckpoint& checkpoint) {

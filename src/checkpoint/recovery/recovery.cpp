@@ -13,6 +13,8 @@
 #include "checkpoint/recovery/chain_spreading.hpp"
 #include "checkpoint/recovery/checkpoint_search.hpp"
 #include "checkpoint/recovery/clean_up.hpp"
+#include "checkpoint/recovery/failed_reads.hpp"
+#include "checkpoint/recovery/fallback_mending.hpp"
 #include "checkpoint/recovery/leavers.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/recovery/replaying.hpp"
@@ -54,6 +56,18 @@ MarkFile stored_mark(const Context& context) {
   if (!context.leads()) return none;
   return newest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder))
       .value_or(none);
+}
+
+/// Collective. The mark that readers go by on the site that has come furthest, if it is beyond the `newest`.
+/// A copy of the run that was resumed by itself has a later epoch, though it may not have come as far.
+std::optional<Mark> mark_beyond(const Context& context, const Mark& newest) {
+  std::optional<MarkFile> file;
+  if (context.leads())
+    file = furthest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder));
+  const Mark own = file && file->format != 0 ? file->mark : Mark();
+  const std::uint64_t saved = all_reduce(context.communicator, Channel::main, {own.saved}, Reduction::max)[0];
+  if (saved <= newest.saved) return {};
+  return agree_on_mark(context, own.saved == saved ? own : Mark());
 }
 
 /// Collective. The newest save that a machine remembers, for a run that must not go back behind it. All disks
@@ -221,15 +235,22 @@ struct FoundStart {
 FoundStart find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                       const Mark& mark, Step held, RunObserver& observer) {
   const Step saved = mark.saved;
-  const auto [record, summary, choice] = search_folders(context, options, mark, held, observer);
+  const Findings found = search_folders(context, options, mark, held, observer);
+  const auto& [record, summary, choice] = found;
   if (choice.step() < saved && !summary && !options.may_recompute) {
     throw Fault(
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
                     saved, choice.loss));
   }
   if (!summary) refuse_loss_by_leavers(context, choice, mark, options);
-  if (choice.step() < saved && is_first_on_machine(context.communicator)) {
-    observer.on_notice(describe_loss(choice, saved, summary.has_value()));
+  const std::optional<Mark> beyond = mark_beyond(context, mark);
+  const Mark& furthest = beyond && beyond->saved <= options.last_step ? *beyond : mark;
+  if (furthest.saved > saved) {
+    refuse_loss_by_failed_reads(context, found, furthest, held, options);
+    if (!summary) refuse_loss_by_leavers(context, choice, furthest, options);
+  }
+  if (choice.step() < furthest.saved && is_first_on_machine(context.communicator)) {
+    observer.on_notice(describe_loss(choice, furthest.saved, summary.has_value()));
   }
 
   const bool needs_state = !spares_simulating(summary, options);
@@ -318,12 +339,13 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   if (context.keeps_record()) Archive(context, start.lists).remove_needless(start.held);
   if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);
   const CleanUp clean_up(context, simulation, options, observer);
-  clean_up.remove_outdated(start);
+  const std::optional<SavedCheckpoint> older = clean_up.remove_outdated(start);
   if (start.reserve.first && !first.parts.has_all_copies) restore_first(context, clean_up, first, start);
   for (const NeededState& state : states_needed_by(start.checkpoint, start.reserve))
     move_copies_apart(context, state.id, state.kind);
   if (start.checkpoint)
     start.close_links = spread_chain(context, start.checkpoint->chain, std::move(links), observer);
+  if (older && start.step == options.last_step) mend_fallback(context, *older, options.distrusted);
   return std::move(start);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <thread>
 
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/status/report_file.hpp"
@@ -28,14 +29,35 @@ bool is_paused(const ProcessStatus& rank, Digest boot, Duration now) {
   return silence > 2s || (silence > 250ms && is_stopped(rank.pid));
 }
 
-Statuses observe_processes(const Path& folder) {
-  if (!make_system_disk()->is_folder(folder)) return {};
+Statuses look_at_processes(const Path& folder) {
   const Digest boot = this_boot();
   const Duration now = calendar_time();  // first, lest this reader's own delays count as the ranks' silence
   Statuses statuses;
   for (ProcessStatus& status : read_process_statuses(folder)) {
     const bool is_absent = !has_ended(status.state) && (!status.alive || is_paused(status, boot, now));
     statuses.push_back({std::move(status), is_absent});
+  }
+  return statuses;
+}
+
+/// Another machine's clock may be behind, so a process there is paused only if it also writes nothing while
+/// the reader watches.
+Statuses observe_processes(const Path& folder) {
+  if (!make_system_disk()->is_folder(folder)) return {};
+  const auto is_in_doubt = [boot = this_boot()](const ObservedStatus& status) {
+    return status.role == Role::rank && status.is_absent && status.alive && status.boot != boot;
+  };
+  const Statuses first = look_at_processes(folder);
+  const auto is_unchanged = [&](const ObservedStatus& status) {
+    return std::ranges::count(first, status.written, &ObservedStatus::written) > 0;
+  };
+  Statuses statuses = first;
+  for (auto left = 2500ms; left > 0ms && std::ranges::any_of(statuses, is_in_doubt); left -= 500ms) {
+    std::this_thread::sleep_for(500ms);
+    statuses = look_at_processes(folder);
+    for (ObservedStatus& status : statuses) {
+      if (is_in_doubt(status)) status.is_absent = is_unchanged(status);
+    }
   }
   return statuses;
 }

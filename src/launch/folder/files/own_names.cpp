@@ -41,11 +41,8 @@ bool tells_of_a_step(std::string_view name) {
   return (name.starts_with("step") || name.starts_with("saved")) && name.find("-epoch") != name.npos;
 }
 
-bool has_machine_file(const Path& folder) {
-  return std::ranges::any_of(names_in(folder), [&](const std::string& name) {
-    return is_machine_file(name) && is_checked_json(folder / name);
-  });
-}
+/// A damaged one counts, as does a damaged run.json.
+bool has_machine_file(const Path& folder) { return std::ranges::any_of(names_in(folder), is_machine_file); }
 
 /// The name alone may be a user's.
 bool has_marked_model(const Path& folder) {

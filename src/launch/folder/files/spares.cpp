@@ -59,6 +59,19 @@ std::string command_to_copy(const Path& from, const Path& to) {
   return fmt::format("cp --remove-destination {} {}", shell_word(from), shell_word(to));
 }
 
+/// The file's spare, or else the same file in a folder that was copied into this one. Its checksum tells.
+std::optional<Path> find_intact_copy(const Path& folder, const StoredFile& file, int levels = 2) {
+  for (const StoredFile& each : {spare_of(file), file}) {
+    if (is_intact(model_folder(folder), each)) return model_folder(folder) / each.name;
+  }
+  if (levels == 0) return {};
+  for (const std::string& name : unless_denied([&] { return names_in(folder); })) {
+    if (is_own_folder(name) || !unless_denied([&] { return is_a_folder(folder / name); })) continue;
+    if (auto found = find_intact_copy(folder / name, file, levels - 1)) return found;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::optional<Manifest> spare_manifest(const Path& folder) try {
@@ -146,10 +159,12 @@ std::string how_to_mend(const Path& folder) try {
     commands.push_back(command_to_copy(spare_manifest_file(folder), manifest_file(folder)));
   }
   const Path copy = model_folder(folder);
+  if (!is_name_taken(copy)) commands.push_back("mkdir " + shell_word(copy));
   for (const StoredFile& file : manifest->files) {
     if (is_intact(copy, file)) continue;
-    if (!is_intact(copy, spare_of(file))) return {};
-    commands.push_back(command_to_copy(copy / spare_of(file).name, copy / file.name));
+    const std::optional<Path> intact = find_intact_copy(folder, file);
+    if (!intact) return {};
+    commands.push_back(command_to_copy(*intact, copy / file.name));
   }
   return commands.empty() ? "" : fmt::format("; put it back with: {}", fmt::join(commands, " && "));
 } catch (const Error&) {  // which must not hide the damage
