@@ -60,6 +60,8 @@ def test_machines_that_hold_the_saved_step_are_not_left_out_unasked(lab):
     for machine in (1, 2):
         shutil.copytree(lab.path / cluster.folders[machine], lab.path / trial.folders[machine])
     restore_refreshed_backup(lab, lambda: cluster.resume_until(60), lambda: trial.resume_until(30))
+    for other in trial.folders[1:]:  # so that the step of the trial lacks no part
+        shutil.copytree(lab.path / other / "checkpoints", lab.path / "run/checkpoints", dirs_exist_ok=True)
     alone = ("resume", "run", "--hosts", "localhost", "--duration", 66)
     assert "step 600 needs machines that have left" in lab.call(*alone, expect=2).stderr
     lab.call(*alone, "--accept-lost-steps")
