@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "support/known_bugs.hpp"
 #include "support/local_network.hpp"
 
 namespace spikemux::checkpoint {
@@ -117,6 +118,24 @@ TEST(PlacesOfCopies, AreThreeFromFourSitesOnWhateverTheirHosts) {
       }
     }
   }
+}
+
+/// Its own, and the copies that it takes.
+std::size_t shares_held(const Ring& ring, Rank rank) {
+  std::size_t shares = 1;
+  for (const Spacing spacing : ring.spacings()) shares += ring.copied_to(rank, spacing).size();
+  return shares;
+}
+
+TEST(PlacesOfCopies, FitTheStatedRoomOfADiskWhoseSiblingIsEvicted) {
+  const std::vector<Machine> host_of = {0, 0, 1, 1, 2};
+  const Ring ring(grouped({0, 1, 2, 3, 4}), grouped(host_of), {3, 1, host_of});
+  SKIP_AS_OPEN_BUG(962, shares_held(ring, 4), testing::Gt(3U));
+}
+
+TEST(PlacesOfCopies, FitTheStatedRoomBesideASharedFolderThatLiesOppositeItself) {
+  const Ring ring = ring_of({0, 1, 0, 2});
+  SKIP_AS_OPEN_BUG(964, std::max(shares_held(ring, 1), shares_held(ring, 3)), testing::Gt(2U));
 }
 
 TEST(PlacesOfCopies, OutlastEachRackOfTheFullListWhileAQuarterIsLeftOut) {

@@ -1,5 +1,7 @@
 """A quota counts like a small disk, and the stated room is enough."""
 
+import shutil
+
 import pytest
 from cluster import Cluster
 from gates import needs_gates
@@ -97,6 +99,18 @@ def test_a_run_goes_on_whether_or_not_its_last_slices_just_fit(lab, monkeypatch,
     ends, logs = resume_on_six(lab, monkeypatch, 2, 4, factor, "no")
     assert not any(ends) or "quota exceeded" in logs
     demand(not any(ends), logs)
+
+
+@open_bug(961, "only slices of another number of processes go past a quota that is not told")
+def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch):
+    cluster = Cluster(lab, 4)
+    run_on(cluster, "8checkpoints", 150)
+    shutil.rmtree(lab.path / "disk2")
+    set_quota(lab, monkeypatch, 0.3, "no", ["disk2"])
+    runs = [cluster.resume(each, "--duration", 240) for each in cluster.all]
+    ends = [run.end() for run in runs]
+    assert not any(ends) or "quota exceeded" in runs[2].log
+    demand(not any(ends), runs[2].log)
 
 
 def test_the_disks_beside_a_shared_folder_hold_equal_shares_of_a_checkpoint(lab):
