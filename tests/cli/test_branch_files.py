@@ -200,3 +200,22 @@ def test_a_list_of_sections_from_an_option_stays_beside_the_files_new_ones(lab, 
     whole, branch = (tomllib.loads(text_of(lab, folder)) for folder in ("whole", 60))
     assert branch.get("recorder") == whole.get("recorder")
     assert len(branch["stimulus"]) == len(whole["stimulus"]) + 1
+
+
+def test_a_copy_of_the_runs_model_finds_the_origins_edge_files(lab):
+    text = MODEL
+    for weight in 7, 9:
+        file = write(lab, f"{weight}.csv", f"source,target,weight,delay\n1,2,{weight},1.5\n")
+        text += f'[[projection]]\nrule = "from_file"\nfile = "{file}"\n'
+    lab.call("run", write(lab, "m.toml", text), "--out", "warm")
+    copy = edited(text_of(lab, "warm"), CURRENT, 500)
+    options = ("--model", write(lab, "copy.toml", copy), "--resume", "--duration")
+    lab.call("branch", "warm", "--out", "first", *options, 2)
+    shutil.rmtree(lab.path / "warm")
+    lab.call("branch", "warm", "--out", "first", *options, 3)
+    lab.call("branch", "first", "--out", "second", *options, 4)
+    assert value_in(text_of(lab, "second"), CURRENT) == 500
+    assert sorted(weights(lab, "second")) == [7, 9, 30, 30]
+
+    write(lab, "copy.toml", copy.replace("edges_1", "edges_0"))
+    assert "edges_0.rows" in lab.call("branch", "first", "--out", "no", *options, 4, expect=2).stderr

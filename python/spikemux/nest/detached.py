@@ -13,6 +13,7 @@ from weakref import WeakSet
 from ..cores import on_all_cores
 from ..forks import no_fork
 from ..program import PathLike, at_a_prompt, program_path
+from .orphans import leave_in_background
 
 # It goes into the background of a shell that ends at once, since a script may wait for all its children. So
 # its exit status comes as the last packet.
@@ -51,7 +52,7 @@ def start_detached(
                 pass_fds=list(copies.values()),
                 start_new_session=True,
             )
-    shell.wait()
+    leave_in_background(shell)
     return own, shell.pid
 
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from ..forks import no_fork
 from ..interrupts import uninterrupted
 from ..sigterm import before_sigterm
+from .orphans import leave_in_background
 
 # Its input ends without a line if Python is ended by a signal. It goes into the background of a shell that
 # ends at once, since a script may wait for all its children.
@@ -26,7 +27,7 @@ class Scratch:
         command = ["/bin/sh", "-c", JANITOR, str(self.path)]
         with no_fork:
             shell = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True)
-        shell.wait()
+        leave_in_background(shell)
         assert shell.stdin is not None
         self._janitor = shell.stdin
         self._at_exit = Finalize(None, self.remove, exitpriority=-1)  # After the workers have been joined.

@@ -5,6 +5,7 @@
 #include "simulator/model/branches/inheritance.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/document/population_names.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
@@ -174,7 +175,9 @@ std::vector<Change> list_changes(const Model& origin, const Model& branch, const
       throw InputError(
           fmt::format("--restart {}: name an initial value, such as population.NAME.params.V_m", key));
   }
-  for (const std::string_view kind : {"population", "projection", "stimulus", "recorder"})
+  add_sections("population", documents.origin, documents.branch, changes);
+  take_population_names(documents.origin, documents.branch);
+  for (const std::string_view kind : {"projection", "stimulus", "recorder"})
     add_sections(kind, documents.origin, documents.branch, changes);
   return changes;
 }
@@ -182,7 +185,7 @@ std::vector<Change> list_changes(const Model& origin, const Model& branch, const
 std::vector<std::string> list_overruled(const Path& file, const ModelOverrides& overrides) {
   if (file == overrides.inheritance.value().model) return {};
   toml::table document = load_document(file, {});
-  return inherit_and_override(overrides, document);
+  return inherit_and_override(file, overrides, document);
 }
 
 }  // namespace spikemux::sim

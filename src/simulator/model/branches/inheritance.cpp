@@ -1,7 +1,9 @@
 #include "simulator/model/branches/inheritance.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include "base/reading.hpp"
 #include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/streams.hpp"
@@ -9,6 +11,7 @@
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/gain_parts.hpp"
 #include "simulator/model/document/overrides.hpp"
+#include "simulator/model/document/population_names.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 
@@ -65,11 +68,24 @@ void keep_overrides(const Place& place, toml::table& ran, const toml::table& giv
   }
 }
 
-/// Likewise for a projection's edge file, whose copy is in `folder`.
-void keep_edge_file(const toml::table& ran, const toml::table& given, const Path& folder, toml::table& now) {
+/// Where the edge files of the origin's model and of the branch's file are.
+struct Folders {
+  Path origins, own;
+};
+
+/// Likewise for a projection's edge file. So also for one that a copy of a run's model has left behind.
+void keep_edge_file(const toml::table& ran, const toml::table& given, const Folders& folders,
+                    toml::table& now) {
   const std::string copy = ran["file"].value_or("");
-  if (!is_set_edge_file(copy) || !are_equal(given.get("file"), now.get("file"))) return;
-  now.insert_or_assign("file", absolute(folder / copy).string());
+  const std::string own = now["file"].value_or("");
+  const auto has_rows_of = [&](const toml::table& other) {
+    return are_equal(other.get("file"), now.get("file")) && are_equal(other.get("part"), now.get("part"));
+  };
+  const bool is_overruled = is_set_edge_file(copy) && are_equal(given.get("file"), now.get("file"));
+  const bool is_left_behind = !copy.empty() && is_stored_edge_file(own) &&
+                              (has_rows_of(ran) || has_rows_of(given)) && !is_there(folders.own / own);
+  if (!is_overruled && !is_left_behind) return;
+  now.insert_or_assign("file", absolute(folders.origins / copy).string());
   now.erase("part");
   if (const toml::table* part = ran["part"].as_table()) now.insert("part", *part);
 }
@@ -86,29 +102,51 @@ class SectionMerge {
         kept_(kept),
         shifted_(shifted) {}
 
-  /// `folder` has the origin's edge files.
-  void apply(const Path& folder) {
+  void apply(const Folders& folders) {
     keep_list();
     const std::vector<toml::table*> now = sections_of(document_, kind_);
     std::vector<SectionPair> pairs;
     for (std::size_t at = 0; at < now.size(); ++at) {
-      const auto [given, ran] = counterparts_[at];
+      const auto& [given, ran, doubts] = counterparts_[at];
       pairs.push_back({ran, at});
+      files_names_.emplace_back((*now[at])["name"].value_or(""));
+      for (const std::string& key : doubts) doubts_.push_back(place_of(*now[at], at) / key);
       if (!given || !ran) continue;
       if (kind_ == "projection")
         std::ranges::for_each(std::array{ran_[*ran], given_[*given], now[at]},
                               [](toml::table* each) { split_gain(*each); });
       keep_overrides(place_of(*now[at], at), *ran_[*ran], *given_[*given], *now[at], kept_);
       join_gain(*now[at]);
-      keep_edge_file(*ran_[*ran], *given_[*given], folder, *now[at]);
+      keep_edge_file(*ran_[*ran], *given_[*given], folders, *now[at]);
     }
     if (kind_ == "stimulus") keep_streams(pairs, ran_, now);
   }
+
+  /// The sections' present names, by those that they had in each of the three texts.
+  struct Renamings {
+    NewNames ran, given, file;
+  };
+
+  Renamings renamings() const {
+    Renamings names;
+    for (std::size_t at = 0; at < files_names_.size(); ++at) {
+      const std::string name = document_[kind_][at]["name"].value_or("");
+      const Counterparts& each = counterparts_[at];
+      names.file.emplace(files_names_[at], name);
+      if (each.given) names.given.emplace((*given_[*each.given])["name"].value_or(""), name);
+      if (each.ran) names.ran.emplace((*ran_[*each.ran])["name"].value_or(""), name);
+    }
+    return names;
+  }
+
+  /// The values that depend on which stimulus is taken for which of the origin's.
+  const std::vector<Place>& doubts() const { return doubts_; }
 
  private:
   /// The positions that one of the document's sections has in the origin's two texts.
   struct Counterparts {
     std::optional<std::size_t> given, ran;
+    std::set<std::string> doubts = {};  ///< The keys that would get other values from counterparts as likely.
   };
 
   Place place_of(const toml::table& section, std::size_t at) const {
@@ -126,10 +164,12 @@ class SectionMerge {
     }
     const std::vector<toml::table*> now = sections_of(document_, kind_);
     counterparts_.resize(now.size());
-    for (const auto& [given, at] : pair_sections(kind_, given_, now)) {
+    const std::vector<SectionPair> pairs = pair_sections(kind_, given_, now);
+    for (const auto& [given, at] : pairs) {
       if (given && at) counterparts_[*at] = {given, as_run[*given]};
       if (at && !counterparts_[*at].ran) fresh.push_back(*at);
     }
+    if (kind_ == "stimulus") find_doubts(pairs, as_run, now);
     // The file may have such a section by now.
     std::vector<std::size_t> missing;
     for (const auto& [old, own] : pair_namesakes(chosen(ran_, added), chosen(now, fresh))) {
@@ -137,6 +177,32 @@ class SectionMerge {
       if (old && !own) missing.push_back(added[*old]);
     }
     return missing;
+  }
+
+  void find_doubts(const std::vector<SectionPair>& pairs,
+                   const std::vector<std::optional<std::size_t>>& as_run,
+                   const std::vector<toml::table*>& now) {
+    const auto outcome = [&](std::optional<std::size_t> given, std::size_t at, const std::string& key) {
+      const toml::node* own = now[at]->get(key);
+      const bool inherits = given && as_run[*given] && are_equal(given_[*given]->get(key), own);
+      return inherits ? ran_[*as_run[*given]]->get(key) : own;
+    };
+    const auto is_unedited = [&](const SectionPair& each) {
+      return each.before && each.now && are_equal(given_[*each.before], now[*each.now]);
+    };
+    std::vector<SectionPair> edited = pairs;  // so that thousands of others are not compared with each other
+    std::erase_if(edited, is_unedited);
+    for (const SectionPair& pair : pairs) {
+      if (!pair.before || !as_run[*pair.before]) continue;
+      const auto note = [&](const std::string& key, const toml::node* /*given*/, const toml::node* /*ran*/) {
+        if (key == "stream" || key == "draws") return;  // A branch gives those without any --set.
+        for (const auto& [given, at] : rival_pairs(is_unedited(pair) ? edited : pairs, given_, now, pair)) {
+          Counterparts& own = counterparts_[*at];
+          if (!are_equal(outcome(own.given, *at, key), outcome(given, *at, key))) own.doubts.insert(key);
+        }
+      };
+      visit_differences(*given_[*pair.before], *ran_[*as_run[*pair.before]], note);
+    }
   }
 
   static std::vector<toml::table*> chosen(const std::vector<toml::table*>& all,
@@ -154,7 +220,7 @@ class SectionMerge {
     if (list == nullptr || list->size() != counterparts_.size()) return;  // for the model's reader to refuse
     const Place whole = {std::string(kind_), std::string(kind_)};
     for (auto at = std::ssize(counterparts_); at-- > 0;) {
-      const auto [given, ran] = counterparts_[at];
+      const auto& [given, ran, doubts] = counterparts_[at];
       if (!given || ran || !are_equal(given_[*given], list->get(at))) continue;
       kept_.push_back({whole, "no such section", describe_value(list->get(at))});
       note_shift(at);
@@ -184,7 +250,26 @@ class SectionMerge {
   std::vector<Kept>& kept_;
   ShiftedSections& shifted_;
   std::vector<Counterparts> counterparts_;  // beside the document's sections
+  std::vector<std::string> files_names_;    // likewise
+  std::vector<Place> doubts_;
 };
+
+bool is_confirmed(const Place& place, const toml::table& document) {
+  const toml::node* value = document.at_path(place.path).node();
+  return value != nullptr && is_from_option(*value);
+}
+
+void refuse_doubts(const std::vector<Place>& doubts, const toml::table& document) {
+  std::vector<std::string> options;
+  for (const Place& place : doubts) {
+    if (!is_confirmed(place, document)) options.push_back(fmt::format("--set {}=VALUE", place.key));
+  }
+  if (options.empty()) return;
+  throw InputError(
+      fmt::format("the origin's --set has changed a stimulus, and no name shows which of the file's that is; "
+                  "say what you mean with {}",
+                  fmt::join(options, " ")));
+}
 
 /// For an origin that has no given.toml: refuses any value that is not the origin's, unless an option
 /// confirms it.
@@ -214,7 +299,8 @@ void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document) {
 
 }  // namespace
 
-std::vector<std::string> inherit_and_override(const ModelOverrides& overrides, toml::table& document) {
+std::vector<std::string> inherit_and_override(const Path& file, const ModelOverrides& overrides,
+                                              toml::table& document) {
   const Inheritance& inheritance = overrides.inheritance.value();
   toml::table ran = load_document(inheritance.model, {});
   toml::table given = inheritance.given ? load_document(*inheritance.given, {}) : ran;
@@ -228,15 +314,25 @@ std::vector<std::string> inherit_and_override(const ModelOverrides& overrides, t
                    *given["simulation"].as_table(), *simulation, kept);
   }
   ShiftedSections shifted;
-  for (const std::string_view kind : section_kinds)
-    SectionMerge(kind, ran, given, document, kept, shifted).apply(inheritance.model.parent_path());
+  std::vector<Place> doubts;
+  for (const std::string_view kind : section_kinds) {
+    SectionMerge merge(kind, ran, given, document, kept, shifted);
+    merge.apply({inheritance.model.parent_path(), file.parent_path()});
+    if (!inheritance.follows_populations) continue;
+    if (kind == "stimulus") doubts = merge.doubts();
+    if (kind != "population") continue;
+    const SectionMerge::Renamings names = merge.renamings();
+    refer_by(names.ran, ran);
+    refer_by(names.given, given);
+    refer_by(names.file, document);
+  }
   apply_overrides(overrides, document, std::move(shifted));
+  refuse_doubts(doubts, document);
   if (!inheritance.given && edited != EditedText::ran) refuse_unconfirmed(inheritance, document);
 
   std::vector<std::string> lines;
   for (const auto& [place, origins, files] : kept) {
-    if (const toml::node* now = document.at_path(place.path).node(); now != nullptr && is_from_option(*now))
-      continue;
+    if (is_confirmed(place, document)) continue;
     lines.push_back(fmt::format("{}: the origin has {}, and the file has {}", place.key, origins, files));
     if (edited != EditedText::unknown) continue;
     throw InputError(

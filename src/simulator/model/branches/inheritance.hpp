@@ -11,6 +11,7 @@ namespace spikemux::sim {
 /// For overrides that have an inheritance. A value that the user has edited in the file stays, and the
 /// branch's own overrides go on top. Returns a line for each value in which the origin overrules the file.
 /// Throws InputError where it cannot tell an edit from an old value, unless an override settles that.
-std::vector<std::string> inherit_and_override(const ModelOverrides& overrides, toml::table& document);
+std::vector<std::string> inherit_and_override(const std::filesystem::path& file,
+                                              const ModelOverrides& overrides, toml::table& document);
 
 }  // namespace spikemux::sim

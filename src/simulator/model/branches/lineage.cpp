@@ -13,6 +13,8 @@
 namespace spikemux::sim {
 namespace {
 
+constexpr std::string_view follows_key = "follows_populations";
+
 std::optional<Path> if_there(const Path& file) { return is_there(file) ? std::optional(file) : std::nullopt; }
 
 /// An origin that is a branch itself, and has made no step yet, still has the checkpoint of its own origin.
@@ -81,6 +83,7 @@ toml::table list_saved_values(const Inheritance& inheritance) {
     values.insert("earlier", std::move(earlier));
   }
   values.insert("past_gains", std::move(past_gains));
+  values.insert(follows_key, inheritance.follows_populations);
   return values;
 }
 
@@ -121,6 +124,10 @@ std::vector<std::vector<Gain>> read_scalings(const Table& saved, const Model& br
 
 }  // namespace
 
+bool is_stored_edge_file(std::string_view name) {
+  return name.starts_with("edges_") && (name.ends_with(".rows") || name.ends_with(".csv"));
+}
+
 bool is_set_edge_file(const Path& file) {
   const std::string name = file.stem().string();
   return name.starts_with("edges_") && name.ends_with("_set");
@@ -147,6 +154,11 @@ Inheritance inheritance_from(const Path& copy, const Model& model, Step first_st
 std::optional<Inheritance> inheritance_of(const Path& copy) {
   if (!if_there(copy / origin_name)) return {};
   return Inheritance{copy / origin_name, if_there(copy / origin_given_name)};
+}
+
+bool has_followed_populations(const Path& copy) {
+  const std::optional<Path> saved = if_there(copy / saved_with_name);
+  return saved && load_document(*saved, {})[follows_key].value_or(false);
 }
 
 std::vector<std::string> copy_lineage(const Path& file, const ModelOverrides& overrides,

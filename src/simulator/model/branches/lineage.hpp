@@ -20,6 +20,8 @@ inline constexpr const char* origin_name = "origin.toml";
 inline constexpr const char* origin_given_name = "origin-given.toml";
 inline constexpr const char* saved_with_name = "saved-with.toml";
 
+/// Whether a copy of a model may have an edge file of this name.
+bool is_stored_edge_file(std::string_view name);
 /// Whether a copy of a model has an edge file of this name because --set named it.
 bool is_set_edge_file(const std::filesystem::path& file);
 
@@ -43,6 +45,8 @@ Inheritance inheritance_from(const std::filesystem::path& copy, const Model& mod
 
 /// What the branch whose copy is in that folder inherited. Empty if it has no origin.toml.
 std::optional<Inheritance> inheritance_of(const std::filesystem::path& copy);
+/// The Inheritance::follows_populations with which that branch began.
+bool has_followed_populations(const std::filesystem::path& copy);
 
 /// Writes these files, but for the last, into the folder that copy_model() has filled, and returns their
 /// names. Nothing is synced.

@@ -10,6 +10,7 @@
 #include "simulator/model/branches/streams.hpp"
 #include "simulator/model/branches/twin_trains.hpp"
 #include "simulator/model/document/overrides.hpp"
+#include "simulator/model/document/population_names.hpp"
 #include "simulator/model/document/toml_text.hpp"
 #include "spikemux/disk.hpp"
 
@@ -36,12 +37,13 @@ toml::table parse_document(std::string_view text, const Path& file, const ModelO
                                  error.source().begin.column, error.description()));
   }
   if (overrides.inheritance && overrides.inheritance->model != file) {
-    inherit_and_override(overrides, document);
+    inherit_and_override(file, overrides, document);
   } else {
     apply_overrides(overrides, document);
   }
   if (!overrides.inheritance) return document;
   toml::table origin = load_document(overrides.inheritance->model, {});
+  if (overrides.inheritance->follows_populations) take_population_names(origin, document);
   pass_new_streams_to_draws(origin, document);
   if (overrides.inheritance->keeps_trains) keep_twins_trains(origin, overrides.quirks, document);
   return document;

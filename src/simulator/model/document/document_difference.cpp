@@ -178,6 +178,35 @@ std::vector<SectionPair> pair_namesakes(const std::vector<toml::table*>& before,
   return pairing.pairs();
 }
 
+std::vector<SectionPair> rival_pairs(const std::vector<SectionPair>& pairs,
+                                     const std::vector<toml::table*>& before,
+                                     const std::vector<toml::table*>& now, const SectionPair& subject) {
+  const auto could_swap = [&](const SectionPair& own, const SectionPair& other) {
+    if (!own.before || !own.now) return false;
+    const toml::table &old = *before[*own.before], &heir = *now[*own.now];
+    if (!name_of(old).empty() && agree_in("name", old, heir)) return false;
+    if (other.before && !may_be_one(*before[*other.before], heir)) return false;
+    if (other.now && (!may_be_one(old, *now[*other.now]) || are_equal(&heir, now[*other.now]))) return false;
+    const auto edits = [&](const SectionPair& from, const SectionPair& to) -> std::size_t {
+      return from.before && to.now ? count_differences(*before[*from.before], *now[*to.now]) : 0;
+    };
+    if (edits(own, other) + edits(other, own) <= edits(own, own) + edits(other, other)) return true;
+    // Where a stimulus was split in two, the number of edits does not tell which part is the copy.
+    const auto is_kept = [&](const auto& entry) {
+      return entry.first == "start" || entry.first == "stop" || agree_in(entry.first, old, *now[*other.now]);
+    };
+    return !other.before && edits(own, own) > 0 && name_of(*now[*other.now]).empty() &&
+           std::all_of(old.begin(), old.end(), is_kept);
+  };
+  std::vector<SectionPair> rivals;
+  for (const SectionPair& other : pairs) {
+    if (!could_swap(subject, other) && !could_swap(other, subject)) continue;
+    if (subject.now) rivals.push_back({other.before, subject.now});
+    if (other.now) rivals.push_back({subject.before, other.now});
+  }
+  return rivals;
+}
+
 void visit_differences(const toml::table& before, const toml::table& now, const DifferenceVisitor& visit) {
   const toml::table none;
   const auto params_of = [&](const toml::table& section) -> const toml::table& {

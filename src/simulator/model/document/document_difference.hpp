@@ -32,6 +32,10 @@ std::vector<SectionPair> pair_overridden(std::string_view kind, const std::vecto
 /// Pairs only sections that have one name, or are equal.
 std::vector<SectionPair> pair_namesakes(const std::vector<toml::table*>& before,
                                         const std::vector<toml::table*>& now);
+/// The pairs that result if `subject` swaps with another of the stimuli's `pairs`, where that is as likely.
+std::vector<SectionPair> rival_pairs(const std::vector<SectionPair>& pairs,
+                                     const std::vector<toml::table*>& before,
+                                     const std::vector<toml::table*>& now, const SectionPair& subject);
 
 using DifferenceVisitor =
     std::function<void(const std::string& key, const toml::node* before, const toml::node* now)>;
