@@ -12,7 +12,7 @@ from known_bugs import demand, open_bug
 from lab import until
 from test_cut_off_witness import begin, first_step_of, waiting_resume
 from test_identity import ends
-from test_old_disks import notes_of, put_back, reboot, take_snapshot
+from test_old_disks import note_of_place, notes_of, put_back, reboot, take_snapshot
 from test_rivals import when_ranks_start
 
 REFUSAL = "needs a new secret"
@@ -169,14 +169,29 @@ def test_a_machine_that_has_gone_on_and_lost_its_folder_does_not_vouch_for_an_ol
     expect_demand(old)
 
 
+@pytest.mark.parametrize("later", [["larger", "successor"], ["successor", "run"], ["larger"]], ids="-".join)
+def test_nor_does_one_that_has_gone_on_in_a_copy_under_another_path_or_index(lab, later):
+    old = Cluster(lab, 2).run_until(50)
+    copy = lab.path / ("run" if "run" in later else "larger")
+    shutil.copytree((lab.path / "run").rename(lab.path / "smaller"), copy)
+    new = Cluster(lab, len(later)).renew_secret()
+    new.folders = later
+    new.resume_until(70)
+    shutil.rmtree(copy)
+    expect_demand(old)
+
+
 def test_a_machine_whose_disk_was_moved_does_not_vouch_for_a_replaced_one(lab):
     old = Cluster(lab, 3).run_until(50)
-    memory = {note: note.read_bytes() for note in notes_of(lab, old, 1)}
+    place = note_of_place(lab, old, 1)
+    [token] = place.parent.glob(f"{place.name.partition('-1-')[0]}-met-*-by1-*")
+    memory = {note: note.read_bytes() for note in (token, *notes_of(lab, old, 1))}
     new = Cluster(lab, 3)
     new.folders[1:] = ["moved", "successor"]
     (lab.path / "disk1").rename(lab.path / "moved")
     new.resume_until(70)
     for note, content in memory.items():
+        note.touch(0o600)
         note.write_bytes(content)
     shutil.rmtree(lab.path / "run")
     expect_demand(old)

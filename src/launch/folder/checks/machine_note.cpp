@@ -33,10 +33,24 @@ struct NotedMeeting {
   Epoch epoch = 0;
   std::uint64_t disk = 0;
   Digest folder = 0;  ///< Its identity.
+  std::uint64_t run = 0;
 };
 
 /// The start of all users' names for a note.
 std::string name_for(Digest subject) { return fmt::format("{}{:016x}-", prefix, subject); }
+
+/// A meeting's note counts only with its token. That is named by the run, so a later meeting finds and
+/// removes it under any path and index.
+std::string tokens_of(std::uint64_t run) { return name_for(run) + "met-"; }
+
+std::string tokens_of(std::uint64_t run, std::uint64_t meeting) {
+  return fmt::format("{}{:016x}-", tokens_of(run), meeting);
+}
+
+/// Each machine on a host has its own, so that no two make one file.
+std::string token_of(const NotedMeeting& meeting, Machine index) {
+  return fmt::format("{}by{}-", tokens_of(meeting.run, meeting.id), index);
+}
 
 Path own_file(const std::string& name) { return fmt::format("{}/{}{}", shared_memory, name, geteuid()); }
 
@@ -89,8 +103,10 @@ void write_note(const std::string& name, std::size_t offset, ByteView bytes) {
     unlink(path.c_str());
 }
 
-/// Whether another user who can write in `folder` has a note of that name which is at least as new.
-bool is_superseded(const std::string& name, const Path& folder) {
+/// Whether another user who can write in `folder` has a note of that name, or one that starts with
+/// `rivals`, which is at least as new.
+bool is_superseded(const std::string& name, const Path& folder,
+                   const std::optional<std::string>& rivals = {}) {
   struct stat of_folder {};
   stat(folder.c_str(), &of_folder);
   const auto can_write = [&](uid_t user) {
@@ -98,11 +114,18 @@ bool is_superseded(const std::string& name, const Path& folder) {
   };
   std::error_code error;
   const auto own_time = last_write_time(own_file(name), error);  // the earliest of all if there is no note
-  return std::ranges::any_of(notes_named(name), [&](const Path& note) {
+  return std::ranges::any_of(notes_named(rivals.value_or(name)), [&](const Path& note) {
     struct stat status {};
     return lstat(note.c_str(), &status) == 0 && status.st_uid != geteuid() && can_write(status.st_uid) &&
            last_write_time(note, error) >= own_time;
   });
+}
+
+void remove_tokens(std::uint64_t run, std::optional<std::uint64_t> kept_meeting = {}) {
+  for (const Path& token : notes_named(tokens_of(run))) {
+    if (!kept_meeting || !token.filename().native().starts_with(tokens_of(run, *kept_meeting)))
+      unlink(token.c_str());
+  }
 }
 
 }  // namespace
@@ -113,16 +136,18 @@ Digest identity_of(const Path& folder, std::uint64_t run) {
 
 MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint64_t run)
     : folder_(std::move(folder)),
+      run_(run),
+      index_(host_options.index.value_or(0)),
+      has_list_(!host_options.hosts.empty()),
       identity_(identity_of(folder_, run)),
-      name_of_votes_(name_for(mix(identity_) + host_options.index.value_or(0))),
-      name_of_meeting_(name_for(checksum(text_bytes((absolute(folder_) / "").lexically_normal().native()),
-                                         host_options.index.value_or(0)))) {
+      name_of_votes_(name_for(mix(identity_) + index_)),
+      name_of_meeting_(
+          name_for(checksum(text_bytes((absolute(folder_) / "").lexically_normal().native()), index_))) {
   const std::string& list = host_options.hosts;
   // A machine by itself only corrects what it has noted as one of several.
   if (!list.empty() || !notes_named(name_for(identity_)).empty()) names_.push_back(name_for(identity_));
   if (list.empty()) return;
-  names_.push_back(fmt::format("{}{}-{:016x}-", name_for(run), host_options.index.value_or(0),
-                               checksum(text_bytes(list))));
+  names_.push_back(fmt::format("{}{}-{:016x}-", name_for(run), index_, checksum(text_bytes(list))));
 }
 
 MachineNote::Memory MachineNote::recall(Epoch in_folder) const {
@@ -145,15 +170,22 @@ MachineNote::Memory MachineNote::recall(Epoch in_folder) const {
 void MachineNote::write(Epoch begun, Epoch in_folder) const {
   const Content content{begun, in_folder, time_since_boot(), identity_};
   for (const std::string& name : names_) write_note(name, 0, bytes_of(content));
+  // Ranks that go on under mpirun or srun hold no meeting.
+  if (!has_list_) remove_tokens(run_);
 }
 
 void MachineNote::write_meeting(const Meeting& meeting) const {
-  write_note(name_of_meeting_, 0, bytes_of(NotedMeeting{meeting.id, meeting.epoch, meeting.disk, identity_}));
+  const NotedMeeting noted{meeting.id, meeting.epoch, meeting.disk, identity_, run_};
+  remove_tokens(run_, meeting.id);
+  write_note(name_of_meeting_, 0, bytes_of(noted));
+  if (has_list_) write_note(token_of(noted, index_), 0, bytes_of(noted.id));
 }
 
 Recollection MachineNote::recall_meeting() const {
   const auto meeting = read_note<NotedMeeting>(name_of_meeting_);
   if (!meeting || is_superseded(name_for(meeting->folder), folder_)) return {};
+  const std::string token = token_of(*meeting, index_);
+  if (!read_note<std::uint64_t>(token) || is_superseded(token, folder_, tokens_of(meeting->run))) return {};
   const std::optional<Content> since = read_note(name_for(meeting->folder));
   // An orderly end counts as one more epoch begun.
   if (!since || since->in_folder > meeting->epoch || since->begun > meeting->epoch + 1) return {};

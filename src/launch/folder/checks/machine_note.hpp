@@ -30,7 +30,7 @@ class MachineNote {
 
   /// A further note, which outlasts the loss of the folder. Call it before the folder notes the meeting.
   void write_meeting(const Meeting& meeting) const;
-  /// Empty if the folder of that time has since gone on in any other way.
+  /// Empty if the folder of that time, or the run on this machine, has since gone on in any other way.
   Recollection recall_meeting() const;
 
   /// A further note, for VoteNote. A write that fails removes it.
@@ -40,6 +40,9 @@ class MachineNote {
 
  private:
   Path folder_;
+  std::uint64_t run_;
+  Machine index_;
+  bool has_list_;
   Digest identity_;  // of the folder
   std::string name_of_votes_;
   std::string name_of_meeting_;  // by the path, since an empty folder does not know its run
