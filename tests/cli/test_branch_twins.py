@@ -90,3 +90,19 @@ def test_a_branch_refuses_a_first_twin_that_is_not_its_origins(lab):
     branch(lab, "run", "first", "--set", "stimulus.0.delay=2")
     refusal = branch(lab, "first", "second", "--set", "first_twin.0.delay=2", expect=2).stderr
     assert "gets its first twins from its origin" in refusal
+
+
+@pytest.mark.parametrize(
+    "origin, file", [("run", "model.toml"), ("first", "model.toml"), ("first", "first/model/model.toml")]
+)
+def test_a_first_twin_follows_its_renamed_population(lab, origin, file):
+    lab.call("run", write(lab, twin("A", 1), twin("B", 3)), "--out", "run")
+    branch(lab, "run", "first", "--model", write(lab, twin("A", 2), twin("B", 3)), duration=50)
+    text = (lab.path / file).read_text().replace("'A'", '"A"')
+    (lab.path / "renamed.toml").write_text(text.replace('"A"', '"X"'))
+    for duration in 55, 60:
+        branch(lab, origin, "renamed", "--model", "renamed.toml", "--resume", duration=duration)
+    branch(lab, "renamed", "last")
+    lab.call("resume", "run", "--duration", 100)
+    assert train(lab, "last", "B") == train(lab, "run", "B")
+    assert train(lab, "last", "X", 2, after=60) == train(lab, "run", "B", 3, after=60)
