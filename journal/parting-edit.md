@@ -18,7 +18,24 @@ Setting learned weights starts the count anew, since those are sent at once.
 A count was chosen over a share of the elapsed time, so that what a killed script leaves does not depend on the machine's load.
 
 The file is also emptied if the model is faulty for the moment, or if the text finds no room. While a file of the log's last step is not in the log, which includes an edit that the program has refused, `resume` and `branch` refuse to go beyond that step.
-If not even an empty file can be made, the script says so and goes on. On several machines only the first has the file.
+If not even an empty file can be made, the script says so and goes on.
+
+## What counts as a change
+
+At first every call counted, so a loop that only cleared recorders [marked a whole run](bugs/852-clearing-recorders-marks-a-run.md). Now a call gives its *footprint*: the part of the model that it can reach, such as the given parameters of its own nodes.
+If that is the same before and after, nothing is worked out or counted. A call without a footprint counts, so an oversight refuses a whole run, and never passes an incomplete one.
+`Connect`, a `set` of connections, and a `set` of a neuron's state or lists have none. Changes that cancel each other count too.
+
+To count only the calls that alter the edit's text was weighed. It needs the edit after each idle call, which is the quadratic time again.
+
+## Who knows of it
+
+The file is the last part of the log, and goes wherever the log's end goes ([bug 850](bugs/850-only-the-first-disk-knows-of-lost-changes.md)): to the first rank in a resume, out of a gathered folder, and to every machine before the entry that ends the log.
+So no disk has a finished log without the sign of what it lacks. A job that is killed outright and also loses its first disk goes on from its last save, and loses these changes like all others since that save.
+
+A new kind of entry in the log would have been copied for free. But 0.8.0 tells users to remove the file, and its folders have only the file.
+
+Whoever needs the model after the last `Simulate` calls `require_parting_edit`, and the readers of the record and of learned weights only mention the lack ([bug 851](bugs/851-weights-ignores-lost-changes.md)).
 
 ## What failed
 

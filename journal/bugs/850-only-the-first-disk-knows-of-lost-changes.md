@@ -6,6 +6,6 @@
 
 **Cause.** The file `unsent-changes-STEP` of [bug 792](792-lost-last-changes-untold.md) has no copy, and only the first rank looks for it.
 
-**Open.** End such a script with a `Simulate` or `ResetKernel`, or set all values in one call. Keep the first machine first.
+**Fix.** The file [goes with the log](../parting-edit.md#who-knows-of-it). That costs one collective at the start of a resume and one at the log's end, so the protocol is now 8. A folder of 0.8.0 that has lost its first disk shows nothing.
 
-**Test.** `test_a_run_lacks_its_last_changes_whichever_machine_is_the_first` in `tests/python/test_nest_machines.py`, an expected failure.
+**Test.** `test_a_run_lacks_its_last_changes_whatever_becomes_of_the_first_machine` and `test_the_last_changes_of_a_killed_job_are_found_on_any_disk` in `tests/python/test_nest_machines.py`.

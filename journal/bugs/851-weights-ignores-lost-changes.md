@@ -6,6 +6,7 @@
 
 **Cause.** Only `resume` and `branch` call `require_parting_edit`.
 
-**Open.** Set the weights in one call, or look for a file `unsent-changes-STEP` in the run's folder.
+**Fix.** `weights` refuses the static weights of such a run, and `reference` refuses to go beyond its end. The readers of the record and of learned weights say that it lacks changes.
+Static weights of a kept run that has not reached its script's clock now come with the notice that learned ones had. The limit of 100 changes itself stays.
 
-**Test.** `test_weights_tells_of_lost_last_changes` in `tests/python/test_nest_parting.py`, an expected failure.
+**Test.** The two `test_weights_` tests and `test_the_reference_does_not_go_on_without_lost_changes` in `tests/python/test_nest_parting.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `count_change` counts calls, also those that leave the model as it is.
 
-**Open.** Clear all recorders in one call, end the task with `ResetKernel`, or remove the file that the message names.
+**Fix.** A call counts only if [its footprint](../parting-edit.md#what-counts-as-a-change) has changed. That also covers parameters that are set to what they are, the kernel's attributes, and defaults.
 
-**Test.** `test_a_loop_that_clears_recorders_lacks_nothing` in `tests/python/test_nest_parting.py`, an expected failure.
+**Test.** `test_a_long_loop_that_leaves_the_model_alone_lacks_nothing` and `test_a_small_change_after_a_loop_that_clears_recorders_is_kept` in `tests/python/test_nest_parting.py`.

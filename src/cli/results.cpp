@@ -7,6 +7,7 @@
 #include "cli/run_reader.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/files/change_file.hpp"
+#include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/run_files.hpp"
 #include "launch/rank/saved_changes.hpp"
@@ -96,11 +97,17 @@ int weights(const Arguments& arguments) {
   launch::allow_many_descriptors();  // for the checkpoint's parts
   launch::take_in_for_reading(folder, launch::Needed::state);
   const launch::Manifest manifest = manifest_for_wiring(folder);
+  const Step reached = manifest.has_changes() ? launch::require_change_log(folder, manifest) : 0;
   const launch::ReadModel stored = launch::read_model_copy(folder, manifest);
   launch::mention_earlier_results(folder, stored.manifest);
   const sim::Model& model = stored.model;
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
-  if (sim::needs_checkpoint(model, type)) launch::require_saved_end(folder, manifest, model.last_step);
+  const bool are_learned = sim::needs_checkpoint(model, type);
+  if (are_learned) launch::require_saved_end(folder, manifest, model.last_step);
+  // A script sends learned weights at once, and static ones only with its other changes.
+  const bool are_scripts = manifest.has_changes() && !are_learned;
+  if (are_scripts) launch::require_parting_edit(folder, reached);
+  if (manifest.has_changes()) launch::mention_lost_parting_edit(folder);
   const auto check = [&](const StoredCheckpoint& saved) {
     if (!manifest.has_changes()) return;
     launch::require_same_changes(saved.step, saved.items->totals(),
@@ -117,7 +124,9 @@ int weights(const Arguments& arguments) {
     step = sim::read_weights(model, folder, type, visit, check);
     if (!is_checked) require_same_run(folder, manifest);
   });
-  if (step > 0 && step < model.last_step) {
+  if (are_scripts) step = reached;
+  if (are_scripts ? step < sim::FoundLog(launch::model_folder(folder)).end.last_step
+                  : step > 0 && step < model.last_step) {
     launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));
   }
   return launch::exit_finished;

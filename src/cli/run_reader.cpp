@@ -7,6 +7,7 @@
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/checks/label.hpp"
 #include "launch/folder/files/change_file.hpp"
+#include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/links.hpp"
@@ -69,7 +70,10 @@ Recorded::Recorded(const Path& folder) : folder_(folder) {
   // Readers take the time grid and the populations from the model file.
   const launch::Manifest manifest = launch::readable_manifest(folder).value_or(launch::Manifest());
   launch::require_intact(folder, manifest.files, {"model.toml"});
-  if (manifest.has_changes()) launch::require_change_log(folder, manifest);
+  if (manifest.has_changes()) {
+    launch::require_change_log(folder, manifest);
+    launch::mention_lost_parting_edit(folder);
+  }
   launch::mention_earlier_results(folder);
   folder_.past_recordings = [folder] { return past_recordings_of(folder); };
   folder_.find_synapses = [finder = std::make_shared<SynapseFinder>(folder)](const sim::Recorder& recorder) {

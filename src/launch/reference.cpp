@@ -6,6 +6,7 @@
 #include "launch/folder/checks/label.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/launch.hpp"
 #include "launch/start/members/machine_list.hpp"
@@ -84,6 +85,9 @@ sim::LogPlace fit_to_log(const Path& log, Request& request) {
   if (!end.goal.is_release())
     throw InputError(log.string() + " is damaged, or its run has not finished; resume that run first");
   request.options.emplace("duration", number_text(end.last_step * model.step_ms));
+  const Path folder = std::filesystem::absolute(log).lexically_normal().parent_path().parent_path();
+  if (std::llround(settings_from(request.options).duration_ms.value_or(0) / model.step_ms) > end.last_step)
+    require_parting_edit(folder, sim::KnownLog({log}, end), end.last_step);
   return end;
 }
 

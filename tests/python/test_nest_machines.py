@@ -7,7 +7,6 @@ from contextlib import ExitStack
 
 import pytest
 import spikemux
-from known_bugs import demand, open_bug
 from ports import reserve_ports
 from script_machines import FAILED, NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import attempt
@@ -201,12 +200,43 @@ def test_bad_options_are_refused_before_the_script_begins(options, words, tmp_pa
     assert words in result.stderr
 
 
-@open_bug(850, "only the first machine's disk knows that the run lacks changes")
-def test_a_run_lacks_its_last_changes_whichever_machine_is_the_first(tmp_path):
-    text = NETWORK + "nest.Simulate(10)\nfor i in range(101): neurons.I_e = float(i)\nos.kill(os.getpid(), 9)"
-    with Machines(tmp_path, text, 2, "--out", "kept") as machines:
+LAST_SETS = "nest.Simulate(10)\nfor i in range({}): neurons.I_e = float(i)\n"
+KILLED_AFTER_A_LONG_LOOP = NETWORK + LAST_SETS.format(101) + "os.kill(os.getpid(), 9)"
+
+
+def assert_lack_changes(results):
+    assert all(each.returncode == 2 and "lacks changes" in each.stderr for each in results), results
+
+
+@pytest.mark.parametrize("indices", [[1, 2, 0], [1, 2], [0, 1, 2]], ids=["moved", "left out", "emptied"])
+def test_a_run_lacks_its_last_changes_whatever_becomes_of_the_first_machine(indices, tmp_path):
+    with Machines(tmp_path, KILLED_AFTER_A_LONG_LOOP, 3, "--out", "kept") as machines:
         machines.ends()
-        assert all(each.returncode == 2 for each in resume(machines, [0, 1], 50))
-        done = resume(machines, [1, 0], 50)
-    demand(any(each.returncode for each in done), done[0].stderr)
-    assert "lacks changes" in done[0].stderr
+        if indices[0] == 0:
+            shutil.rmtree(machines.folders[0] / "kept")
+        assert_lack_changes(resume(machines, indices, 50))
+        for note in tmp_path.glob("*/kept/run-1/unsent-changes-100"):
+            note.unlink()
+        assert not any(each.returncode for each in resume(machines, indices, 50))
+
+
+@pytest.mark.parametrize("is_gathered", [False, True])
+@pytest.mark.parametrize("count", [3, 101])
+def test_the_last_changes_of_a_killed_job_are_found_on_any_disk(count, is_gathered, tmp_path):
+    with Machines(tmp_path, NETWORK + LAST_SETS.format(count) + "rest()", 2, "--out", "kept") as machines:
+        with machines.resting():
+            for index in (0, 1):
+                machines.signal(index, signal.SIGSTOP)
+            for index in (0, 1):
+                machines.lose(index)
+        first, run = (own / "kept/run-1" for own in machines.folders)
+        if is_gathered:
+            shutil.move(first, run / "gathered")
+            done = [attempt("resume", run, "--hosts", "localhost", "--duration", "50")]
+        else:
+            done = resume(machines, [1, 0], 50)
+    if count > 100:
+        assert_lack_changes(done)
+    else:
+        assert not any(each.returncode for each in done), done
+        assert len(spikemux.Run(run).spikes().steps) == 0

@@ -11,7 +11,6 @@ from contextlib import contextmanager
 import pytest
 import spikemux
 import spikemux.nest as nest
-from known_bugs import demand, open_bug
 from random_scripts import Script
 from spikemux.nest import kernel, live, parting_edit
 from spikemux.nest.server import Server
@@ -183,7 +182,8 @@ def assert_says_that_it_lacks_changes(run):
         done = attempt(*command, "--duration", "100")
         assert done.returncode == 2 and "lacks changes" in done.stderr
         assert str(run / "unsent-changes-100") in done.stderr
-    assert len(spikemux.Run(run).spikes().steps) == 0
+    with pytest.warns(UserWarning, match="lacks changes"):
+        assert len(spikemux.Run(run).spikes().steps) == 0
     (run / "unsent-changes-100").unlink()
     call("resume", run, "--duration", "100")
     assert len(spikemux.Run(run).spikes().steps) > 0
@@ -267,29 +267,102 @@ def test_a_value_can_be_put_back_after_an_undone_simulate(undone, later_ms, tmp_
     assert_stays_silent(tmp_path / "run-2")
 
 
-@open_bug(851, "weights does not say that the run lacks the script's last weights")
-def test_weights_tells_of_lost_last_changes(tmp_path):
-    def script():
-        nest.Connect(neurons := nest.Create("iaf_psc_exp", 101), neurons, "one_to_one")
-        nest.Simulate(10)
-        for synapse in nest.GetConnections():
-            synapse.weight = 0.0
-        die()
-
-    done = attempt("weights", run_killed(script, tmp_path), "--synapse-type", "static_synapse")
-    demand("1,1,1,1" not in done.stdout or "lacks changes" in done.stderr, done.stderr)
+def cut_synapses(count):
+    neurons = nest.Create("iaf_psc_exp", count)
+    for model in ("static_synapse", "stdp_synapse"):
+        nest.Connect(neurons, neurons, "one_to_one", model)
+    nest.Simulate(10)
+    for synapse in nest.GetConnections(synapse_model="static_synapse"):
+        synapse.weight = 0.0
 
 
-@open_bug(852, "calls that leave the model as it is mark the run as lacking changes")
-def test_a_loop_that_clears_recorders_lacks_nothing(tmp_path):
-    def script():
-        recorders = nest.Create("spike_recorder", 101)
-        nest.Connect(nest.Create("iaf_psc_exp"), recorders)
-        nest.Simulate(10)
-        for recorder in recorders:
-            recorder.n_events = 0
-        die()
+@pytest.mark.parametrize("end", [die, kill_the_job])
+def test_weights_gives_no_static_weights_that_lost_changes_may_have_replaced(end, tmp_path):
+    call("resume", run := run_killed(lambda: (cut_synapses(101), end()), tmp_path))
+    static = attempt("weights", run, "--synapse-type", "static_synapse")
+    assert (static.returncode, static.stdout) == (2, "") and "lacks changes" in static.stderr
+    for reader in (["weights", "--synapse-type", "stdp_synapse"], ["spikes"], ["stats"], ["compare", run]):
+        done = attempt(*reader, run)
+        assert done.returncode == 0 and "lacks changes" in done.stderr
+    (run / "unsent-changes-100").unlink()
+    assert set(spikemux.Run(run).weights("static_synapse")["weight"]) == {1}
 
-    done = attempt("resume", run_killed(script, tmp_path), "--duration", "100")
-    demand("lacks changes" not in done.stderr, done.stderr)
-    assert done.returncode == 0
+
+def test_weights_says_that_a_killed_job_has_not_come_to_its_last_changes(tmp_path):
+    run = run_killed(lambda: (cut_synapses(3), kill_the_job()), tmp_path)
+    assert "has not finished" in attempt("weights", run, "--synapse-type", "static_synapse").stderr
+    call("resume", run)
+    assert attempt("weights", run, "--synapse-type", "static_synapse").stderr == ""
+    assert set(spikemux.Run(run).weights("static_synapse")["weight"]) == {0}
+
+
+def test_the_reference_does_not_go_on_without_lost_changes(tmp_path):
+    copy = run_killed(lambda: (silence_neurons(101), die()), tmp_path) / "model"
+    command = ["reference", copy / "model.toml", "--changes", copy / "changes.log", "--out", tmp_path / "ref"]
+    done = attempt(*command, "--duration", "100")
+    assert done.returncode == 2 and "lacks changes" in done.stderr
+    call(*command)
+
+
+IDLE_CALLS = [
+    "recorder.n_events = 0",
+    "recorder.set(start=float(i), stop=500.0)",
+    "nest.SetStatus(meter + recorder, [{'n_events': 0}] * 2)",
+    "meter.stop = 50.0",
+    "neurons[i % 2].set(I_e=0, tau_m=10.0)",
+    "noise.rate = 10.0",
+    "times.spike_times = [5.0, 20.0]",
+    "nest.data_prefix = str(i)",
+    "nest.SetDefaults('iaf_psc_exp', {'I_e': float(i)})",
+    "nest.SetDefaults('poisson_generator', {'rate': float(i)})",
+    "nest.SetDefaults('stdp_synapse_hom', {'tau_plus': 20.0})",
+]
+SMALL_CHANGES = [
+    "neurons[0].V_m = -70.0",  # Its initial value.
+    "neurons.set([{'I_e': 0.0}, {'I_e': 1.0}])",
+    "noise[0].rate = 10.0",  # It gets noise of its own.
+    "times.spike_times = [5.0, 21.0]",
+    "meter.set(n_events=0, origin=1.0)",
+    "nest.rng_seed = nest.rng_seed",
+    "nest.SetDefaults('stdp_synapse_hom', {'alpha': 2.0})",
+]
+
+
+def simulate_with_devices(then):
+    own = {"neurons": (neurons := nest.Create("iaf_psc_exp", 2))}
+    own["noise"] = nest.Create("poisson_generator", 2, {"rate": 10.0})
+    own["times"] = nest.Create("spike_generator", params={"spike_times": [5.0, 20.0]})
+    own["meter"] = nest.Create("voltmeter", params={"stop": 50.0})
+    for each in own.values():
+        nest.Connect(each, neurons, "one_to_one" if len(each) == 2 else "all_to_all")
+    nest.Connect(neurons, neurons, syn_spec="stdp_synapse_hom")
+    nest.Connect(neurons, recorder := nest.Create("spike_recorder"))
+    nest.Simulate(10)
+    exec(then, own | {"nest": nest, "recorder": recorder})
+
+
+def log_after_a_plain_end(calls, out):
+    start(out)
+    simulate_with_devices(calls)
+    nest.ResetKernel()
+    return log_in(out)
+
+
+def log_after_a_kill(calls, out):
+    call("resume", run_killed(lambda: (simulate_with_devices(calls), die()), out), "--duration", "20")
+    return log_in(out)
+
+
+@pytest.mark.parametrize("idle", IDLE_CALLS)
+def test_a_long_loop_that_leaves_the_model_alone_lacks_nothing(idle, tmp_path):
+    changes, loop = "for i in range(100): neurons.C_m = 100.0 + i\n", f"for i in range(101): {idle}"
+    plain = log_after_a_plain_end(changes, tmp_path / "plain")
+    assert log_after_a_kill(changes + loop, tmp_path / "killed") == plain
+    assert log_after_a_plain_end(loop, tmp_path / "idle") == log_after_a_plain_end("", tmp_path / "none")
+
+
+@pytest.mark.parametrize("change", SMALL_CHANGES)
+def test_a_small_change_after_a_loop_that_clears_recorders_is_kept(change, tmp_path):
+    calls = f"for i in range(101): recorder.n_events = 0\n{change}"
+    plain, unchanged = (log_after_a_plain_end(each, tmp_path / str(len(each))) for each in (calls, ""))
+    assert log_after_a_kill(calls, tmp_path / "killed") == plain != unchanged

@@ -22,6 +22,7 @@ from .errors import (
     missing_name,
     unsupported,
 )
+from .footprints import of_nodes
 from .kernel import Kernel, changing_model, current
 from .layers import Layer
 from .node_status import as_indexed, get_values, keys_of, set_each, set_values, status_of
@@ -174,7 +175,7 @@ class NodeCollection:
                 refuse_matrices(table)
         if len(tables) not in (1, len(self)):
             raise NESTError(f"set needs a dict for each of the {len(self)} nodes, not {len(tables)}")
-        with changing_model():
+        with changing_model(lambda: of_nodes(self._kernel.nodes, ids_of(self), tables)):
             if len(tables) == 1:
                 set_values(self._kernel, ids_of(self), *tables)
             else:

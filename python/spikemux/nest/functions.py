@@ -62,7 +62,7 @@ def ResetKernel() -> None:
 
 
 def SetKernelStatus(params: Mapping[str, Any]) -> None:
-    with changing_model():
+    with changing_model(lambda: current().settings.seeding):
         set_attributes(current(), params)
 
 
@@ -93,7 +93,8 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
     if val is not None or params != {}:
         found, values = current().catalog[model], params if val is None else {params: val}
         _require_single_values(found, values)
-        with changing_model():
+        # Nodes keep the defaults with which they were created.
+        with changing_model(lambda: dict(found.defaults) if found.rules.role == "synapse" else None):
             _set_defaults(found, values)
 
 

@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
@@ -18,6 +18,7 @@ from .connect import Connector
 from .delays import SHORTEST, DelayRange
 from .description import Description
 from .errors import NESTError, ResultsNeeded, unsupported
+from .footprints import are_equal
 from .learned import LearnedWeights
 from .listing import Listing
 from .live import LiveRun
@@ -127,9 +128,11 @@ class Kernel:
         """A forked child leaves its parent's alone."""
         return self._live if self._simulating_process == os.getpid() else None
 
-    def leave_changes(self) -> None:
-        if self._own_run:
-            self._own_run.leave_changes()
+    @property
+    def kept_run(self) -> LiveRun | None:
+        """Once it has simulated."""
+        run = self._own_run
+        return run if run and run.is_kept and self.settings.step > 0 else None
 
     def close(self) -> None:
         if self._own_run:
@@ -224,12 +227,15 @@ def current() -> Kernel:
 
 
 @contextmanager
-def changing_model() -> Iterator[None]:
-    """Around each call that may do so. One that raises may have done a part."""
+def changing_model(footprint: Callable[[], object] = object) -> Iterator[None]:
+    """Around each call that may do so. One that raises may have done a part. See footprints.py."""
+    run = current().kept_run
+    before = footprint() if run else None
     try:
         yield
     finally:
-        current().leave_changes()
+        if run and not are_equal(before, footprint()):
+            run.leave_changes()
 
 
 def start(options: Options, before_reset: Table | None = None) -> Kernel:

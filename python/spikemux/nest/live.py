@@ -69,7 +69,7 @@ class LiveRun:
         self._arrivals: Arrivals | None = None
         self._server: Server | None = None
         self._is_in_step = False
-        self._is_kept = False  # Its folder.
+        self.is_kept = False  # Its folder.
         self._was_lost = False  # The one before, with steps that the next must repeat.
         self._scratch: Scratch | None = None
         self._parting_edit = PartingEdit()
@@ -149,8 +149,6 @@ class LiveRun:
 
     def leave_changes(self) -> None:
         """For a kept run. To send each at once would rebuild synapses and take streams of noise each time."""
-        if not (self._is_kept and self._settings.step > 0):
-            return
         step, parting, text = self._settings.step, self._parting_edit, None
         try:
             if parting.count_change(step) or not self._is_in_step:
@@ -183,7 +181,7 @@ class LiveRun:
                 server.terminate()
             return
         try:
-            if self._is_kept and self._is_in_step and self._server and self._server.is_open:
+            if self.is_kept and self._is_in_step and self._server and self._server.is_open:
                 self._end_kept_run()
         finally:
             turn().release()
@@ -233,7 +231,7 @@ class LiveRun:
                     self._dismiss()
                 if not (server and isinstance(error, RunStopped)):
                     raise
-                if not self._is_kept:
+                if not self.is_kept:
                     error.args = (RESUME_ADVICE.sub("", str(error)),)
                 may_pass = server.was_killed or (crew and not (has_ended and crew.was_stopped))
                 if not may_pass or failures.count(machines := crew.machines if crew else 1) == MOST_RETRIES:
@@ -254,7 +252,7 @@ class LiveRun:
             if is_behind:
                 for request in self._transcript:
                     deque(server.ask(request), 0)
-                if self._is_kept:
+                if self.is_kept:
                     self._parting_edit.move_to(self._folder)
             yield server
 
@@ -288,7 +286,7 @@ class LiveRun:
         if crew := self._options.crew:
             options |= crew.begin_run(number)
         with self._options.holding_kept_runs() as held, uninterrupted():
-            self._is_kept = kept is not None
+            self.is_kept = kept is not None
             self._server = Server(
                 [self._model_file, *as_options(options)],
                 scratch.holders + held,
@@ -301,7 +299,7 @@ class LiveRun:
         server, self._is_in_step = self._server, False
         self._parting_edit.move_to(None)
         try:
-            if server and self._is_kept:
+            if server and self.is_kept:
                 server.terminate()
                 with suppress(SpikemuxError):  # The script hears of whatever went wrong.
                     server.finish()

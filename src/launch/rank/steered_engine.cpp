@@ -90,7 +90,7 @@ void SteeredEngine::adjust(RunOptions& options) const {
 
 Digest SteeredEngine::connect() {
   job_.check_folder();
-  const sim::FoundLog log = log_copies_.settle(job_.manifest);
+  const sim::FoundLog log = log_copies_.settle(job_.manifest, job_.is_served);
   if (communicator_.rank() == 0 && !director_)
     director_.emplace(job_.folder, ChangeFile(log_copies_.disk(), log), job_.manifest, first_,
                       job_.is_served);

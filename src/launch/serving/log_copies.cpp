@@ -6,6 +6,7 @@
 #include <set>
 
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/serving/outbound.hpp"
 #include "launch/status/progress.hpp"
@@ -57,7 +58,7 @@ sim::LogPlace LogCopies::place_of(Rank source, const sim::LogPlace& own) {
   return {words[0], words[1], words[2], words[3], {step(4), step(5)}, step(6)};
 }
 
-sim::FoundLog LogCopies::settle(const Manifest& manifest) {
+sim::FoundLog LogCopies::settle(const Manifest& manifest, bool is_served) {
   const Rank rank = communicator_.rank();
   copied_ = {};
   sim::FoundLog own;
@@ -82,6 +83,7 @@ sim::FoundLog LogCopies::settle(const Manifest& manifest) {
         "resume again, which goes on without them unless saved steps rest on them",
         file_.string(), manifest.script_end->step));
   }
+  if (!is_served) fetch_parting_edit(end.last_step);
   if (source != 0) {
     std::optional<LogDraft> draft;
     if (rank == 0) draft.emplace(*disk_, own.files.front());
@@ -94,6 +96,23 @@ sim::FoundLog LogCopies::settle(const Manifest& manifest) {
   if (end.entries == 0) end.begin(manifest.model);
   own.end = end;
   return own;
+}
+
+void LogCopies::fetch_parting_edit(Step step) {
+  const Rank rank = communicator_.rank();
+  const std::optional<Bytes> own = keeps_ ? read_parting_edit(folder_, step) : std::nullopt;
+  const std::uint64_t source = ~highest(own ? ~std::uint64_t{rank} : 0);
+  if (source == 0 || source >= communicator_.size()) return;
+  const Bytes edit = broadcast(communicator_, own && rank == source ? *own : Bytes());
+  if (rank == 0) add_parting_edit(*disk_, folder_, step, edit);
+}
+
+void LogCopies::note_lost_parting_edit(const ChangeFile* log, const sim::LogPlace& end) {
+  const auto lacks_it = [&] {
+    return unlogged_parting_edit(folder_, log->read(), end.last_step).has_value();
+  };
+  const bool is_lost = log != nullptr && disk_watch_.during("read", file_, lacks_it);
+  if (highest(is_lost ? 1 : 0) != 0 && keeps_) add_parting_edit(*disk_, folder_, end.last_step, {});
 }
 
 // An entry's checksum covers all before it, so a log is the beginning of one that has its last checksum.
@@ -141,6 +160,7 @@ LogCopies::Lack LogCopies::own_lack(const sim::LogPlace& end, bool checks_all) c
 sim::LogPlace LogCopies::update(const ChangeFile* log, bool checks_all) {
   const sim::LogPlace end = place_of(0, log != nullptr ? log->end() : sim::LogPlace());
   if (communicator_.machines().count() == 1) return end;
+  if (end.goal.is_release() && !copied_.goal.is_release()) note_lost_parting_edit(log, end);
   const Lack lack = disk_watch_.during("read", file_, [&] { return own_lack(end, checks_all); });
   const std::uint64_t worst = highest(lack);
   const sim::LogPlace from = worst == everything ? sim::LogPlace() : worst == new_entries ? copied_ : end;

@@ -15,8 +15,9 @@ class LogCopies {
 
   /// In every epoch, before the log is used: gives the first rank the longest one, and returns it there.
   /// Before it writes, it throws InputError if a machine's own is not the beginning of that, or if a machine
-  /// has stored steps that it does not reach.
-  sim::FoundLog settle(const Manifest& manifest);
+  /// has stored steps that it does not reach. Unless the script is there, the first rank also gets the
+  /// parting edit.
+  sim::FoundLog settle(const Manifest& manifest, bool is_served);
   /// Makes every copy hold the first rank's `log`, which is null elsewhere, and syncs it. With `checks_all`,
   /// it also looks for damage in what was copied before. Returns the log's end.
   sim::LogPlace update(const ChangeFile* log, bool checks_all);
@@ -30,6 +31,9 @@ class LogCopies {
   std::uint64_t highest(std::uint64_t own);
   sim::LogPlace place_of(Rank source, const sim::LogPlace& own);
   void refuse_parted_logs(Rank source, const sim::FoundLog& own);
+  void fetch_parting_edit(Step step);
+  /// Before the log's `end` is copied, so that no copy passes for a whole one.
+  void note_lost_parting_edit(const ChangeFile* log, const sim::LogPlace& end);
   /// From the one rank that has a `log` to all. `take` gets the bytes and their offset.
   void pass_on(std::optional<sim::KnownLog> log, std::uint64_t first, std::uint64_t end,
                const std::function<void(std::uint64_t, ByteView)>& take);

@@ -2,20 +2,42 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "launch/folder/files/model_copy.hpp"
+#include "launch/status/console.hpp"
+#include "launch/system/files.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::launch {
 namespace {
 
-Path file_of(const Path& folder, Step step) { return folder / fmt::format("unsent-changes-{}", step); }
+constexpr std::string_view prefix = "unsent-changes-";
+
+Path file_of(const Path& folder, Step step) { return folder / fmt::format("{}{}", prefix, step); }
+
+std::string describe_lack(const Path& folder) {
+  return folder.string() + " lacks changes that its script made after the last Simulate";
+}
 
 }  // namespace
 
-std::optional<Bytes> unlogged_parting_edit(const Path& folder, sim::KnownLog log, Step last_step) {
-  const std::optional<std::string> text = read_file(file_of(folder, last_step));
+std::optional<Bytes> read_parting_edit(const Path& folder, Step step) {
+  const std::optional<std::string> text = read_file(file_of(folder, step));
   if (!text) return {};
-  const ByteView bytes = std::as_bytes(std::span(*text));
-  Bytes edit(bytes.begin(), bytes.end());
+  const ByteView bytes = text_bytes(*text);
+  return Bytes(bytes.begin(), bytes.end());
+}
+
+void add_parting_edit(Disk& disk, const Path& folder, Step step, ByteView edit) {
+  forget_missing_names(folder);
+  if (const Path file = file_of(folder, step); !is_there(file))
+    replace_file(file, std::string_view(reinterpret_cast<const char*>(edit.data()), edit.size()), disk);
+}
+
+std::optional<Bytes> unlogged_parting_edit(const Path& folder, sim::KnownLog log, Step last_step) {
+  std::optional<Bytes> edit = read_parting_edit(folder, last_step);
+  if (!edit) return {};
   bool is_logged = false;
   while (const std::optional<sim::LogEntry> entry = log.next()) {
     if (!log.place().goal.is_release()) is_logged = entry->body == edit;
@@ -26,10 +48,23 @@ std::optional<Bytes> unlogged_parting_edit(const Path& folder, sim::KnownLog log
 
 void require_parting_edit(const Path& folder, sim::KnownLog log, Step last_step) {
   if (!unlogged_parting_edit(folder, std::move(log), last_step)) return;
-  throw InputError(
-      fmt::format("{} lacks changes that its script made after the last Simulate; run the script again to "
-                  "its end, or remove {} to go on without them",
-                  folder.string(), file_of(folder, last_step).string()));
+  throw InputError(fmt::format(
+      "{}; run the script again to its end, or remove {} on each of the run's machines to go on without them",
+      describe_lack(folder), file_of(folder, last_step).string()));
+}
+
+void require_parting_edit(const Path& folder, Step step) {
+  if (const sim::FoundLog log(model_folder(folder)); step >= log.end.last_step)
+    require_parting_edit(folder, {log.files, log.end}, log.end.last_step);
+}
+
+void mention_lost_parting_edit(const Path& folder) {
+  const auto is_one = [](const std::string& name) { return name.starts_with(prefix); };
+  // This spares most runs the reading of their log.
+  if (!unless_denied([&] { return std::ranges::any_of(names_in(folder), is_one); })) return;
+  const sim::FoundLog log(model_folder(folder));
+  if (log.end.goal.is_release() && unlogged_parting_edit(folder, {log.files, log.end}, log.end.last_step))
+    say(describe_lack(folder));
 }
 
 }  // namespace spikemux::launch

@@ -11,6 +11,7 @@
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
+#include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/folder/guards/links.hpp"
@@ -143,13 +144,18 @@ bool has_left_behind(const Path& folder, const Subfolder& subfolder) {
   return steps_in(folder).second > steps_in(subfolder.path).second && holds_saved_state(folder);
 }
 
-/// Of one history, the longer log begins with the shorter.
-void take_log(const Path& folder, const Path& subfolder, Disk& disk) {
+/// Of one history, the longer log begins with the shorter. A parting edit is taken only once, since the user
+/// may remove it.
+void take_log(const Path& folder, const Path& subfolder, bool was_taken_in, Disk& disk) {
   if (!read_manifest(folder).value().has_changes()) return;
   const sim::FoundLog own(model_folder(folder)), theirs(model_folder(subfolder));
   for (const sim::FoundLog* each : {&own, &theirs})
     each->require_no_more_than(std::max(own.end.bytes, theirs.end.bytes));
-  if (theirs.end.bytes <= own.end.bytes) return;
+  const bool is_longer = theirs.end.bytes > own.end.bytes;
+  if (was_taken_in && !is_longer) return;
+  if (const std::optional<Bytes> edit = read_parting_edit(subfolder, theirs.end.last_step))
+    add_parting_edit(disk, folder, theirs.end.last_step, *edit);
+  if (!is_longer) return;
   for (const Path& file : own.files) copy_log(disk, {theirs.files, theirs.end}, file);
 }
 
@@ -191,7 +197,8 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk,
   const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
                                                    progress_in(folder, read_manifest(folder).value());
   if (was_ahead) take_options(folder, *subfolder.manifest, disk);
-  if (subfolder.manifest) take_log(folder, subfolder.path, disk);  // before the steps that rest on it
+  if (subfolder.manifest)
+    take_log(folder, subfolder.path, is_noted, disk);  // before the steps that rest on it
   TakenIn taken;
   try {
     taken = take_in(disk, folder, subfolder.path, subfolder.manifest ? Kinship::same_run : Kinship::unknown);
@@ -209,7 +216,8 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk,
                     subfolder.path.string(), folder.string()));
   }
   if (!subfolder.manifest && taken.files == 0) return;
-  if (!subfolder.manifest) take_log(folder, subfolder.path, disk);  // Only its files have shown it to be kin.
+  if (!subfolder.manifest)
+    take_log(folder, subfolder.path, is_noted, disk);  // Only its files have shown it to be kin.
   if (was_ahead && steps_in(folder) == steps_in(subfolder.path)) take_report(folder, subfolder.path, disk);
   disk.make_folder(note.parent_path());
   if (!is_noted) disk.create(note);
