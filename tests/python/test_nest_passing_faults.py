@@ -15,8 +15,8 @@ from test_nest_machine_faults import AGAIN
 SPELL_CALLS = 1 << 30
 
 
-@pytest.mark.parametrize("index", [0, 1])
-def test_some_seconds_of_read_errors_on_one_machine_cost_only_time(index, tmp_path, monkeypatch):
+@pytest.mark.parametrize("index, spell_s", [(0, 5), (1, 5), (1, 20)])
+def test_some_seconds_of_read_errors_on_one_machine_cost_only_time(index, spell_s, tmp_path, monkeypatch):
     text = NETWORK + "trial()\nrest()\ntrial()\ntrial()"
     expected = alone(text, tmp_path)
     (fault := tmp_path / "fault").mkdir()
@@ -33,7 +33,7 @@ def test_some_seconds_of_read_errors_on_one_machine_cost_only_time(index, tmp_pa
         with machines.resting():
             counts[0] = 1
         wait_until((fault / "failed").exists)
-        time.sleep(5)
+        time.sleep(spell_s)
         counts[1] = SPELL_CALLS
         assert machines.ends() == [expected, SERVED]
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/reading.hpp"
 #include "launch/agreement/agreement.hpp"
 #include "launch/crew/crew_link.hpp"
 #include "launch/crew/served_run.hpp"
@@ -98,14 +99,28 @@ class Member {
       next_report_ = {};
     }
     if (run_ || order_.run == run_id_ || is_done()) return;
-    run_id_ = order_.run;
     ending_.reset();
     try {
-      if (run_id_ != 0) run_.emplace(request_, options_, link_.list(), order_);
+      if (order_.run != 0) run_.emplace(request_, options_, link_.list(), order_);
+      if (run_) unreadable_since_.reset();
     } catch (const Error& error) {
+      if (waits_out(error)) return;
       ending_ = outcome_of(error);
       mention(error.what());
     }
+    run_id_ = order_.run;
+  }
+
+  /// A machine whose disk cannot be read has as long to come back as a lost one. It gives up just before the
+  /// others do, so that the script hears why.
+  bool waits_out(const Error& error) {
+    const auto* failure = dynamic_cast<const ReadFailure*>(&error);
+    if (failure == nullptr || failure->is_denied()) return false;
+    if (!unreadable_since_) {
+      unreadable_since_ = link_.clock();
+      mention(fmt::format("{}; waiting for the disk", error.what()));
+    }
+    return link_.clock() - *unreadable_since_ < timeout_ - 1s;
   }
 
   void report() {
@@ -131,6 +146,7 @@ class Member {
   std::uint64_t run_id_ = 0;  // of `run_` or `ending_`
   std::optional<ServedRun> run_;
   std::optional<Outcome> ending_;
+  std::optional<Duration> unreadable_since_;
   std::string farewell_;
   bool stops_ = false;
   bool was_turned_away_ = false;
