@@ -6,6 +6,12 @@
 
 **Cause.** Only the first branch's `run.json` says that it came from a script.
 
-**Open**, and not tried. The names of a script's populations could serve to refuse such a gain.
+**Fix.** The fact is stored nowhere, so `branch` refuses the new gain, and says how to write either meaning with the key `script`. It does so if the chain of origins ends at a branch of 0.7.x whose own origin is gone, and the populations are numbered as a script numbers them.
+A later branch keeps those projections in `doubtful_gains`. The same refusal meets `branch --model` on a gain that is known to be an old script's, which undid its weights too.
+A stored branch that has already replaced such a gain needs `--accept-earlier-results`.
 
-**Test.** `test_a_gain_acts_on_a_scripts_weights_in_an_old_branch_whose_origins_are_gone` in `tests/cli/test_earlier_mistakes.py`, an expected failure.
+That flag was weighed as the way past the refusal. But a user who gives it for another reason would get the wrong weights unasked.
+
+**Cost.** A model that only has such names is asked needlessly. A branch that 0.8.0 made of such a run shows nothing once that run is gone too, and neither does its `branch --model` of a first branch.
+
+**Test.** The two `test_a_gain_does_not_undo_` tests, and `test_an_old_branch_that_may_have_replaced_a_scripts_gain_is_doubted_without_its_origins`, in `tests/cli/test_earlier_mistakes.py`.

@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from earlier import ACCEPT, DATA, DOUBT, files_of
-from known_bugs import demand, open_bug
 
 FOLDERS = DATA / "earlier-mistakes"
 CONTINUED = json.loads((FOLDERS / "continued.json").read_text())
@@ -244,12 +243,53 @@ def test_a_scripts_weights_outlast_a_branch_with_a_copy_of_the_old_model(lab, na
     assert after == [each / 2 for each in before] != []
 
 
-@open_bug(833, "without its origins, an old second branch does not show which gains were a script's")
-def test_a_gain_acts_on_a_scripts_weights_in_an_old_branch_whose_origins_are_gone(lab):
+def old_second_branch(lab, since):
+    """Its origins are gone."""
     stored(lab, "script-set-1")
-    lab.call("branch", "run", "--out", "halved", "--set", "projection.0.gain=0.5", ACCEPT)
-    before, after = (weights_of(lab, folder, ["static_synapse"]) for folder in ("run", "halved"))
-    demand(after == [each / 2 for each in before])
+    if since == "resumed":
+        lab.call("resume", "run", ACCEPT)
+    if since == "branched":
+        (lab.path / "run").rename(lab.path / "gone")
+        lab.call("branch", "gone", "--out", "run", ACCEPT, *LONGER)
+        shutil.rmtree(lab.path / "gone")
+
+
+def assert_halved_once_the_gain_is_called_a_scripts(lab):
+    text = (FOLDERS / "script-set-1/model/model.toml").read_text()
+    old = text[text.index("{ from = 1.0, set") : text.index("\nrule")]
+    halving = ("--set", f"projection.0.gain={{ script = {old}, from = 1, to = 0.5, set = [] }}")
+    lab.call("branch", "run", "--out", "halved", "--model", "run/model/model.toml", *halving, ACCEPT, *LONGER)
+    lab.call("branch", "halved", "--out", "quartered", "--set", "projection.0.gain=0.25")
+    before, *after = (weights_of(lab, each, ["static_synapse"]) for each in ("run", "halved", "quartered"))
+    assert min(before) == 100 and after == [[each / part for each in before] for part in (2, 4)]
+
+
+@pytest.mark.parametrize("since", ["untouched", "resumed", "branched"])
+def test_a_gain_does_not_undo_a_scripts_weights_in_an_old_branch_whose_origins_are_gone(lab, since):
+    old_second_branch(lab, since)
+    done = lab.call("branch", "run", "--out", "halved", "--set", "projection.0.gain=0.5", ACCEPT, expect=2)
+    assert "projection.0.gain of run may stand for weights that a script set" in done.stderr
+    assert_halved_once_the_gain_is_called_a_scripts(lab)
+    lab.call("branch", "run", "--out", "plain", "--set", "projection.0.gain={script=1,from=1,to=0.5}", ACCEPT)
+
+
+def test_a_gain_does_not_undo_an_old_scripts_weights_in_a_branch_with_a_model_file(lab):
+    shutil.copy(stored(lab, "script-set-longer") / "model/model.toml", lab.path)
+    for at in (0, 1):
+        command = ("branch", "run", "--out", "halved", "--model", "model.toml", *LONGER)
+        done = lab.call(*command, "--set", f"projection.{at}.gain=0.5", expect=2)
+        assert f"projection.{at}.gain of run stands for weights that a script set" in done.stderr
+    assert_halved_once_the_gain_is_called_a_scripts(lab)
+    halving = ("--set", "projection.1.gain={script=40,from=1,to=0.5,set=[]}")
+    lab.call("branch", "run", "--out", "learned", "--model", "model.toml", *halving, "--duration", 30)
+    before, after = (weights_of(lab, each, ["stdp_synapse"]) for each in ("run", "learned"))
+    assert after == [each / 2 for each in before] != []
+
+
+@pytest.mark.parametrize("name", ["script-set-0", "script-set-1"])
+def test_an_old_branch_that_may_have_replaced_a_scripts_gain_is_doubted_without_its_origins(lab, name):
+    stored(lab, name)
+    assert "stood for a script's weights" in lab.call("resume", "run", *LONGER, expect=2).stderr
 
 
 @pytest.mark.parametrize("projection, reason", [(0, "undid the weights"), (1, "divided learned weights")])

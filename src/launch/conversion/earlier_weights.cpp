@@ -31,25 +31,26 @@ bool has_too_few_rows(const sim::Model& model, std::size_t projection, const sim
 
 }  // namespace
 
+bool replaces_gain(const sim::Model& model, std::size_t projection, const sim::Gain& before) {
+  const sim::Projection& own = model.projections[projection];
+  if (before == 1) return false;
+  if (learns(model.synapse_types[own.type])) return own.gain != before && !own.rescaling;
+  const bool keeps_set = std::ranges::mismatch(before.set, own.gain.set).in1 == before.set.end();
+  return own.gain != 0 && (!keeps_set || own.gain.factor() != before.factor());
+}
+
 bool divided_by_an_idle_gain(const sim::Model& model, const Positions& of_script) {
-  for (const std::size_t at : of_script) {
-    const sim::Projection& own = model.projections[at];
-    const sim::Gain& before = model.origin->model.projections[at].gain;
-    if (learns(model.synapse_types[own.type]) && before != 1 && own.gain != before && !own.rescaling)
-      return true;
-  }
-  return false;
+  return std::ranges::any_of(of_script, [&](std::size_t at) {
+    return learns(model.synapse_types[model.projections[at].type]) &&
+           replaces_gain(model, at, model.origin->model.projections[at].gain);
+  });
 }
 
 bool undid_a_scripts_weights(const sim::Model& model, const Positions& of_script) {
-  for (const std::size_t at : of_script) {
-    const sim::Gain& own = model.projections[at].gain;
-    const sim::Gain& before = model.origin->model.projections[at].gain;
-    if (learns(model.synapse_types[model.projections[at].type]) || before == 1 || own == 0) continue;
-    const bool keeps_set = std::ranges::mismatch(before.set, own.set).in1 == before.set.end();
-    if (!keeps_set || own.factor() != before.factor()) return true;
-  }
-  return false;
+  return std::ranges::any_of(of_script, [&](std::size_t at) {
+    return !learns(model.synapse_types[model.projections[at].type]) &&
+           replaces_gain(model, at, model.origin->model.projections[at].gain);
+  });
 }
 
 bool ignores_a_rescale(const sim::Model& model) {

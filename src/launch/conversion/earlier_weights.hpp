@@ -9,6 +9,9 @@ namespace spikemux::conversion {
 /// Of the projections whose gain in the origin is a script's.
 using Positions = std::set<std::size_t>;
 
+/// Whether a projection's weights depend on whether its gain `before` was a script's or a plain one.
+bool replaces_gain(const sim::Model& model, std::size_t projection, const sim::Gain& before);
+
 /// For a branch of a script's run: whether it divided learned weights by a gain that had never multiplied
 /// them.
 bool divided_by_an_idle_gain(const sim::Model& model, const Positions& of_script);

@@ -64,33 +64,81 @@ std::optional<FoundOrigin> try_to_judge(const Path& folder, const Path& copy, co
   return {};
 }
 
-/// Empty if the folder has another run, or cannot be judged even with its spares.
-std::optional<FoundOrigin> origin_in(const Path& folder, std::uint64_t run) try {
-  std::optional<Manifest> found = launch::readable_manifest(folder);
-  if (!found) found = launch::spare_manifest(folder);
-  if (!found || found->run != run) return {};
+/// Empty if it cannot be judged even with its spares.
+std::optional<FoundOrigin> judged_with_spares(const Path& folder, const Manifest& found) try {
   const Path copy = launch::model_folder(folder);
-  std::vector<launch::StoredFile> texts = found->files;  // They are small, and may parse although damaged.
+  std::vector<launch::StoredFile> texts = found.files;  // They are small, and may parse although damaged.
   std::erase_if(texts, [](const launch::StoredFile& file) { return !file.name.ends_with(".toml"); });
   if (launch::find_unusable(copy, texts).empty()) {
-    if (auto origin = try_to_judge(folder, copy, *found)) return origin;
+    if (auto origin = try_to_judge(folder, copy, found)) return origin;
   }
   auto links = std::make_shared<launch::ScratchFolder>();
   links->path = launch::new_scratch_folder();
-  launch::link_model_with_spares(folder, found->files, links->path);
-  std::optional<FoundOrigin> origin = try_to_judge(folder, links->path, *found);
+  launch::link_model_with_spares(folder, found.files, links->path);
+  std::optional<FoundOrigin> origin = try_to_judge(folder, links->path, found);
   if (origin) origin->links = std::move(links);
   return origin;
+} catch (const InputError&) {
+  return {};
+}
+
+struct RunInFolder {
+  Path folder;
+  Manifest manifest;
+};
+
+std::optional<RunInFolder> run_in(const Path& folder, std::uint64_t run) try {
+  std::optional<Manifest> found = launch::readable_manifest(folder);
+  if (!found) found = launch::spare_manifest(folder);
+  if (!found || found->run != run) return {};
+  return RunInFolder{folder, *found};
 } catch (const InputError&) {  // as for a later format
   return {};
 }
 
-std::optional<FoundOrigin> judged_origin(const Path& own_folder, const Manifest& branch) {
+std::optional<RunInFolder> found_origin(const Path& own_folder, const Manifest& branch) {
   if (!branch.origin || branch.origins_run == 0) return {};
   for (const Path& folder : {branch.origin->folder, own_folder / ".." / branch.origin->folder.filename()}) {
-    if (auto origin = unless_denied([&] { return origin_in(folder, branch.origins_run); })) return origin;
+    if (auto origin = unless_denied([&] { return run_in(folder, branch.origins_run); })) return origin;
   }
   return {};
+}
+
+std::optional<FoundOrigin> judged_origin(const Path& own_folder, const Manifest& branch) {
+  const std::optional<RunInFolder> found = found_origin(own_folder, branch);
+  if (!found) return {};
+  return unless_denied([&] { return judged_with_spares(found->folder, found->manifest); });
+}
+
+/// A script numbers the populations of each neuron model, also of one that it has copied and named.
+bool has_a_scripts_names(const sim::Model& model) {
+  std::map<std::string, int> uses;
+  return std::ranges::all_of(model.populations, [&](const sim::Population& each) {
+    const std::string stem = each.name.substr(0, each.name.rfind('_'));
+    return each.name == fmt::format("{}_{}", stem, ++uses[stem]);
+  });
+}
+
+bool may_stem_from_old_script(const Path& folder, const Manifest& run) {
+  if (run.quirks.has_all(sim::script_quirks)) return true;
+  if (run.has_changes()) return began_before_0_8(run);
+  if (const auto origin = found_origin(folder, run))
+    return may_stem_from_old_script(origin->folder, origin->manifest);
+  return run.origin && began_before_0_8(run) && run.has_file(sim::origin_given_name);
+}
+
+/// Those of a branch's origin that may be a script's, where no judgement has found a script.
+Positions origins_doubtful_gains(const Path& folder, const Manifest& branch, const sim::Model& model) {
+  Positions found;
+  if (!model.origin || branch.quirks.has_all(sim::script_quirks) || !has_a_scripts_names(model)) return found;
+  for (std::size_t at = 0; at < model.projections.size(); ++at) {
+    if (model.origin->model.projections[at].gain != 1) found.insert(at);
+  }
+  return !found.empty() && may_stem_from_old_script(folder, branch) ? found : Positions();
+}
+
+bool replaced_a_gain(const sim::Model& model, const Positions& of_script) {
+  return undid_a_scripts_weights(model, of_script) || divided_by_an_idle_gain(model, of_script);
 }
 
 /// Releases up to 0.5.1 kept the text of their edge files, and model.toml names it even after a conversion.
@@ -177,6 +225,8 @@ constexpr std::string_view of_conductances =
     "as this model's";
 constexpr std::string_view of_trains =
     "in release 0.8.0, a branch that changed one Poisson twin shifted the train of another";
+constexpr std::string_view of_doubtful_gains =
+    "in releases up to 0.8.0, a branch's gain may have replaced one that stood for a script's weights";
 
 struct Mistake {
   std::string_view reason;
@@ -288,9 +338,12 @@ void add_mistakes_up_to_0_7_1(const Path& folder, const StoredText& text, Manife
   for (const Mistake& mistake : mistakes) {
     if (is_origins(mistake.reason) || mistake.has_touched(run)) add_reason(mistake.reason, true, manifest);
   }
+  if (is_origins(of_doubtful_gains) ||
+      replaced_a_gain(run.model, origins_doubtful_gains(folder, manifest, run.model)))
+    add_reason(of_doubtful_gains, true, manifest);
   manifest.scripts_gains = run.origins_scripts_gains();
   std::erase_if(manifest.scripts_gains, [&](std::size_t at) {
-    return undid_a_scripts_weights(run.model, {at}) || divided_by_an_idle_gain(run.model, {at}) ||
+    return replaced_a_gain(run.model, {at}) ||
            (run.model.projections[at].gain == 0 && run.model.origin->model.projections[at].gain != 0);
   });
 }
@@ -306,11 +359,15 @@ bool has_iaf_cond_exp(const toml::table& document) {
 void add_mistakes_of_0_8_0(const Path& folder, const StoredText& text, Manifest& manifest) {
   const Manifest stored = manifest;
   const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
-  for (const std::string_view reason : {of_conductances, of_trains}) {
+  for (const std::string_view reason : {of_conductances, of_trains, of_doubtful_gains}) {
     if (origin && origin->earlier_results.find(reason) != std::string::npos)
       add_reason(reason, true, manifest);
   }
   const auto model = [&] { return launch::as_stored(text.model(stored.quirks), text.copy, stored); };
+  if (stored.origin && may_stem_from_old_script(folder, stored)) {
+    if (const sim::Model own = model(); replaced_a_gain(own, origins_doubtful_gains(folder, stored, own)))
+      add_reason(of_doubtful_gains, true, manifest);
+  }
   if (began_before_0_8(stored)) {
     if (has_iaf_cond_exp(text.document) && had_extreme_conductances({folder, stored, text, model(), origin}))
       add_reason(of_conductances, true, manifest);
@@ -333,6 +390,13 @@ void add_reasons_of(const Manifest& other, Manifest& manifest) {
     add_reason(reason, false, manifest);
     rest.remove_prefix(std::min(rest.size(), reason.size() + between_reasons.size()));
   }
+}
+
+Positions doubtful_gains(const Path& folder, const Manifest& manifest, const sim::Model& model) {
+  Positions found = origins_doubtful_gains(folder, manifest, model);
+  std::erase_if(found, [&](std::size_t at) { return replaced_a_gain(model, {at}); });
+  found.insert(manifest.doubtful_gains.begin(), manifest.doubtful_gains.end());
+  return found;
 }
 
 bool needs_judgement(const Manifest& manifest) {

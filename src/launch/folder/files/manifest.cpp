@@ -62,6 +62,7 @@ Json json_of(const Manifest& manifest) {
     if (std::isfinite(manifest.sum_keys.limit)) json["sum_limit"] = manifest.sum_keys.limit;
   }
   if (!manifest.scripts_gains.empty()) json["scripts_gains"] = manifest.scripts_gains;
+  if (!manifest.doubtful_gains.empty()) json["doubtful_gains"] = manifest.doubtful_gains;
   if (manifest.copy_digest) json["copy_digest"] = hex(*manifest.copy_digest);
   if (manifest.origins_gains) json["origins_gains"] = hex(*manifest.origins_gains);
   return json;
@@ -134,6 +135,7 @@ Manifest manifest_from(std::string_view text) try {
   if (const auto keys = json.find("sum_keys"); keys != json.end())
     manifest.sum_keys = {keys->at(0), keys->at(1), json.value("sum_limit", unstated_limit)};
   manifest.scripts_gains = json.value("scripts_gains", manifest.scripts_gains);
+  manifest.doubtful_gains = json.value("doubtful_gains", manifest.doubtful_gains);
   manifest.copy_digest = digest_under("copy_digest", json);
   manifest.other_keys = other_keys_in(json, manifest);
   return manifest;

@@ -70,7 +70,8 @@ struct Manifest {
   sim::SumKeys sum_keys = {};
   std::set<std::size_t> scripts_gains =
       {};  ///< The projections whose plain gain stands for weights that a script set.
-  std::optional<Digest> copy_digest = {};    ///< What the model's digest is today, if that is not `model`.
+  std::set<std::size_t> doubtful_gains = {};  ///< Further ones whose gain may do so.
+  std::optional<Digest> copy_digest = {};     ///< What the model's digest is today, if that is not `model`.
   std::optional<Digest> origins_gains = {};  ///< If the machines of a branch have not compared their origins.
   std::uint32_t judged_for = known_mistakes;  ///< Those that it is free of, or has in `earlier_results`.
   bool awaits_acceptance = false;  ///< Not stored: the judgement has found a reason that run.json lacks.

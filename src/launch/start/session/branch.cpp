@@ -8,6 +8,7 @@
 
 #include "launch/conversion/conversion.hpp"
 #include "launch/conversion/earlier_options.hpp"
+#include "launch/conversion/judgement.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/parting_edit.hpp"
@@ -156,6 +157,9 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
     const Manifest manifest = intact_manifest(folder);
     auto point = std::make_unique<BranchPoint>(folder, manifest, request.from_step);
     if (!request.model_file) point->stored_.set_scripts_gains_apart();  // A file shows them as gains.
+    const Manifest& judged = point->stored_.manifest();
+    point->ambiguous_gains_ = conversion::doubtful_gains(folder, judged, point->model());
+    point->ambiguous_gains_.insert(judged.scripts_gains.begin(), judged.scripts_gains.end());
     point->doubt_ = doubt_about_duration(folder, manifest);
     point->find_last_step(request, members, reservation);
     return point;
@@ -215,6 +219,7 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
   if (const std::string difference = sim::wiring_difference(before, model); !difference.empty()) {
     throw InputError(difference + "; a branch keeps the neurons and the wiring of its origin");
   }
+  refuse_ambiguous_gains(request, model);
   const Step step = origin_.value_or(Origin()).step;
   const auto rescales = [&](const sim::Projection& each) {
     return each.rescaling && each.rescaling->step == step;
@@ -247,6 +252,19 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
   return text;
 }
 
+void BranchPoint::refuse_ambiguous_gains(const Request& request, const sim::Model& model) const {
+  for (const std::size_t at : ambiguous_gains_) {
+    if (!conversion::replaces_gain(model, at, stored_.model().projections[at].gain)) continue;
+    if (sim::load_document(model.file, request.overrides)["projection"][at]["gain"]["script"]) continue;
+    throw InputError(fmt::format(
+        "projection.{}.gain of {} {} for weights that a script set, which a new gain would undo; to "
+        "multiply the present weights, write gain = {{ script = OLD_GAIN, from = 1, to = FACTOR, set = [] "
+        "}}; "
+        "to replace the old gain, write gain = {{ script = 1, from = 1, to = FACTOR }}",
+        at, folder_.string(), stored_.manifest().scripts_gains.contains(at) ? "stands" : "may stand"));
+  }
+}
+
 bool BranchPoint::is_behind(const sim::Model& model) const {
   return std::ranges::any_of(model.projections, [&](const sim::Projection& each) {
     return each.rescaling && each.rescaling->step > origin_.value_or(Origin()).step;
@@ -258,16 +276,17 @@ void BranchPoint::pass_on(Manifest& branch, const sim::Model& model, bool accept
   if (!accepts_earlier_results) refuse_earlier_results(folder_, converted);
   branch.quirks = converted.quirks;
   branch.earlier_results = converted.earlier_results;
-  for (const std::size_t at : converted.scripts_gains) {
-    if (model.projections[at].gain == stored_.model().projections[at].gain) branch.scripts_gains.insert(at);
+  for (const std::size_t at : ambiguous_gains_) {
+    const bool is_scripts = converted.scripts_gains.contains(at) &&
+                            model.projections[at].gain == stored_.model().projections[at].gain;
+    (is_scripts ? branch.scripts_gains : branch.doubtful_gains).insert(at);
   }
   branch.origin = origin_;
   branch.origins_run = manifest_.run;
   if (!origin_) return;
   if (manifest_.has_changes()) {
     branch.origins_log = digest_of_changes_in(folder_, origin_->step);
-    if (const sim::FoundLog log(model_folder(folder_)); origin_->step >= log.end.last_step)
-      require_parting_edit(folder_, {log.files, log.end}, log.end.last_step);
+    require_parting_edit(folder_, origin_->step);
   }
   branch.recordings_unknown_until = converted.recordings_unknown_until;
   const bool has_made_no_step = converted.origin && converted.origin->step == origin_->step;

@@ -43,12 +43,15 @@ class BranchPoint {
 
  private:
   void find_last_step(const Request& request, Rank members, Reservation& reservation);
+  /// A new gain must say what becomes of an old one that stands for a script's weights, or may do so.
+  void refuse_ambiguous_gains(const Request& request, const sim::Model& model) const;
 
   Path folder_;
   Manifest manifest_;
   StoredModel stored_;
   std::optional<Origin> origin_;
   std::string doubt_;  ///< About the duration that the origin passes on.
+  std::set<std::size_t> ambiguous_gains_;
 };
 
 /// See Manifest::origins_place.
