@@ -1,6 +1,6 @@
 # Bug 900: in the library, two replaced machines go on without a new secret
 
-**Found** by the model that mended [bug 822](822-two-replaced-machines-go-on-unasked.md), looking for the same mistake elsewhere. It was seen in the simulation, and not tried with a real application. The program is not affected.
+**Found** by the model that mended [bug 822](822-two-replaced-machines-go-on-unasked.md), looking for the same mistake elsewhere. It was seen in the simulation, and another model then showed it with a real application. The program is not affected.
 
 **How it shows.** An application on three disks goes through the history of 822. `run()` then takes the empty disk in beside the two old ones, and asks for no new secret.
 

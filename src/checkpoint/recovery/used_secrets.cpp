@@ -36,8 +36,8 @@ void refuse_newcomers_among_few(const Context& context, const MarkFile& own, Epo
                  Reduction::max);
   const std::uint64_t disks = most[0] != 0 ? most[0] : context.sites.count(), saved = most[1];
   const bool is_moved_whole = most[2] == 0;
-  const bool stays = context.leads() && progress.stored >= saved &&
-                     (has_mark ? is_moved_whole || !progress.is_copy : has_probe_of(context, marked));
+  const bool stays = context.leads() && progress.stored >= saved && (is_moved_whole || !progress.is_copy) &&
+                     (has_mark || has_probe_of(context, marked));
   const std::uint64_t staying =
       all_reduce(context.communicator, Channel::main, {stays ? 1U : 0U}, Reduction::sum)[0];
   const bool has_newcomers = staying < context.sites.count();

@@ -239,6 +239,53 @@ TEST(NewSecret, IsNotDemandedAfterAPowerLossBetweenTheFirstMarks) {
   EXPECT_GT(splits, 0);
 }
 
+/// Starts two machines, and cuts their power at the first mark. Returns the one that has none, if any.
+std::optional<Machine> cut_between_marks(Scene& scene) {
+  restart_with(scene, 1);
+  while (!has_mark(scene, 0) && !has_mark(scene, 1)) scene.wait(10us);
+  const Machine last = has_mark(scene, 0) ? 1 : 0;
+  const bool is_split = !has_mark(scene, last);
+  switch_all_off(scene);
+  return is_split ? std::optional(last) : std::nullopt;
+}
+
+void advance_on_disks_that_show_copies(Scene& scene) {
+  switch_all_off(scene);
+  scene[0].volume->identity = scene[1].volume->identity = 1;
+  restart_with(scene, 1);
+  scene.advance();
+  switch_all_off(scene);
+}
+
+TEST(NewSecret, IsDemandedForACopyThatHasOnlyTheProbeOfTheLastEpoch) {
+  int splits = 0;
+  Scene::play(2, 1, [&](Scene& scene) {
+    advance_on_disks_that_show_copies(scene);
+    const std::optional<Machine> unmarked = cut_between_marks(scene);
+    if (!unmarked) return;
+    ++splits;
+    scene[*unmarked].volume->identity = 2;
+    restart_with(scene, 1);
+    expect_demand_for_secret(scene);
+  });
+  EXPECT_GT(splits, 0);
+}
+
+TEST(NewSecret, IsNotDemandedOfAWholeCopyAfterAPowerLossBetweenItsFirstMarks) {
+  int demands = 0;
+  Scene::play(2, 1, [&](Scene& scene) {
+    advance_on_disks_that_show_copies(scene);
+    scene[0].volume->identity = scene[1].volume->identity = 2;
+    if (!cut_between_marks(scene)) return;
+    restart_with(scene, 1);
+    while (scene[0].leader().failure.empty() && scene[0].leader().started_in == 0) scene.wait(1ms);
+    if (scene[0].leader().failure.empty()) return;
+    expect_demand_for_secret(scene);
+    ++demands;
+  });
+  SKIP_AS_OPEN_BUG(955, demands, testing::Gt(0));
+}
+
 TEST(NewSecret, IsDemandedOfOneThatDiedInTheRecoveryOfAnothersSuccessor) {
   int splits = 0, starts = 0;
   Scene::play(3, 1, [&](Scene& scene) {
