@@ -1,5 +1,6 @@
 """A machine is replaced, its successor saves and goes down, and the only other disk forgets that."""
 
+import json
 import os
 import shutil
 import socket
@@ -7,7 +8,7 @@ import time
 
 import pytest
 from cluster import Cable, Cluster, kill_all
-from gates import Gates
+from gates import Gates, needs_gates
 from known_bugs import demand, open_bug
 from lab import until
 from test_cut_off_witness import begin, first_step_of, waiting_resume
@@ -156,6 +157,19 @@ def test_machines_that_have_only_lost_their_folders_need_no_new_secret(lab, disk
     saved = lab.status()["last_saved_step"]
     for folder in {cluster.folders[machine] for machine in lost}:
         shutil.rmtree(lab.path / folder)
+    cluster.finish(at_least=saved)
+
+
+@pytest.mark.parametrize(
+    ("disks", "lost"), [("abc", [2]), ("abc", [1]), ("abc", [0]), ("ab", [1]), ("abcd", [2, 3])]
+)
+def test_one_that_has_lost_its_folder_after_a_stop_dismisses_no_rebooted_machines(lab, disks, lost):
+    cluster, runs = begin(lab, disks)
+    cluster.stop(runs)
+    saved = lab.status()["last_saved_step"]
+    reboot(lab, cluster, {*cluster.all} - {*lost})
+    for machine in lost:
+        shutil.rmtree(lab.path / cluster.folders[machine])
     cluster.finish(at_least=saved)
 
 
@@ -386,6 +400,34 @@ def test_successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mar
     cluster.folders[1:] = ["third1", "third2"]
     expect_demand(cluster)
     cluster.renew_secret().resume_until(90)
+
+
+@needs_gates
+@open_bug(951, "a crash while a lost folder is refilled needs a new secret")
+def test_a_crash_while_a_lost_folder_is_refilled_needs_no_new_secret(lab, monkeypatch):
+    cluster = Cluster(lab, 2).run_until(50)
+    shutil.rmtree(lab.path / "disk1")
+    crash_before_marks(cluster, Gates(lab, monkeypatch), "", [])
+    runs = [cluster.resume(machine, "--duration", 90) for machine in cluster.all]
+    statuses = ends(runs)
+    demand(REFUSAL not in runs[0].log, runs[0].log)
+    assert statuses == [0, 0]
+
+
+@open_bug(952, "one disk from a backup that was tried last sets the options")
+def test_one_disk_from_a_backup_that_was_tried_last_sets_no_options(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    backup = Cluster(lab, 3)
+    backup.folders = [f"backup-{folder}" for folder in cluster.folders]
+    for folder in cluster.folders:
+        shutil.copytree(lab.path / folder, lab.path / f"backup-{folder}")
+    cluster.resume_until(80)
+    backup.resume_until(60, "--checkpoint-every", "never")
+    shutil.rmtree(lab.path / "disk2")
+    shutil.copytree(lab.path / "backup-disk2", lab.path / "disk2")
+    cluster.renew_secret().resume_until(90)
+    options = json.loads((lab.path / "run/run.json").read_text())["options"]
+    demand("never" not in options.values(), options)
 
 
 def switch_off_for_a_while(cluster, machine):

@@ -257,8 +257,12 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (dismissal_ != Dismissal::none) return;
   // A machine that has lost its disk, but not its memory, may know that the run has gone on without the
   // sender.
-  if (own_.run == 0 && state.terms && state.run != 0) {
-    if (const Epoch begun = callbacks_.remembered(state.run); begun > state.attended) {
+  if (own_.run == 0 && state.terms && state.run != 0 && callbacks_.remembered) {
+    const auto [begun, age] = callbacks_.remembered(state.run);
+    // Rebooted machines do not count the orderly end that came before their command.
+    const bool is_later_command =
+        state.phase < Phase::running && scheduler_.now() - state.terms->drafted < age;
+    if (begun > state.attended + (is_later_command ? 1 : 0)) {
       own_.run = state.run;
       own_.begun = begun;
       tell(from);

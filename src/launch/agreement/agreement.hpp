@@ -65,8 +65,9 @@ class Agreement final : private Receiver {
     std::function<Duration()> age = {};
     /// With `age`: whether the command names only options that `states` have.
     std::function<bool(const States& states)> changes_nothing = {};
-    /// For a member whose folder names no run: MemberState::begun, as its machine remembers it of that one.
-    std::function<Epoch(std::uint64_t run)> remembered = [](std::uint64_t /*run*/) { return Epoch(); };
+    /// For a member whose folder names no run: MemberState::begun, as its machine remembers it of that one,
+    /// and the age of that memory.
+    std::function<std::pair<Epoch, Duration>(std::uint64_t run)> remembered = {};
   };
 
   /// `transport` has a rank for each machine. The `limits` are for a member that has started its ranks.

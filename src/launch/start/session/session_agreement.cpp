@@ -193,7 +193,8 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     return !newest || disagreement(request_.options, newest->options).empty();
   };
   callbacks.remembered = [this](std::uint64_t run) {
-    return MachineNote(job_.folder, request_.host_options, run).recall(0).begun;
+    const auto memory = MachineNote(job_.folder, request_.host_options, run).recall(0);
+    return std::pair(memory.begun, memory.age.value_or(Duration()));
   };
   return callbacks;
 }
