@@ -1,5 +1,6 @@
 """A file of the model that is damaged while the run goes on is no bad input."""
 
+import contextlib
 import signal
 
 import pytest
@@ -45,16 +46,23 @@ def spoil_model(lab, folder):
     file = lab.path / folder / "model/model.toml"
     whole = file.read_bytes()
     file.write_bytes(whole[:-1] + b"?")
-    return lambda: file.read_bytes() == whole
+
+    def is_mended():
+        with contextlib.suppress(FileNotFoundError):  # while the copy is replaced
+            return file.read_bytes() == whole
+        return False
+
+    return is_mended
 
 
 @pytest.mark.parametrize("killed", [0, 1])
-def test_a_recovery_mends_another_disks_model(lab, killed):
+@pytest.mark.parametrize("harmed", [0, 1])
+def test_a_recovery_mends_each_disks_model(lab, harmed, killed):
     cluster = Cluster(lab, 2)
     runs = cluster.start_endless(4)
-    is_mended = spoil_model(lab, "disk1")
+    is_mended = spoil_model(lab, cluster.folders[harmed])
     send(runs[killed].status()["pids"][-1:], signal.SIGKILL)
-    runs[1].when_logged("getting the model")
+    until(is_mended, "the model to be mended")
     runs[0].when_saved_again()
     runs[1].when_saved_again()
     assert is_mended()
@@ -71,3 +79,36 @@ def test_a_finished_run_has_its_model_on_every_disk(lab, monkeypatch):
         is_mended = spoil_model(lab, "disk1")
     assert [run.end() for run in runs] == [0, 0] and is_mended()
     lab.check()
+
+
+def lose_manifest(lab, folder):
+    for name in ("run.json", "run.json.spare"):
+        (lab.path / folder / name).unlink()
+
+
+@pytest.mark.parametrize("harmed", [0, 1])
+def test_a_recovery_puts_back_each_disks_manifest(lab, harmed):
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(4)
+    file = lab.path / cluster.folders[harmed] / "run.json"
+    whole, pids = file.read_bytes(), runs[1].status()["pids"]
+    lose_manifest(lab, cluster.folders[harmed])
+    send(pids[-1:], signal.SIGKILL)
+    runs[0].when_logged("going on from step")
+    until(file.exists, "run.json to be put back")
+    runs[0].when_saved_again()
+    assert file.read_bytes() == whole
+    cluster.stop(runs)
+    cluster.finish()
+
+
+@needs_gates
+def test_a_finished_run_has_its_manifest_on_every_disk(lab, monkeypatch):
+    cluster = Cluster(lab, 2)
+    with Gates(lab, monkeypatch).closed("write", "disk1/checkpoints/step") as reached:
+        runs = [cluster.run(each) for each in cluster.all]
+        reached()
+        whole = (lab.path / "disk1/run.json").read_bytes()
+        lose_manifest(lab, "disk1")
+    assert [run.end() for run in runs] == [0, 0]
+    assert (lab.path / "disk1/run.json").read_bytes() == whole

@@ -74,7 +74,7 @@ void Monitor::on_start(Step step) {
   has_other_disks_ = job_.witness && job_.witness->last_noted().epoch >= epoch;
   const bool speaks = speaks_for_machine(communicator_.rank(), communicator_.machines(), {});
   if (speaks) job_.note_epochs(epoch, epoch);
-  if (epoch != simulates_in_) check_further_model_copy();
+  if (epoch != simulates_in_) check_terms_on_disk();
   // Only ranks that have joined all others know that theirs is the newest generation, unless they have slept
   // since.
   if (!started_ && speaks && saved_step_in(job_.folder) <= step && !job_.has_gone_on_since(epoch)) {
@@ -89,10 +89,16 @@ void Monitor::on_start(Step step) {
   interval_began_ = Clock::now();
 }
 
-void Monitor::check_further_model_copy() {
-  if (communicator_.rank() == 0 || !speaks_for_folder()) return;
+void Monitor::check_terms_on_disk() {
+  if (!has_other_disks_ || !speaks_for_folder()) return;
   job_.check_folder();
-  disk_watch_.during("read", model_folder(job_.folder), job_.model.on_unreadable_edges);
+  // A script would end if its own machine left.
+  if (communicator_.rank() != 0 || !job_.is_served)
+    disk_watch_.during("read", model_folder(job_.folder), job_.model.on_unreadable_edges);
+  disk_watch_.during("check", manifest_file(job_.folder), [this] {
+    if (!readable_manifest(job_.folder))
+      write_manifest(job_.folder, job_.manifest, *make_guarded_disk(job_.folder, job_.check_folder));
+  });
 }
 
 /// For what one rank can do for all that share its folder.

@@ -50,9 +50,9 @@ class Monitor final : public RunObserver {
   /// Ends the process without a word to the others, if they can do without its failing disk. Safe from any
   /// thread.
   void on_failure(const std::exception& error);
-  /// The other disks' copies of the model must be able to stand in for the first's. A machine whose copy is
-  /// damaged leaves, and fetches it as it comes back.
-  void check_further_model_copy();
+  /// Each of several disks must be able to stand in for the others. A damaged run.json is written anew. A
+  /// machine whose copy of the model is damaged leaves, and fetches it as it comes back.
+  void check_terms_on_disk();
   /// The last call.
   void finish(const Outcome& outcome);
 

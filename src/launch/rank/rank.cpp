@@ -102,7 +102,7 @@ class RankRun {
     if (!result.finished) monitor_.keep_stopping();
     job_.check_folder();
     if (result.finished && communicator_.rank() == 0) check_beside_record(job_.folder, job_.manifest);
-    if (result.finished) monitor_.check_further_model_copy();
+    if (result.finished && communicator_.rank() != 0) monitor_.check_terms_on_disk();
     Report report =
         gather_report(communicator_, job_.model, steered_ ? steered_->options() : job_.manifest.options,
                       {*result_, engine_->stats(), engine_->build_time(), communicator_.traffic(),
