@@ -82,3 +82,36 @@ Another model, which had written none of them, read the changes from `18362e66` 
 | Bug 698's expected failure now demands another count than NEST's. | That is a decision that it is no bug, and not a fix. The new count is exact, and worked out in the test. |
 | The tests of bug 477 did not change in this span. Before it, one that had demanded the bug was turned round. | It keeps its check of the first save, and adds the bound of 30 s. |
 | `test_quotas.py` does not run under sanitizers. | Nor did the file that its test came from. |
+
+## After 0.8.0
+
+Another model, which had written none of them, read the changes from `395cf31c` to `2d298525`. It ran nothing, and restored nothing.
+No fault test's limits or seed changed.
+
+| Looser test, or changed workload | Verdict |
+| --- | --- |
+| `test_slices_stay_where_they_are…` resumes to 240 ms in place of 180 ms, since the fix of bug 811. | It checks more, and saves more often under the quota. But the workload that had failed is no longer run, and no reason is given. |
+| The tests of bugs 794 and 853 moved to `test_branch_twins.py`. | There are many more cases, but they compare only spikes before 90 ms, of 100 ms. The case that silences the first of two twins with equal starts is gone. |
+| Bug 812's expected failure demanded at most three shares on a disk. Its successor demands exactly four. | The old test was wrong: three shares cannot give three copies. So that bug is partly fixed, and partly a weaker promise. |
+| Three calls of `errors_that_differ.txt` must now be refused. | The old test allowed that too. Only their outcomes in NEST are no longer checked. The other 17 must end as in NEST. |
+
+| Sound change | Why it is sound |
+| --- | --- |
+| Three tests reboot a machine before they expect a demand for a new secret. | The manual now spares a machine that has only lost its folder. New cases demand that it keeps the saved step, and that it vouches for no replaced machine. |
+| Snapshots and images keep the inode of `record`. Images also keep their marks' inodes, and have marks of one save. | They would otherwise show as copies, which is the easier case. Files that are copied back have a new test. |
+| The expected failures of bugs 697, 822, 834, 835 and 841 became tests. | Each keeps its case, and demands as much or more. |
+| Bug 840's test feeds the job script other facts. | The fix changes what ranks state. `TellsARanksOwnCutLinksFromThoseOfOthers` checks those views, and the same node must go. |
+| `test_spelled_hosts.py` expects a further holder. | It had demanded bug 857. The set is still exact. |
+| Refusals of `t_spike`, and bug 528's expected failure, now come after `Simulate` or use `model_id`. | Before it, `t_spike` now has NEST's value, which `calls.txt` checks. |
+| `InheritedVotes` calls the function that drops votes. `mpi_cut` and the runaway weight have both cases. | These are the restorations of the section above, and they are right. |
+| `sweep.py` ignores `meetings`. | Those have random ids and epochs, like the other keys that it ignores. |
+| `test_branch_twins.py` does not run under the thread sanitizer. | Nor did the file that its tests came from. |
+
+| Page | Where the manual promises less |
+| --- | --- |
+| `checkpoints.md` | After an eviction, a lost rack can cost saved steps with slices, or once over a quarter is evicted. It calls that a known issue (bug 856). It does not say that a `resume` with a shorter list makes that the full list. |
+| `checkpoints.md` | Disks beside a shared folder need more room. Three disks that are left of four keep a third copy, and need room for it. |
+| `branching.md` | A branch that only adds later stimuli equals a run of its `model/model.toml`, in place of "the resulting file". With twins, a run of the user's own file [can differ](first-twins.md). |
+| `branching.md` | `branch --model` asks for `--set` if two stimuli could be the one that the origin had set. |
+| `python.md` | `from_nest` refuses lengthened learning delays. It also refuses each learning synapse onto a parrot with more than `min_delay`, even if `Connect` gave that delay. |
+| `earlier-releases.md` | Some branches of 0.8.0, and some runs that it continued unasked, are now doubtful. |
