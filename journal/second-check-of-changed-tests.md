@@ -85,7 +85,7 @@ Another model, which had written none of them, read the changes from `18362e66` 
 
 ## After 0.8.0
 
-Another model, which had written none of them, read the changes from `395cf31c` to `2d298525`. It ran nothing, and restored nothing.
+Another model, which had written none of them, read the changes from `395cf31c` to `6cb2b50b`. It ran nothing, and restored nothing.
 No fault test's limits or seed changed.
 
 | Looser test, or changed workload | Verdict |
@@ -94,12 +94,14 @@ No fault test's limits or seed changed.
 | The tests of bugs 794 and 853 moved to `test_branch_twins.py`. | There are many more cases, but they compare only spikes before 90 ms, of 100 ms. The case that silences the first of two twins with equal starts is gone. |
 | Bug 812's expected failure demanded at most three shares on a disk. Its successor demands exactly four. | The old test was wrong: three shares cannot give three copies. So that bug is partly fixed, and partly a weaker promise. |
 | Three calls of `errors_that_differ.txt` must now be refused. | The old test allowed that too. Only their outcomes in NEST are no longer checked. The other 17 must end as in NEST. |
+| The expected failure of bug 833 demanded halved weights from a plain `gain=0.5`. Its successor demands a refusal. | The wrong answer is still ruled out. But the halved weights now need a longer form of the gain. |
 
 | Sound change | Why it is sound |
 | --- | --- |
 | Three tests reboot a machine before they expect a demand for a new secret. | The manual now spares a machine that has only lost its folder. New cases demand that it keeps the saved step, and that it vouches for no replaced machine. |
 | Snapshots and images keep the inode of `record`. Images also keep their marks' inodes, and have marks of one save. | They would otherwise show as copies, which is the easier case. Files that are copied back have a new test. |
 | The expected failures of bugs 697, 822, 834, 835 and 841 became tests. | Each keeps its case, and demands as much or more. |
+| The test of bug 850 has three machines in place of two. That of bug 852 clears one recorder 101 times, in place of 101 recorders. That of bug 851 has further synapses, and resumes first. | Each has the same cause and demands more. Their first forms are no longer run. |
 | Bug 840's test feeds the job script other facts. | The fix changes what ranks state. `TellsARanksOwnCutLinksFromThoseOfOthers` checks those views, and the same node must go. |
 | `test_spelled_hosts.py` expects a further holder. | It had demanded bug 857. The set is still exact. |
 | Refusals of `t_spike`, and bug 528's expected failure, now come after `Simulate` or use `model_id`. | Before it, `t_spike` now has NEST's value, which `calls.txt` checks. |
@@ -115,3 +117,4 @@ No fault test's limits or seed changed.
 | `branching.md` | `branch --model` asks for `--set` if two stimuli could be the one that the origin had set. |
 | `python.md` | `from_nest` refuses lengthened learning delays. It also refuses each learning synapse onto a parrot with more than `min_delay`, even if `Connect` gave that delay. |
 | `earlier-releases.md` | Some branches of 0.8.0, and some runs that it continued unasked, are now doubtful. |
+| `pynest.md` | `branch` refuses some new gains for 0.7.x's branches of scripts. If a run lacks a script's last changes, `weights` refuses static weights, and `reference` goes no further. These had been wrong answers. |
