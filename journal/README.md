@@ -130,6 +130,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [what-status-0-means](what-status-0-means.md) | Every file that decides something has a checksum, and each fact has one source. |
 | [one-folder](one-folder.md) | A folder is one unit: nothing is written through a link, and other machines' folders inside it are taken in. |
 | [one-judgement](one-judgement.md) | One place says which mistakes of earlier releases have touched a stored run. | |
+| [first-twins](first-twins.md) | A branch stores which twin the others' trains follow. | |
+| [refused-writes](refused-writes.md) | A recovery learns of a quota from a refused write. | |
 | [reading-layer](reading-layer.md) | One layer reads all files, and tells a failure from an absence. | |
 | [one-converter](one-converter.md) | One converter knows the earlier releases, and marks results that may be wrong. |
 | [branching](branching.md) | A branch gets its past from its first recovery, which also searches the origin's folder. |
@@ -179,6 +181,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [cliffs](cliffs.md) | A suite of drawn models is compared with a cost model, to find those that are far too slow. | |
 | [freed-memory](freed-memory.md) | Slow intervals on virtual machines came from memory that the run before had freed. | |
 | [real-machines](real-machines.md) | Learning areas ran on real machines, to answer what a rehearsal cannot. | |
+| [cost-of-0.8.1](cost-of-0.8.1.md) | This lists what the fixes of 0.8.1 cost, and what they store. | |
+| [leads-of-0.8.1](leads-of-0.8.1.md) | This lists what the tests of 0.8.1 suspected, and did not show. | |
 | [cost-of-0.8.0](cost-of-0.8.0.md) | This lists what the fixes of 0.8.0 cost in time, room and waiting. | |
 
 ## Testing and building
