@@ -71,7 +71,7 @@ def test_volleys_that_meet_in_a_learning_synapse_are_replayed_in_seconds(lab):
             f'[[stimulus]]\nmodel = "spike_generator"\ntarget = "{name}"\nspike_times = {[time] * 400_000}\n'
         )
     (lab.path / "model.toml").write_text(text)
-    lab.call("run", "model.toml", "--out", "run", "--weights-every", 1000)
+    lab.call("run", "model.toml", "--out", "run", "--weights-every", 1000, "--checkpoint-every", 10)
     digest = lab.report()["weights_digest"]
     lab.call("reference", "model.toml", "--out", "reference", preexec_fn=limit_processor_time)
     assert lab.report("reference")["weights_digest"] == digest
