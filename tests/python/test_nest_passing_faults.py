@@ -47,3 +47,35 @@ def test_a_chief_that_is_killed_with_its_shell_is_replaced_too(tmp_path):
                 os.killpg(os.getpgid(chief), signal.SIGKILL)
                 wait_until(lambda: not machines.processes(0, "crew"))
         assert machines.ends() == [alone(text, tmp_path), SERVED]
+
+
+def with_failing_restarts(call, count):
+    """The program is killed after one trial, and `call` then fails so often. Pauses are only told."""
+    return f"""{NETWORK}
+import errno, tempfile, types
+from spikemux.nest import live, model_files
+live.time = types.SimpleNamespace(sleep=lambda seconds: print("pause of", seconds, file=sys.stderr))
+trial()
+faults, working = [OSError(errno.EIO, "the disk fails") for _ in range({count})], {call}
+def failing(*arguments, **keywords):
+    if faults:
+        raise faults.pop()
+    return working(*arguments, **keywords)
+{call} = failing
+rest()
+trial()
+"""
+
+
+@pytest.mark.parametrize("call", ["tempfile.mkdtemp", "model_files.save_temporary"])
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_write_error_in_a_restart_counts_as_a_failed_try(call, count, tmp_path):
+    with Machines(tmp_path, with_failing_restarts(call, count), 2) as machines:
+        with machines.resting():
+            machines.signal(0, signal.SIGKILL, "serve")
+        ends, errors = machines.ends(), machines.errors(0)
+    assert errors.count("pause of 10\n") == 1
+    if count == 1:
+        assert ends == [alone(NETWORK + "trial()\ntrial()", tmp_path), SERVED]
+    else:
+        assert ends[0][0] != 0 and "RunStopped" in errors and "the disk fails" in errors.splitlines()[-1]

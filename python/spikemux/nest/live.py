@@ -229,16 +229,25 @@ class LiveRun:
                 has_ended = server and not server.is_open
                 if not self._is_in_step:  # It must not go on computing for nobody.
                     self._dismiss()
-                if not (server and isinstance(error, RunStopped)):
-                    raise
-                if not self.is_kept:
-                    error.args = (RESUME_ADVICE.sub("", str(error)),)
-                may_pass = server.was_killed or (crew and not (has_ended and crew.was_stopped))
-                if not may_pass or failures.count(machines := crew.machines if crew else 1) == MOST_RETRIES:
+                machines = crew.machines if crew else 1
+                is_last = failures.count(machines) == MOST_RETRIES
+                if server and isinstance(error, RunStopped):
+                    if not self.is_kept:
+                        error.args = (RESUME_ADVICE.sub("", str(error)),)
+                    may_pass = server.was_killed or (crew and not (has_ended and crew.was_stopped))
+                    if is_last or not may_pass:
+                        raise
+                # One without a number is the script's own, such as the TimeoutError of its alarm.
+                elif failures and not server and isinstance(error, OSError) and error.errno:
+                    if is_last:
+                        raise RunStopped(
+                            f"the simulation cannot start anew after a fault: {error}"
+                        ) from error
+                else:
                     raise
                 failures.append(machines)
                 self._was_lost = self._settings.step > 0
-                if failures.count(machines) > 1 and not server.was_killed:
+                if failures.count(machines) > 1 and not (server and server.was_killed):
                     time.sleep(RETRY_PAUSE_S)
 
     @contextmanager
