@@ -118,3 +118,5 @@ No fault test's limits or seed changed.
 | `python.md` | `from_nest` refuses lengthened learning delays. It also refuses each learning synapse onto a parrot with more than `min_delay`, even if `Connect` gave that delay. |
 | `earlier-releases.md` | Some branches of 0.8.0, and some runs that it continued unasked, are now doubtful. |
 | `pynest.md` | `branch` refuses some new gains for 0.7.x's branches of scripts. If a run lacks a script's last changes, `weights` refuses static weights, and `reference` goes no further. These had been wrong answers. |
+
+After that reading, the run to 180 ms of bug 811 and both `--set` cases of the twins were put back. Nobody else has checked two later changes: the images of bug 780 are of one save, and the replay of volleys has one save.

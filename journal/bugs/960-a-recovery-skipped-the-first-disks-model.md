@@ -8,6 +8,6 @@
 
 **Fix.** On several disks, rank 0 also checks its copy in each epoch, and its machine rejoins to fetch it. That costs it one more reading of the model's files in each epoch.
 
-**Open** for the first machine of a live script, which is left out lest the script end when its machine rejoins. It would have to fetch the model without leaving. That case has no test.
+**Open** for the first machine of a live script, which is left out lest the script end when its machine rejoins. It would have to fetch the model without leaving. `a_recovery_mends_the_model_of_the_scripts_own_machine` in `tests/python/test_nest_log.py` is the expected failure.
 
 **Test.** `test_a_recovery_mends_each_disks_model` in `tests/cli/test_damaged_edges.py`.

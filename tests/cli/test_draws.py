@@ -319,3 +319,12 @@ def test_the_model_of_a_branch_with_a_new_stream_takes_other_draws(lab):
     assert lab.report("0")["record_digest"] != lab.report()["record_digest"]
     assert len({lab.report(folder)["record_digest"] for folder in "012"}) == 1
     assert "no effect" in lab.call("plan", stored, "--set", "stimulus.0.stream=3000", expect=2).stderr
+
+
+@pytest.mark.parametrize("change", ["rate=0", "delay=2"])
+def test_a_branch_that_sets_the_first_twin_keeps_the_others_train(lab, change):
+    lab.call("run", write(lab, poisson_twin("A", 1) + poisson_twin("B", 3), "parrot_neuron"), "--out", "run")
+    for folder, options in ("plain", ()), ("changed", ("--set", f"stimulus.0.{change}")):
+        lab.call("branch", "run", "--out", folder, "--duration", 100, *options)
+    plain, changed = (lab.call("spikes", each, "--population", "B").stdout for each in ("plain", "changed"))
+    assert plain == changed != ""

@@ -68,22 +68,25 @@ def test_whole_checkpoints_leave_the_room_to_go_on_without_them(lab, monkeypatch
     demand(done.returncode == 0, done.stderr)
 
 
-def resume_on_six(lab, monkeypatch, machines, limited, factor, told):
+def resume_on_six(lab, monkeypatch, machines, limited, factor, told, duration=240):
     """A run of so many `machines` goes on with six, of which the last `limited` have a quota."""
     cluster = Cluster(lab, 6)
     run_on(cluster.only(range(machines)), "8checkpoints", 150)
     set_quota(lab, monkeypatch, factor, told, cluster.folders[-limited:])
     cluster.renew_secret()
-    runs = [cluster.resume(each, "--duration", 240) for each in cluster.all]
+    runs = [cluster.resume(each, "--duration", duration) for each in cluster.all]
     return [run.end() for run in runs], "".join(run.log for run in runs)
 
 
 @pytest.mark.parametrize(("told", "machines"), [("user-hard", 2), ("no", 2), ("no", 1)])
-def test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota(lab, monkeypatch, told, machines):
-    ends, logs = resume_on_six(lab, monkeypatch, machines, 4, 0.2, told)
+@pytest.mark.parametrize("duration", [180, 240])
+def test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota(
+    lab, monkeypatch, told, machines, duration
+):
+    ends, logs = resume_on_six(lab, monkeypatch, machines, 4, 0.2, told, duration)
     assert not any(ends), logs
     assert "lack the room to move" in logs
-    lab.call("run", "m.toml", "--out", "whole", "--duration", 240, "--weights-every", "checkpoint")
+    lab.call("run", "m.toml", "--out", "whole", "--duration", duration, "--weights-every", "checkpoint")
     assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
 
 

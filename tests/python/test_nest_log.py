@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 import spikemux
 import spikemux.nest as nest
+from known_bugs import demand, open_bug
 from script_machines import NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import attempt, call, program_path
 from test_nest_live import assert_equals_reference, driven_neuron, no_program_is_left, ranks  # noqa: F401
@@ -135,3 +136,17 @@ def test_a_log_that_loses_its_unsynced_end_in_a_resume_ends_the_run_earlier(tmp_
         wait_until(lambda: run.status().state == "failed")
         call("resume", run.folder)
     assert run.status().last_saved_step == 1100
+
+
+@open_bug(960, "a script's first machine never fetches its damaged model")
+def test_a_recovery_mends_the_model_of_the_scripts_own_machine(tmp_path):
+    with Machines(tmp_path, SCRIPT, 2, "--out", "kept", "--checkpoint-every", "40") as machines:
+        first, second = (own / "kept/run-1" for own in machines.folders)
+        with machines.resting():
+            wait_until(lambda: spikemux.Run(second).status().last_saved_step == 800)
+            model = first / "model/model.toml"
+            whole = model.read_bytes()
+            model.write_bytes(whole + b"#")
+            os.kill(spikemux.Run(second).status().pids[0], signal.SIGKILL)
+        machines.ends()
+    demand(model.read_bytes() == whole)
