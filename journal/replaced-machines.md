@@ -38,7 +38,7 @@ They did end one case that is now open: a replaced machine that still runs meets
 
 ## The rule
 
-A command takes in a new, old or copied folder under an earlier secret only if **at least two disks of the last generation stay, and more than half** (`launch/agreement/rivals`).
+A command takes in a new, old or copied folder under an earlier secret only if **at least two disks of the last generation stay, and more than half** (`base/rivals`).
 The leader of a start checks that. When such a folder joins a running command, the ranks check it with the same code, since no launcher sees all who come.
 
 A command that keeps several disks, but leaves out enough to pass this check, needs a new secret too.

@@ -6,7 +6,7 @@
 
 **Cause.** A shorter list was refused only if it lacked a part of the last checkpoint that *it* knew of.
 
-**Fix.** The two cannot know whether the others went on, but they can know whether those could have (`launch/agreement/rivals`). A start is refused without `--accept-lost-steps` if all of this holds:
+**Fix.** The two cannot know whether the others went on, but they can know whether those could have (`base/rivals`). A start is refused without `--accept-lost-steps` if all of this holds:
 
 - The run has `--evict-after`, and its last command did not end in order.
 - The folders that are here, or copied into one that is, lack a majority of the last generation that they know.

@@ -1,4 +1,4 @@
-#include "launch/agreement/rivals.hpp"
+#include "base/rivals.hpp"
 
 #include <gtest/gtest.h>
 

@@ -14,23 +14,9 @@
 
 #include <vector>
 
-#include "spikemux/bytes.hpp"
-#include "spikemux/machines.hpp"
+#include "base/machine_set.hpp"
 
 namespace spikemux::launch {
-
-/// Positions in --hosts, ascending.
-using MachineSet = std::vector<Machine>;
-
-bool contains(const MachineSet& machines, Machine machine);
-MachineSet all_machines(Machine count);
-MachineSet without(const MachineSet& machines, const MachineSet& left_out);
-
-template <class Holds>
-MachineSet those_of(MachineSet machines, Holds holds) {
-  std::erase_if(machines, [&](Machine machine) { return !holds(machine); });
-  return machines;
-}
 
 struct Generation {
   std::uint64_t number = 0;
@@ -57,10 +43,7 @@ struct History {
   friend bool operator==(const History&, const History&) = default;
 };
 
-/// A set takes a few bytes for each stretch of machines in it. The readers throw FormatError, also for a
-/// machine that is not below `count`.
-void put_machines(ByteWriter& writer, const MachineSet& machines);
-MachineSet get_machines(ByteReader& reader, Machine count);
+/// The reader throws FormatError, also for a machine that is not below `count`.
 void put_history(ByteWriter& writer, const History& history);
 History get_history(ByteReader& reader, Machine count);
 

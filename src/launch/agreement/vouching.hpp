@@ -7,7 +7,7 @@
 // has an epoch that the waiting machine has missed, which dismisses that.
 //
 // A command that has not started its ranks needs no voucher, since it is the operator's word. That ends when
-// it stands still, and it then needs one even to take the terms. Its folders are judged; see rivals.hpp.
+// it stands still, and it then needs one even to take the terms. Its folders are judged; see base/rivals.hpp.
 //
 // Nor does a script's run need one. It ends with its first machine's launcher, so that has been in every
 // epoch, and dismisses a machine that has missed one.

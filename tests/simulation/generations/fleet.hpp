@@ -29,7 +29,7 @@ class Fleet {
 
     // How it ended by itself.
     launch::Dismissal dismissal = launch::Dismissal::none;
-    launch::MachineSet missed_at_start;
+    MachineSet missed_at_start;
   };
 
   /// See MachineNote.
@@ -66,13 +66,13 @@ class Fleet {
   void start(Machine machine);
   void crash(Machine machine);
   /// As if `machines` had saved a step with others that the fleet does not have.
-  void save_with_successors(const launch::MachineSet& machines);
+  void save_with_successors(const MachineSet& machines);
   void cut(const std::vector<Route>& routes);
   /// For good. The ranks do not notice it.
   void cut_unused(const std::vector<Route>& routes) { network_.cut(routes); }
   void heal(const std::vector<Route>& routes);
 
-  std::size_t disks_of(const launch::MachineSet& machines) const;
+  std::size_t disks_of(const MachineSet& machines) const;
   Network& network() { return network_; }
   Node& operator[](Machine machine) { return nodes_[machine]; }
   bool is_alive(Machine machine) const {
@@ -89,8 +89,8 @@ class Fleet {
 
   bool shares_disk(Machine machine, Machine other) const;
   void simulate_ranks();
-  void simulate(const launch::Generation& generation, const launch::MachineSet& awake);
-  void wait_in(const launch::Generation& generation, const launch::MachineSet& awake);
+  void simulate(const launch::Generation& generation, const MachineSet& awake);
+  void wait_in(const launch::Generation& generation, const MachineSet& awake);
   void join(const launch::Generation& generation);
   void begin_epoch(Machine machine, Epoch epoch);
   void save(const launch::Generation& generation);

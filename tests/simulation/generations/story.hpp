@@ -32,15 +32,15 @@ class Story {
   Duration expect(Duration limit, const std::string& what, const std::function<bool()>& has_happened);
   Duration expect_progress(Duration limit, const std::string& after);
   /// Also that exactly the `lost` machines are left out then.
-  Duration expect_eviction(const launch::MachineSet& lost, Duration limit, const std::string& after);
+  Duration expect_eviction(const MachineSet& lost, Duration limit, const std::string& after);
   void pause(Machine machine, Duration time);
   /// Both ways, between `side` and all other machines.
-  std::vector<Route> routes_around(const launch::MachineSet& side) const;
+  std::vector<Route> routes_around(const MachineSet& side) const;
   Fleet::Process& process(Machine machine) { return *fleet_[machine].process; }
 
   Timeline& timeline_;
   Chance& chance_;
-  launch::MachineSet all_;
+  MachineSet all_;
   Duration evict_after_;
   Duration timeout_ = evict_after_ + 5s;
   Fleet fleet_;

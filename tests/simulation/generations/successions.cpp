@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "launch/agreement/rivals.hpp"
+#include "base/rivals.hpp"
 #include "simulation/generations/story.hpp"
 
 namespace spikemux::simulation {

@@ -5,7 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "launch/agreement/rivals.hpp"
+#include "base/rivals.hpp"
+#include "launch/agreement/generation.hpp"
 #include "launch/folder/files/options.hpp"
 #include "launch/folder/files/take_back.hpp"
 #include "spikemux/disk.hpp"

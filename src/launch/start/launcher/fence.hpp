@@ -1,4 +1,4 @@
-// The ranks' part in the rules of agreement/rivals.hpp. They note each generation and epoch in the folder,
+// The ranks' part in the rules of base/rivals.hpp. They note each generation and epoch in the folder,
 // and judge the folders again when a new one joins a running command. No launcher sees all that do so, but
 // the ranks do, since an epoch needs all of them.
 #pragma once

@@ -1,8 +1,8 @@
 // What the Agreement carries without reading it: the state of each member's folder, and the terms of all.
 #pragma once
 
+#include "base/rivals.hpp"
 #include "launch/agreement/member_state.hpp"
-#include "launch/agreement/rivals.hpp"
 #include "launch/folder/checks/parting.hpp"
 #include "spikemux/communicator.hpp"
 

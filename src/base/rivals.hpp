@@ -8,12 +8,13 @@
 #include <set>
 #include <span>
 
+#include "base/machine_set.hpp"
 #include "base/secrets.hpp"
-#include "launch/agreement/generation.hpp"
-#include "spikemux/communicator.hpp"
 #include "spikemux/digest.hpp"
 
-namespace spikemux::launch {
+namespace spikemux {
+
+using Epoch = std::uint64_t;  ///< As in communicator.hpp, which is a layer above.
 
 /// See traces_of_secret().
 using SecretTraces = std::set<Digest>;
@@ -85,4 +86,4 @@ struct Absence {
 
 Absence find_absence(std::span<const Standing> folders);
 
-}  // namespace spikemux::launch
+}  // namespace spikemux

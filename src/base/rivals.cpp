@@ -1,9 +1,9 @@
-#include "launch/agreement/rivals.hpp"
+#include "base/rivals.hpp"
 
 #include <algorithm>
 #include <map>
 
-namespace spikemux::launch {
+namespace spikemux {
 namespace {
 
 template <class Each, class Visit>
@@ -209,4 +209,4 @@ Absence find_absence(std::span<const Standing> folders) {
           .secrets = std::move(secrets)};
 }
 
-}  // namespace spikemux::launch
+}  // namespace spikemux
