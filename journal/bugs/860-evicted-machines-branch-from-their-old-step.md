@@ -6,6 +6,12 @@
 
 **Cause.** Only the standings of the new folder are judged, and not those of the origin. It is bug 520 by way of `branch`.
 
-**Fix.** Open, and not tried. Each member should send the standings of its origin, for `Gathering` to judge.
+**Fix.** Until a branch has begun, each member also sends the standings of its folder of the origin. `Gathering` judges them by the rule of `resume`, and `--accept-lost-steps` overrules it.
+No new secret is asked for, since a branch takes no saved step of its origin back.
 
-**Test.** `tests/cli/test_forgotten_machines.py`, an expected failure.
+A check in `BranchPoint` would have missed a second way. If the others never come, the branch is only set up, and prints a `resume` with a shorter list. So the check is where the terms are drafted, and a `resume` takes the origin's path from `run.json`.
+The user may then fetch the missing folders, as the refusal advises, while the branch still names the old step. That is refused too.
+
+**Cost.** Each member reads its origin's mark and machine files once more. The launchers' messages have changed: protocol 9. After the true loss of a majority, a branch needs the option.
+
+**Test.** The first three of `tests/cli/test_forgotten_machines.py`.

@@ -1,13 +1,18 @@
 """A command must not do without the run's other machines unasked."""
 
-from cluster import Cluster
+import shutil
+
+import pytest
+import test_identity
+from cluster import Cluster, kill_all
 from known_bugs import demand, open_bug
+from lab import ENDLESS, until
 from test_identity import ends
 from test_rivals import EVICT, REFUSAL, evict
 
 
-@open_bug(860, "evicted machines branch from their old step")
-def test_evicted_machines_do_not_branch_from_their_old_step(lab):
+def evict_two_of_five(lab):
+    """They have saved step 30, and the others a later one."""
     cluster = Cluster(lab, 5).run_until(3, "--threads", 1, "--shares", "equal")
     endless = ("--duration", 100_000_000, "--checkpoint-every", 100_000_000)
     runs = [cluster.resume(machine, *endless, *EVICT) for machine in cluster.all]
@@ -15,20 +20,74 @@ def test_evicted_machines_do_not_branch_from_their_old_step(lab):
         run.when(lambda status: status["state"] == "running" and status["done_step"] > 100, "the simulation")
     evict(runs, [0, 1])
     cluster.stop(runs[2:])
+    return cluster
+
+
+def branches_of(cluster):
+    branches = cluster.only(cluster.all)
+    branches.folders = [f"branch{each}" for each in cluster.all]
+    return branches
+
+
+def branch(cluster, *options, machines=None):
+    words = ("--processes", len(cluster.all), *options)
+    return [
+        test_identity.branch(branches_of(cluster), each, cluster.folders[each], *words)
+        for each in machines or cluster.all
+    ]
+
+
+def are_refused(runs, words=REFUSAL):
+    return ends(runs) == [2] * len(runs) and all(words in each.log for each in runs)
+
+
+def test_evicted_machines_do_not_branch_from_their_old_step(lab):
+    cluster = evict_two_of_five(lab)
     two = cluster.only([0, 1])
-
-    def branch(*options):
-        words = ("--processes", 2, "--duration", 20, *options)
-        return [
-            lab.start("branch", two.folders[each], "--out", f"branch{each}", *words, *two.host_options(each))
-            for each in two.all
-        ]
-
-    refused = branch()
-    demand(ends(refused) != [0, 0])
-    assert ends(refused) == [2, 2] and all(REFUSAL in each.log for each in refused)
-    assert ends(branch("--accept-lost-steps")) == [0, 0]
+    refused = branch(two, "--duration", 20)
+    assert are_refused(refused) and f"127.0.0.1:{cluster.ports[4]}" in refused[0].log
+    assert are_refused(branch(two, "--duration", 20, "--resume", "--from-step", 30))
+    assert not [*lab.path.glob("branch*")]
+    assert ends(branch(two, "--duration", 20, "--accept-lost-steps")) == [0, 0]
     assert lab.report("branch0")["first_step"] == 30
+    # Once it has begun, the origin is of no concern.
+    assert ends(branch(two, "--duration", 25, "--resume")) == [0, 0]
+
+
+def test_evicted_machines_do_not_resume_a_branch_that_they_have_only_set_up(lab):
+    cluster = evict_two_of_five(lab)
+    saved = lab.status("disk4")["last_saved_step"]
+    waiting = branch(cluster, *lab.soon("disk4"), machines=[0, 1])
+    until(lambda: all((lab.path / f"branch{each}/machine-{each}.json").exists() for each in (0, 1)))
+    kill_all(waiting)
+    two = branches_of(cluster).only([0, 1])
+    assert are_refused([two.resume(each, "--processes", 2) for each in two.all])
+    for folder in cluster.folders[2:]:
+        shutil.copytree(lab.path / folder, lab.path / "run" / folder)
+    assert are_refused([two.resume(each, "--processes", 2) for each in two.all], f"up to step {saved};")
+    for folder in two.folders:
+        shutil.rmtree(lab.path / folder)
+    assert ends(branch(cluster.only([0, 1]), *lab.soon("disk4"))) == [0, 0]
+    assert lab.report("branch0")["first_step"] == saved
+
+
+@pytest.mark.parametrize("loss", ["none", "folder", "run.json", "machine"])
+def test_a_branch_of_a_crashed_run_that_evicts_can_do_without_one_disk(lab, loss):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, "--evict-after", 100, "--shares", "equal")
+    cluster.stop(runs)
+    runs = [cluster.resume(each, "--checkpoint-every", ENDLESS[1]) for each in cluster.all]
+    saved = lab.status()["last_saved_step"]
+    runs[0].when(lambda s: s["state"] == "running" and s["done_step"] > saved + 100, "the simulation")
+    kill_all(runs)
+    if loss == "folder":
+        shutil.rmtree(lab.path / "disk2")
+    if loss == "run.json":
+        (lab.path / "disk2/run.json").write_text("damaged")
+    staying = cluster.only([0, 1]) if loss == "machine" else cluster
+    assert ends(branch(staying, *lab.soon())) == [0] * len(staying.all)
+    assert lab.report("branch0")["first_step"] == saved
+    lab.check("branch0")
 
 
 @open_bug(862, "a machine that has lost its machine file goes on alone")

@@ -11,7 +11,7 @@
 
 namespace spikemux::group {
 
-inline constexpr std::uint8_t protocol_version = 8;
+inline constexpr std::uint8_t protocol_version = 9;
 
 /// One start of a rank's process. Random, and never 0, which stands for "unknown".
 using Incarnation = std::uint32_t;

@@ -69,6 +69,16 @@ std::vector<Standing> standings_in(const Path& folder, bool evicts, bool has_sec
   return standings;
 }
 
+OriginState survey_origin(const Path& origin, Rank members) try {
+  const std::optional<Manifest> manifest = readable_manifest(origin);
+  const bool evicts = manifest && settings_from(manifest->options).evict_after;
+  return {manifest ? manifest->run : 0, evicts, standings_in(origin, evicts, /*has_secret=*/false)};
+} catch (const Error& error) {
+  if (members == 1) throw;
+  say(fmt::format("{}; judging without {}", error.what(), origin.string()));
+  return {};
+}
+
 Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines, const Manifest& run)
     : folders_(std::move(folders)),
       evicts_(settings_from(run.options).evict_after.has_value()),
@@ -104,26 +114,51 @@ void Gathering::add_reasons_to(Manifest& run) const {
 }
 
 std::string Gathering::refusal(const Path& folder) const {
-  const std::string loss = unaccepted_loss(folder), secret = need_of_secret();
+  const std::string loss = unaccepted_loss(absence_, evicts_, folder), secret = need_of_secret();
   return loss + (loss.empty() || secret.empty() ? "" : ". Besides, ") + secret;
 }
 
-std::string Gathering::unaccepted_loss(const Path& folder) const {
-  if (std::ranges::any_of(folders_, &FolderState::accepts_lost_steps)) return {};
+std::string Gathering::refusal_to_begin(const Manifest& branch, const Path& origin) const {
+  std::vector<Standing> standings;
+  bool evicts = false;
+  for (const FolderState& folder : folders_) {
+    if (folder.origin.run != 0 && folder.origin.run != branch.origins_run) continue;
+    std::ranges::copy(folder.origin.standings, std::back_inserter(standings));
+    evicts |= folder.origin.evicts;
+  }
+  const Step first = branch.origin.value().step;
+  if (const std::string loss = unaccepted_loss(find_absence(standings), evicts, origin); !loss.empty())
+    return fmt::format("step {} may not be the origin's last: {}", first, loss);
+  // The missing folders may have come only after the step was chosen.
+  const auto later = std::ranges::max_element(standings, {}, &Standing::saved);
+  if (!evicts || later == standings.end() || later->saved <= first || accepts_lost_steps()) return {};
+  return fmt::format(
+      "this branch was set up to begin at step {}, but its origin is saved up to step {}; remove the "
+      "branch's "
+      "folder on each machine, and give the branch command again",
+      first, later->saved);
+}
+
+bool Gathering::accepts_lost_steps() const {
+  return std::ranges::any_of(folders_, &FolderState::accepts_lost_steps);
+}
+
+std::string Gathering::unaccepted_loss(const Absence& absence, bool evicts, const Path& folder) const {
+  if (accepts_lost_steps()) return {};
   const std::string advice =
       "keep them in the list, or copy their folders into one that stays; if they are lost, "
       "end their processes and add --accept-lost-steps";
-  if (absence_.have_gone_on)
+  if (absence.have_gone_on)
     return "the run has gone on without the folders that are here, so other machines may have saved later "
            "steps; " +
            advice;
-  if (!evicts_ || !absence_.may_have_gone_on) return {};
+  if (!evicts || !absence.may_have_gone_on) return {};
   const MachineList list(recall_hosts(folder));
-  const bool has_names = list.count() == absence_.listed;
+  const bool has_names = list.count() == absence.listed;
   return fmt::format(
       "the folders of {} are missing. With --evict-after, those machines may have gone on by themselves, and "
       "saved later steps; {}",
-      has_names ? name_machines(absence_.machines, list.machines(list.count())) : "several machines", advice);
+      has_names ? name_machines(absence.machines, list.machines(list.count())) : "several machines", advice);
 }
 
 std::string Gathering::need_of_secret() const {

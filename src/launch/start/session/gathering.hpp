@@ -8,6 +8,8 @@ namespace spikemux::launch {
 /// See FolderState::standings. A failed read ends the list, unless a verdict may rest on what it hides: a run
 /// that evicts needs them all, and one with a secret needs the folder's own.
 std::vector<Standing> standings_in(const Path& folder, bool evicts, bool has_secret);
+/// A folder that cannot be read counts as absent, if other `members` may make up for it.
+OriginState survey_origin(const Path& origin, Rank members);
 
 class Gathering {
  public:
@@ -17,6 +19,8 @@ class Gathering {
   /// What the members' commands lack for going on without the disks that are not here, if anything. It takes
   /// machines' names from the list that `folder` remembers.
   std::string refusal(const Path& folder) const;
+  /// Likewise for beginning `branch`, if absent disks may have saved later steps of its origin.
+  std::string refusal_to_begin(const Manifest& branch, const Path& origin) const;
   const SecretTraces& used_secrets() const { return used_secrets_; }
   /// Those that replaced machines may have, once this command has gone on.
   const SecretTraces& barred_secrets() const { return barred_secrets_; }
@@ -30,7 +34,8 @@ class Gathering {
   bool rests_on_one_disk() const { return absence_.leaves_one_witness; }
 
  private:
-  std::string unaccepted_loss(const Path& folder) const;
+  bool accepts_lost_steps() const;
+  std::string unaccepted_loss(const Absence& absence, bool evicts, const Path& folder) const;
   std::string need_of_secret() const;
 
   std::vector<FolderState> folders_;  // but those of other runs

@@ -75,6 +75,7 @@ class Session {
   std::optional<Ending> own_finish() const;
   std::optional<Ending> start_with_others(Transport& transport, MemberState first);
   FolderState survey_folder();
+  Path origin_to_judge() const;
   MemberState first_state();
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);

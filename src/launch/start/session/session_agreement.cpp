@@ -125,6 +125,7 @@ FolderState Session::survey_folder() {
   if (!group_.secret.empty())
     standings.front().of_machine = MachineNote(job_.folder, request_.host_options, 0).recall_meeting();
   if (!standings.empty()) standing_ = standings.front();
+  const Path origin = origin_to_judge();
   return {.manifest = damage_.empty() ? stored_ : std::nullopt,
           .saved = saved_here_,
           .doubt = doubt_,
@@ -132,7 +133,14 @@ FolderState Session::survey_folder() {
           .accepts_lost_steps = request_.accepts_lost_steps,
           .course = course_,
           .secret = group_.secret,
-          .standings = standings};
+          .standings = standings,
+          .origin = origin.empty() ? OriginState() : survey_origin(origin, group_.members)};
+}
+
+/// Empty unless this is a branch that has not begun. A plain `resume` may begin one that was only set up.
+Path Session::origin_to_judge() const {
+  if (stored_ && (stored_->run != 0 || !stored_->origin)) return {};
+  return request_.origin.value_or(stored_ ? stored_->origin->folder : Path());
 }
 
 MemberState Session::first_state() {
@@ -239,6 +247,10 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
     gathering.add_reasons_to(newest);
     newest.used_secrets = gathering.used_secrets();
     newest.barred_secrets = gathering.barred_secrets();
+  }
+  if (newest.run == 0 && newest.origin) {
+    if (const std::string refusal = gathering.refusal_to_begin(newest, origin_to_judge()); !refusal.empty())
+      throw InputError(refusal);
   }
   Options changes = request_.options;
   if (settings_from(newest.options).processes < group_.members)

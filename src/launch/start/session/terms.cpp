@@ -18,6 +18,17 @@ std::optional<Manifest> get_manifest(ByteReader& reader) {
   return text.empty() ? std::optional<Manifest>() : manifest_from(text);
 }
 
+void put_standings(ByteWriter& writer, const std::vector<Standing>& standings) {
+  writer.varint(standings.size());
+  for (const Standing& standing : standings) standing.put(writer);
+}
+
+std::vector<Standing> get_standings(ByteReader& reader) {
+  std::vector<Standing> standings(reader.count());
+  for (Standing& standing : standings) standing = Standing::get(reader);
+  return standings;
+}
+
 /// By revision of the options, the newest epoch of any folder that has them.
 using LastUses = std::map<std::uint64_t, Epoch>;
 
@@ -84,7 +95,10 @@ Bytes FolderState::encode() const {
   writer.varint(accepts_lost_steps ? 1 : 0);
   course.put(writer);
   put_traces(writer, secret);
-  for (const Standing& standing : standings) standing.put(writer);
+  put_standings(writer, standings);
+  writer.varint(origin.run);
+  writer.varint(origin.evicts ? 1 : 0);
+  put_standings(writer, origin.standings);
   return bytes;
 }
 
@@ -96,7 +110,8 @@ FolderState FolderState::decode(ByteView bytes) {
                      reader.text(),        {reader.text(), reader.get<Step>()},
                      reader.get<Digest>(), reader.varint() != 0,
                      Course::get(reader),  get_traces(reader)};
-  while (!reader.rest().empty()) folder.standings.push_back(Standing::get(reader));
+  folder.standings = get_standings(reader);
+  folder.origin = {reader.varint(), reader.varint() != 0, get_standings(reader)};
   return folder;
 }
 

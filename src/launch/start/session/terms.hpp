@@ -14,6 +14,13 @@ struct Reservation {
   Step through = max_step;
 };
 
+/// What a member's folder of the origin knows, for a branch that has not begun.
+struct OriginState {
+  std::uint64_t run = 0;  ///< 0 if its run.json is lost.
+  bool evicts = false;
+  std::vector<Standing> standings = {};  ///< As in FolderState.
+};
+
 struct FolderState {
   std::optional<Manifest> manifest;  ///< Empty unless the folder has an intact copy of the model.
   std::uint64_t launcher = 0;        ///< See Launchers.
@@ -26,6 +33,7 @@ struct FolderState {
   Course course = {};                    ///< Of a script's run.
   SecretTraces secret = {};              ///< Of the member's command.
   std::vector<Standing> standings = {};  ///< Its own, and those of the leavers' folders in it.
+  OriginState origin = {};
 
   Bytes encode() const;
   static FolderState decode(ByteView bytes);
