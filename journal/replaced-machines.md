@@ -71,6 +71,17 @@ A folder that dies in a recovery has no mark of it, though the others may have o
 A mark exists only once every folder knows that all have noted the meeting. So a folder that could be replaced unasked knows that. And whoever knows it finds the meeting in every other folder that was there, so one lost disk is one absent disk.
 A meeting has a random id, since an epoch's number can be used twice. Each epoch costs one more synced write of `machine-N.json`, and two more small collectives. The file grows by one entry for each epoch of a command.
 
+### Meetings in the library
+
+An application has no launchers, and so had none of this (bugs [900](bugs/900-library-takes-two-replaced-machines-back.md) and [955](bugs/955-library-takes-a-copy-with-a-probe.md)). `run()` now notes each meeting itself, and calls the same `find_absence`.
+
+| Choice | What was wrong with the other one |
+| --- | --- |
+| A note is an empty file beside the mark, with all facts in its name. | A file with content can be damaged or unreadable, which the launchers need further rules for. A probe is removed by the next recovery before that has a mark. |
+| It is written just before the first mark. | At the join, a start that is then refused would change the folder. |
+| Its id comes from the ranks' clocks. | A random one would keep the simulation from replaying a seed. |
+| The launchers keep their own notes. | They need them before any rank runs, and 0.8.1 has stored them there. Only the count is shared. |
+
 ## The same machines
 
 A wiped folder looked like a successor's ([bug 925](bugs/925-lost-folder-needs-a-new-secret.md)). Now each machine notes its last meeting in `/dev/shm`, under its folder's path and its index.

@@ -8,7 +8,8 @@
 
 **The loss is fixed.** Each folder is now asked.
 
-**Open: a needless refusal,** which the fix brought. If all folders are copied, and their first start crashes between its marks, those with a new mark no longer look like copies. Unless they are more than half, `run()` asks for a new secret.
-Nothing in the folders tells this from the case above. The program tells them apart by its meetings, which the library lacks ([bug 900](900-library-takes-two-replaced-machines-back.md)).
+**A needless refusal came with that fix.** If all folders were copied, and their first start crashed between its marks, those with a new mark no longer looked like copies. Unless they were more than half, `run()` asked for a new secret.
 
-**Tests.** `NewSecret.IsDemandedForACopyThatHasOnlyTheProbeOfTheLastEpoch`. The expected failure is `NewSecret.IsNotDemandedOfAWholeCopyAfterAPowerLossBetweenItsFirstMarks`.
+**Second fix.** The library now [notes its meetings](900-library-takes-two-replaced-machines-back.md). A note holds its file's identity, so it shows whether this very folder has joined the epoch, or only its original.
+
+**Tests.** `NewSecret.IsDemandedForACopyThatHasOnlyTheProbeOfTheLastEpoch`, `IsNotDemandedOfAWholeCopyAfterAPowerLossBetweenItsFirstMarks` and `IsNotDemandedAfterPowerLossesAnywhereInTheStartsOfAWholeCopy`.

@@ -13,12 +13,6 @@
 namespace spikemux::checkpoint {
 namespace {
 
-/// A copy by hard links differs only in its folder. 0 if the disk does not tell.
-Digest identity_in_folder(Disk& disk, const Path& file) {
-  const std::uint64_t own = disk.identity(file);
-  return own == 0 ? 0 : checksum(bytes_of(own), disk.identity(file.parent_path()));
-}
-
 Bytes describe(const Mark& mark, const MarkContent& content, Digest identity) {
   Bytes fixed;
   ByteWriter output(fixed);
@@ -179,10 +173,15 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
   return file ? std::optional(file->mark) : std::nullopt;
 }
 
-bool is_copied(Disk& disk, const MarkFile& file) {
-  if (file.content.identity == 0) return false;
-  const Digest found = identity_in_folder(disk, file.path);
-  return found != 0 && found != file.content.identity;
+Digest identity_in_folder(Disk& disk, const Path& file) {
+  const std::uint64_t own = disk.identity(file);
+  return own == 0 ? 0 : checksum(bytes_of(own), disk.identity(file.parent_path()));
+}
+
+bool is_copied(Disk& disk, const Path& file, Digest identity) {
+  if (identity == 0) return false;
+  const Digest found = identity_in_folder(disk, file);
+  return found != 0 && found != identity;
 }
 
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
@@ -199,6 +198,9 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkCo
       // Readers go by the furthest mark, so no power loss may bring back one that a recovery went behind.
       if (old.mark.reached() > mark.reached()) disk.sync_folder(folder);
     }
+  }
+  for (const MeetingNote& note : parse_all<MeetingNote>(before)) {
+    if (note.epoch < mark.epoch) discard(disk, folder / note.name());
   }
 }
 

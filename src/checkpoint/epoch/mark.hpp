@@ -49,10 +49,12 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
 std::optional<MarkFile> furthest_mark_file(Disk& disk, const Path& run_folder,
                                            const std::vector<std::string>& names);
 
-/// Whether the file shows that it is not the one that the run wrote, or lies in another folder.
-bool is_copied(Disk& disk, const MarkFile& file);
+/// Covers the folder too, since a copy by hard links differs only in that. 0 if the disk does not tell.
+Digest identity_in_folder(Disk& disk, const Path& file);
+/// Whether the file is not the one that was written with that identity, or lies in another folder.
+bool is_copied(Disk& disk, const Path& file, Digest identity);
 
-/// Durable on return. Removes the marks that it outdates.
+/// Durable on return. Removes the marks that it outdates, and the notes of earlier meetings.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});
 
 /// The attendance in the newest mark or probe that has one, unchecked. Empty if there is none.

@@ -19,7 +19,7 @@ EpochProgress progress_in_last_epoch(Disk& disk, const Path& run_folder) {
       if (id.epoch >= mark.epoch) stored = std::max(stored, id.step);
     }
   }
-  return {mark.saved, stored, is_copied(disk, file)};
+  return {mark.saved, stored, is_copied(disk, file.path, file.content.identity)};
 }
 
 }  // namespace spikemux

@@ -331,6 +331,7 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   const std::vector<std::uint64_t> highest = all_reduce(
       context.communicator, Channel::main, {recoveries, has_sample_digests ? 0U : 1U}, Reduction::max);
   start.recoveries = highest[0];
+  if (options.demands_new_secret) note_meeting(context);
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},

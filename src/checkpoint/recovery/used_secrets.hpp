@@ -13,4 +13,7 @@ namespace spikemux::checkpoint {
 std::vector<Digest> settle_secrets(const Context& context, const MarkFile& own, Epoch marked,
                                    bool demands_new);
 
+/// Collective. Comes before the epoch's first mark, so that a folder which misses that mark knows of it.
+void note_meeting(const Context& context);
+
 }  // namespace spikemux::checkpoint

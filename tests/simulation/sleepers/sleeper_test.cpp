@@ -3,7 +3,6 @@
 
 #include "exchange/group/plan.hpp"
 #include "simulation/sleepers/scene.hpp"
-#include "support/known_bugs.hpp"
 
 // Killed processes run no destructors.
 extern "C" int __lsan_is_turned_off() { return 1; }  // NOLINT(bugprone-reserved-identifier)
@@ -283,7 +282,7 @@ TEST(NewSecret, IsNotDemandedOfAWholeCopyAfterAPowerLossBetweenItsFirstMarks) {
     expect_demand_for_secret(scene);
     ++demands;
   });
-  SKIP_AS_OPEN_BUG(955, demands, testing::Gt(0));
+  EXPECT_EQ(demands, 0);
 }
 
 TEST(NewSecret, IsDemandedOfOneThatDiedInTheRecoveryOfAnothersSuccessor) {
@@ -315,7 +314,150 @@ TEST(NewSecret, IsDemandedOfOneThatDiedInTheRecoveryOfAnothersSuccessor) {
     }
   });
   ASSERT_GT(splits, 0);
-  SKIP_AS_OPEN_BUG(900, starts, testing::Gt(0));
+  EXPECT_EQ(starts, 0);
+}
+
+Inode& record_of(Scene& scene, Machine machine) {
+  return *scene[machine].volume->find(Path(run_folder) / "record");
+}
+
+/// The durable marks and notes of meetings of the machines' epochs.
+std::vector<std::string> traces_of_start(Scene& scene) {
+  std::vector<std::string> names;
+  for (Machine machine = 0; machine < scene.machines().count(); ++machine) {
+    const Epoch epoch = scene[machine].leader().epoch;
+    if (epoch == 0 || !scene[machine].volume->find(Path(run_folder) / "record")) continue;
+    for (const auto& [name, inode] : record_of(scene, machine).durable_entries) {
+      const auto note = checkpoint::MeetingNote::parse(name);
+      const auto mark = checkpoint::Mark::parse(name);
+      if ((note && note->epoch == epoch) || (mark && mark->epoch == epoch)) names.push_back(name);
+    }
+  }
+  return names;
+}
+
+/// Cuts the power of a start once its traces have changed so often. Each machine changes them three times.
+void cut_after(Scene& scene, unsigned changes) {
+  for (; changes > 0; --changes) {
+    const std::vector<std::string> before = traces_of_start(scene);
+    while (traces_of_start(scene) == before) scene.wait(10us);
+  }
+  switch_all_off(scene);
+}
+
+/// Whether the start that is under way gets through its recovery.
+bool is_admitted(Scene& scene) {
+  const Process& leader = scene[0].leader();
+  while (leader.failure.empty() && leader.started_in == 0) scene.wait(1ms);
+  if (leader.started_in == 0) {
+    EXPECT_THAT(leader.failure, HasSubstr("needs a new secret"));
+  }
+  return leader.started_in != 0;
+}
+
+TEST(NewSecret, IsNotDemandedAfterPowerLossesAnywhereInTheStartsOfAWholeCopy) {
+  for (unsigned changes = 1; changes < 6; ++changes) {
+    Scene::play(2, 1, [changes](Scene& scene) {
+      advance_on_disks_that_show_copies(scene);
+      scene[0].volume->identity = scene[1].volume->identity = 2;
+      for (const unsigned each : {changes, 5U, changes}) {
+        restart_with(scene, 1);
+        cut_after(scene, each);
+      }
+      restart_with(scene, 1);
+      EXPECT_TRUE(is_admitted(scene));
+      for (const Machine machine : {0, 1}) {
+        const auto is_note = [](const auto& entry) { return entry.first.starts_with("meeting"); };
+        EXPECT_EQ(std::ranges::count_if(record_of(scene, machine).entries, is_note), 1);
+      }
+    });
+  }
+}
+
+TEST(NewSecret, IsNotDemandedForALostDiskOfThreeAfterAPowerLossAnywhereInAStart) {
+  for (unsigned changes = 1; changes < 9; ++changes) {
+    Scene::play(3, 1, [changes](Scene& scene) {
+      for (const Machine lost : {0, 1, 2}) {
+        restart_with(scene, 1);
+        cut_after(scene, changes);
+        restart_with(scene, 1, {lost});
+        ASSERT_TRUE(is_admitted(scene));
+      }
+    });
+  }
+}
+
+TEST(NewSecret, IsDemandedOfSuccessorsOrElseOfTheReplacedWhereverAStartBrokeOff) {
+  int successions = 0;
+  for (unsigned changes = 1; changes < 9; ++changes) {
+    Scene::play(3, 1, [&](Scene& scene) {
+      restart_with(scene, 1);
+      scene.advance();
+      switch_all_off(scene);
+      const Volume first = scene[2].volume->clone();
+      restart_with(scene, 1, {2});
+      cut_after(scene, changes);
+      const Volume second = scene[1].volume->clone();
+      restart_with(scene, 1, {1});
+      if (!is_admitted(scene)) return;
+      ++successions;
+      switch_all_off(scene);
+      *scene[1].volume = second;
+      *scene[2].volume = first;
+      restart_with(scene, 1, {0});
+      EXPECT_FALSE(is_admitted(scene));
+    });
+  }
+  EXPECT_GT(successions, 0);
+}
+
+TEST(NewSecret, IsUsedUpBySuccessorsThoughTheDiskThatStaysHasNoMarkWithIt) {
+  int splits = 0;
+  Scene::play(3, 1, [&](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    restart_with(scene, 2, {1, 2});
+    while (!has_mark(scene, 1) && !has_mark(scene, 2)) scene.wait(10us);
+    if (has_mark(scene, 0)) return;
+    ++splits;
+    restart_with(scene, 2, {1, 2});
+    ASSERT_FALSE(is_admitted(scene));
+    restart_with(scene, 3);
+    EXPECT_TRUE(is_admitted(scene));
+  });
+  EXPECT_GT(splits, 0);
+}
+
+TEST(NewSecret, IsDemandedBesideADiskWhoseMarkIsLost) {
+  Scene::play(2, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    for (const Path& file : scene[0].volume->files_in(Path(run_folder) / "record")) {
+      if (checkpoint::Mark::parse(file.filename().native())) scene[0].volume->remove(file);
+    }
+    restart_with(scene, 1, {1});
+    expect_demand_for_secret(scene);
+  });
+}
+
+TEST(NewSecret, IsNotDemandedAfterAPowerLossBetweenTheMarksOfAReleaseThatNotedNoMeetings) {
+  Scene::play(2, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    restart_with(scene, 1);
+    while (!has_mark(scene, 0) && !has_mark(scene, 1)) scene.wait(10us);
+    for (const Machine machine : {0, 1})
+      scene[machine].volume->find(Path(run_folder) / "checkpoints")->sync();  // as that did for its probe
+    switch_all_off(scene);
+    for (const Machine machine : {0, 1}) {
+      for (const Path& file : scene[machine].volume->files_in(Path(run_folder) / "record")) {
+        if (file.extension() == ".joined") scene[machine].volume->remove(file);
+      }
+    }
+    restart_with(scene, 1);
+    EXPECT_TRUE(is_admitted(scene));
+  });
 }
 
 /// Of two machines, one comes back empty. Nothing shows that the other was replaced, so it takes part.
