@@ -333,7 +333,8 @@ void IntervalLoop::add_state(SaveJob& job) {
     forms_->on_estimate(simulation_.replayer()->replay_time());
     form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base(), brief_bytes_);
     job.base = forms_->base();
-    saver_->set_outlasts_quota(forms_->could_choose_less());
+    job.weights = forms_->optional_weights();
+    if (job.weights) saver_->outlast_quota();
   }
   if (form_ != Form::whole && !job.ends_run) tell_of_lack_of_room();
   checkpoint_step_ = step_;
@@ -356,7 +357,7 @@ void IntervalLoop::add_state(SaveJob& job) {
     job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
     job.part->hold_in(room);
     log_->save(*simulation_.replayer(), 0, *job.part);
-    brief_bytes_ = job.part->item_bytes();
+    brief_bytes_ = job.part->expected_bytes();
   }
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();

@@ -1,4 +1,4 @@
-// Where each source's item lies in a part, in about 7 stored bytes an item.
+// Where each source's item lies in a part.
 #pragma once
 
 #include <vector>
@@ -13,6 +13,8 @@ struct ItemEntry {
   std::uint64_t offset = 0;
   std::uint32_t checksum = 0;
 };
+
+inline constexpr std::uint64_t usual_bytes_per_entry = 7;
 
 inline std::uint32_t item_checksum(SourceId id, ByteView item) {
   return static_cast<std::uint32_t>(checksum(item, id));

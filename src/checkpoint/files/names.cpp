@@ -61,7 +61,9 @@ std::optional<Epoch> writer_of_unfinished(std::string_view name, const Checkpoin
   const auto [rank, epoch] = numbers_in<2>(name);
   const std::string part = PartName{narrow(rank), name.starts_with("copy")}.name();
   if (name == part + writer_tag(epoch)) return epoch;
-  const bool is_scratch = name == fmt::format("base{}", rank) || name == fmt::format("brief{}", rank);
+  const bool is_scratch = std::ranges::any_of(
+      std::array{"base", "brief", "room"},
+      [&, number = rank](const char* purpose) { return name == fmt::format("{}{}", purpose, number); });
   return name == part || is_scratch ? std::optional(id.epoch) : std::nullopt;
 }
 

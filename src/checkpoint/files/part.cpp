@@ -57,6 +57,12 @@ void PartWriter::add(SourceId id, ByteView item) {
   batch->taken.store(false, std::memory_order_release);
 }
 
+std::uint64_t PartWriter::expected_bytes() const {
+  std::uint64_t bytes = end_ + index_.size() * usual_bytes_per_entry;
+  for (const ItemBatch& batch : batches_) bytes += batch.bytes.size();
+  return bytes;
+}
+
 ItemEntry& PartWriter::claim_entry(SourceId id) {
   if (id >= placement_.sources() || placement_.rank_of(id) != rank_) {
     throw UsageError(fmt::format("rank {} saves an item for source {}, which is not its own", rank_, id));

@@ -61,6 +61,8 @@ class PartWriter final : public ItemWriter {
   std::optional<Step> anchor() const { return anchor_; }
   const Chain& chain() const { return chain_; }
   std::uint64_t item_bytes() const { return end_; }  ///< But for the last batches.
+  /// After the last add(): about the size of the sealed file, without a tail.
+  std::uint64_t expected_bytes() const;
   NewFile& output() { return output_; }
 
  private:

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/epoch/held_room.hpp"
+#include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/second_sites.hpp"
+#include "checkpoint/epoch/site_pairs.hpp"
 #include "checkpoint/recovery/part_transfer.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "exchange/group/member.hpp"
@@ -18,84 +22,85 @@ namespace {
 enum class Way { home, elsewhere };
 
 struct CopyPlan {
-  /// By link, and then in the order of its lone parts: how many places after its supplier a part of other
-  /// ranks is copied.
-  std::vector<std::vector<Machine>> distances;
+  std::vector<std::vector<Transfer>> transfers;  ///< By link, one for each of its lone parts.
   /// Some disk has no room for the copies beside the replay's scratch files.
   bool waits_for_replay = false;
+  std::uint64_t held_bytes = 0;  ///< The room that this site keeps from the copies.
 };
 
 bool has_same_ranks(const Context& context, const Link& link) {
   return link.id.parts == context.communicator.size();
 }
 
-std::vector<Transfer> plan_transfers(const Context& context, const Link& link, std::span<const LonePart> lone,
-                                     std::span<const Machine> distances, Way way) {
-  const Machines& sites = context.sites;
-  std::vector<Transfer> transfers;
-  for (std::size_t nth = 0; nth < lone.size(); ++nth) {
-    const auto [part, from] = lone[nth];
-    const bool goes_home = has_same_ranks(context, link) && sites.of(part) != sites.of(from);
-    if (goes_home != (way == Way::home)) continue;
-    const Rank elsewhere = has_same_ranks(context, link) ? context.ring.holder_for(part, Spacing::opposite)
-                                                         : rank_at(sites, from, distances[nth]);
-    transfers.push_back({part, from, goes_home ? part : elsewhere});
-  }
-  return transfers;
+bool belongs_at_home(const Context& context, const Link& link, LonePart lone) {
+  return has_same_ranks(context, link) && context.sites.of(lone.part) != context.sites.of(lone.supplier);
 }
 
-/// Collective. The parts of today's ranks go where a save would put them, and the others where there is room.
-/// The `full` sites have none, whatever their disks say.
+bool is_on_any(const Context& context, Rank rank, std::span<const Machine> sites) {
+  return std::ranges::count(sites, context.sites.of(rank)) > 0;
+}
+
+/// Where a save would put the missing file.
+std::optional<Rank> usual_holder(const Context& context, const Link& link, LonePart lone) {
+  if (!has_same_ranks(context, link)) return {};
+  return belongs_at_home(context, link, lone) ? lone.part
+                                              : context.ring.holder_for(lone.part, Spacing::opposite);
+}
+
+/// Collective, on several sites. The parts of today's ranks go where a save would put them, and the others
+/// where there is room. The `full` sites have none, whatever their disks say.
 CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
                      std::span<const Machine> full) {
   const Machine sites = context.sites.count();
-  CopyPlan plan;
-  auto& distances = plan.distances;
-  std::vector<std::size_t> of_other_ranks;
-  std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each such file
-  for (std::size_t nth = 0; nth < links.size(); ++nth) {
-    distances.emplace_back(links[nth].lone.size());
-    if (sites == 1 || has_same_ranks(context, chain.links[nth])) continue;
-    of_other_ranks.push_back(nth);
-    for (const auto [part, supplier] : links[nth].lone)
-      bytes.push_back(supplier == context.rank() ? supplied_bytes(context.disk, links[nth], part) : 0);
+  CopyPlan plan{std::vector<std::vector<Transfer>>(links.size())};
+  std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each lone part
+  for (const PartSurvey& parts : links) {
+    for (const auto [part, supplier] : parts.lone)
+      bytes.push_back(supplier == context.rank() ? supplied_bytes(context.disk, parts, part) : 0);
   }
   if (bytes.size() == sites) return plan;
 
-  if (context.leads() && std::ranges::count(full, context.site()) == 0)
+  if (context.leads() && !is_on_any(context, context.rank(), full))
     bytes[context.site()] = context.disk.free_bytes(context.folder);
   bytes = all_reduce(context.communicator, checkpoint_channel, bytes, Reduction::max);
   SecondSites second_sites{std::span(bytes).first(sites)};
   std::size_t next = sites;
-  for (const std::size_t nth : of_other_ranks) {
-    for (std::size_t i = 0; i < distances[nth].size(); ++i)
-      distances[nth][i] =
-          second_sites.choose_distance(context.sites.of(links[nth].lone[i].supplier), bytes[next++]);
+  std::uint64_t arriving = 0;
+  bool is_usual = true;
+  for (std::size_t nth = 0; nth < links.size(); ++nth) {
+    for (const LonePart lone : links[nth].lone) {
+      const std::uint64_t size = bytes[next++];
+      std::optional<Rank> to = usual_holder(context, chain.links[nth], lone);
+      if (!to || is_on_any(context, *to, full)) {
+        const Machine distance = second_sites.choose_distance(context.sites.of(lone.supplier), size);
+        to = rank_at(context.sites, lone.supplier, distance);
+        is_usual = false;
+      }
+      plan.transfers[nth].push_back({lone.part, lone.supplier, *to});
+      if (context.sites.of(*to) == context.site()) arriving += size;
+    }
   }
   // A replay holds two links at a time. The third allows for uneven shares.
   const Link& most_split =
       *std::ranges::max_element(chain.links, {}, [](const Link& link) { return link.id.parts; });
   const std::uint64_t link_bytes = std::ranges::max(std::span(bytes).subspan(sites)) * most_split.id.parts;
-  plan.waits_for_replay = second_sites.least_room() < 3 * link_bytes / sites;
+  const std::uint64_t scratch_bytes = 3 * link_bytes / sites;
+  plan.waits_for_replay = !is_usual && second_sites.least_room() < scratch_bytes;
+  // A disk that is known to be tight needs all of its room.
+  const std::uint64_t wanted = working_room(arriving);
+  if (arriving + scratch_bytes + 2 * wanted <= bytes[context.site()]) plan.held_bytes = wanted;
   return plan;
-}
-
-void mend_link(const Context& context, const Link& link, PartSurvey& parts,
-               std::span<const Machine> distances, Way way) {
-  if (context.sites.count() > 1) {
-    transfer_parts(context, link, parts, plan_transfers(context, link, parts.lone, distances, way));
-  } else if (way == Way::elsewhere) {
-    for (const auto [part, supplier] : parts.lone) {
-      if (supplier == context.rank()) keep_anchor_twice(context, link.id, part, link.kind());
-    }
-  }
 }
 
 /// The jobs that go on side by side. An error of one ends the others, which may be waiting for peers.
 class Mending {
  public:
   Mending(const Context& context, const Chain& chain, std::span<const PartSurvey> links)
-      : context_(context), chain_(chain), links_(links), mended_links_(links.begin(), links.end()) {}
+      : context_(context),
+        chain_(chain),
+        links_(links),
+        mended_links_(links.begin(), links.end()),
+        has_come_home_(links.size()) {}
 
   std::vector<PartSurvey> run(const std::function<void(const LinkFiles&)>& replay) {
     Scheduler& scheduler = context_.communicator.scheduler();
@@ -106,6 +111,7 @@ class Mending {
     end_of_replay_->notify();
     tasks = {};
     rethrow_error();
+    room_.end();
     return std::move(mended_links_);
   }
 
@@ -129,43 +135,77 @@ class Mending {
 
   void copy_files() {
     context_.communicator.barrier(checkpoint_channel);  // every folder now has a mark
-    CopyPlan plan = plan_copies(context_, chain_, links_, full_);
-    for (const Way way : {Way::home, Way::elsewhere}) {
-      if (way == Way::elsewhere && plan.waits_for_replay) await_replay();
-      for (std::size_t nth = 0; nth < links_.size(); ++nth) {
-        if (way == Way::elsewhere && context_.sites.count() > 1 &&
-            !has_same_ranks(context_, chain_.links[nth])) {
-          copy_where_room_is(nth, plan);
-        } else {
-          mend_link(context_, chain_.links[nth], mended_links_[nth], plan.distances[nth], way);
-        }
-        ++mended_;
-        news_->notify();
+    if (context_.sites.count() == 1) return copy_on_one_site();
+    make_plan();
+    for (std::size_t nth = 0; nth < links_.size(); ++nth) {
+      copy_where_room_is(nth, Way::home);
+      has_come_home_[nth] = !has_parts_away(nth, mended_links_[nth]);
+      ++mended_;
+      news_->notify();
+    }
+    for (std::size_t nth = 0; nth < links_.size(); ++nth) copy_where_room_is(nth, Way::elsewhere);
+  }
+
+  void copy_on_one_site() {
+    for (std::size_t nth = 0; nth < links_.size(); ++nth) {
+      const Link& link = chain_.links[nth];
+      for (const auto [part, supplier] : links_[nth].lone) {
+        if (supplier == context_.rank()) keep_anchor_twice(context_, link.id, part, link.kind());
       }
     }
   }
 
+  /// Copies that only just fit into a quota would leave no room to save, so some is held while they arrive.
+  void make_plan() {
+    for (;;) {
+      if (is_on_any(context_, context_.rank(), full_)) room_.release();
+      plan_ = plan_copies(context_, chain_, mended_links_, full_);
+      if (std::ranges::all_of(plan_.transfers, &std::vector<Transfer>::empty)) return;
+      Refusals refusals;
+      if (context_.leads()) refusals.attempt([&] { room_.take(plan_.held_bytes); });
+      const std::vector<Machine> found = refusals.sites(context_, checkpoint_channel);
+      if (found.empty()) return;
+      full_.insert(full_.end(), found.begin(), found.end());
+    }
+  }
+
   /// What a quota refuses goes to another site, until only those are left that have refused.
-  void copy_where_room_is(std::size_t nth, CopyPlan& plan) {
+  void copy_where_room_is(std::size_t nth, Way way) {
     const Link& link = chain_.links[nth];
     PartSurvey& parts = mended_links_[nth];
-    const auto is_to_full_site = [&](const Transfer& each) {
-      return std::ranges::count(full_, context_.sites.of(each.to)) > 0;
+    const auto is_to_full_site = [&](const Transfer& each) { return is_on_any(context_, each.to, full_); };
+    const auto has_to_wait = [&](const Transfer& each) {
+      const bool goes_home = each.to == each.part && has_same_ranks(context_, link);
+      return way == Way::home && (!goes_home || is_to_full_site(each));
     };
     for (;;) {
-      const auto transfers = plan_transfers(context_, link, parts.lone, plan.distances[nth], Way::elsewhere);
+      std::vector<Transfer> transfers = plan_.transfers[nth];
+      std::erase_if(transfers, has_to_wait);
+      if (transfers.empty()) return;
+      if (way == Way::elsewhere && plan_.waits_for_replay) await_replay();
+      std::vector<Machine> found;
       if (std::ranges::any_of(transfers, is_to_full_site)) {
+        room_.release();  // The copies come before the next save.
+        context_.communicator.barrier(checkpoint_channel);
         transfer_parts(context_, link, parts, transfers);
-        break;
+      } else {
+        found = offer_parts(context_, link, parts, transfers);
       }
-      const std::vector<Machine> found = offer_parts(context_, link, parts, transfers);
-      if (found.empty()) break;
+      for (const Transfer& done : transfers) {
+        if (is_on_any(context_, done.to, found)) continue;
+        const auto is_done = [&](const auto& each) { return each.part == done.part; };
+        std::erase_if(parts.lone, is_done);
+        std::erase_if(plan_.transfers[nth], is_done);
+      }
+      if (found.empty()) return;
       full_.insert(full_.end(), found.begin(), found.end());
-      std::erase_if(parts.lone,
-                    [&](LonePart each) { return parts.places[each.part].sites.all().size() > 1; });
-      plan = plan_copies(context_, chain_, mended_links_, full_);
+      make_plan();
     }
-    parts.lone.clear();
+  }
+
+  bool has_parts_away(std::size_t nth, const PartSurvey& parts) const {
+    return std::ranges::any_of(
+        parts.lone, [&](LonePart each) { return belongs_at_home(context_, chain_.links[nth], each); });
   }
 
   void await_replay() {
@@ -186,8 +226,11 @@ class Mending {
     PartSurvey parts = links_[nth];
     // A peer that goes on into a call of the application's could shut out the task that sends the file.
     if (!parts.can_come_home || context_.communicator.impl().member.can_be_shut_out()) return parts;
-    if (!parts.own) {
+    if (has_parts_away(nth, parts)) {
       for (; mended_ <= nth; news_->wait(std::chrono::hours(1))) rethrow_error();
+      if (!has_come_home_[nth]) return parts;
+    }
+    if (!parts.own) {
       const Link& link = chain_.links[nth];
       parts.own = context_.folder_of(link.id, link.kind()) / PartName{context_.rank()}.name();
     }
@@ -200,6 +243,9 @@ class Mending {
   std::span<const PartSurvey> links_;
   std::vector<PartSurvey> mended_links_;  // the copying task's
   std::vector<Machine> full_;             // likewise
+  CopyPlan plan_;                         // likewise
+  HeldRoom room_{context_};               // likewise
+  std::deque<bool> has_come_home_;        // by link, for the first `mended_`
   std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
   std::atomic<std::size_t> mended_ = 0;
   std::unique_ptr<Signal> end_of_replay_ = context_.communicator.scheduler().make_signal();

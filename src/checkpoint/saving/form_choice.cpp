@@ -141,6 +141,7 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   count_ = has_own_anchor && !leaves_chain ? count_for(votes, ends_run) : slice_count;
   width_ = count_ == slice_count ? slice_count : sizes_.width_of(slices_from(stored_.next_slice(), count_));
   kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
+  is_first_whole_ = count_ == slice_count && (kept_wholes_ == 0 || !has_own_anchor);
   kept_wholes_ = count_ == slice_count ? std::min(kept_wholes_ + 1, 2) : 0;
   kept_slices_ = slices_in(stored_, sizes_) + (count_ == slice_count ? 0 : width_);
   if (count_ == slice_count) {
@@ -158,6 +159,11 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   }
   if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
   return count_ == slice_count ? Form::whole : Form::brief;
+}
+
+std::optional<StoredWeights> FormChoice::optional_weights() const {
+  if (!heeds_room() || count_ == 0 || has_met_quota_) return {};
+  return StoredWeights{replayable_bytes_, is_first_whole_};
 }
 
 void FormChoice::on_link_stored(Duration time) {

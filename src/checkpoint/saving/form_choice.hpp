@@ -4,6 +4,7 @@
 
 #include "checkpoint/epoch/context.hpp"
 #include "checkpoint/saving/cadence.hpp"
+#include "checkpoint/saving/room_to_go_on.hpp"
 #include "checkpoint/saving/slice_sizes.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
@@ -31,8 +32,8 @@ class FormChoice {
 
   /// Collective, before anything is saved. Whether a quota has refused a save becomes known to all.
   void agree_on_quota(bool& has_met_quota);
-  /// Whether it would have chosen less, had it known of less room.
-  bool could_choose_less() const { return heeds_room() && count_ > 0 && !has_met_quota_; }
+  /// Those of the chosen checkpoint, if it would have chosen less had it known of less room.
+  std::optional<StoredWeights> optional_weights() const;
 
   /// What an interval took.
   void on_simulated(Duration time) { simulated_ += time; }
@@ -117,6 +118,7 @@ class FormChoice {
   int kept_wholes_;     // of those, since the last brief one
   double kept_slices_;  // in their links
   bool has_met_quota_ = false;
+  bool is_first_whole_ = false;  // the chosen one
   std::uint64_t lacking_bytes_ = 0;
   int count_ = 0;     // of the chosen slices
   double width_ = 0;  // likewise

@@ -173,7 +173,7 @@ void Saver::pack_jobs() {
     SaveJob job = pop(jobs_);
     if (job.step > packed_step_) add_to_backlog(job);
     if (!job.part && !job.ends_run) continue;
-    Commit commit{std::move(job), packed_counts_};
+    Commit commit{std::move(job), packed_counts_, std::exchange(packed_bytes_, 0)};
     commit.counts.add({.totals = commit.job.totals});
     update([&] { commits_.push_back(std::move(commit)); });
   }
@@ -187,6 +187,7 @@ void Saver::add_to_backlog(SaveJob& job) {
   const std::size_t spike_bytes = spikes.size();
   job.samples.add(std::move(spikes));
   const auto entries = std::make_shared<const PackedEntries>(std::move(job.samples));
+  packed_bytes_ += entries->bytes;
   update([&] {
     backlog_.push_back({job.step, entries});
     backlog_bytes_ += spike_bytes;
@@ -248,6 +249,7 @@ void Saver::commit(Commit commit) {
       return (tail = backlog_through(job.step, max_tail_bytes)).bytes < max_tail_bytes;
     };
     if (!await(committer, has_short_tail)) return;
+    room_.hold(job.weights, job.part->expected_bytes(), is_brief, commit.record_bytes);
     const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : ChunkWindow::with_slices;
     Copying copying{job.ends_run ? ChunkWindow::full_speed : beside};
     if (job.link) {
@@ -290,6 +292,7 @@ void Saver::commit(Commit commit) {
   for (SegmentList& list : lists) list.set({first_step_, collected}, context_.epoch);
 
   const Counts counts = sum_over_processes(context_, commit.counts);
+  room_.on_stored(job.ends_run);
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
   declare_saved(context_, mark, std::move(lists), holders);
