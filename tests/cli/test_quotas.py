@@ -95,25 +95,22 @@ def test_slices_move_past_the_one_machine_whose_quota_refuses_them(lab, monkeypa
     assert not any(ends) and "lack the room to move" not in logs, logs
 
 
-@pytest.mark.parametrize(
-    "factor", [0.04, pytest.param(0.05, marks=open_bug(920, "a link takes the room of the next checkpoints"))]
-)
+@pytest.mark.parametrize("factor", [0.04, 0.05])
 def test_a_run_goes_on_whether_or_not_its_last_slices_just_fit(lab, monkeypatch, factor):
     ends, logs = resume_on_six(lab, monkeypatch, 2, 4, factor, "no")
-    assert not any(ends) or "quota exceeded" in logs
-    demand(not any(ends), logs)
+    assert not any(ends), logs
 
 
-@open_bug(961, "only slices of another number of processes go past a quota that is not told")
-def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch):
+@pytest.mark.parametrize("told", ["no", "user-hard"])
+def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch, told):
     cluster = Cluster(lab, 4)
     run_on(cluster, "8checkpoints", 150)
     shutil.rmtree(lab.path / "disk2")
-    set_quota(lab, monkeypatch, 0.3, "no", ["disk2"])
+    set_quota(lab, monkeypatch, 0.3, told, ["disk2"])
     runs = [cluster.resume(each, "--duration", 240) for each in cluster.all]
-    ends = [run.end() for run in runs]
-    assert not any(ends) or "quota exceeded" in runs[2].log
-    demand(not any(ends), runs[2].log)
+    assert not any([run.end() for run in runs]), runs[2].log
+    lab.call("run", "m.toml", "--out", "whole", "--duration", 240, "--weights-every", "checkpoint")
+    assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
 
 
 def test_the_disks_beside_a_shared_folder_hold_equal_shares_of_a_checkpoint(lab):

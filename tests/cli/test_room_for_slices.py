@@ -88,7 +88,6 @@ def test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for(
 
 
 @needs_gates
-@open_bug(618, "a run cannot go on from a whole checkpoint without room for its copy")
 def test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint(lab, monkeypatch):
     # Of all weights, only those of the first checkpoint fit. Reserving room shows nothing.
     (lab.path / "large").symlink_to("step0000000150")
@@ -96,8 +95,7 @@ def test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint(lab, mon
     monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
     done = run_layers(lab, "auto", "--duration", 45, indegree=25000, expect=None)
     assert lab.status()["last_saved_step"] >= 150
-    assert done.returncode == 0 or "quota exceeded" in done.stderr
-    demand(done.returncode == 0, done.stderr)
+    assert done.returncode == 0, done.stderr
 
 
 @needs_gates

@@ -17,6 +17,7 @@ void HeldRoom::take(std::uint64_t bytes) {
   if (!file_) {
     context_.disk.make_folder(path_.parent_path());
     has_folder_ = true;
+    discard(context_.disk, Path(path_) += unfinished_suffix);  // A release may have failed.
     file_.emplace(context_.disk, path_);
   }
   // Zeros would take no room on a disk that compresses, and equal files none on one that finds repeats.

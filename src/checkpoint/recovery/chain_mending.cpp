@@ -47,48 +47,93 @@ std::optional<Rank> usual_holder(const Context& context, const Link& link, LoneP
                                               : context.ring.holder_for(lone.part, Spacing::opposite);
 }
 
+struct MissingFile {
+  std::size_t link = 0;
+  LonePart lone;
+  std::uint64_t bytes = 0;
+  std::optional<Rank> to;
+};
+
+/// Sends the `files` that have no place yet where there is most room, and those that would fill their disk
+/// too. Takes each from the `room` of its site. False if all had their places.
+bool place_files(const Context& context, std::span<MissingFile> files, std::span<std::uint64_t> room) {
+  const Machines& sites = context.sites;
+  const auto take = [&](const MissingFile& file) {
+    std::uint64_t& left = room[sites.of(file.to.value())];
+    left -= std::min(left, file.bytes);
+  };
+  const auto roomiest_for = [&](const MissingFile& file) {
+    const Rank from = file.lone.supplier;
+    return rank_at(sites, from, SecondSites(room).choose_distance(sites.of(from), file.bytes));
+  };
+  std::vector<std::uint64_t> load(room.size());
+  for (const MissingFile& file : files) {
+    if (file.to) load[sites.of(*file.to)] += file.bytes;
+  }
+  // A disk of the size that the manual states never counts as too small.
+  std::vector<std::uint64_t> spared(room.size());
+  for (Machine site = 0; site < sites.count(); ++site) {
+    if (load[site] + working_room(load[site]) / 2 > room[site]) spared[site] = 2 * working_room(load[site]);
+  }
+  std::vector<MissingFile*> homeless;
+  for (MissingFile& file : files) {
+    const Machine site = sites.of(file.to.value_or(0));
+    const bool fits = file.to && (spared[site] == 0 || room[site] >= file.bytes + spared[site]);
+    fits ? take(file) : homeless.push_back(&file);
+  }
+  bool has_placed = false;
+  for (MissingFile* file : homeless) {
+    const Rank other = roomiest_for(*file);
+    if (!file->to || room[sites.of(other)] >= file->bytes + spared[sites.of(*file->to)]) {
+      file->to = other;
+      has_placed = true;
+    }
+    take(*file);
+  }
+  return has_placed;
+}
+
 /// Collective, on several sites. The parts of today's ranks go where a save would put them, and the others
 /// where there is room. The `full` sites have none, whatever their disks say.
 CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
                      std::span<const Machine> full) {
   const Machine sites = context.sites.count();
   CopyPlan plan{std::vector<std::vector<Transfer>>(links.size())};
-  std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each lone part
-  for (const PartSurvey& parts : links) {
-    for (const auto [part, supplier] : parts.lone)
-      bytes.push_back(supplier == context.rank() ? supplied_bytes(context.disk, parts, part) : 0);
+  std::vector<MissingFile> files;
+  std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each file
+  for (std::size_t nth = 0; nth < links.size(); ++nth) {
+    for (const LonePart lone : links[nth].lone) {
+      std::optional<Rank> to = usual_holder(context, chain.links[nth], lone);
+      if (to && is_on_any(context, *to, full)) to.reset();
+      files.push_back({.link = nth, .lone = lone, .to = to});
+      bytes.push_back(lone.supplier == context.rank() ? supplied_bytes(context.disk, links[nth], lone.part)
+                                                      : 0);
+    }
   }
-  if (bytes.size() == sites) return plan;
+  if (files.empty()) return plan;
 
   if (context.leads() && !is_on_any(context, context.rank(), full))
     bytes[context.site()] = context.disk.free_bytes(context.folder);
   bytes = all_reduce(context.communicator, checkpoint_channel, bytes, Reduction::max);
-  SecondSites second_sites{std::span(bytes).first(sites)};
-  std::size_t next = sites;
+  for (std::size_t nth = 0; nth < files.size(); ++nth) files[nth].bytes = bytes[sites + nth];
+  const std::span<std::uint64_t> room = std::span(bytes).first(sites);
+  const bool needs_scratch = place_files(context, files, room);
   std::uint64_t arriving = 0;
-  bool is_usual = true;
-  for (std::size_t nth = 0; nth < links.size(); ++nth) {
-    for (const LonePart lone : links[nth].lone) {
-      const std::uint64_t size = bytes[next++];
-      std::optional<Rank> to = usual_holder(context, chain.links[nth], lone);
-      if (!to || is_on_any(context, *to, full)) {
-        const Machine distance = second_sites.choose_distance(context.sites.of(lone.supplier), size);
-        to = rank_at(context.sites, lone.supplier, distance);
-        is_usual = false;
-      }
-      plan.transfers[nth].push_back({lone.part, lone.supplier, *to});
-      if (context.sites.of(*to) == context.site()) arriving += size;
-    }
+  for (const MissingFile& file : files) {
+    const Rank to = file.to.value();
+    plan.transfers[file.link].push_back({file.lone.part, file.lone.supplier, to});
+    if (context.sites.of(to) == context.site()) arriving += file.bytes;
   }
   // A replay holds two links at a time. The third allows for uneven shares.
   const Link& most_split =
       *std::ranges::max_element(chain.links, {}, [](const Link& link) { return link.id.parts; });
-  const std::uint64_t link_bytes = std::ranges::max(std::span(bytes).subspan(sites)) * most_split.id.parts;
+  const std::uint64_t link_bytes =
+      std::ranges::max(files, {}, &MissingFile::bytes).bytes * most_split.id.parts;
   const std::uint64_t scratch_bytes = 3 * link_bytes / sites;
-  plan.waits_for_replay = !is_usual && second_sites.least_room() < scratch_bytes;
+  plan.waits_for_replay = needs_scratch && SecondSites(room).least_room() < scratch_bytes;
   // A disk that is known to be tight needs all of its room.
   const std::uint64_t wanted = working_room(arriving);
-  if (arriving + scratch_bytes + 2 * wanted <= bytes[context.site()]) plan.held_bytes = wanted;
+  if (scratch_bytes + 2 * wanted <= room[context.site()]) plan.held_bytes = wanted;
   return plan;
 }
 
