@@ -68,6 +68,30 @@ def test_whole_checkpoints_leave_the_room_to_go_on_without_them(lab, monkeypatch
     demand(done.returncode == 0, done.stderr)
 
 
+def save_one_by_one(lab, recorders, saves):
+    """With a command for each, no measured time decides on its form. Gives their logs."""
+    (lab.path / "m.toml").write_text(LAYERS.format(others=64, sources=64, indegree=25000) + recorders)
+    logs = lab.call("run", "m.toml", "--out", "run", "--duration", 15).stderr
+    for nth in range(2, saves + 1):
+        logs += lab.call("resume", "run", "--duration", 15 * nth).stderr
+    return logs
+
+
+@pytest.mark.parametrize("wholes", [1.5, 2.5])
+def test_no_whole_checkpoint_is_saved_if_a_quota_has_no_room_to_go_on_from_it(lab, monkeypatch, wholes):
+    set_quota(lab, monkeypatch, wholes * 1.25, "no")
+    assert "going back to the last save" in save_one_by_one(lab, "", 3)
+
+
+def test_a_run_goes_on_when_its_record_takes_the_room_of_the_third_whole_checkpoint(lab, monkeypatch):
+    set_quota(lab, monkeypatch, 3 * 1.25 + 0.1, "no")
+    voltages = '[[recorder]]\nname = "V"\nmodel = "multimeter"\ntarget = "E"\n'
+    voltages += 'record_from = ["V_m"]\ninterval = 0.1'
+    logs = save_one_by_one(lab, voltages, 8)
+    assert "going back to the last save" in logs
+    assert any(lab.path.glob("run/checkpoints/copies/*"))  # It has gone on from a whole checkpoint.
+
+
 def resume_on_six(lab, monkeypatch, machines, limited, factor, told, duration=240):
     """A run of so many `machines` goes on with six, of which the last `limited` have a quota."""
     cluster = Cluster(lab, 6)
@@ -108,7 +132,7 @@ def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch, to
     shutil.rmtree(lab.path / "disk2")
     set_quota(lab, monkeypatch, 0.3, told, ["disk2"])
     runs = [cluster.resume(each, "--duration", 240) for each in cluster.all]
-    assert not any([run.end() for run in runs]), runs[2].log
+    assert [run.end() for run in runs] == [0] * 4, runs[2].log
     lab.call("run", "m.toml", "--out", "whole", "--duration", 240, "--weights-every", "checkpoint")
     assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
 
