@@ -6,6 +6,12 @@
 
 **Cause.** It is a rest of bug 811. In `chain_mending.cpp`, only links of another number of ranks use `copy_where_room_is`. The others go through `transfer_parts`, which throws.
 
-**Open.** No fix was tried.
+**Fix.** All copies of a recovery go one way. What a quota refuses goes to another disk, and the process replays that link through a scratch file, or through memory.
+Room is [held](../refused-writes.md#holding-the-room-to-go-on) while the copies arrive, or else they would leave none for the next save. That adds an eighth to what the new disk writes, and one collective for each link.
 
-**Test.** `test_a_recovery_on_the_same_processes_goes_past_a_quota` in `tests/cli/test_quotas.py` is the expected failure.
+**What failed.** With that alone, all of 39 cases went on where the system told no quota, but only 21 of 39 where it did. No room is held on a disk that is known to be tight, so the copies filled it.
+The plan now sends the files that such a disk cannot take to one that has room for them. Then all 78 went on.
+
+With only two disks, the run still stops, since a recovery ends only when everything is on two disks.
+
+**Tests.** `test_a_recovery_on_the_same_processes_goes_past_a_quota`. `SuccessorUnderAQuota` refuses each call in turn, and then loses another disk.

@@ -54,14 +54,14 @@ def test_a_run_stores_slices_until_a_quota_that_is_not_told_refuses_them(lab, mo
 
 @pytest.mark.parametrize(
     "told",
-    ["user-hard", pytest.param("no", marks=open_bug(810, "two whole checkpoints leave no room for a copy"))],
+    ["user-hard", pytest.param("no", marks=open_bug(810, "other files leave no room for an anchor's copy"))],
 )
 def test_whole_checkpoints_leave_the_room_to_go_on_without_them(lab, monkeypatch, told):
     set_quota(lab, monkeypatch, 4 * 1.25, told)
     # One save for each command, so that no measured time decides on its form.
     run_layers(lab, "auto", "--duration", 15, indegree=25000)
     lab.call("resume", "run", "--duration", 30)
-    with (lab.path / "run/other").open("wb") as file:  # in place of a growing record
+    with (lab.path / "run/other").open("wb") as file:  # another program's
         file.truncate(int(1.5 * WEIGHT_BYTES))
     done = lab.call("resume", "run", "--duration", 45, expect=None)
     assert done.returncode == 0 or "quota exceeded" in done.stderr
