@@ -2,6 +2,7 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/epoch/held_room.hpp"
 #include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/site_pairs.hpp"
 #include "checkpoint/files/sealed_file.hpp"
@@ -74,39 +75,6 @@ Plan plan_moves(const Context& context, std::span<const PartSurvey> links, std::
   return plan;
 }
 
-/// Keeps the moves from taking the room that a replay or a save needs, even if a crash ends them. The file
-/// never gets its name, so the next recovery removes it first.
-class HeldRoom {
- public:
-  explicit HeldRoom(const Context& context)
-      : context_(context), folder_(context.folder_of(context.id_at(1), StateKind::base)) {}
-
-  void take(std::uint64_t bytes) {
-    if (bytes == 0 || !context_.leads()) return;
-    context_.disk.make_folder(folder_);
-    File& file = file_.emplace(context_.disk, folder_ / "base0").file();
-    // Zeros would take no room on a disk that compresses.
-    std::vector<Digest> noise(std::min<std::uint64_t>(bytes, 1 << 17));
-    for (std::uint64_t offset = 0; offset < bytes; offset += noise.size() * sizeof(Digest)) {
-      std::ranges::generate(noise, [next = offset]() mutable { return mix(++next); });
-      const ByteView chunk = std::as_bytes(std::span(noise));
-      write_and_sync_early(file, offset, chunk.first(std::min<std::uint64_t>(chunk.size(), bytes - offset)));
-    }
-    file.sync();
-  }
-
-  void release() {
-    if (!file_) return;
-    file_.reset();
-    discard(context_.disk, folder_);
-  }
-
- private:
-  const Context& context_;
-  Path folder_;
-  std::optional<NewFile> file_;
-};
-
 /// Collective. Removes each part's files from the sites that are among the `former` and not the `kept`.
 void vacate(const Context& context, const Link& link, const Places& former, const Places& kept) {
   std::vector<Rank> needless;
@@ -155,14 +123,14 @@ std::vector<Machine> move_link(const Context& context, const Link& link, PartSur
 /// Collective. Likewise for all links. Those that have moved have used up the quota, so they go back.
 std::vector<Machine> move_chain(const Context& context, const Chain& chain, std::span<PartSurvey> links,
                                 const Plan& plan) {
-  HeldRoom room(context);
+  HeldRoom room(context);  // which a replay or a save needs, even if a crash ends the moves
   Refusals refusals;
-  refusals.attempt([&] { room.take(plan.held_bytes); });
+  if (context.leads()) refusals.attempt([&] { room.take(plan.held_bytes); });
   std::vector<Machine> full = refusals.sites(context);
   std::size_t nth = 0;
   for (; nth < links.size() && full.empty(); ++nth)
     full = move_link(context, chain.links[nth], links[nth], plan.after[nth]);
-  room.release();
+  room.end();
   context.communicator.barrier(Channel::main);
   // In this order, no disk holds more than it did on the way here.
   while (!full.empty() && nth-- > 0) move_link(context, chain.links[nth], links[nth], plan.before[nth]);
