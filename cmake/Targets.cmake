@@ -49,8 +49,11 @@ function(spikemux_add_test name)
   if(name MATCHES "^(base|checkpoint|launch|protocol|transport)$")  # which have real timeouts
     set(slots 2)
   endif()
-  gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} PROCESSORS ${slots} TIMEOUT 600)
+  # These take minutes under a sanitizer, and would end long after all others unless they start early.
+  set(long "Conductances.OfAnySize*:Replaying.TakesThousands*:RandomModels.*:*SlicesUnderAQuota.*")
+  set(common DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} PROCESSORS ${slots} TIMEOUT 600)
+  gtest_discover_tests(test_${name} TEST_FILTER "-${long}" ${common})
+  gtest_discover_tests(test_${name} TEST_FILTER "${long}" ${common} COST 200)
 endfunction()
 
 function(spikemux_add_folders parent)

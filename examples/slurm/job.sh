@@ -44,7 +44,13 @@ attempts_of_a_pair=2
 # A rank that waits says so every second.
 heard_within_s=4
 
-status_of() { spikemux status "$folder" --json 2>/dev/null | grep -Po "\"$1\":\"?\K\w+"; }
+# Takes seconds and a command, and prints its first line. No signal ends a call to a hung disk, so nothing waits for it.
+answer_within() (read -r -t "$1" < <(exec 2>/dev/null; "${@:2}") && echo "$REPLY")
+
+status_of() {
+  [[ -z $has_disk_hung ]] && answer_within 10 spikemux status "$folder" --json | grep -Po "\"$1\":\"?\K\w+"
+}
+
 saved_step() { status_of last_saved_step || echo "${1:-0}"; }
 
 # A step is this job's only if its own ranks have simulated up to it: another job may be using the folder.
@@ -284,10 +290,10 @@ become_step() {
   fi
   local IFS=,
   # Some versions of srun do not inherit the cores per task. Its own way to end a failed step is SIGTERM, which the
-  # ranks would take for a request to stop.
+  # ranks would take for a request to stop. A cluster's WaitTime would end them before they give up on the first.
   # A step keeps its cores until Slurm notices its lost node, so the next one overlaps it.
   exec srun --mpi="$plugin" --export=ALL --cpus-per-task="$cores" \
-    --threads-per-core="${SLURM_THREADS_PER_CORE:-1}" --kill-on-bad-exit=0 --no-kill=off --overlap \
+    --threads-per-core="${SLURM_THREADS_PER_CORE:-1}" --kill-on-bad-exit=0 --wait=0 --no-kill=off --overlap \
     --nodelist="${chosen[*]}" --nodes="${#chosen[@]}" --ntasks="$tasks" --distribution=block \
     spikemux "$command" "$start" --out "$folder" --resume "$@"
 }
@@ -307,8 +313,13 @@ end_step_soon() {
   is_ending=yes
 }
 
-# No signal ends a write to a hung disk, so nothing waits for it.
-disk_answers() (read -r -t 2 < <(touch -c -- "$folder" 2>/dev/null; echo))
+# shellcheck disable=SC2317  # answer_within calls it.
+touch_folder() {
+  touch -c -- "$folder"
+  echo
+}
+
+disk_answers() { answer_within 2 touch_folder >/dev/null; }
 
 # Keeps the waits as they are when the first rank gives up.
 note_timeout() {
@@ -319,7 +330,7 @@ note_timeout() {
   for rank in "${!heard_at[@]}"; do
     ((SECONDS - heard_at[rank] <= heard_within_s)) || unset 'awaited_by[rank]'
   done
-  disk_answers || doubt="the disk hung for this script too"
+  disk_answers || has_disk_hung=yes doubt="the disk hung for this script too"
 }
 
 # Takes a rank and what it waits for. `ever_awaited_by` keeps what it has stated twice in a row during this wait.
@@ -435,7 +446,7 @@ have_all_finished() {
 
 # Runs one step. Sets its `status`, the `cause` of its end, and what blame_nodes needs.
 attempt() {
-  doubt='' first_step='' have_met='' has_finished='' has_timed_out='' is_ending=''
+  doubt='' first_step='' have_met='' has_finished='' has_timed_out='' has_disk_hung='' is_ending=''
   has_begun=() end_of=() exit_of=() is_gone=() awaited_by=() ever_awaited_by=() heard_at=() heard_late=() # by rank
   ends=() # ranks as they went, and `lost` for a node
   ((fruitless++))

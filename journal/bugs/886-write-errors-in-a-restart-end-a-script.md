@@ -7,6 +7,6 @@
 **Cause.** The first retry comes at once, and makes a new temporary folder on the disk that still fails. Only `RunStopped` counted as a failed try.
 
 **Fix.** An `OSError` while a retry starts the program counts as a failed try, and the last one is raised as `RunStopped`.
-With no fault before it, as at a script's first `Simulate`, such an error is still raised at once and as it is.
+[Bug 1010](1010-write-errors-at-the-end-of-a-call.md) is its rest.
 
 **Test.** `tests/python/test_nest_passing_faults.py`: `a_write_error_in_a_restart_counts_as_a_failed_try`.

@@ -372,7 +372,8 @@ class CommandLine {
       const auto set = [this, &spec](const std::string& text) { request_.options[spec.name] = text; };
       if (spec.value_name == nullptr) {
         app.add_flag_function(
-            name, [set](std::int64_t count) { set(count > 0 ? "on" : "off"); }, spec.help);
+               name, [set](std::int64_t count) { set(count > 0 ? "on" : "off"); }, spec.help)
+            ->check(CLI::TypeValidator<bool>(""));
       } else {
         const std::string fallback =
             spec.fallback == nullptr ? "" : fmt::format(" (default: {})", spec.fallback);

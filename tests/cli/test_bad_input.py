@@ -85,6 +85,7 @@ def test_a_model_too_large_for_the_machine(lab):
         (("--seed=-1",), "--seed"),
         (("--set", "population.X.size=3"), "X"),
         (("--thread", 2), "--thread"),
+        (("--audit=junk",), "--audit"),
         (("--host-index", 1), "--host-index"),
         (HOSTS, "--host-index"),
         ((*HOSTS, "--host-index", 0), "--secret-file"),

@@ -409,3 +409,19 @@ def test_a_job_that_has_saved_is_requeued_although_its_folder_is_out_of_reach(la
     job.signal_step(signal.SIGKILL)
     job.script.wait(PATIENCE_S)
     assert (lab.path / "requeued").read_text() == "requeue 7\n"
+
+
+def test_a_job_goes_on_although_the_folder_hangs_for_its_script(lab):
+    job = Job(lab)
+    fail_steps(lab, "", facts(*(f"{rank} ended finished" for rank in range(7))))
+    (lab.path / "hung").touch()
+    lab.callback((lab.path / "hung").unlink)
+    (lab.path / "spikemux").write_text("#!/bin/sh\nrm spikemux; while [ -e hung ]; do sleep 0.1; done\n")
+    (lab.path / "spikemux").chmod(0o755)
+    job.signal_step(signal.SIGKILL)
+    until(lambda: len(job.steps()) > 1, "another attempt")
+
+
+def test_slurms_wait_time_does_not_end_a_step_for_its_first_task(lab):
+    Job(lab)
+    assert "--wait=0" in (lab.path / "steps").read_text().split()

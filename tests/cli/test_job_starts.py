@@ -97,9 +97,14 @@ def test_a_rank_that_is_paused_while_it_checks_the_model_is_named(lab, monkeypat
 @pytest.mark.parametrize("stuck", [0, 2])
 def test_a_rank_that_never_finishes_loading_ends_the_job(lab, monkeypatch, stuck):
     gates, prelude = gate_for_one_rank(lab, monkeypatch)
+    monkeypatch.setenv("SPIKEMUX_FACTS", "1")
+    prelude += "; export SLURM_PROCID=7"  # It signs its facts with that, and the others with 0.
     with gates.closed("read", "edges"):
         job, _ = mpirun_with(lab, stuck, prelude, *RUN, "--progress-timeout", 3)
         assert job.end() == 3
+    # The job script blames a rank that another waits for, unless it waits too.
+    facts = job.log.partition("ended timed-out")[0]
+    assert f"fact 0 waits {stuck}\n" in facts and f"fact 7 waits {stuck}\n" not in facts
     for verb in ("waiting", "waited .*"):
         assert re.search(f"{verb} for rank.*{stuck}.* to load the model", job.log)
 

@@ -11,6 +11,7 @@ import pytest
 from script_machines import NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import program_path
 from test_nest_machine_faults import AGAIN
+from test_nest_scripts import run_text
 
 SPELL_CALLS = 1 << 30
 
@@ -79,3 +80,35 @@ def test_a_write_error_in_a_restart_counts_as_a_failed_try(call, count, tmp_path
         assert ends == [alone(NETWORK + "trial()\ntrial()", tmp_path), SERVED]
     else:
         assert ends[0][0] != 0 and "RunStopped" in errors and "the disk fails" in errors.splitlines()[-1]
+
+
+FAILING_SPELL = """
+import errno, os, tempfile, time, types
+from spikemux.nest import live, transcript
+def pause(seconds):
+    del faults[:{cured_by_a_pause}]
+live.time = transcript.time = types.SimpleNamespace(sleep=pause)
+faults, working = [OSError(errno.{error}, "the disk fails")] * 1000, {call}
+def failing(*arguments, **keywords):
+    if faults:
+        raise faults[0]
+    return working(*arguments, **keywords)
+{call} = failing
+trial()
+"""
+
+
+@pytest.mark.parametrize(
+    "before, call", [("trial()", "os.pwrite"), ("", "tempfile.TemporaryFile"), ("", "tempfile.mkdtemp")]
+)
+def test_a_spell_of_errors_in_the_scripts_own_files_costs_only_time(before, call, tmp_path):
+    spell = FAILING_SPELL.format(call=call, error="EIO", cured_by_a_pause=1000)
+    assert alone(NETWORK + before + spell, tmp_path) == alone(NETWORK + before + "\ntrial()", tmp_path)
+
+
+@pytest.mark.parametrize("call", ["os.pwrite", "tempfile.mkdtemp"])
+@pytest.mark.parametrize("error, raised", [("EIO", "RunStopped"), ("ENOSPC", "OSError")])
+def test_errors_that_last_end_the_call(call, error, raised, tmp_path):
+    spell = FAILING_SPELL.format(call=call, error=error, cured_by_a_pause=0)
+    last = run_text(NETWORK + spell, folder=tmp_path).stderr.splitlines()[-1]
+    assert raised in last and "the disk fails" in last

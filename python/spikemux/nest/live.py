@@ -5,6 +5,7 @@ script's clock, as after a Ctrl-C, in a forked child or after the loss of too ma
 started and taken there.
 """
 
+import errno
 import re
 import time
 from collections import deque
@@ -46,6 +47,12 @@ EDIT_NAME = "the change"  # In the program's messages.
 RESUME_ADVICE = re.compile(r"\nspikemux: to go on: .*")  # It is of no use for a temporary folder.
 
 Result = TypeVar("Result")
+
+
+def is_disks_fault(error: BaseException, is_restart: bool) -> bool:
+    """An error without a number is the script's own, such as the TimeoutError of its alarm."""
+    number = error.errno if isinstance(error, OSError) else None
+    return number == errno.EIO or (is_restart and bool(number))
 
 
 class Script(Protocol):
@@ -237,8 +244,7 @@ class LiveRun:
                     may_pass = server.was_killed or (crew and not (has_ended and crew.was_stopped))
                     if is_last or not may_pass:
                         raise
-                # One without a number is the script's own, such as the TimeoutError of its alarm.
-                elif failures and not server and isinstance(error, OSError) and error.errno:
+                elif is_disks_fault(error, is_restart=bool(failures) and not server):
                     if is_last:
                         raise RunStopped(
                             f"the simulation cannot start anew after a fault: {error}"

@@ -1,24 +1,40 @@
 """Reaps a shell's background processes, which fall to a script that is a container's first process."""
 
 import os
+import signal
 import subprocess
+import threading
+import time
+from contextlib import suppress
 
-from ..forks import no_fork
+PERIOD_S = 1
 
-_groups: set[int] = set()
+_first_session = os.getsid(0)
 
 
 def leave_in_background(shell: "subprocess.Popen[bytes]") -> None:
-    """Waits for a shell that leads a process group, and reaps those of the earlier groups that have ended."""
+    """Waits for a shell that leads a session, and reaps what earlier ones have left."""
     shell.wait()
-    with no_fork:
-        _groups.add(shell.pid)
-        for group in list(_groups):
-            try:
-                while os.waitpid(-group, os.WNOHANG)[0]:
-                    pass
-            except ChildProcessError:  # None is left, or another process has adopted them.
-                _groups.discard(group)
+    _reap()
 
 
-os.register_at_fork(after_in_child=_groups.clear)
+def _reap() -> None:
+    """The script's own children share its session or lead one. So nobody else waits for the others."""
+    with suppress(OSError):  # It may have no child, or no /proc.
+        if os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
+            return
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with suppress(OSError):  # It has gone, or is another's child.
+                if os.getsid(pid) not in (pid, _first_session, os.getsid(0)):
+                    os.waitpid(pid, os.WNOHANG)
+
+
+def _keep_reaping() -> None:
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # They must wake the script's thread.
+    while True:
+        time.sleep(PERIOD_S)
+        _reap()
+
+
+if os.getpid() == 1:  # It gets its workers' orphans too, and may start no helper itself.
+    threading.Thread(target=_keep_reaping, name="spikemux-orphans", daemon=True).start()

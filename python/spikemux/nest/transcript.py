@@ -1,20 +1,33 @@
 """The requests that have brought a simulation to the script's clock, with which another can get there too."""
 
+import errno
 import os
 import struct
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from weakref import finalize
 
+from ..errors import RunStopped
 from .messages import Request
 
 HEAD = struct.Struct("<IQ")
+PATIENCE_S = 10  # With a disk's fault, which may pass.
 
 
 def nameless_file() -> int:
     with tempfile.TemporaryFile() as file:
         return os.dup(file.fileno())
+
+
+def write_at(file: int, offset: int, requests: list[Request]) -> int:
+    """Returns their size."""
+    text = memoryview(b"".join(HEAD.pack(each.verb, len(each.body)) + each.body for each in requests))
+    written = 0
+    while written < len(text):
+        written += os.pwrite(file, text[written:], offset + written)
+    return written
 
 
 class Transcript:
@@ -25,26 +38,35 @@ class Transcript:
 
     def __init__(self) -> None:
         self._size = 0
-        self._take_file()
-
-    def _take_file(self) -> None:
-        self._file, self._owner = nameless_file(), os.getpid()
-        finalize(self, os.close, self._file).atexit = False
+        self._file, self._owner = -1, 0  # The first addition makes the file.
 
     @contextmanager
     def adding(self, requests: list[Request]) -> Iterator[None]:
         """They are written at once, but count only if the block ends well."""
-        if self._owner != os.getpid():
-            requests, self._size = [*self, *requests], 0
-            self._take_file()
-        text = memoryview(b"".join(HEAD.pack(each.verb, len(each.body)) + each.body for each in requests))
-        written = 0
-        while written < len(text):
-            written += os.pwrite(self._file, text[written:], self._size + written)
+        for waited_s in range(PATIENCE_S + 1):
+            try:
+                written = self._write(requests)
+                break
+            except OSError as error:
+                if error.errno != errno.EIO:
+                    raise
+                if waited_s == PATIENCE_S:
+                    raise RunStopped(f"cannot write in {tempfile.gettempdir()}: {error}") from error
+                time.sleep(1)
         yield
         self._size += written
 
+    def _write(self, requests: list[Request]) -> int:
+        if self._owner != os.getpid():
+            inherited, file = list(self), nameless_file()
+            finalize(self, os.close, file).atexit = False
+            write_at(file, 0, inherited)
+            self._file, self._owner = file, os.getpid()
+        return write_at(self._file, self._size, requests)
+
     def __iter__(self) -> Iterator[Request]:
+        if self._size == 0:
+            return
         with open(f"/proc/self/fd/{self._file}", "rb") as file:  # With a position of its own.
             while file.tell() < self._size:
                 verb, size = HEAD.unpack(file.read(HEAD.size))

@@ -40,8 +40,12 @@ void Muster::turn() {
   for (Rank peer = 0; peer < peers_.size() && (is_due || is_news); ++peer) tell(peer, is_news);
   if (is_over_) return;
 
-  if (!silent_.empty() || (rank_ == 0 && busy.size() < peers_.size()))
-    state_wait(silent_.empty() ? busy : silent_);
+  // A busy rank states no wait for itself, which would clear it.
+  if (!silent_.empty()) {
+    state_wait(silent_);
+  } else if (has_entered_ && (rank_ == 0 || !peers_[0].has_entered)) {
+    state_wait(busy);
+  }
   if (silent_.empty()) {
     for_silent_.start_anew();
   } else {
@@ -91,6 +95,7 @@ void Muster::tell(Rank to, bool is_news) {
   Bytes message;
   ByteWriter writer(message);
   writer.varint(has_told_ready_ ? 1 : 0);
+  writer.varint(has_entered_ ? 1 : 0);
   writer.array(std::span(silent_).first(std::min(silent_.size(), most_named)));
   const ByteView whole = message;
   transport_.send(to, {&whole, 1});
@@ -98,7 +103,7 @@ void Muster::tell(Rank to, bool is_news) {
 
 void Muster::on_message(Rank from, ByteView message) {
   ByteReader reader(message);
-  peers_.at(from) = {.is_ready = reader.varint() != 0};
+  peers_.at(from) = {.is_ready = reader.varint() != 0, .has_entered = reader.varint() != 0};
   if (from == 0) silent_for_first_ = reader.array<Rank>();
 }
 

@@ -33,6 +33,7 @@ class Muster : Receiver {
   struct Peer {
     Duration silence{};
     bool is_ready = false;  ///< Rank 0 says so once all are.
+    bool has_entered = false;
   };
 
   Transport& transport_;
