@@ -8,6 +8,9 @@
 
 **Fix.** On several disks, rank 0 also checks its copy in each epoch, and its machine rejoins to fetch it. That costs it one more reading of the model's files in each epoch.
 
-**Open** for the first machine of a live script, which is left out lest the script end when its machine rejoins. It would have to fetch the model without leaving. `a_recovery_mends_the_model_of_the_scripts_own_machine` in `tests/python/test_nest_log.py` is the expected failure.
+The first machine of a live script cannot rejoin, since that replaces `model/` and with it the changes that are not saved yet. So there the ranks bring the files (`serving/model_mending`): in each epoch, before the build, rank 0 names those that are damaged, and a machine that has them intact sends them.
+Each takes its place only after it has been synced and checked. That costs a script's rank 0 the same one reading in each epoch.
 
-**Test.** `test_a_recovery_mends_each_disks_model` in `tests/cli/test_damaged_edges.py`.
+If all of `model/` is lost on that machine, the run ends with a fault, and the script begins a new one, as before. Letting a restarted rank 0 go on without that folder was tried and undone: it then found the log's end missing, and that ended the script.
+
+**Test.** `test_a_recovery_mends_each_disks_model` in `tests/cli/test_damaged_edges.py`, and `test_a_recovery_mends_the_model_of_the_scripts_own_machine` in `tests/python/test_nest_log.py`.

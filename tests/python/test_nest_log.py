@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 import spikemux
 import spikemux.nest as nest
-from known_bugs import demand, open_bug
 from script_machines import NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import attempt, call, program_path
 from test_nest_live import assert_equals_reference, driven_neuron, no_program_is_left, ranks  # noqa: F401
@@ -138,15 +137,51 @@ def test_a_log_that_loses_its_unsynced_end_in_a_resume_ends_the_run_earlier(tmp_
     assert run.status().last_saved_step == 1100
 
 
-@open_bug(960, "a script's first machine never fetches its damaged model")
-def test_a_recovery_mends_the_model_of_the_scripts_own_machine(tmp_path):
-    with Machines(tmp_path, SCRIPT, 2, "--out", "kept", "--checkpoint-every", "40") as machines:
-        first, second = (own / "kept/run-1" for own in machines.folders)
+# Its edge file is read at each build, and takes several messages.
+LISTED = SCRIPT.replace(
+    "build()\n",
+    "build()\npairs = np.random.default_rng(1).integers(1, 30, (2, 100_000))\n"
+    "nest.Connect(*pairs, 'one_to_one', {'weight': np.linspace(0.001, 0.002, 100_000)})\n",
+)
+
+
+def model_files(run):
+    files = (run / "model").iterdir()
+    return {file.name: file.read_bytes() for file in files if file.suffix not in (".log", ".spare")}
+
+
+def damage_model(run, suffix=""):
+    """Returns its files as they were."""
+    whole = model_files(run)
+    for name, text in whole.items():
+        if name.endswith(suffix):
+            (run / "model" / name).write_bytes(text[:-3])
+    return whole
+
+
+@pytest.mark.parametrize(("suffix", "killed"), [(".toml", 1), ("", 0)], ids=["text", "all"])
+def test_a_recovery_mends_the_model_of_the_scripts_own_machine(tmp_path, suffix, killed):
+    with Machines(tmp_path, LISTED, 2, "--out", "kept", "--checkpoint-every", "40") as machines:
+        first, second = runs = [own / "kept/run-1" for own in machines.folders]
         with machines.resting():
             wait_until(lambda: spikemux.Run(second).status().last_saved_step == 800)
-            model = first / "model/model.toml"
-            whole = model.read_bytes()
-            model.write_bytes(whole + b"#")
-            os.kill(spikemux.Run(second).status().pids[0], signal.SIGKILL)
-        machines.ends()
-    demand(model.read_bytes() == whole)
+            whole = damage_model(first, suffix)
+            assert max(map(len, whole.values())) > 1 << 20
+            os.kill(spikemux.Run(runs[killed]).status().pids[0], signal.SIGKILL)
+        assert machines.ends() == [alone(LISTED, tmp_path), SERVED]
+        assert model_files(first) == whole and not first.with_name("run-2").exists()
+        shutil.rmtree(second)
+        assert resume(machines, [0], 200)[0].returncode == 0
+    assert_equals_reference(first, "--duration", "200")
+
+
+@pytest.mark.parametrize("harmed", [0, 1])
+def test_damaged_edges_are_no_reason_to_refuse_new_weights(tmp_path, harmed):
+    change = "nest.GetConnections(synapse_model='static_synapse', target=neurons).set(weight=0.5)"
+    text = LISTED.replace("100_000", "100").replace("rest()\ntrial()", f"rest()\n{change}\ntrial()")
+    with Machines(tmp_path, text, 2, "--out", "kept", "--checkpoint-every", "40") as machines:
+        runs = [own / "kept/run-1" for own in machines.folders]
+        with machines.resting():
+            wait_until(lambda: spikemux.Run(runs[1]).status().last_saved_step == 800)
+            damage_model(runs[harmed])
+        assert machines.ends() == [alone(text, tmp_path), SERVED]

@@ -92,7 +92,7 @@ void Monitor::on_start(Step step) {
 void Monitor::check_terms_on_disk() {
   if (!has_other_disks_ || !speaks_for_folder()) return;
   job_.check_folder();
-  // A script would end if its own machine left.
+  // A script would end if its own machine left, so mend_scripts_model() has checked that one.
   if (communicator_.rank() != 0 || !job_.is_served)
     disk_watch_.during("read", model_folder(job_.folder), job_.model.on_unreadable_edges);
   disk_watch_.during("check", manifest_file(job_.folder), [this] {

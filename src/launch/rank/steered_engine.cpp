@@ -8,6 +8,7 @@
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/rank/saved_changes.hpp"
 #include "launch/serving/items_in_memory.hpp"
+#include "launch/serving/model_mending.hpp"
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
@@ -90,6 +91,7 @@ void SteeredEngine::adjust(RunOptions& options) const {
 
 Digest SteeredEngine::connect() {
   job_.check_folder();
+  mend_scripts_model(communicator_, job_, monitor_.disk_watch());
   const sim::FoundLog log = log_copies_.settle(job_.manifest, job_.is_served);
   if (communicator_.rank() == 0 && !director_)
     director_.emplace(job_.folder, ChangeFile(log_copies_.disk(), log), job_.manifest, first_,

@@ -243,7 +243,8 @@ struct Model {
   SumKeys sum_keys;
   std::shared_ptr<LastPatches> last_patches;  ///< Null if no projection has a search.
   Digest digest = 0;  ///< Of all that a result depends on but the duration: not of spelling or paths.
-  /// If set, read_edges() calls it before it fails. Whoever keeps the files can tell damage from bad input.
+  /// If set, a pass over edges calls it before it fails. Whoever keeps the files can tell damage from bad
+  /// input.
   std::function<void()> on_unreadable_edges;
   EdgeRowReader read_edge_text;  ///< As in the ModelOverrides that it was loaded with.
 

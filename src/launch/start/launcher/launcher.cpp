@@ -191,7 +191,8 @@ class Launcher {
     const MachineList members = list_.only(generation.machines);
     const Machine machine = position_in(generation.machines, machine_);
     Job job = job_in(generation, group_of(members, machine));
-    if (may_rejoin_ && !alone()) rejoin_if_damaged(job.model);
+    // A script's own machine would lose the latest changes. A fault lets the script begin a new run instead.
+    if (may_rejoin_ && !alone() && !(job.is_served && machine_ == 0)) rejoin_if_damaged(job.model);
     if (!alone()) job.witness = memory_;
     job.can_evict = job.settings.evict_after && !alone();
     job.is_disk_dispensable = [&] {

@@ -159,7 +159,7 @@ std::string RowCount::text() const {
   return fmt::format("read {} {} of {}", rows, rows == 1 ? "row" : "rows", file.string());
 }
 
-void survey_edges(const Model& model, Projection& projection) {
+void survey_edges(const Model& model, Projection& projection) try {
   EdgeFile& file = projection.file;
   Extremes<SourceId> sources;
   Extremes<SourceId> targets;
@@ -190,6 +190,9 @@ void survey_edges(const Model& model, Projection& projection) {
   file.max_delay = delays.most;
   file.smallest_weight = weights.least_or_zero();
   file.largest_weight = weights.most;
+} catch (const Error&) {
+  if (model.on_unreadable_edges) model.on_unreadable_edges();
+  throw;
 }
 
 void read_edges(const Model& model, const Projection& projection,
