@@ -5,10 +5,11 @@ import shutil
 import pytest
 import test_identity
 from cluster import Cluster, kill_all
-from known_bugs import demand, open_bug
+from gates import Gates, needs_gates
 from lab import ENDLESS, until
 from test_identity import ends
 from test_rivals import EVICT, REFUSAL, evict
+from trees import snapshot
 
 
 def evict_two_of_five(lab):
@@ -90,10 +91,29 @@ def test_a_branch_of_a_crashed_run_that_evicts_can_do_without_one_disk(lab, loss
     lab.check("branch0")
 
 
-@open_bug(862, "a machine that has lost its machine file goes on alone")
-def test_a_machine_without_its_machine_file_does_not_go_on_alone(lab):
+@pytest.mark.parametrize("machine", [0, 1])
+def test_a_machine_without_its_machine_file_does_not_go_on_alone(lab, machine):
+    cluster = Cluster(lab, 2).run_until(30)
+    folder = lab.path / cluster.folders[machine]
+    (folder / f"machine-{machine}.json").unlink()
+    before = snapshot(folder)
+    for words in ("resume", folder), ("branch", folder, "--out", "branch"):
+        assert "give --hosts" in lab.call(*words, "--duration", 60, expect=2).stderr
+    assert snapshot(folder) == before
+    cluster.resume_until(60)
+    assert ends([lab.start("resume", each, "--duration", 70) for each in cluster.folders]) == [0, 0]
+    lab.check()
+
+
+@needs_gates
+def test_a_machine_that_was_told_to_go_on_alone_needs_no_list_though_it_has_saved_nothing_yet(
+    lab, monkeypatch
+):
     Cluster(lab, 2).run_until(30)
-    (lab.path / "disk1/machine-1.json").unlink()
-    done = lab.call("resume", "disk1", "--duration", 60, expect=None)
-    demand(done.returncode != 0)
-    assert done.returncode == 2 and "--hosts" in done.stderr
+    with Gates(lab, monkeypatch).closed("write", "run/@(record|checkpoints)/") as reached:
+        alone = lab.start("resume", "run", "--hosts", "localhost", "--duration", 60)
+        reached()
+        kill_all([alone])
+    assert not [*lab.path.glob("run/machine-*")]
+    lab.call("resume", "run")
+    lab.check()

@@ -8,6 +8,7 @@
 #include "base/reading.hpp"
 #include "launch/folder/checks/machine_note.hpp"
 #include "launch/folder/files/checked_json.hpp"
+#include "launch/folder/files/manifest.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
@@ -186,6 +187,14 @@ HostOptions recall_host_options(const Path& folder, HostOptions given) try {
   if (is_alone) return given;
   throw DiskError(
       fmt::format("{}; if that lasts, give --hosts, --host-index and --secret-file", failure.what()));
+}
+
+void refuse_forgotten_list(const Path& folder) {
+  if (!machine_files(folder).empty() || !readable_manifest(folder).value_or(Manifest()).has_host_list) return;
+  throw InputError(
+      fmt::format("{} holds a run on a list of machines, but has lost its machine-N.json; give --hosts, "
+                  "--host-index and --secret-file, or --hosts localhost to go on with this machine alone",
+                  folder.string()));
 }
 
 std::string recall_hosts(const Path& folder) try {

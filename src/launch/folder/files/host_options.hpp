@@ -28,6 +28,9 @@ void require_whole(const HostOptions& host_options, Machine count);
 /// wrote goes on alone.
 HostOptions recall_host_options(const Path& folder, HostOptions given);
 
+/// For a command without --hosts. Throws InputError if the folder has lost the file that would give them.
+void refuse_forgotten_list(const Path& folder);
+
 /// The list that the folder remembers, if any.
 std::string recall_hosts(const Path& folder);
 

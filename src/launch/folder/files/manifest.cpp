@@ -46,6 +46,7 @@ Json json_of(const Manifest& manifest) {
     json["script_end"] = {{"entries", end->entries}, {"step", end->step}};
   for (const Digest trace : manifest.used_secrets) json["used_secrets"].push_back(hex(trace));
   for (const Digest trace : manifest.barred_secrets) json["barred_secrets"].push_back(hex(trace));
+  if (manifest.has_host_list) json["host_list"] = true;
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   if (!manifest.origins_place.empty()) json["origins_place"] = json_of_path(manifest.origins_place);
   if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
@@ -129,6 +130,7 @@ Manifest manifest_from(std::string_view text) try {
     manifest.used_secrets.insert(from_hex(trace));
   for (const Json& trace : json.value("barred_secrets", Json::array()))
     manifest.barred_secrets.insert(from_hex(trace));
+  manifest.has_host_list = json.value("host_list", false);
   manifest.earlier_results = json.value("earlier_results", "");
   manifest.recordings_unknown_until = json.value("recordings_unknown_until", Step());
   const double unstated_limit = conversion::began_before_0_8(manifest) ? 0 : sim::infinity;

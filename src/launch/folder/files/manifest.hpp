@@ -53,6 +53,7 @@ struct Manifest {
   std::optional<ScriptEnd> script_end = {};  ///< Once such a run has been resumed. See parting.hpp.
   std::set<Digest> used_secrets = {};        ///< Traces of those that earlier commands had on several disks.
   std::set<Digest> barred_secrets = {};      ///< Those of them that it had when it last needed a new one.
+  bool has_host_list = false;  ///< The last command had several --hosts, so the folder needs a machine file.
 
   // Of a branch.
   std::optional<Origin> origin = {};       ///< Its folder may differ between machines.

@@ -26,9 +26,10 @@ using CallsBack = TcpOptions::CallsBack;
 HostOptions checked_host_options(const Request& request) {
   const bool goes_on = request.origin || !request.model_file;
   const bool starts_branch = request.origin && !(request.resume_if_started && has_manifest(request.folder));
+  const Path& folder = starts_branch ? *request.origin : request.folder;
   HostOptions host_options =
-      goes_on ? recall_host_options(starts_branch ? *request.origin : request.folder, request.host_options)
-              : request.host_options;
+      goes_on ? recall_host_options(folder, request.host_options) : request.host_options;
+  if (goes_on && host_options.hosts.empty()) refuse_forgotten_list(folder);
   const Machine count = MachineList(host_options.hosts).count();
   require_whole(host_options, count);
   return count == 1 ? HostOptions() : host_options;

@@ -252,6 +252,7 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
     if (const std::string refusal = gathering.refusal_to_begin(newest, origin_to_judge()); !refusal.empty())
       throw InputError(refusal);
   }
+  newest.has_host_list = !request_.host_options.hosts.empty();
   Options changes = request_.options;
   if (settings_from(newest.options).processes < group_.members)
     changes.emplace("processes", std::to_string(group_.members));

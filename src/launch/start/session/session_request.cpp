@@ -53,7 +53,8 @@ void Session::check_new_run() try {
                   .options = changed(defaults, request.options),
                   .reference = reference_,
                   .names = sim::names_digest(*request.model_file, request.overrides),
-                  .slice_steps = request.changes ? 1 : request.slice_steps};
+                  .slice_steps = request.changes ? 1 : request.slice_steps,
+                  .has_host_list = !request.host_options.hosts.empty()};
   const auto samples_weights = [](const sim::Recorder& each) {
     return std::holds_alternative<sim::WeightSampler>(each.model);
   };
