@@ -1,10 +1,10 @@
 // Of three members, two reboot one after the other.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 
 #include "launch/agreement/agreement.hpp"
-#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -20,8 +20,8 @@ class Trio final : Scheduler {
   }
 
   /// Returns once all run again, or have had ample time to.
-  void reboot(Machine machine) {
-    members_[machine] = std::make_unique<Member>(*this, machine);
+  void reboot(auto... machines) {
+    ((members_[machines] = std::make_unique<Member>(*this, machines)), ...);
     recover();
   }
 
@@ -104,7 +104,14 @@ TEST(Reboots, OneJustAfterARecoveryDismissesNobody) {
   ASSERT_TRUE(trio.is_running());
   ASSERT_EQ(trio.dismissal_of(1), Dismissal::none);
   trio.reboot(0);
-  SKIP_AS_OPEN_BUG(956, trio.dismissal_of(1), testing::Eq(Dismissal::only_witness));
+  EXPECT_TRUE(trio.is_running());
+  EXPECT_EQ(trio.dismissal_of(1), Dismissal::none);
+}
+
+TEST(Reboots, TwoAtOnceDismissTheOneThatHasWaited) {
+  Trio trio;
+  trio.reboot(0, 2);
+  EXPECT_EQ(trio.dismissal_of(1), Dismissal::only_witness);
 }
 
 }  // namespace

@@ -296,6 +296,7 @@ void Agreement::seek_voucher(bool is_tick) {
   for (const Machine newcomer : vouching_.newcomers()) {
     if (dismissal_ != Dismissal::none || !is_present(newcomer) || vouching_.admits(newcomer)) continue;
     is_needed = true;
+    if (vouching_.puts_last_question(newcomer)) call(newcomer);
     if (vouching_.has_failed(newcomer)) dismissal_ = Dismissal::only_witness;
   }
   if (!is_needed) vouchers_asked_ = 0;

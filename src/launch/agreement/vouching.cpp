@@ -25,6 +25,9 @@ void Vouching::note_state(Machine machine) {
   } else if (own_.terms && (known == arrivals_.end() || known->second.its_question != state.question)) {
     arrivals_[machine] = {state.question, ++own_.question};
   }
+  for (auto& [newcomer, arrival] : arrivals_) {
+    if (arrival.last_question && admits(newcomer)) arrival.last_question.reset();
+  }
 }
 
 void Vouching::note_sleep(Duration slept) {
@@ -86,13 +89,27 @@ bool Vouching::vouches(const MemberState& state) const {
                                [&](Machine machine) { return !is_on_own_disk(machine); }) > 1;
 }
 
-bool Vouching::has_failed(Machine newcomer) const {
+bool Vouching::have_all_answered(Machine newcomer) const {
   const MachineSet& machines = own_.history.latest().machines;
   const auto has_no_more_to_say = [&](Machine machine) {
     return answer_to(arrivals_.at(newcomer).own_question, machine) != nullptr || is_on_own_disk(machine);
   };
-  return contains(machines, newcomer) && std::ranges::all_of(machines, has_no_more_to_say) &&
-         !admits(newcomer);
+  return contains(machines, newcomer) && std::ranges::all_of(machines, has_no_more_to_say);
+}
+
+bool Vouching::puts_last_question(Machine newcomer) {
+  std::optional<std::uint64_t>& question = arrivals_.at(newcomer).last_question;
+  if (newcomer == self_ || question || !have_all_answered(newcomer)) return false;
+  question = ++own_.question;
+  return true;
+}
+
+// The others are not asked again, since one that has come to the same verdict has left.
+bool Vouching::has_failed(Machine newcomer) const {
+  if (admits(newcomer)) return false;
+  if (newcomer == self_) return have_all_answered(newcomer);
+  const std::optional<std::uint64_t>& question = arrivals_.at(newcomer).last_question;
+  return question && answer_to(*question, newcomer) != nullptr;
 }
 
 // Each member begins with its own next machine, so that a thousand do not all call the same one.

@@ -41,7 +41,11 @@ class Vouching {
   MachineSet newcomers() const;
   /// Whether this member may give `newcomer` the terms, or take them if that is itself.
   bool admits(Machine newcomer) const;
-  /// Whether all machines have answered since `newcomer` came, and no second disk vouches.
+  /// For one that is not admitted. Once all machines have answered since it came, this raises the question
+  /// and returns true. The newcomer must then be asked again, since it tells nobody that it has got the
+  /// terms.
+  bool puts_last_question(Machine newcomer);
+  /// Whether no second disk vouches, and `newcomer` still had no terms after all machines had answered.
   bool has_failed(Machine newcomer) const;
   /// The first `count` machines of other disks that have not answered since the last newcomer came.
   MachineSet next_to_ask(std::size_t count) const;
@@ -52,6 +56,7 @@ class Vouching {
   struct Arrival {
     std::uint64_t its_question;  ///< Tells it from the machine's other launchers.
     std::uint64_t own_question;
+    std::optional<std::uint64_t> last_question = {};
   };
 
   bool is_on_own_disk(Machine machine) const { return machine == self_ || shares_disk_(machine); }
@@ -59,6 +64,7 @@ class Vouching {
     return state.run != 0 && own_.run != 0 && state.run != own_.run;
   }
   bool may_take_terms() const;
+  bool have_all_answered(Machine newcomer) const;
   bool begins_run_with(const MemberState& state) const;
   bool vouches(const MemberState& state) const;
   bool vouches_for_others(const MemberState& state) const;
