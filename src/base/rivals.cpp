@@ -89,6 +89,29 @@ bool has_replaced_none(const Meeting& meeting, std::span<const Standing> current
   return meeting.disks > 1 && disks.size() == meeting.disks;
 }
 
+/// Whether that holds for the marked meeting, or for a later one that broke off before its marks. The folders
+/// of that one were judged, so it is as good as if it had got them.
+bool has_same_machines(const MarkedEpoch& marked, std::span<const Standing> current,
+                       std::span<const Standing> folders) {
+  if (marked.meeting != nullptr && has_replaced_none(*marked.meeting, current, folders)) return true;
+  std::map<std::uint64_t, Meeting> later;
+  std::vector<Standing> trusted(current.begin(), current.end());
+  for (const Standing& folder : folders) {
+    for (const Meeting& each : folder.meetings) {
+      if (each.epoch > marked.epoch && each.disks != 0) later.emplace(each.id, each);
+    }
+    // The crash may have come before the machine noted the meeting. Then it has joined nothing since.
+    const Meeting remembered{.id = folder.of_machine.meeting};
+    const bool is_marked = marked.meeting != nullptr && marked.meeting->id == remembered.id;
+    if (is_marked || was_in(folder, remembered, false)) trusted.push_back(folder);
+  }
+  return std::ranges::any_of(later, [&](const auto& entry) {
+    std::vector<Standing> members = trusted;
+    std::erase_if(members, [&](const Standing& each) { return !was_in(each, entry.second, false); });
+    return has_replaced_none(entry.second, members, folders);
+  });
+}
+
 /// The meetings after that epoch whose absent disks may have marks of them, and would be enough to go on.
 /// If no mark is left, the last meeting says which disks the run had.
 std::vector<Meeting> meetings_with_rivals(Epoch marked, std::span<const Standing> folders) {
@@ -167,13 +190,13 @@ Absence find_absence(std::span<const Standing> folders) {
   std::size_t disks = marked.disks != 0 ? marked.disks : newest.listed - newest.evicted.size();
   const bool copies_count = is_moved_whole(folders);
   SecretTraces secrets;
-  bool has_same_machines = marked.meeting != nullptr && has_replaced_none(*marked.meeting, current, folders);
+  bool is_none_replaced = has_same_machines(marked, current, folders);
   for (const Meeting& meeting : meetings_with_rivals(marked.epoch, folders)) {
     std::erase_if(current, [&](const Standing& each) {
       return !was_in(each, meeting, copies_count || each.is_gathered);
     });
     disks = meeting.disks;
-    has_same_machines = false;
+    is_none_replaced = false;
     secrets.insert(meeting.secret.begin(), meeting.secret.end());
   }
 
@@ -204,7 +227,7 @@ Absence find_absence(std::span<const Standing> folders) {
           .have_gone_on =
               std::ranges::none_of(folders, [&](const Standing& each) { return each.has_reached(missed); }),
           .has_newcomers = newcomers > 0,
-          .needs_new_secret = !has_same_machines && needs_new_secret(staying.size(), disks, newcomers > 0),
+          .needs_new_secret = !is_none_replaced && needs_new_secret(staying.size(), disks, newcomers > 0),
           .leaves_one_witness = marked.disks > 1 && here.size() == 1,
           .secrets = std::move(secrets)};
 }

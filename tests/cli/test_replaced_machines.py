@@ -403,15 +403,33 @@ def test_successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mar
 
 
 @needs_gates
-@open_bug(951, "a crash while a lost folder is refilled needs a new secret")
-def test_a_crash_while_a_lost_folder_is_refilled_needs_no_new_secret(lab, monkeypatch):
-    cluster = Cluster(lab, 2).run_until(50)
-    shutil.rmtree(lab.path / "disk1")
-    crash_before_marks(cluster, Gates(lab, monkeypatch), "", [])
-    runs = [cluster.resume(machine, "--duration", 90) for machine in cluster.all]
-    statuses = ends(runs)
-    demand(REFUSAL not in runs[0].log, runs[0].log)
-    assert statuses == [0, 0]
+@pytest.mark.parametrize(("machines", "lost"), [(2, [0]), (2, [1]), (4, [2, 3])])
+def test_a_crash_while_a_lost_folder_is_refilled_needs_no_new_secret(lab, monkeypatch, machines, lost):
+    cluster, gates = Cluster(lab, machines).run_until(50), Gates(lab, monkeypatch)
+    for _ in range(2):
+        for machine in lost:
+            shutil.rmtree(lab.path / cluster.folders[machine])
+        crash_before_marks(cluster, gates, "", [])
+    cluster.finish(at_least=500)
+
+
+@needs_gates
+def test_a_backup_from_such_a_crash_does_not_vouch_for_a_replaced_machine(lab, monkeypatch):
+    old = Cluster(lab, 2).run_until(50)
+    crash_before_marks(old, Gates(lab, monkeypatch), "", [])
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    note = note_of_place(lab, old, 1)
+    [token] = note.parent.glob(f"{note.name.partition('-1-')[0]}-met-*-by1-*")
+    content = token.read_bytes()
+    new = Cluster(lab, 2).renew_secret()
+    new.folders[1] = "successor"
+    new.resume_until(70)
+    token.touch(0o600)  # as on a host of its own
+    token.write_bytes(content)
+    for entry in (lab.path / "run").iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    shutil.copytree(lab.path / "backup", lab.path / "run", dirs_exist_ok=True)
+    expect_demand(old)
 
 
 @open_bug(952, "one disk from a backup that was tried last sets the options")

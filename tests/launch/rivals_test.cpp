@@ -89,6 +89,24 @@ TEST(Rivals, AnImageFromBeforeTheFirstMarkOfAnEpochLacksItsSaves) {
   EXPECT_TRUE(find_absence(folders).needs_new_secret);
 }
 
+TEST(Rivals, TheMachinesOfAMeetingThatBrokeOffNeedNoNewSecretWhicheverTheyRemember) {
+  const Meeting marked{.id = 5, .epoch = 1, .disks = 4}, broken{.id = 7, .epoch = 2, .disks = 4};
+  std::array folders{one_of(4, 0, 1, {marked, broken}), one_of(4, 1, 1, {marked, broken}),
+                     one_of(4, 2, 0, {broken}), one_of(4, 3, 0, {broken})};
+  const auto needs_secret = [&](std::uint64_t of_third, std::uint64_t of_fourth) {
+    folders[2].of_machine = {of_third, 2};
+    folders[3].of_machine = {of_fourth, 3};
+    return find_absence(folders).needs_new_secret;
+  };
+  EXPECT_FALSE(needs_secret(marked.id, marked.id));
+  EXPECT_FALSE(needs_secret(broken.id, marked.id));
+  EXPECT_FALSE(needs_secret(broken.id, broken.id));
+  EXPECT_TRUE(needs_secret(broken.id, 0));
+  EXPECT_TRUE(needs_secret(broken.id, 9));  // It has gone on, and its folder was put back.
+  folders[3] = {};
+  EXPECT_TRUE(needs_secret(broken.id, marked.id));  // Another had its place in that meeting.
+}
+
 TEST(Rivals, AFolderOfAnEarlierReleaseStillKnowsTheFileOfItsSecret) {
   const TestFolder folder;
   folder.write(

@@ -49,13 +49,13 @@ void Fence::on_join(Communicator& communicator) const {
     if (notes) remember_generations(*disk, job.folder, host_options, listed, {history.latest()}, &meeting);
   };
   if (notes) meeting.disk = *std::ranges::find_if(history.latest().machines, is_on_own_disk);
-  if (disk != nullptr) machine_note.write_meeting(meeting);
   note();
   // This sum also shows that all have noted the meeting. The collectives that follow keep all ranks from
   // writing a mark until all have noted that too.
   const unsigned counts = notes && meeting.disk == host_options.index ? 1 : 0;
   meeting.disks = static_cast<Machine>(all_reduce(communicator, Channel::main, {counts}, Reduction::sum)[0]);
   note();
+  if (disk != nullptr) machine_note.write_meeting(meeting);
 }
 
 }  // namespace spikemux::launch
