@@ -142,8 +142,8 @@ def test_one_disk_from_a_tried_backup_shortens_no_run(lab, restored, tried):
         back_up(lab, folder)
     end_of_trial = lab.status()["last_saved_step"] + 10
 
-    def go_on(*options):
-        runs = [cluster.resume(each, *options) for each in cluster.all]
+    def go_on():
+        runs = [cluster.resume(each) for each in cluster.all]
         for run in runs:
             run.when_running()
             run.when_saved_again()
@@ -156,8 +156,5 @@ def test_one_disk_from_a_tried_backup_shortens_no_run(lab, restored, tried):
         go_on()
     shutil.rmtree(lab.path / cluster.folders[restored])
     shutil.copytree(lab.path / backup.folders[restored], lab.path / cluster.folders[restored])
-    if tried == "last":
-        runs = [cluster.resume(each) for each in cluster.renew_secret().all]
-        assert [run.end() for run in runs] == [2] * 3 and "as --duration" in runs[0].log
-    go_on(*ENDLESS if tried == "last" else ())
+    go_on()
     cluster.finish()

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import socket
 import time
@@ -147,6 +148,22 @@ def test_a_new_secret_is_needed_unless_most_disks_stay(lab, disks, lost):
         cluster.renew_secret()
     first, *_ = resume_unless_refused(cluster)
     assert ("only one of the run's disks" in first.log) == ("c" not in disks)
+
+
+@open_bug(925, "half of the disks, lost with a reboot, need a new secret")
+def test_a_lost_rack_needs_no_new_secret_after_its_reboot(lab):
+    cluster = Cluster(lab, 6).run_until(50)
+    reboot(lab, cluster, [3, 4, 5])
+    for folder in cluster.folders[3:]:
+        shutil.rmtree(lab.path / folder)
+    runs = [cluster.resume(machine, "--duration", 90) for machine in cluster.all]
+    statuses = ends(runs)
+    is_refused = REFUSAL in runs[0].log
+    assert statuses == [2 if is_refused else 0] * 6
+    if is_refused:
+        cluster.renew_secret().resume_until(90)
+    assert lab.report()["first_step"] == 500
+    demand(not is_refused, runs[0].log)
 
 
 @pytest.mark.parametrize(("disks", "lost"), [("ab", [0]), ("ab", [1]), ("aab", [0, 1]), ("abcd", [2, 3])])
@@ -312,9 +329,9 @@ def copy_whole(lab, cluster):
         shutil.copytree((lab.path / folder).rename(lab.path / f"old-{folder}"), lab.path / folder)
 
 
-def crash_before_marks(cluster, gates, held, marked):
+def crash_before_marks(cluster, gates, held, marked, duration=70):
     with gates.closed("sync", f"{held}/record/saved") as reached:
-        runs = [cluster.resume(each, "--duration", 70) for each in cluster.all]
+        runs = [cluster.resume(each, "--duration", duration) for each in cluster.all]
         reached()
         glob = cluster.lab.path.glob
         until(lambda: all([*glob(f"{folder}/record/*.running")] for folder in marked), "the other marks")
@@ -432,20 +449,66 @@ def test_a_backup_from_such_a_crash_does_not_vouch_for_a_replaced_machine(lab, m
     expect_demand(old)
 
 
-@open_bug(952, "one disk from a backup that was tried last sets the options")
-def test_one_disk_from_a_backup_that_was_tried_last_sets_no_options(lab):
-    cluster = Cluster(lab, 3).run_until(50)
-    backup = Cluster(lab, 3)
+def try_backup_last(lab, cluster, end_of_trial, every="never"):
+    """The run comes to 80 ms, and its backup of 50 ms is then tried with other options."""
+    cluster.run_until(50)
+    backup = Cluster(lab, len(cluster.all))
     backup.folders = [f"backup-{folder}" for folder in cluster.folders]
-    for folder in cluster.folders:
+    for folder in {*cluster.folders}:
         shutil.copytree(lab.path / folder, lab.path / f"backup-{folder}")
     cluster.resume_until(80)
-    backup.resume_until(60, "--checkpoint-every", "never")
-    shutil.rmtree(lab.path / "disk2")
-    shutil.copytree(lab.path / "backup-disk2", lab.path / "disk2")
-    cluster.renew_secret().resume_until(90)
-    options = json.loads((lab.path / "run/run.json").read_text())["options"]
-    demand("never" not in options.values(), options)
+    backup.resume_until(end_of_trial, "--checkpoint-every", every, "--routing", "routed")
+
+
+def restore(lab, folder, how=shutil.copytree):
+    shutil.rmtree(lab.path / folder)
+    how(lab.path / f"backup-{folder}", lab.path / folder)
+
+
+def expect_own_options(lab, cluster):
+    assert lab.report()["first_step"] >= 800
+    lab.check()
+    for folder in cluster.folders:
+        options = json.loads((lab.path / folder / "run.json").read_text())["options"]
+        assert options["checkpoint-every"] == options["routing"] == "auto"
+
+
+@pytest.mark.parametrize(("others", "restored"), [("bc", "c"), ("bc", "run"), ("bcc", "c")])
+def test_one_disk_from_a_backup_that_was_tried_last_sets_no_options(lab, others, restored):
+    cluster = Cluster(lab, 1 + len(others))
+    cluster.folders[1:] = others
+    try_backup_last(lab, cluster, 60)
+    restore(lab, restored)
+    cluster.resume_until(90)
+    expect_own_options(lab, cluster)
+
+
+@needs_gates
+def test_nor_does_it_after_a_crash_before_the_first_marks(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 3), Gates(lab, monkeypatch)
+    try_backup_last(lab, cluster, 60)
+    restore(lab, "disk2")
+    crash_before_marks(cluster, gates, "", [], duration=90)
+    cluster.resume_until(90)
+    expect_own_options(lab, cluster)
+
+
+@pytest.mark.parametrize(("how", "end_of_trial"), [(shutil.move, 60), (shutil.copytree, 85)])
+def test_one_that_may_be_the_run_itself_makes_it_ask_for_each_option_that_differs(lab, how, end_of_trial):
+    """It is no copy, or has come further."""
+    cluster = Cluster(lab, 3)
+    try_backup_last(lab, cluster, end_of_trial, every=1000)
+    restore(lab, "disk2", how)
+    cluster.renew_secret()
+    given = []
+    answers = {"--duration": 90, "--checkpoint-every": "auto", "--routing": "auto"}
+    for name, value in [*answers.items()]:
+        runs = [cluster.resume(machine, *given) for machine in cluster.all]
+        assert ends(runs) == [2] * 3 and {*re.findall(r"(--\S+) is \S+ in it", runs[0].log)} == {*answers}
+        given += [name, value]
+        del answers[name]
+    cluster.resume_until(*given[1:])
+    expect_own_options(lab, cluster)
 
 
 def switch_off_for_a_while(cluster, machine):

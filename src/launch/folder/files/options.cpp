@@ -211,12 +211,13 @@ Options own_part(Options options) {
   return options;
 }
 
-std::string disagreement(const Options& wanted, const Options& theirs) {
+std::string disagreement(const Options& wanted, const Options& theirs, std::string_view here,
+                         std::string_view there) {
   std::vector<std::string> differences;
   for (const auto& [name, text] : common_part(wanted)) {
     const auto other = theirs.find(name);
     if (other == theirs.end() || other->second == text) continue;
-    differences.push_back(fmt::format("--{} is {} here and {} there", name, text, other->second));
+    differences.push_back(fmt::format("--{} is {} {} and {} {}", name, text, here, other->second, there));
   }
   return fmt::to_string(fmt::join(differences, ", "));
 }

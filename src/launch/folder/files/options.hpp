@@ -62,7 +62,8 @@ Options own_part(Options options);
 
 /// Empty if `wanted` changes nothing in `theirs` that all must agree on. Otherwise, such as "--threads is 4
 /// here and 8 there".
-std::string disagreement(const Options& wanted, const Options& theirs);
+std::string disagreement(const Options& wanted, const Options& theirs, std::string_view here = "here",
+                         std::string_view there = "there");
 
 std::string number_text(double number);
 

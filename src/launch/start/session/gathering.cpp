@@ -89,6 +89,7 @@ Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines,
   std::erase_if(folders_, [&](const FolderState& each) {
     return each.manifest && each.manifest->run != 0 && each.manifest->run != run.run;
   });
+  set_aside_trials(folders_, run.run);
   std::vector<Standing> standings;
   for (const FolderState& folder : folders_) {
     // A member with a wrong command is turned away, and the ranks judge the one that comes in its place.

@@ -172,7 +172,8 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   };
   Agreement::Callbacks callbacks;
   callbacks.draft = [this, check, &machines](const auto& states) {
-    RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
+    RunTerms terms =
+        RunTerms::draft(states, group_.members, request_.is_served() ? nullptr : &request_.options);
     check(terms, false);
     if (terms.manifest && is_converted_ && share_one_record(states))
       terms.refusal = RoomForCopy(job_.folder).shortage();
@@ -197,7 +198,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   };
   callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
   callbacks.changes_nothing = [this](const auto& states) {
-    const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, true).manifest;
+    const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, nullptr).manifest;
     return !newest || disagreement(request_.options, newest->options).empty();
   };
   callbacks.remembered = [this](std::uint64_t run) {

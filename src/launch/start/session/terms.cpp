@@ -53,18 +53,63 @@ bool supersedes(const FolderState& one, const FolderState& other, const LastUses
   return precedence(one) > precedence(other);
 }
 
-/// Why the duration that only `newest` has cannot be trusted, if so. A folder that ran last, but has not come
-/// as far as another, may be a backup that was tried.
-std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& folders) {
+bool is_copy(const FolderState& folder) { return !folder.standings.empty() && folder.standings[0].is_copy; }
+
+/// The folders that have a manifest of that run.
+std::vector<const FolderState*> holders_of(std::uint64_t run, const std::vector<FolderState>& folders) {
+  std::vector<const FolderState*> holders;
+  for (const FolderState& folder : folders) {
+    if (folder.manifest && folder.manifest->run == run) holders.push_back(&folder);
+  }
+  return holders;
+}
+
+Options common_options(const FolderState& folder) {
+  return common_part(completed(folder.manifest.value().options));
+}
+
+/// The folder that ran last may be a backup that was tried, unless most disks have its options. These are the
+/// folders that suggest so, since they have come further, or are originals beside a copy.
+std::vector<const FolderState*> those_against(const FolderState& newest,
+                                              std::vector<const FolderState*> holders) {
+  const Options options = common_options(newest);
+  std::set<Digest> disks, agreeing;
+  Step saved = 0;
+  for (const FolderState* each : holders) {
+    disks.insert(each->record);
+    if (common_options(*each) != options) continue;
+    agreeing.insert(each->record);
+    saved = std::max(saved, each->saved);
+  }
+  if (2 * agreeing.size() > disks.size()) return {};
+  std::erase_if(holders, [&](const FolderState* each) {
+    if (each->newest_epoch == 0 || each->newest_epoch >= newest.newest_epoch) return true;
+    return each->saved <= saved && (is_copy(*each) || !is_copy(newest));
+  });
+  return holders;
+}
+
+/// Why the options of `newest` cannot be trusted beyond those `given`, if so.
+std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& folders,
+                     const Options& given) {
   const Manifest& manifest = newest.manifest.value();
-  if (!newest.doubt.empty() || manifest.run == 0 || manifest.has_changes()) return newest.doubt;
-  for (const FolderState& other : folders) {
-    if (!other.manifest || other.manifest->run != manifest.run) continue;
-    if (other.saved <= newest.saved || other.newest_epoch >= newest.newest_epoch) continue;
+  if (manifest.run == 0) return {};
+  const std::vector<const FolderState*> holders = holders_of(manifest.run, folders);
+  const auto witnesses = std::ranges::count_if(holders, [&](const FolderState* each) {
+    return each->manifest.value().options.at("duration") == manifest.options.at("duration");
+  });
+  if (witnesses == 1 && !newest.doubt.empty() && !given.contains("duration")) return newest.doubt;
+  Options open = common_options(newest);
+  for (const auto& [name, value] : given) open.erase(name);
+  if (manifest.has_changes()) open.erase("duration");  // Its log tells that.
+  for (const FolderState* other : those_against(newest, holders)) {
+    const std::string difference = disagreement(open, common_options(*other), "in it", "in another");
+    if (difference.empty()) continue;
     return fmt::format(
-        "the folder that was resumed last has a duration of {} ms, but one that has come further has {} ms; "
-        "give the one that you want as --duration",
-        manifest.options.at("duration"), other.manifest->options.at("duration"));
+        "the folder that was resumed last may be a backup that was tried: {}; give the value that you want "
+        "for "
+        "each of these options",
+        difference);
   }
   return {};
 }
@@ -122,6 +167,34 @@ std::vector<FolderState> folders_of(const std::map<Machine, const MemberState*>&
   return folders;
 }
 
+void set_aside_trials(std::vector<FolderState>& folders, std::uint64_t run) {
+  const auto takes_part = [&](const FolderState& folder) {
+    const bool is_stranger = folder.manifest && folder.manifest->run != 0 && folder.manifest->run != run;
+    return !is_stranger && !folder.standings.empty();
+  };
+  std::pair<Epoch, Step> reached;  // by the originals
+  for (const FolderState& folder : folders) {
+    if (takes_part(folder) && !is_copy(folder))
+      reached = std::max(reached, {folder.standings[0].epoch, folder.standings[0].saved});
+  }
+  const auto is_trial = [&](const FolderState& folder) {
+    return takes_part(folder) && is_copy(folder) && folder.standings[0].epoch > reached.first &&
+           folder.standings[0].stored < reached.second;
+  };
+  if (std::ranges::none_of(folders, is_trial)) return;
+  std::vector<FolderState> others = folders;
+  std::vector<Standing> standings;
+  for (FolderState& folder : others) {
+    if (is_trial(folder)) {
+      folder.newest_epoch = 0;
+      if (folder.manifest) folder.manifest->used_secrets.merge(folder.standings[0].secret);
+      folder.standings = {Standing{.of_machine = folder.standings[0].of_machine}};
+    }
+    if (takes_part(folder)) std::ranges::copy(folder.standings, std::back_inserter(standings));
+  }
+  if (!find_absence(standings).needs_new_secret) folders = std::move(others);
+}
+
 bool share_one_record(const std::map<Machine, const MemberState*>& states) {
   std::set<Digest> records;
   for (const auto& [machine, state] : states) records.insert(FolderState::of(*state).record);
@@ -129,16 +202,18 @@ bool share_one_record(const std::map<Machine, const MemberState*>& states) {
 }
 
 RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
-                         bool is_duration_given) {
+                         const Options* given) {
   RunTerms terms{.manifest = {}, .launchers = Launchers(machine_count)};
-  const std::vector<FolderState> folders = folders_of(states);
+  std::vector<FolderState> folders = folders_of(states);
   const std::uint64_t run = prevailing_run(folders);
+  for (const FolderState& folder : folders)
+    terms.newest_epoch = std::max(terms.newest_epoch, folder.newest_epoch);
+  set_aside_trials(folders, run);
   const LastUses uses = last_uses(folders, run);
   const FolderState* newest = nullptr;
   for (auto next = folders.begin(); const auto& [machine, state] : states) {
     const FolderState& folder = *next++;
     terms.launchers[machine] = folder.launcher;
-    terms.newest_epoch = std::max(terms.newest_epoch, folder.newest_epoch);
     if (!folder.manifest || folder.manifest->run != run) continue;
     if (newest != nullptr && !supersedes(folder, *newest, uses)) continue;
     newest = &folder;
@@ -146,18 +221,15 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
   }
   Manifest manifest = newest != nullptr ? newest->manifest.value() : Manifest();
   const Step first_step = manifest.origin.value_or(Origin()).step;
-  std::size_t witnesses = 0;
   for (const FolderState& folder : folders) {
     if (manifest.run == 0 && terms.refusal.empty() && first_step <= folder.cannot_begin.through)
       terms.refusal = folder.cannot_begin.reason;
     if (manifest.run == 0 || (folder.manifest && folder.manifest->run != manifest.run)) continue;
     terms.saved = std::max(terms.saved, folder.saved);  // also beside a damaged copy of the model
     terms.logged = std::max(terms.logged, folder.course.logged.step);
-    if (!folder.manifest) continue;
-    witnesses += folder.manifest->options.at("duration") == manifest.options.at("duration") ? 1 : 0;
   }
   if (newest == nullptr) return terms;
-  if (witnesses == 1 && !is_duration_given) terms.refusal = doubt_of(*newest, folders);
+  if (terms.refusal.empty() && given != nullptr) terms.refusal = doubt_of(*newest, folders, *given);
   if (!terms.refusal.empty()) return terms;
   // A member would take terms below its own revision for an earlier command's.
   if (const std::uint64_t highest = uses.rbegin()->first; highest > manifest.revision)

@@ -41,6 +41,9 @@ struct FolderState {
 };
 
 std::vector<FolderState> folders_of(const std::map<Machine, const MemberState*>& states);
+/// Lets a copy of a backup that was tried count as an empty folder, if the others can then go on unasked. Its
+/// epoch is later than theirs, since epochs follow the clock, but it has not come as far.
+void set_aside_trials(std::vector<FolderState>& folders, std::uint64_t run);
 bool share_one_record(const std::map<Machine, const MemberState*>& states);
 
 struct RunTerms {
@@ -55,9 +58,10 @@ struct RunTerms {
   Epoch marked_epoch = 0;            ///< The newest of any folder's mark.
 
   /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
-  /// machines, the first counts.
+  /// machines, the first counts. Options in doubt are refused unless they are among those `given`, or that is
+  /// null.
   static RunTerms draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
-                        bool is_duration_given);
+                        const Options* given);
   Terms encode() const;
   static RunTerms of(const Terms& terms);
 };
