@@ -65,7 +65,7 @@ if its owner can write in that folder. Giving the notes the folder's mode would 
 - A disk can vouch if it is not empty, not a copy or snapshot, and its machine has not rebooted since it last took part. To tell, each machine notes its newest epoch in `/dev/shm/spikemux-vote-*`.
   The note must be there, and the folder must not be behind it. A note does not count if another user could have written it, or has started the run since.
 - Unless the newcomer's own disk vouches, the launcher asks the other machines. Only answers to a question from after the newcomer's arrival count, because an
-  earlier message may have lain unread while its sender's disk was lost.
+  earlier message may have lain unread while its sender's disk was lost. Before it gives up, it [asks the newcomer again](bugs/956-reboot-after-a-recovery-dismisses-a-machine.md).
 - A `resume` that the user has just given needs no second disk, since it is the user's word that this machine has not been replaced. That word ends if the machine is paused.
 - After a pause of more than 5 s, a machine is stricter until the run simulates again. If the only other machine was restarted, that one cannot vouch, because it may have been restored with its memory.
   A machine that was also paused cannot vouch against a third disk's loss, because both may have been replaced.

@@ -87,6 +87,8 @@ An application has no launchers, and so had none of this (bugs [900](bugs/900-li
 A wiped folder looked like a successor's ([bug 925](bugs/925-lost-folder-needs-a-new-secret.md)). Now each machine notes its last meeting in `/dev/shm`, under its folder's path and its index.
 No new secret is needed if **every** disk of the newest marked meeting stays, or has a machine that remembers this meeting as its last. A later meeting of the run ends that memory, under any path or index ([bug 950](bugs/950-stale-memory-of-a-meeting.md)).
 
+The same holds for a later meeting that broke off before its marks ([bug 951](bugs/951-crash-while-a-lost-folder-is-refilled.md)).
+
 The first idea was to count such a machine like a disk. That is unsafe: if B's disk moves to a new machine while C is replaced, the disk counts beside A, and the old machine beside the old C.
 After a reboot, a machine with an empty disk has nothing that a successor lacks, so it still needs the secret.
 

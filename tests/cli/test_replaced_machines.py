@@ -507,7 +507,7 @@ def test_one_that_may_be_the_run_itself_makes_it_ask_for_each_option_that_differ
         assert ends(runs) == [2] * 3 and {*re.findall(r"(--\S+) is \S+ in it", runs[0].log)} == {*answers}
         given += [name, value]
         del answers[name]
-    cluster.resume_until(*given[1:])
+    cluster.resume_until(*given[1:], *["--accept-lost-steps"] * (end_of_trial > 80))  # the trial's own
     expect_own_options(lab, cluster)
 
 
