@@ -6,7 +6,7 @@
 
 **Cause.** A machine remembers only its last meeting, and `has_replaced_none` accepted only the one that has marks.
 
-**Fix.** A later meeting counts too, if all its folders had noted it and none of its machines is replaced. Its folders were judged when it began, so this admits only what its marks would have admitted a moment later.
+**Fix.** A later meeting counts too, if all its folders had noted it, it needed no new secret, and none of its machines is replaced. Its folders were judged when it began, so this admits only what its marks would have admitted a moment later.
 Each machine now notes a meeting after all folders have. If the crash comes between two machines' notes, the one that is behind still remembers an earlier meeting, and its folder shows the later one. The format and the protocol are unchanged.
 
 **What failed.** The first version counted every folder that had noted the later meeting. A backup from the time of the crash, copied back into its folder, would then have reopened [566](566-snapshot-with-memory.md). So a folder counts only if it stays, or its machine has joined nothing since.

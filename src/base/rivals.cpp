@@ -89,21 +89,23 @@ bool has_replaced_none(const Meeting& meeting, std::span<const Standing> current
   return meeting.disks > 1 && disks.size() == meeting.disks;
 }
 
-/// Whether that holds for the marked meeting, or for a later one that broke off before its marks. The folders
-/// of that one were judged, so it is as good as if it had got them.
+/// Whether that holds for the marked meeting, or for a later one that broke off before its marks. If that one
+/// has needed no new secret, it is as good as if it had got them.
 bool has_same_machines(const MarkedEpoch& marked, std::span<const Standing> current,
                        std::span<const Standing> folders) {
-  if (marked.meeting != nullptr && has_replaced_none(*marked.meeting, current, folders)) return true;
+  if (marked.meeting == nullptr) return false;
+  if (has_replaced_none(*marked.meeting, current, folders)) return true;
+  const auto is_old = [&](Digest trace) { return marked.meeting->secret.contains(trace); };
   std::map<std::uint64_t, Meeting> later;
   std::vector<Standing> trusted(current.begin(), current.end());
   for (const Standing& folder : folders) {
     for (const Meeting& each : folder.meetings) {
-      if (each.epoch > marked.epoch && each.disks != 0) later.emplace(each.id, each);
+      if (each.epoch > marked.epoch && each.disks != 0 && std::ranges::any_of(each.secret, is_old))
+        later.emplace(each.id, each);
     }
     // The crash may have come before the machine noted the meeting. Then it has joined nothing since.
     const Meeting remembered{.id = folder.of_machine.meeting};
-    const bool is_marked = marked.meeting != nullptr && marked.meeting->id == remembered.id;
-    if (is_marked || was_in(folder, remembered, false)) trusted.push_back(folder);
+    if (remembered.id == marked.meeting->id || was_in(folder, remembered, false)) trusted.push_back(folder);
   }
   return std::ranges::any_of(later, [&](const auto& entry) {
     std::vector<Standing> members = trusted;

@@ -90,7 +90,8 @@ TEST(Rivals, AnImageFromBeforeTheFirstMarkOfAnEpochLacksItsSaves) {
 }
 
 TEST(Rivals, TheMachinesOfAMeetingThatBrokeOffNeedNoNewSecretWhicheverTheyRemember) {
-  const Meeting marked{.id = 5, .epoch = 1, .disks = 4}, broken{.id = 7, .epoch = 2, .disks = 4};
+  const Meeting marked{.id = 5, .epoch = 1, .disks = 4, .secret = {1}};
+  const Meeting broken{.id = 7, .epoch = 2, .disks = 4, .secret = {1}};
   std::array folders{one_of(4, 0, 1, {marked, broken}), one_of(4, 1, 1, {marked, broken}),
                      one_of(4, 2, 0, {broken}), one_of(4, 3, 0, {broken})};
   const auto needs_secret = [&](std::uint64_t of_third, std::uint64_t of_fourth) {
@@ -105,6 +106,13 @@ TEST(Rivals, TheMachinesOfAMeetingThatBrokeOffNeedNoNewSecretWhicheverTheyRememb
   EXPECT_TRUE(needs_secret(broken.id, 9));  // It has gone on, and its folder was put back.
   folders[3] = {};
   EXPECT_TRUE(needs_secret(broken.id, marked.id));  // Another had its place in that meeting.
+}
+
+TEST(Rivals, AMeetingThatBrokeOffUnderANewSecretStillNeedsThat) {
+  const Meeting marked{.id = 5, .epoch = 1, .disks = 5, .secret = {1}};
+  const Meeting broken{.id = 7, .epoch = 2, .disks = 2, .secret = {2}};
+  const std::array folders{one_of(5, 0, 1, {marked, broken}), one_of(5, 1, 1, {marked, broken})};
+  EXPECT_TRUE(find_absence(folders).needs_new_secret);
 }
 
 TEST(Rivals, AFolderOfAnEarlierReleaseStillKnowsTheFileOfItsSecret) {
