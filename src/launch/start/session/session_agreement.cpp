@@ -172,8 +172,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   };
   Agreement::Callbacks callbacks;
   callbacks.draft = [this, check, &machines](const auto& states) {
-    RunTerms terms =
-        RunTerms::draft(states, group_.members, request_.is_served() ? nullptr : &request_.options);
+    RunTerms terms = RunTerms::draft(states, group_.members, request_.options);
     check(terms, false);
     if (terms.manifest && is_converted_ && share_one_record(states))
       terms.refusal = RoomForCopy(job_.folder).shortage();
@@ -187,6 +186,8 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     } catch (const InputError& error) {
       terms.refusal = error.what();
     }
+    // Last, since no choice of options mends folders that cannot go on together.
+    if (terms.refusal.empty() && !request_.is_served()) terms.refusal = terms.doubt;
     if (!terms.refusal.empty()) terms.manifest.reset();
     terms.origin = group_.member;
     Terms encoded = terms.encode();
@@ -198,7 +199,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   };
   callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
   callbacks.changes_nothing = [this](const auto& states) {
-    const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, nullptr).manifest;
+    const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, {}).manifest;
     return !newest || disagreement(request_.options, newest->options).empty();
   };
   callbacks.remembered = [this](std::uint64_t run) {

@@ -202,7 +202,7 @@ bool share_one_record(const std::map<Machine, const MemberState*>& states) {
 }
 
 RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
-                         const Options* given) {
+                         const Options& given) {
   RunTerms terms{.manifest = {}, .launchers = Launchers(machine_count)};
   std::vector<FolderState> folders = folders_of(states);
   const std::uint64_t run = prevailing_run(folders);
@@ -229,8 +229,8 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
     terms.logged = std::max(terms.logged, folder.course.logged.step);
   }
   if (newest == nullptr) return terms;
-  if (terms.refusal.empty() && given != nullptr) terms.refusal = doubt_of(*newest, folders, *given);
   if (!terms.refusal.empty()) return terms;
+  terms.doubt = doubt_of(*newest, folders, given);
   // A member would take terms below its own revision for an earlier command's.
   if (const std::uint64_t highest = uses.rbegin()->first; highest > manifest.revision)
     manifest.revision = highest + 1;

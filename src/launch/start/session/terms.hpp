@@ -56,12 +56,12 @@ struct RunTerms {
   std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
   bool rests_on_one_disk = false;    ///< Of the several that the run had.
   Epoch marked_epoch = 0;            ///< The newest of any folder's mark.
+  std::string doubt = {};            ///< Why the user must choose further options than those given. Not sent.
 
   /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
-  /// machines, the first counts. Options in doubt are refused unless they are among those `given`, or that is
-  /// null.
+  /// machines, the first counts.
   static RunTerms draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
-                        const Options* given);
+                        const Options& given);
   Terms encode() const;
   static RunTerms of(const Terms& terms);
 };
