@@ -14,6 +14,7 @@ It then takes the trial's other options without a word. With the trial's `--chec
 - Otherwise `resume` names every option that differs, and asks for each. It does so if at most half of the disks have the newest options, and a folder of an older epoch has come further, or is an original beside a copy.
   The second case is new, and covers a trial that went further than the run.
 
+The question comes after all other refusals: at first it hid that two histories of a script had parted.
 Letting the majority's options win was rejected: two old disks would then undo the user's last command without a word. The format and the protocol are unchanged.
 
 **What remains.** A tried folder that is moved, or whose trial saved further than the run, still costs a new secret. If the trial's own disk is moved in and has come further, its options count, since nothing tells it from the run beside two old disks.
