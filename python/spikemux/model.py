@@ -23,6 +23,7 @@ Table = dict[str, Any]
 
 ROWS_PER_WRITE = 1 << 16
 SAMPLED_ROWS = 256
+STORED_EDGES = "edges_*.rows"  # As a run's own model names them.
 
 
 def normal(mean: float, std: float, **keys: float | str) -> Table:
@@ -158,6 +159,9 @@ class Model:
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
                 edges = save_edges([edges], path, number, is_durable)[0]
+            elif edges.parent == self._folder and edges.match(STORED_EDGES) and not edges.exists():
+                projection["file"] = edges.name  # By that name, `branch` finds it in the origin.
+                continue
             elif is_linked:
                 _refuse_namesake(edges, folder / relative(edges, path.parent.resolve()))
                 # Other links may have edges of their own under a name that the file already has.

@@ -27,6 +27,7 @@ WRONG = {
     "delayed-shifted": "shifted the train",
     "edges": "misread its edge file",
     "script-gain-branch": "divided learned weights",
+    "script-set-divided": "without steps divided learned weights",
     "lesion": "only one of its connections",
     "digits": "lost digits",
     "charge": "too much charge",
@@ -241,6 +242,26 @@ def test_a_scripts_weights_outlast_a_branch_with_a_copy_of_the_old_model(lab, na
     lab.call("branch", "same", "--out", "halved", "--set", "projection.0.gain=0.5")
     before, after = (weights_of(lab, folder, ["static_synapse"]) for folder in ("run", "halved"))
     assert after == [each / 2 for each in before] != []
+
+
+@pytest.mark.parametrize("links", [0, 1])
+def test_an_old_branch_without_steps_passes_on_a_scripts_learned_weights(lab, links):
+    stored(lab, "script-set-stepless")
+    for _ in range(links):
+        (lab.path / "run").rename(lab.path / "first")
+        lab.call("branch", "first", "--out", "run")
+    lab.call("branch", "run", "--out", "plain", *LONGER)
+    assert lab.report("plain")["record_digest"] == CONTINUED["script-set-stepless"]
+    lab.call("branch", "run", "--out", "halved", "--set", "projection.1.gain=0.5")
+    before, after = (weights_of(lab, each, ["stdp_synapse"]) for each in ("run", "halved"))
+    assert after == [each / 2 for each in before] != []
+    assert "earlier_results" not in lab.status("halved")
+
+
+def test_a_right_branch_of_a_scripts_old_branch_is_not_doubted(lab):
+    stored(lab, "script-set-further")
+    lab.call("resume", "run", *LONGER)
+    assert lab.report()["record_digest"] == CONTINUED["script-set-further"]
 
 
 def old_second_branch(lab, since):

@@ -65,3 +65,12 @@ def test_false_turns_off_the_audit_of_an_earlier_run(audit, stays_on, network, t
     for name in ("branch", "run"):
         report = json.loads((tmp_path / name / "report.json").read_text())
         assert (report.get("delivery_digest") is not None) == stays_on
+
+
+def test_a_loaded_copy_of_a_runs_model_finds_the_origins_edge_files(network, tmp_path):
+    network.add_edges([1], [2], 300.0, 1.5)
+    spikemux.run(network, tmp_path / "run", progress=False)
+    (copy := tmp_path / "copy.toml").write_bytes((tmp_path / "run/model/model.toml").read_bytes())
+    longer = {"duration": 220, "progress": False}
+    branch = spikemux.branch(tmp_path / "run", tmp_path / "branch", model=spikemux.Model.load(copy), **longer)
+    assert spikemux.compare(branch, spikemux.resume(tmp_path / "run", **longer))

@@ -1,7 +1,7 @@
-"""Makes the folders beside it: runs that 0.8.0 and earlier releases got wrong, and like ones that are right.
+"""Makes the folders beside it: runs that 0.8.1 and earlier releases got wrong, and like ones that are right.
 
 Usage: make.py RELEASES [NAME...]. With names, it replaces only those folders.
-RELEASES is a folder that has 071/bin/spikemux and src071/python, and the same for 080, 070 and 051.
+RELEASES is a folder that has 071/bin/spikemux and src071/python, and the same for 081, 080, 070 and 051.
 continued.json gets the digests of each record after its own release has gone on to 60 ms.
 """
 
@@ -182,6 +182,9 @@ def make_all():
     for name in "script-set", "script-cut":
         call("071", "branch", name, "--duration", "30", out=f"{name}-longer")
         del made_by[name]
+    call("071", "branch", "script-set", "--duration", "20", out="script-set-stepless")
+    call("081", "branch", "script-set-stepless", "--duration", "30", out="script-set-divided")
+    call("081", "branch", "script-set-longer", "--duration", "40", out="script-set-further")
     for at in 0, 1:
         change = f"projection.{at}.gain=0.5"
         call(

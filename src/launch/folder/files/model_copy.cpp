@@ -205,6 +205,11 @@ void StoredModel::set_scripts_gains_apart() try {
     remove(copy_ / name);  // a link to the run's own file
     sim::write_document(document, copy_ / name);
   }
+  std::set<std::size_t> idle = manifest_.scripts_gains;
+  std::erase_if(idle,
+                [&](std::size_t at) { return !learns(model_.synapse_types[model_.projections[at].type]); });
+  // A branch without steps has its origin's checkpoint, which goes by that origin's gains.
+  if (manifest_.has_file(sim::saved_with_name)) sim::erase_saved_gains(copy_ / sim::saved_with_name, idle);
   if (manifest_.sum_keys.own == 0) note_grid_with({}, model_, manifest_.sum_keys);
   sim::Model model = sim::load_model(copy_ / model_name, overrides_of(manifest_), model_.projections);
   manifest_.copy_digest = model.digest;

@@ -122,6 +122,13 @@ std::vector<std::vector<Gain>> read_scalings(const Table& saved, const Model& br
   return scalings;
 }
 
+void erase_saved_gain(toml::table& values, std::size_t projection) {
+  toml::array& gains = *values["gains"].as_array();
+  gains.replace(gains.cbegin() + static_cast<std::ptrdiff_t>(projection), 1.0);
+  if (toml::table* earlier = values["earlier"].as_table()) erase_saved_gain(*earlier, projection);
+  for (toml::table* each : sections_of(values, "stepless")) erase_saved_gain(*each, projection);
+}
+
 }  // namespace
 
 bool is_stored_edge_file(std::string_view name) {
@@ -131,6 +138,13 @@ bool is_stored_edge_file(std::string_view name) {
 bool is_set_edge_file(const Path& file) {
   const std::string name = file.stem().string();
   return name.starts_with("edges_") && name.ends_with("_set");
+}
+
+void erase_saved_gains(const Path& file, const std::set<std::size_t>& projections) {
+  toml::table values = load_document(file, {});
+  for (const std::size_t at : projections) erase_saved_gain(values, at);
+  remove(file);  // It may be a link to a run's own.
+  write_document(values, file);
 }
 
 bool has_idle_rescale(const Model& model, std::size_t projection) {

@@ -35,6 +35,9 @@ struct OriginModel {
   std::vector<std::vector<Gain>> scalings = {};  ///< Each projection's learned_scalings().
 };
 
+/// Replaces a file of `saved_with_name` by one in which these projections' gains are 1, for all origins.
+void erase_saved_gains(const std::filesystem::path& file, const std::set<std::size_t>& projections);
+
 /// Whether a stored run's projection has a `rescale` that is not of an origin's time, and yet has not acted.
 /// Releases up to 0.7.1 accepted such a one.
 bool has_idle_rescale(const Model& model, std::size_t projection);

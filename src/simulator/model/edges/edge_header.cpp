@@ -73,17 +73,20 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
   return header;
 }
 
-/// Such as `float64`. Any other word in brackets may be a unit.
-bool is_type(std::string_view word) {
+/// Without a leading type such as `float64`. Any other word may be a unit.
+std::string without_type(const std::string& word) {
   constexpr std::string_view types[] = {"int",    "uint", "integer", "long",   "float",
                                         "double", "real", "number",  "numeric"};
-  return std::ranges::count(types, word.substr(0, word.find_first_of("0123456789"))) > 0;
+  constexpr const char* digits = "0123456789";
+  const std::size_t letters = std::min(word.find_first_of(digits), word.size());
+  if (std::ranges::count(types, std::string_view(word).substr(0, letters)) == 0) return word;
+  return word.substr(std::min(word.find_first_not_of(digits, letters), word.size()));
 }
 
 void take_unit(std::string_view cell, std::uint64_t line, EdgeTitle& title, std::string& fault) {
-  const std::string unit =
-      plain_name(cell) == "msec" || plain_name(cell).starts_with("millisec") ? "ms" : plain_name(cell);
-  if (unit.empty() || unit == title.unit || is_type(unit)) return;
+  const std::string word = without_type(plain_name(cell));
+  const std::string unit = word == "msec" || word.starts_with("millisec") ? "ms" : word;
+  if (unit.empty() || unit == title.unit) return;
   const EdgeTitle joined = {fmt::format("{} {}", title.text, cell), title.name, unit};
   if (!title.unit.empty() || !has_its_unit(joined)) {
     fault = fmt::format(
@@ -143,10 +146,16 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
         (cell.starts_with('[') && cell.ends_with(']')) || (cell.starts_with('(') && cell.ends_with(')'));
     return is_in_brackets || is_unit(cell) || plain_name(cell).empty();
   };
+  const auto is_of_id = [&](EdgeColumn column) {
+    const std::string word = plain_name(below(column));
+    return word.empty() || word == "id";
+  };
   for (const char separator : cell_separators) {
     split_cells(comment, separator, cells);
     if (header.has_row_names) cells.emplace(cells.begin());
-    if (!header.has_width(cells) || !fits(weight_column) || !fits(delay_column)) continue;
+    if (!header.has_width(cells)) continue;
+    const bool is_no_prose = is_of_id(source_column) && is_of_id(target_column);
+    if (!is_no_prose && (!fits(weight_column) || !fits(delay_column))) continue;
     for (const EdgeColumn column : {weight_column, delay_column})
       take_unit(below(column), number, header.titles[header.positions[column]], header.fault);
     return;

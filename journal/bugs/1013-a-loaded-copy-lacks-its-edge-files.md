@@ -1,0 +1,11 @@
+# Bug 1013: in Python, a loaded copy of a run's model lacked its edge files
+
+**Found** in 0.8.1 by a model that had not written the code, in its test of the fix of bug 873.
+
+**How it showed.** `branch(origin, out, model=Model.load(copy))` could not read `edges_0.rows`.
+
+**Cause.** The package wrote the file's name as a path from its temporary folder, and `branch` looks in the origin only for the bare name.
+
+**Fix.** The package keeps that name if no such file lies beside the loaded copy. Letting `branch` ignore the folder was rejected: a mistyped path to another run's edges would then give the origin's.
+
+**Test.** `a_loaded_copy_of_a_runs_model_finds_the_origins_edge_files` in `tests/python/test_commands.py`.
