@@ -29,8 +29,6 @@
 
 start=$1 folder=$2
 shift 2
-# An origin may be gone by the time that its branch is requeued.
-if [[ -d $start || (! -e $start && -e $folder/model/origin.toml) ]]; then command=branch; else command=run; fi
 plugin=${SLURM_MPI_TYPE:-pmix}
 if [[ $plugin != none ]]; then set -- --transport mpi "$@"; fi
 
@@ -46,6 +44,19 @@ heard_within_s=4
 
 # Takes seconds and a command, and prints its first line. No signal ends a call to a hung disk, so nothing waits for it.
 answer_within() (read -r -t "$1" < <(exec 2>/dev/null; "${@:2}") && echo "$REPLY")
+
+# Takes `start` and `folder`, and prints what this node can tell. An origin may be gone when its branch is requeued.
+# shellcheck disable=SC2317  # answer_within calls it.
+command_for() {
+  if [[ -d $1 || (! -e $1 && -e $2/model/origin.toml) ]]; then echo branch; elif [[ -e $1 ]]; then echo run; fi
+}
+
+# The mount may be lost or hung on this node alone.
+find_command() {
+  answer_within 10 command_for "$start" "$folder" ||
+    answer_within 60 srun --mpi=none --overlap --kill-on-bad-exit=0 --output=all \
+      bash -c "$(declare -f command_for); command_for \"\$@\"" bash "$start" "$folder" || echo run
+}
 
 status_of() {
   [[ -z $has_disk_hung ]] && answer_within 10 spikemux status "$folder" --json | grep -Po "\"$1\":\"?\K\w+"
@@ -374,7 +385,8 @@ note_fact() {
     simulates)
       [[ -z $first_step ]] || return
       first_step=$3
-      if [[ $terminated ]]; then on_sigterm; fi # The signal has overtaken this line.
+      # A signal may have come before there were tasks to get it.
+      if [[ $terminated ]]; then on_sigterm; elif [[ $stop_wanted ]]; then on_sigusr1; fi
       ;;
     saved) has_saved=yes fruitless=0 ;; # The folder may be unreadable when the attempt ends.
     asked-to-stop) stop_wanted=yes ;;
@@ -507,6 +519,7 @@ if [[ ! $spares =~ ^(0|[1-9][0-9]*)$ ]] || ((spares >= ${#nodes[@]})); then
   exit 2
 fi
 choose_nodes
+command=$(find_command)
 has_saved='' is_requeued='' terminated='' stop_wanted=''
 first_tasks=${#node_of_rank[@]} attempts=0 fruitless=0
 trap on_sigterm TERM

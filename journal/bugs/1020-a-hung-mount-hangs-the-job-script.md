@@ -7,6 +7,6 @@
 **Cause.** The script called `status` without a time limit.
 
 **Fix.** It waits 10 s for an answer, in the way that it already waited for its test of the disk. The ranks' facts tell it all that it needs.
-A mount that already hangs when the script begins still holds it, since it must see whether its first argument is a folder. That case was only read.
+If that test has just failed, it does not ask at all. With the limit alone, two attempts took longer than the finder's script waits.
 
 **Test.** `a_job_goes_on_although_the_folder_hangs_for_its_script` in `tests/cli/test_job_script.py`.

@@ -9,3 +9,4 @@
 **Fix.** A parrot counts as all that it gets within `tau_syn`, through two relays, and initial conductances are added. Stimuli that reach single neurons count by their share, so that thousands of them doubt no ordinary run. The test of that showed a further mistake: a stimulus's constant weight had counted as infinite.
 
 **Test.** `tests/launch/earlier_conductances_test.cpp`.
+With the fix taken out again, the test was seen to fail.

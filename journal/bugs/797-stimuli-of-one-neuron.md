@@ -9,3 +9,4 @@
 **Fix.** The input is added up neuron by neuron, and the largest sum counts.
 
 **Test.** `EarlierConductances.StimuliOfOneNeuronAddUp`.
+With the fix taken out again, the test was seen to fail.

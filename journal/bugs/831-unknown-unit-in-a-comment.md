@@ -9,3 +9,4 @@
 **Fix.** A cell in brackets is a unit too, known or not. A bare unknown word cannot be told from prose.
 
 **Test.** `EdgeGrammar.ChecksARowOfUnitsInACommentBelowTheHeader`.
+With the fix taken out again, the test was seen to fail.

@@ -9,3 +9,4 @@
 **Fix.** Both now ask one function. `run()` still takes an earlier secret again if all disks are there, which the launchers refuse.
 
 **Test.** `NewSecret.IsDemandedOfAListThatLeavesOutMostDisks`.
+With the fix taken out again, the test was seen to fail.

@@ -10,3 +10,4 @@
 Taking the run for finished at once was rejected, since the host may end later this time. Such a host goes back once and records anew, so it simulates those steps twice. An early end of 0.8.0 lacks the fact, and is still recorded anew.
 
 **Test.** `FinalState.OfAnEarlyEndThatComesOutOtherwiseIsRefusedAndTheRecordStays` and `FinalState.AnEarlyEndDoesNotBindALaterCall`.
+With the fix taken out again, the first was seen to fail.

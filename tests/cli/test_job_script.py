@@ -13,7 +13,8 @@ from test_slurm import start_task
 
 COMMANDS = {
     # The n-th step only prints the file failure-n, if there is one.
-    "srun": 'echo "$*" >> steps; '
+    "srun": 'case "$*" in *" bash -c "*) while [ "$1" != bash ]; do shift; done; cd other-node && exec "$@";; esac; '
+    'echo "$*" >> steps; if [ -e warn ]; then trap "" USR1; kill -USR1 $PPID; sleep 1; fi; '
     'if cat "failure-$(wc -l < steps)" >&2 2>&-; then exit "${FAILURE_STATUS:-137}"; fi; '
     'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; '
     'if [ "$LOST_AT_THE_END" ]; then "$@" --duration 1000; exec sleep 600; fi; exec "$@"',
@@ -30,14 +31,18 @@ SLURM = {
 }
 
 
+def write_commands(lab):
+    for name, text in COMMANDS.items():
+        (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (lab.path / name).chmod(0o755)
+
+
 class Job:
     def __init__(
         self, lab: Lab, every: object = 30, queue: str = "7 7\n", after: int = 0, **variables: str
     ) -> None:
         self.lab = lab
-        for name, text in COMMANDS.items():
-            (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
-            (lab.path / name).chmod(0o755)
+        write_commands(lab)
         (lab.path / "queue").write_text(queue)  # each job's number and name
         self.set_state("RUNNING None")
         path = f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}"
@@ -425,3 +430,24 @@ def test_a_job_goes_on_although_the_folder_hangs_for_its_script(lab):
 def test_slurms_wait_time_does_not_end_a_step_for_its_first_task(lab):
     Job(lab)
     assert "--wait=0" in (lab.path / "steps").read_text().split()
+
+
+def test_a_request_to_stop_that_comes_before_the_tasks_is_passed_on(lab):
+    job = Job(lab)
+    (lab.path / "warn").touch()
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 3 and job.requeues() == ["requeue 7"] and len(job.steps()) == 2
+
+
+@pytest.mark.parametrize(
+    "seen, command", [("start/model", "branch"), ("run/model/origin.toml", "branch"), ("start", "run")]
+)
+def test_other_nodes_tell_a_branch_from_a_run_if_the_first_lacks_the_mount(lab, seen, command):
+    write_commands(lab)
+    (file := lab.path / "other-node" / seen).parent.mkdir(parents=True)
+    file.touch()
+    fail_steps(lab, facts(*(f"{rank} ended refused" for rank in range(7))))
+    variables = os.environ | SLURM | {"PATH": f"{lab.path}:{os.environ['PATH']}"}
+    words = ["bash", ROOT / "examples/slurm/job.sh", "start", "run"]
+    subprocess.run(words, cwd=lab.path, env=variables, timeout=PATIENCE_S, check=False)
+    assert f" spikemux {command} start " in (lab.path / "steps").read_text()
