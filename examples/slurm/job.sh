@@ -55,7 +55,8 @@ command_for() {
 find_command() {
   answer_within 10 command_for "$start" "$folder" ||
     answer_within 60 srun --mpi=none --overlap --kill-on-bad-exit=0 --output=all \
-      bash -c "$(declare -f command_for); command_for \"\$@\"" bash "$start" "$folder" || echo run
+      bash -c "$(declare -f command_for); command_for \"\$@\"" bash "$start" "$folder" | grep -x branch ||
+    echo run
 }
 
 status_of() {
