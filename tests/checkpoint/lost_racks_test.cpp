@@ -3,7 +3,6 @@
 
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/stored_runs.hpp"
-#include "support/known_bugs.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -30,6 +29,23 @@ class SavedSteps : public StoredRuns {
       for (Machine nth = 0; nth < machines / 2; ++nth) all[first].push_back(folder((first + nth) % machines));
     }
     return all;
+  }
+
+  /// From the backup, the others go on to `step`. Then the whole list resumes without a rack's folders.
+  void expect_to_outlast_racks_without(const std::vector<Machine>& evicted, Machine machines, Step step) {
+    SCOPED_TRACE(testing::PrintToString(std::pair(evicted, step)));
+    put_back();
+    for (const Machine machine : evicted) left_out.push_back({machine, "evicted" + std::to_string(machine)});
+    folder_of = [&](Machine machine) {
+      for (const Machine each : evicted) machine += each <= machine ? 1 : 0;
+      return machine;
+    };
+    const auto left = static_cast<Machine>(machines - evicted.size());
+    finish(left, left, step);
+    left_out = {};
+    folder_of = [](Machine machine) { return machine; };
+    for (const Machine machine : evicted) fs::remove_all(folder(machine));
+    expect_to_outlast(racks(machines), machines, step);
   }
 
   static std::vector<Path> files_below(const Path& top) {
@@ -105,21 +121,20 @@ TEST_P(SavedSteps, OutlastARackBesideOneThatSharesAFolder) {
 TEST_P(SavedSteps, OutlastEachRackOfTheFullListAfterAnEviction) {
   store(4, 4);
   back_up();
-  std::vector<Step> steps;
-  for (Machine evicted = 0; evicted < 4; ++evicted) {
-    for (Machine rack = 0; rack < 4; ++rack) {
-      put_back();
-      left_out = {{evicted, "evicted"}};
-      folder_of = [&](Machine machine) { return machine < evicted ? machine : machine + 1; };
-      finish(3, 3, 100);
-      left_out = {};
-      folder_of = [](Machine machine) { return machine; };
-      for (const Machine machine : {rack, (rack + 1) % 4}) fs::remove_all(folder(machine));
-      steps.push_back(run_all(4, 4, 100)[0].result.first_step);
-    }
-  }
-  if (model.has_slices) SKIP_AS_OPEN_BUG(856, steps, testing::Contains(testing::Lt(100U)));
-  EXPECT_THAT(steps, testing::Each(100U));
+  for (Machine evicted = 0; evicted < 4; ++evicted) expect_to_outlast_racks_without({evicted}, 4, 100);
+}
+
+// At step 80 the recovery has only moved the files. At 100 the chain has old and new links.
+TEST_P(SavedSteps, OutlastEachRackOfTheFullListOnceOverAQuarterIsEvicted) {
+  store(6, 6);
+  back_up();
+  for (const Step step : {80, 100}) expect_to_outlast_racks_without({0, 1}, 6, step);
+}
+
+TEST_P(SavedSteps, OutlastEachRackOfTheFullListWhereverTheCopiesOfTheOddMachineGo) {
+  store(6, 6);
+  back_up();
+  expect_to_outlast_racks_without({4}, 6, 200);
 }
 
 using StepsWithoutSlices = SavedSteps;

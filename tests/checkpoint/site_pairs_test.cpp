@@ -22,10 +22,9 @@ std::vector<std::uint64_t> loads_after(Machine writers, const std::vector<std::u
   std::vector<std::uint64_t> loads(sites);
   for (const auto& pairs : choose_pairs(ring, free_files, std::vector(links, parts))) {
     for (Machine own = 0; own < writers; ++own) {
-      const std::optional<Holders>& pair = pairs[own];
-      for (const Machine site : pair ? std::span<const Machine>(*pair) : parts[own].sites.all())
-        ++loads[site];
-      EXPECT_TRUE(!pair || ring.are_apart(*pair));
+      const std::optional<SiteSet>& pair = pairs[own];
+      for (const Machine site : (pair ? *pair : parts[own].sites).all()) ++loads[site];
+      EXPECT_TRUE(!pair || ring.are_apart(pair->all()));
     }
   }
   return loads;
@@ -46,8 +45,8 @@ TEST(SitePairs, ShareOutOldAndNewLinksAlike) {
   std::vector<int> files(6);
   for (const auto& pairs :
        choose_pairs(ring, std::vector<std::uint64_t>(6, 1'000'000), std::vector(links, parts))) {
-    for (const std::optional<Holders>& pair : pairs) {
-      for (const Machine site : pair.value()) ++files[site];
+    for (const std::optional<SiteSet>& pair : pairs) {
+      for (const Machine site : pair.value().all()) ++files[site];
     }
     EXPECT_LE(std::ranges::max(files), std::reduce(files.begin(), files.end()) / 6 + 1);
   }

@@ -75,13 +75,19 @@ void require_one_folder_a_machine(const Context& context, bool sees_probe) {
                   machines.ranks_on(machine).front(), apart, machines.name(machine)));
 }
 
+/// Where the first site's slices have their copy.
+Machine usual_second_keeper(const Context& context) {
+  return context.sites.of(context.ring.sliced().front().holders_for(0).front());
+}
+
 /// For the record beside the first site and `second`: the usual site if that will do, or else any.
 std::optional<Machine> third_keeper_beside(const Context& context, Machine second) {
   const Ring& ring = context.ring;
   const auto fits = [&](Machine site) { return ring.are_enough(std::array{Machine{0}, second, site}); };
-  if (const Machine opposite = ring.site_for(0, Spacing::opposite); fits(opposite)) return opposite;
+  if (const Machine opposite = usual_second_keeper(context); fits(opposite)) return opposite;
+  const Machine beyond = context.sites.of(ring.whole().holders_for(0).back());
   for (Machine distance = 0; distance < context.sites.count(); ++distance) {
-    const Machine site = (ring.site_for(0, Spacing::beyond) + distance) % context.sites.count();
+    const Machine site = (beyond + distance) % context.sites.count();
     if (fits(site)) return site;
   }
   return std::nullopt;
@@ -92,13 +98,16 @@ std::optional<Machine> third_keeper_beside(const Context& context, Machine secon
 Machine next_keeper(const Context& context, const std::vector<Sighting>& sightings) {
   const Ring& ring = context.ring;
   const bool is_second = context.keepers.size() == 1;
+  // After an eviction, it may take three.
+  const bool two_can_be_apart = ring.are_apart(Holders{0, usual_second_keeper(context)});
   const auto fits = [&](Machine site) {
     if (context.is_keeper(site)) return false;
-    return is_second ? ring.are_apart(Holders{0, site}) && third_keeper_beside(context, site)
-                     : ring.are_enough(std::array{Machine{0}, context.keepers[1], site});
+    return is_second
+               ? (!two_can_be_apart || ring.are_apart(Holders{0, site})) && third_keeper_beside(context, site)
+               : ring.are_enough(std::array{Machine{0}, context.keepers[1], site});
   };
-  std::pair<Step, Machine> best = {0, is_second ? ring.site_for(0, Spacing::opposite)
-                                                : third_keeper_beside(context, context.keepers[1]).value()};
+  std::pair<Step, Machine> best = {
+      0, is_second ? usual_second_keeper(context) : third_keeper_beside(context, context.keepers[1]).value()};
   for (const Sighting& each : sightings) {
     const Machine site = context.sites.of(context.communicator.machines().ranks_on(each.by).front());
     if (each.held > 0 && fits(site)) best = std::max(best, {each.held, site});
@@ -146,9 +155,9 @@ void find_sites(Context& context, std::span<const LeftOutMachine> left_out) {
   sightings = concatenate_all(communicator, sightings);
   context.sites = group_by_sightings(machines, sightings);
   const FullList full_list = agree_on_full_list(communicator, left_out);
-  context.ring =
-      Ring(context.sites, context.sites.count() > 1 ? agree_on_hosts(communicator) : machines, full_list);
-  while (context.keepers.size() <= context.ring.spacings().size())
+  context.ring = Ring(machines, context.sites,
+                      context.sites.count() > 1 ? agree_on_hosts(communicator) : machines, full_list);
+  while (context.keepers.size() <= context.ring.whole().copy_count())
     context.keepers.push_back(next_keeper(context, sightings));
 }
 

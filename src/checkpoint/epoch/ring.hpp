@@ -1,18 +1,17 @@
 // Where the copies of a file go, and whether the places of a file are far enough apart.
 //
-// Machines that fail together, such as those of a rack, are mostly close in the list. So a copy goes half way
-// round it. journal/where-copies-lie.md has the reasons.
+// Machines that fail together, such as those of a rack, are mostly close in the list. So no half of the
+// user's list may hold all files of a part. Within that rule, the disks get even loads.
+// journal/where-copies-lie.md has the reasons.
 #pragma once
 
-#include <array>
-#include <functional>
-
+#include "checkpoint/epoch/even_loads.hpp"
+#include "checkpoint/epoch/racks.hpp"
+#include "checkpoint/epoch/site_set.hpp"
+#include "checkpoint/files/chain.hpp"
 #include "checkpoint/files/whereabouts.hpp"
 
 namespace spikemux::checkpoint {
-
-/// Half way round, and one place beyond that.
-enum class Spacing { opposite, beyond };
 
 /// The list as the user gave it, if the run has since gone on without some machines. Their racks are as large
 /// as before, and so may be more than half of what is left.
@@ -22,57 +21,60 @@ struct FullList {
   std::vector<Machine> places = {};  ///< By rank.
 };
 
-/// The hosts in the order of the list, which wraps around. A shared folder counts as one host, but has the
-/// places of all its machines. Each of those has its own holders, lest one disk get the copies of all.
+/// Which processes store the copies of one save's files. On a single site, none do.
+class CopyLayout {
+ public:
+  /// `shares` is by machine.
+  CopyLayout(const Machines& machines, std::span<const Share> shares);
+
+  /// The most copies that a file has.
+  std::size_t copy_count() const { return senders_.size(); }
+  std::span<const Rank> holders_for(Rank rank) const { return holders_[rank]; }
+  /// The processes whose `nth` copy `rank` stores.
+  std::span<const Rank> copied_to(Rank rank, std::size_t nth) const { return senders_[nth][rank]; }
+  /// Those of all its copies.
+  std::vector<Rank> copied_to(Rank rank) const;
+  /// Those of the own file of `rank`, and of its copies.
+  SiteSet sites_for(Rank rank, const Machines& sites) const;
+  /// By part. Empty on a single site.
+  std::vector<Holders> holders(const Machines& sites) const;
+
+ private:
+  std::vector<std::vector<Rank>> holders_;               // by rank
+  std::vector<std::vector<std::vector<Rank>>> senders_;  // by copy, and then by rank
+};
+
+/// A shared folder counts as one host, but has the places and the room of all its machines. Each of those has
+/// its own holders, lest one disk get the copies of all.
 class Ring {
  public:
-  explicit Ring(const Machines& sites) : Ring(sites, sites) {}
+  explicit Ring(const Machines& sites) : Ring(sites, sites, sites) {}
   /// `list` is from agree_on_hosts().
-  Ring(const Machines& sites, const Machines& list, const FullList& full_list = {});
+  Ring(const Machines& machines, const Machines& sites, const Machines& list, const FullList& full_list = {});
 
-  /// Of a checkpoint's and the record's copies. The first outlasts a rack. From four sites on there is a
-  /// second, so that any two may be lost. It stays for the racks of a full list. Slices have only the first.
-  std::span<const Spacing> spacings() const;
-  /// The process that stores that copy of the files of `rank`. If there is no such copy, itself.
-  Rank holder_for(Rank rank, Spacing spacing) const;
-  /// Likewise.
-  Machine site_for(Machine site, Spacing spacing) const;
-  /// The processes for which `rank` is that holder.
-  std::vector<Rank> copied_to(Rank rank, Spacing spacing) const;
-  /// By part, for a checkpoint that these sites write. Empty on a single site.
-  std::vector<Holders> holders() const;
-  /// Whether one of these sites is left when any half of the list in a row is lost.
+  const Machines& sites() const { return sites_; }
+  /// For a checkpoint without slices. From four sites on it has two copies, so that any two sites may be
+  /// lost. It keeps them after an eviction.
+  const CopyLayout& whole() const { return layouts_.front(); }
+  /// For slices, and for checkpoints that build on them. A file has a second copy only if no single one
+  /// outlasts each rack. After an eviction there are several layouts, which share out that load in turn.
+  std::span<const CopyLayout> sliced() const { return std::span(layouts_).subspan(1); }
+  const CopyLayout& layout_for(const Link& link) const;
+  /// For a checkpoint that builds on that chain, and for the link of its step.
+  const CopyLayout& layout_for(const Chain& chain) const;
+  /// The processes of which `rank` stores a copy in any layout.
+  std::vector<Rank> ever_copied_to(Rank rank) const;
+
+  /// Whether one of these sites is left when a host or a rack is lost.
   bool are_apart(std::span<const Machine> sites) const;
-  /// Whether they are as many, and as far apart in the full list, as a save would make them.
+  /// Whether they are also as many as a whole checkpoint has.
   bool are_enough(std::span<const Machine> sites) const;
 
  private:
-  struct Copies {
-    std::vector<Rank> holders;  ///< By rank.
-    std::vector<Rank> senders;  ///< All ranks, in the order of their holders.
-  };
-
-  /// Where the hosts stand in a list.
-  struct Places {
-    Places(const Machines& hosts, Machine list_length, const std::function<Machine(Rank)>& place_of);
-    bool are_apart(std::span<const Machine> hosts) const;
-
-    Machine length;
-    std::vector<std::vector<Machine>> by_host;
-  };
-
-  /// The first process from the next site on that is neither on the site of `rank` nor on that of its copy.
-  Rank on_third_site(Rank rank) const;
-  /// Ascending, and each once.
-  std::vector<Machine> hosts_among(std::span<const Machine> sites) const;
-
   Machines sites_;
   Machines hosts_;
-  Places places_;
-  Places full_places_;
-  std::size_t copy_count_;
-  bool outlasts_full_racks_ = false;  // with every part that a save writes
-  std::array<Copies, 2> copies_;      // by Spacing
+  Racks racks_;
+  std::vector<CopyLayout> layouts_;
 };
 
 /// The process that stands for `rank` in the group that comes so many later in the list, which wraps around.

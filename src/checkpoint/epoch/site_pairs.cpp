@@ -27,11 +27,16 @@ class PairChoice {
     for (Machine site = 0; site < sites_.size(); ++site) {
       sites_[site].capacity = sites_[site].load + std::min(free_bytes[site], 2 * total);
       sites_[site].most_load = most_load_of(sites_[site]);
-      pairs_.push_back({site, ring.site_for(site, Spacing::opposite)});
+    }
+    for (const CopyLayout& layout : ring.sliced()) {
+      for (Rank rank = 0; rank < ring.sites().processes(); ++rank) {
+        const SiteSet pair = layout.sites_for(rank, ring.sites());
+        if (std::ranges::count(pairs_, pair) == 0) pairs_.push_back(pair);
+      }
     }
   }
 
-  std::vector<std::optional<Holders>> move(std::span<const PlacedPart> parts) {
+  std::vector<std::optional<SiteSet>> move(std::span<const PlacedPart> parts) {
     for (Site& site : sites_) site.peak = site.load;
     total_settled_ += 2 * bytes_of(parts);
     std::vector<std::size_t> close;
@@ -43,11 +48,11 @@ class PairChoice {
       close.push_back(nth);
       for (const Machine site : parts[nth].sites.all()) sites_[site].load -= parts[nth].bytes;
     }
-    std::vector<std::optional<Holders>> chosen(parts.size());
+    std::vector<std::optional<SiteSet>> chosen(parts.size());
     for (const std::size_t nth : close) {
       const PlacedPart& part = parts[nth];
-      const std::optional<Holders> pair = chosen[nth] = best_for(part);
-      for (const Machine site : pair ? std::span<const Machine>(*pair) : part.sites.all()) {
+      const std::optional<SiteSet> pair = chosen[nth] = best_for(part);
+      for (const Machine site : (pair ? *pair : part.sites).all()) {
         sites_[site].load += part.bytes;
         sites_[site].settled += part.bytes;
         if (!part.sites.contains(site)) sites_[site].peak += part.bytes;
@@ -75,11 +80,11 @@ class PairChoice {
 
   using Cost = std::tuple<std::uint64_t, std::uint64_t, int, std::uint64_t>;
 
-  std::optional<Cost> cost_of(const PlacedPart& part, Holders pair) const {
+  std::optional<Cost> cost_of(const PlacedPart& part, const SiteSet& pair) const {
     std::uint64_t shortage = 0;
     std::uint64_t load = 0;
     int sent = 0;
-    for (const Machine number : pair) {
+    for (const Machine number : pair.all()) {
       const Site& site = sites_[number];
       const bool is_new = !part.sites.contains(number);
       if (is_new && (site.peak + part.bytes > site.capacity || site.load + part.bytes > site.most_load))
@@ -92,10 +97,10 @@ class PairChoice {
     return Cost{shortage, std::max(load, total_settled_ / sites_.size()), sent, load};
   }
 
-  std::optional<Holders> best_for(const PlacedPart& part) const {
-    std::optional<Holders> best;
+  std::optional<SiteSet> best_for(const PlacedPart& part) const {
+    std::optional<SiteSet> best;
     Cost least;
-    for (const Holders pair : part.usual ? std::span(&*part.usual, 1) : std::span(pairs_)) {
+    for (const SiteSet& pair : part.usual ? std::span(&*part.usual, 1) : std::span(pairs_)) {
       const std::optional<Cost> cost = cost_of(part, pair);
       if (!cost || (best && *cost >= least)) continue;
       best = pair;
@@ -106,18 +111,18 @@ class PairChoice {
 
   const Ring& ring_;
   std::vector<Site> sites_;
-  std::vector<Holders> pairs_;
+  std::vector<SiteSet> pairs_;  // as saves make them, so a few may have a third site
   std::uint64_t even_load_ = 0;
   std::uint64_t total_settled_ = 0;
 };
 
 }  // namespace
 
-std::vector<std::vector<std::optional<Holders>>> choose_pairs(
+std::vector<std::vector<std::optional<SiteSet>>> choose_pairs(
     const Ring& ring, std::span<const std::uint64_t> free_bytes,
     std::span<const std::vector<PlacedPart>> links) {
   PairChoice choice(ring, free_bytes, links);
-  std::vector<std::vector<std::optional<Holders>>> chosen;
+  std::vector<std::vector<std::optional<SiteSet>>> chosen;
   for (const std::vector<PlacedPart>& parts : links) chosen.push_back(choice.move(parts));
   return chosen;
 }

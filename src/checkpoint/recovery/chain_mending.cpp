@@ -44,7 +44,7 @@ bool is_on_any(const Context& context, Rank rank, std::span<const Machine> sites
 std::optional<Rank> usual_holder(const Context& context, const Link& link, LonePart lone) {
   if (!has_same_ranks(context, link)) return {};
   return belongs_at_home(context, link, lone) ? lone.part
-                                              : context.ring.holder_for(lone.part, Spacing::opposite);
+                                              : context.ring.layout_for(link).holders_for(lone.part).front();
 }
 
 struct MissingFile {

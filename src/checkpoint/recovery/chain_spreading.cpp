@@ -32,7 +32,8 @@ struct Plan {
 };
 
 /// Collective. The `full` sites have no room, whatever their disks say.
-Plan plan_moves(const Context& context, std::span<const PartSurvey> links, std::span<const Machine> full) {
+Plan plan_moves(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
+                std::span<const Machine> full) {
   const Machine sites = context.sites.count();
   std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each part
   if (context.leads() && std::ranges::count(full, context.site()) == 0)
@@ -44,14 +45,15 @@ Plan plan_moves(const Context& context, std::span<const PartSurvey> links, std::
   }
   bytes = all_reduce(context.communicator, Channel::main, bytes, Reduction::max);
 
-  const std::vector<Holders> usual = context.ring.holders();
   std::vector<std::vector<PlacedPart>> placed;
   std::size_t next = sites;
   for (const PartSurvey& parts : links) {
+    const CopyLayout& usual = context.ring.layout_for(chain.links[placed.size()]);
     std::vector<PlacedPart>& link = placed.emplace_back();
     for (Rank part = 0; part < parts.places.size(); ++part) {
       link.push_back({parts.places[part].sites, bytes[next++]});
-      if (parts.places.size() == usual.size()) link.back().usual = usual[part];
+      if (parts.places.size() == context.communicator.size())
+        link.back().usual = usual.sites_for(part, context.sites);
     }
   }
   const auto pairs = choose_pairs(context.ring, std::span(bytes).first(sites), placed);
@@ -62,9 +64,8 @@ Plan plan_moves(const Context& context, std::span<const PartSurvey> links, std::
   for (std::size_t nth = 0; nth < links.size(); ++nth) {
     for (std::size_t part = 0; part < placed[nth].size(); ++part) {
       const PlacedPart& old = placed[nth][part];
-      const std::optional<Holders>& pair = pairs[nth][part];
       plan.before[nth].push_back(old.sites);
-      const SiteSet& after = plan.after[nth].emplace_back(pair ? SiteSet(*pair) : old.sites);
+      const SiteSet& after = plan.after[nth].emplace_back(pairs[nth][part].value_or(old.sites));
       total += 2 * old.bytes;
       if (after.contains(context.site()) && !old.sites.contains(context.site())) arriving += old.bytes;
     }
@@ -144,7 +145,8 @@ std::vector<Link> spread_chain(const Context& context, const Chain& chain, std::
   if (context.sites.count() == 1 || close_links(context, chain, links).empty()) return {};
   std::vector<Machine> full;
   for (int attempt = 0; attempt < most_attempts; ++attempt) {
-    const std::vector<Machine> found = move_chain(context, chain, links, plan_moves(context, links, full));
+    const std::vector<Machine> found =
+        move_chain(context, chain, links, plan_moves(context, chain, links, full));
     if (found.empty()) break;
     full.insert(full.end(), found.begin(), found.end());
   }

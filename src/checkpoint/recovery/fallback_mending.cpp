@@ -6,12 +6,13 @@
 namespace spikemux::checkpoint {
 namespace {
 
-std::vector<Transfer> plan_transfers(const Context& context, const PartSurvey& parts) {
+std::vector<Transfer> plan_transfers(const Context& context, const Link& state, const PartSurvey& parts) {
   std::vector<Transfer> transfers;
   for (const auto [part, from] : parts.lone) {
     const Rank home = part % context.communicator.size();
     const bool is_at_home = context.sites.of(home) == context.sites.of(from);
-    transfers.push_back({part, from, is_at_home ? context.ring.holder_for(home, Spacing::opposite) : home});
+    transfers.push_back(
+        {part, from, is_at_home ? context.ring.layout_for(state).holders_for(home).front() : home});
   }
   return transfers;
 }
@@ -46,7 +47,7 @@ void mend_fallback(const Context& context, const SavedCheckpoint& older, const s
   for (const Link& state : states_of(older)) {
     PartSurvey parts = survey_parts(context, folders, state.id, distrusted, unheard, state.kind());
     if (!parts.missing.empty()) return;
-    const std::vector<Transfer> transfers = plan_transfers(context, parts);
+    const std::vector<Transfer> transfers = plan_transfers(context, state, parts);
     if (transfers.empty()) continue;
     if (!have_room(context, parts, transfers) || !offer_parts(context, state, parts, transfers).empty())
       return;

@@ -167,7 +167,8 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
       parts.anchor && (choice.step() == context.origin_step() || !choice.replay.has_safe_anchor);
   SavedCheckpoint& saved = start.checkpoint.emplace(SavedCheckpoint{choice.id.value()});
   const bool is_stored_anew = must_be_whole || !parts.in_place;
-  saved.holders = is_stored_anew ? context.ring.holders() : parts.holders();
+  const CopyLayout& layout = must_be_whole ? context.ring.whole() : context.ring.layout_for(parts.chain);
+  saved.holders = is_stored_anew ? layout.holders(context.sites) : parts.holders();
   if (is_stored_anew) context.communicator.barrier(Channel::main);  // every folder now has a mark
   if (must_be_whole) {
     return time_replay(context, choice, start, [&] {

@@ -20,23 +20,22 @@ Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_sho
 }
 
 /// The disks write while the network copies. False if the checkpoint was given up.
-bool publish_with_copies(const Context& context, NewFile& own, const Copying& copying, bool has_slices) {
-  // A further copy would be of no use, since all links of a chain are needed.
-  const std::span<const Spacing> all = context.ring.spacings();
-  const std::span<const Spacing> spacings = has_slices && !all.empty() ? all.first(1) : all;
+bool publish_with_copies(const Context& context, NewFile& own, const Copying& copying, const Chain& chain) {
+  const CopyLayout& layout = context.ring.layout_for(chain);
   std::deque<NewFile> copies;
-  if (!spacings.empty()) {
+  if (layout.copy_count() > 0) {
+    const std::span<const Rank> holders = layout.holders_for(context.rank());
     const auto writing = context.communicator.scheduler().spawn([&] { own.file().begin_sync(); });
     bool is_cut_short = false;
-    for (const Spacing spacing : spacings) {
+    for (std::size_t nth = 0; nth < layout.copy_count(); ++nth) {
       std::vector<Inflow> inflows;
-      for (const Rank rank : context.ring.copied_to(context.rank(), spacing)) {
+      for (const Rank rank : layout.copied_to(context.rank(), nth)) {
         copies.emplace_back(context.disk, own.unfinished_path().parent_path() / PartName{rank, true}.name());
         inflows.push_back(inflow_to(copies.back().file(), rank));
       }
-      const Rank holder = context.ring.holder_for(context.rank(), spacing);
-      stream(context.communicator, checkpoint_channel, outflow_of(own.file(), holder, copying, is_cut_short),
-             std::move(inflows));
+      std::optional<Outflow> outflow;
+      if (nth < holders.size()) outflow = outflow_of(own.file(), holders[nth], copying, is_cut_short);
+      stream(context.communicator, checkpoint_channel, std::move(outflow), std::move(inflows));
     }
     if (copying.is_obsolete && holds_anywhere(context.communicator, checkpoint_channel, is_cut_short))
       return false;
@@ -93,9 +92,9 @@ void store_base(const Context& context, PartWriter& part, Step step) {
     context.disk.sync_folder(each);
 }
 
-void store_link(const Context& context, PartWriter& part, Step step, ChunkWindow window) {
+void store_link(const Context& context, PartWriter& part, Step step, const Chain& chain, ChunkWindow window) {
   part.seal(header_of(context, {step, step}), context.run(), {}, {});
-  publish_with_copies(context, part.output(), {window}, true);
+  publish_with_copies(context, part.output(), {window}, chain);
   const Path folder = context.folder_of(context.id_at(step), StateKind::slices);
   context.disk.sync_folder(folder);
   if (context.leads()) context.disk.sync_folder(folder.parent_path());
@@ -107,7 +106,7 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
                                        const Copying& copying) {
   const CheckpointId id = context.id_at(tail_range.last);
   part->seal(header_of(context, tail_range), context.run(), counts, tail);
-  if (!publish_with_copies(context, part->output(), copying, !part->chain().empty())) {
+  if (!publish_with_copies(context, part->output(), copying, part->chain())) {
     part.reset();
     remove_own_files(context, id, StateKind::checkpoint);
     return std::nullopt;
@@ -150,10 +149,8 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind, bool may_be_anchor) {
   const Path folder = context.folder_of(id, kind);
   discard(context.disk, folder / PartName{context.rank()}.name());
-  for (const Spacing spacing : context.ring.spacings()) {
-    for (const Rank rank : context.ring.copied_to(context.rank(), spacing))
-      discard(context.disk, folder / PartName{rank, true}.name());
-  }
+  for (const Rank rank : context.ring.ever_copied_to(context.rank()))
+    discard(context.disk, folder / PartName{rank, true}.name());
   discard(context.disk, folder);  // the last process to get here succeeds
   if (context.sites.count() > 1 || !may_be_anchor) return;
   for (const Path& each : {folder, copies_in(context.folder, kind) / id.name()}) {

@@ -25,8 +25,9 @@ struct Copying {
   std::function<bool()> is_obsolete = {};
 };
 
-/// Seals a link's part, and makes it durable twice. The checkpoint of that step must follow.
-void store_link(const Context& context, PartWriter& part, Step step, ChunkWindow window);
+/// Seals the part of the `chain`'s last link, and makes it durable twice. The checkpoint of that step must
+/// follow.
+void store_link(const Context& context, PartWriter& part, Step step, const Chain& chain, ChunkWindow window);
 
 /// Seals the part, and makes it durable here and on the sites of its copies. `tail` ends at the checkpoint's
 /// step. Returns nothing, and leaves no file, if the checkpoint was given up.

@@ -76,20 +76,33 @@ SliceSizes sizes_of_slices(const Context& context, Replayer& host) {
   return SliceSizes(all_reduce(context.communicator, Channel::main, bytes, Reduction::sum));
 }
 
+/// Of how many sources this disk stores files, in the mean over the layouts.
+double sources_on_disk(const Context& context, std::span<const CopyLayout> layouts) {
+  double own_sources = 0;
+  double copied_sources = 0;
+  for (const Rank own : context.sites.ranks_on(context.site())) {
+    own_sources += context.placement.count_on(own);
+    for (const CopyLayout& layout : layouts) {
+      for (const Rank rank : layout.copied_to(own)) copied_sources += context.placement.count_on(rank);
+    }
+  }
+  return own_sources + copied_sources / static_cast<double>(layouts.size());
+}
+
+/// A single disk has its slices twice.
+double sources_in_slices(const Context& context) {
+  return (context.ring.sites().count() == 1 ? 2 : 1) * sources_on_disk(context, context.ring.sliced());
+}
+
 /// How many processes like this one its disk stores, with the copies.
 double shares_on_disk(const Context& context) {
-  double sources = 0;
-  for (const Rank own : context.sites.ranks_on(context.site())) {
-    sources += context.placement.count_on(own);
-    for (const Rank rank : context.ring.copied_to(own, Spacing::opposite))
-      sources += context.placement.count_on(rank);
-  }
-  return sources / std::max<double>(1, context.placement.count_on(context.rank()));
+  return sources_in_slices(context) / std::max<double>(1, context.placement.count_on(context.rank()));
 }
 
 /// Its room, in slices with their copies. A single disk gets its copy only once slices build on it.
 int width_of_whole(const Context& context) {
-  return static_cast<int>(1 + context.ring.spacings().size()) * slice_count / 2;
+  const double sources = sources_on_disk(context, std::span(&context.ring.whole(), 1));
+  return static_cast<int>(std::ceil(slice_count * sources / std::max(1.0, sources_in_slices(context))));
 }
 
 }  // namespace

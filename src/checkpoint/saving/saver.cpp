@@ -255,10 +255,10 @@ void Saver::commit(Commit commit) {
     if (job.link) {
       Scheduler& scheduler = context_.communicator.scheduler();
       const TimePoint began = scheduler.now();
-      store_link(context_, *job.link, job.step, copying.window);
+      store_link(context_, *job.link, job.step, chain, copying.window);
       link_time_ = scheduler.now() - began;
     }
-    holders = context_.ring.holders();
+    holders = context_.ring.layout_for(chain).holders(context_.sites);
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =
         store_part(context_, std::move(job.part), tail.range, joined(tail.blocks()), commit.counts, copying);

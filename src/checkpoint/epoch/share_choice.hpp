@@ -1,0 +1,48 @@
+// Which machines take the copies of each machine's files.
+#pragma once
+
+#include <optional>
+
+#include "checkpoint/epoch/even_loads.hpp"
+#include "checkpoint/epoch/racks.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Where a machine stands.
+struct Seat {
+  Machine site = 0;
+  Machine host = 0;
+  Machine place = 0;  ///< In the list of the racks that must be outlasted.
+  Share usual = {};   ///< Itself, the machine half way round today's list, and that of the next place.
+};
+
+class ShareChoice {
+ public:
+  /// The `racks` must leave one of all the hosts, which must be two or more. Those of `today` are of the list
+  /// without the evicted machines.
+  ShareChoice(std::vector<Seat> seats, const Racks& racks, const Racks& today)
+      : seats_(std::move(seats)), racks_(racks), today_(today) {}
+
+  /// By turn, and then by machine. Each has two or three `files`, or three if two cannot be safe. All turns
+  /// together load the machines evenly.
+  std::vector<Share> choose(std::size_t files, std::size_t turns) const;
+
+ private:
+  /// On as many sites, of which a lost host or rack leaves one.
+  bool is_safe(std::span<const Machine> share) const;
+  /// Also on as many hosts, and apart in today's list. Nothing promises that, so it gives way to room.
+  bool is_best(std::span<const Machine> share) const;
+
+  Share first_choice(Machine own, std::size_t files) const;
+  /// With the first machine from `first` on that makes it pass the `test`.
+  std::optional<Share> extended(Share share, Machine first,
+                                bool (ShareChoice::*test)(std::span<const Machine>) const) const;
+  /// With the machines on both sides of the opposite place. That is always safe.
+  Share flanked(Machine own) const;
+
+  std::vector<Seat> seats_;
+  const Racks& racks_;
+  const Racks& today_;
+};
+
+}  // namespace spikemux::checkpoint
