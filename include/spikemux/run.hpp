@@ -202,8 +202,7 @@ struct RunOptions {
   /// of its disks stay, and at least two. Otherwise that is an InputError, since a replaced machine could
   /// take saved steps back. False is for an application that shuts such machines out by itself.
   bool demands_new_secret = true;
-  /// Ascending, and alike on all processes. Third copies then lie so that they outlast a rack of the full
-  /// list.
+  /// Ascending, and alike on all processes. The copies then lie so that they outlast a rack of the full list.
   std::vector<LeftOutMachine> left_out = {};
 };
 

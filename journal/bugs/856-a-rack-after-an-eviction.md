@@ -6,18 +6,19 @@
 
 **Cause.** `Ring` knew only the machines that were left. The other rack was more than half of those, and three machines made no third copy.
 
-**Fix.** The launcher names the evicted machines in `RunOptions::left_out`. The second file stays where the shorter list puts it, which keeps the disks even. The third goes where no half of the full list holds all three,
-and stays down to three disks. The record's keepers and the judgement of stored files follow the same rule. Such a place exists while at most a quarter is evicted, which a test shows for all lists of up to 13.
+**The first fix,** in 0.8.1. The launcher names the evicted machines in `RunOptions::left_out`. The second file stayed where the shorter list put it, and the third went where no half of the full list held all three.
+That left out runs with slices, which had no third file. It also failed once over a quarter was evicted, since the fixed second file then left no place for the third.
 
-**Cost.** After four disks become three, each holds all checkpoints and the whole record, in place of two thirds of the checkpoints. After several neighbours are evicted, a disk can hold more than one third copy.
+**Fix.** Only the full list counts, for [all files alike](../where-copies-lie.md#racks-first-and-then-room). Both copies may move, and a slice gets a third file where two cannot be apart.
+A recovery moves a stored chain to such places before it simulates. A `resume` with a shorter list makes that the full list.
 
-**What is open.** Runs that store slices have no third copy. Two ways were weighed, and neither was built:
+**Cost.** After four disks become three, each holds all whole checkpoints and the whole record. The rest follows from counting, since the disks outside a rack hold one file of every part between them:
 
-| Way | Why not |
+| Case | What the count gives |
 | --- | --- |
-| The second file goes by the full list | The neighbour of the evicted machine then holds three shares in place of two, which breaks the stated room at every eviction. Nor is it enough: with machine 5 of six gone, machine 2 may share a rack with 0 and 1, or with 3 and 4. |
-| A third file for the parts that need it | It is right, but mending, moving and the count of room all take a link's part for a pair of files. |
+| Slices, one of four machines evicted | One disk is alone outside a rack, and holds the weights of all four, which take 4 × 1.15 times a machine's. The manual's 4.3 could not hold, and is now 5. The measured peak is 4.64, and was 3.36. |
+| Slices, one of six or of eight | The stated 3.7 and 3.3 still hold. The peaks are 3.56 and 3.23, and were 3.06 and 2.90. |
+| Of L machines, g neighbours evicted | L/2 − g disks hold L − g parts. That is over three each from g > L/4 on. With too little room the run stops, or stores no slices, and loses nothing. A `resume` with the shorter list evens the disks out. |
+| All that are left stand in one half of the list | No placing outlasts that rack. Half of what is left counts then. |
 
-A `resume` with a shorter list makes that the full list.
-
-**Tests.** `test_the_other_rack_may_still_be_lost`, `PlacesOfCopies.OutlastEachRackOfTheFullListWhileAQuarterIsLeftOut`, and `SavedSteps.OutlastEachRackOfTheFullListAfterAnEviction`, whose case `slices` is the expected failure.
+**Tests.** `test_the_other_rack_may_still_be_lost`, the three `SavedSteps.OutlastEachRackOfTheFullList*`, `PlacesOfCopies.OutlastEachRackOfTheFullListWhileAMajorityIsLeft` and `PlacesOfCopies.ShareOutTheSlicesOfTheMachineOppositeAnEvictedOne`.

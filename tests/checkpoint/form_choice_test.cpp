@@ -268,6 +268,16 @@ TEST_F(Forms, TakeNoCheapSlicesInTheRoomThatAnEvictionNeeds) {
   EXPECT_EQ(std::popcount(choice->chosen_slices()), 12) << "these are owed";
 }
 
+TEST_F(Forms, TakeNoCheapSlicesInTheRoomThatHalfOfFourDisksNeedForAll) {
+  host.is_sliced = true;
+  context.sites = Machines({"a", "b", "c", "d"}, {0, 1, 2, 3});
+  context.placement = Placement::round_robin(4, 4);
+  disk.room = 720'000'000;
+  begin(180);
+  after(9s);
+  EXPECT_EQ(std::popcount(choice->chosen_slices()), 4);
+}
+
 TEST_F(Forms, CatchUpOnALongLogWithoutAWholeCheckpointThoughEachRunIsShort) {
   host.is_sliced = true;
   step = 5000;

@@ -126,9 +126,9 @@ TEST_P(SavedSteps, OutlastEachRackOfTheFullListAfterAnEviction) {
 
 // At step 80 the recovery has only moved the files. At 100 the chain has old and new links.
 TEST_P(SavedSteps, OutlastEachRackOfTheFullListOnceOverAQuarterIsEvicted) {
-  store(6, 6);
+  store(8, 8);
   back_up();
-  for (const Step step : {80, 100}) expect_to_outlast_racks_without({0, 1}, 6, step);
+  for (const Step step : {80, 100}) expect_to_outlast_racks_without({0, 1, 2}, 8, step);
 }
 
 TEST_P(SavedSteps, OutlastEachRackOfTheFullListWhereverTheCopiesOfTheOddMachineGo) {

@@ -310,19 +310,20 @@ TEST(PlacesOfCopies, ShareOutTheSlicesOfTheMachineOppositeAnEvictedOne) {
   }
 }
 
-// The count is only a lower bound, which some lists cannot reach.
-TEST(PlacesOfCopies, AreSafeAndWithinAShareOfWhatCountingAllowsInDrawnLists) {
-  int above_the_count = 0;
-  for (unsigned seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+TEST(PlacesOfCopies, AreSafeAndAsEvenAsCountingAllowsInDrawnLists) {
+  const char* const many = std::getenv("MANY");
+  for (unsigned seed = 0; seed < (many ? 60000 : 1500); ++seed) {
     const Cluster cluster = drawn_cluster(seed);
     check_safety(cluster);
     if (grouped(cluster.site_of).count() == 1 || !cluster.outlast_each_rack(up_to(cluster.count()))) continue;
-    const double excess = most_whole_load(cluster) - std::ceil(cluster.least_load(cluster.files()));
-    EXPECT_LE(excess, 1) << cluster.name();
-    above_the_count += excess > 0 ? 1 : 0;
+    EXPECT_LE(most_whole_load(cluster), std::ceil(cluster.least_load(cluster.files()))) << cluster.name();
+    // Two files must lie on opposite hosts, which the count leaves out.
     EXPECT_LE(most_sliced_load(cluster), std::ceil(cluster.least_load(2)) + 1) << cluster.name();
   }
-  EXPECT_LE(above_the_count, 2);
+}
+
+TEST(PlacesOfCopies, FitTheStatedRoomWhereTheFirstSearchGetsStuck) {
+  EXPECT_EQ(most_whole_load({up_to(12), {0, 0, 0, 1, 1, 2, 3, 4, 4, 5, 5, 5}, 6}), 3);
 }
 
 TEST(PlacesOfCopies, ShareOutTheSlicesOfADiskWhoseSiblingIsEvicted) {

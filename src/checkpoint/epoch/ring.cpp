@@ -95,8 +95,8 @@ Ring::Ring(const Machines& machines, const Machines& sites, const Machines& list
   const Racks today = racks_of(hosts_, list_of_racks(hosts_, list, {}));
   const ShareChoice choice(std::move(seats), racks_, today);
   const bool has_third_file = sites.count() > 2 && sites.count() + full_list.left_out >= 4;
-  layouts_.emplace_back(machines, choice.choose(has_third_file ? 3 : 2, 1));
-  const std::vector<Share> shares = choice.choose(2, full_list.left_out > 0 ? turns_after_eviction : 1);
+  layouts_.emplace_back(machines, has_third_file ? choice.with_three_files() : choice.in_turns(1));
+  const std::vector<Share> shares = choice.in_turns(full_list.left_out > 0 ? turns_after_eviction : 1);
   for (std::size_t first = 0; first < shares.size(); first += machines.count())
     layouts_.emplace_back(machines, std::span(shares).subspan(first, machines.count()));
 }

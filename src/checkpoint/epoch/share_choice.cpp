@@ -2,9 +2,23 @@
 
 #include <algorithm>
 #include <array>
+#include <random>
 
 namespace spikemux::checkpoint {
 namespace {
+
+/// Where no room is to spare, a search can get stuck, and one from other places need not. These bound the
+/// time.
+constexpr std::size_t most_restarts = 8;
+constexpr std::size_t most_restarted_shares = 512;
+
+std::size_t most_load(std::span<const Share> shares) {
+  std::vector<std::size_t> loads(shares.size());
+  for (const Share& share : shares) {
+    for (const Machine machine : share) ++loads[machine];
+  }
+  return std::ranges::max(loads);
+}
 
 /// The sites or hosts of a share. The search asks for millions, so they stay off the heap.
 class Groups {
@@ -55,25 +69,46 @@ Share ShareChoice::flanked(Machine own) const {
   return {own, static_cast<Machine>(before - seats_.begin()), static_cast<Machine>(after - seats_.begin())};
 }
 
-Share ShareChoice::first_choice(Machine own, std::size_t files) const {
-  const Share& usual = seats_[own].usual;
-  if (files == usual.size() && is_best(usual)) return usual;
-  const std::optional<Share> pair = extended({own}, usual[1], &ShareChoice::is_safe);
+Share ShareChoice::first_choice(const Share& wish, std::size_t files) const {
+  const Machine own = wish[0];
+  if (files == wish.size() && is_best(wish)) return wish;
+  const std::optional<Share> pair = extended({own}, wish[1], &ShareChoice::is_safe);
   if (!pair) return flanked(own);
   if (files == pair->size()) return *pair;
-  const std::optional<Share> best = extended(*pair, usual[2], &ShareChoice::is_best);
-  return best ? *best : extended(*pair, usual[2], &ShareChoice::is_safe).value();
+  const std::optional<Share> best = extended(*pair, wish[2], &ShareChoice::is_best);
+  return best ? *best : extended(*pair, wish[2], &ShareChoice::is_safe).value();
 }
 
-std::vector<Share> ShareChoice::choose(std::size_t files, std::size_t turns) const {
-  const auto machines = static_cast<Machine>(seats_.size());
-  std::vector<Share> shares(turns * machines);
-  for (Machine nth = 0; nth < shares.size(); ++nth)
-    shares[nth] = nth < machines ? first_choice(nth, files) : shares[nth - machines];
-  for (const auto test : {&ShareChoice::is_best, &ShareChoice::is_safe})
-    even_loads(shares, machines, files * turns, std::bind_front(test, this),
-               turns > 1 && test == &ShareChoice::is_safe);
+std::vector<Share> ShareChoice::evened(std::vector<Share> shares, std::size_t room,
+                                       bool may_add_files) const {
+  even_loads(shares, count(), room, std::bind_front(&ShareChoice::is_best, this), false);
+  even_loads(shares, count(), room, std::bind_front(&ShareChoice::is_safe, this), may_add_files);
   return shares;
+}
+
+std::vector<Share> ShareChoice::in_turns(std::size_t turns) const {
+  std::vector<Share> shares(turns * count());
+  for (Machine nth = 0; nth < shares.size(); ++nth)
+    shares[nth] = nth < count() ? first_choice(seats_[nth].usual, 2) : shares[nth - count()];
+  return evened(std::move(shares), 2 * turns, turns > 1);
+}
+
+std::vector<Share> ShareChoice::with_three_files() const {
+  constexpr std::size_t files = 3;
+  const auto search_from = [&](const auto& wish_of) {
+    std::vector<Share> shares(count());
+    for (Machine own = 0; own < count(); ++own) shares[own] = first_choice(wish_of(own), files);
+    return evened(std::move(shares), files, false);
+  };
+  std::vector<Share> best = search_from([&](Machine own) { return seats_[own].usual; });
+  std::minstd_rand draw;  // NOLINT(cert-msc32-c,cert-msc51-cpp): all processes must draw alike
+  const auto any = [&] { return static_cast<Machine>(draw() % count()); };
+  for (std::size_t nth = 0; nth < std::min(most_restarts, most_restarted_shares / count()); ++nth) {
+    if (most_load(best) <= files) break;
+    std::vector<Share> shares = search_from([&](Machine own) { return Share{own, any(), any()}; });
+    if (most_load(shares) < most_load(best)) best = std::move(shares);
+  }
+  return best;
 }
 
 }  // namespace spikemux::checkpoint

@@ -23,17 +23,22 @@ class ShareChoice {
   ShareChoice(std::vector<Seat> seats, const Racks& racks, const Racks& today)
       : seats_(std::move(seats)), racks_(racks), today_(today) {}
 
-  /// By turn, and then by machine. Each has two or three `files`, or three if two cannot be safe. All turns
-  /// together load the machines evenly.
-  std::vector<Share> choose(std::size_t files, std::size_t turns) const;
+  /// By turn, and then by machine. Each has two files, or three if two cannot be safe. Several turns together
+  /// load the machines evenly, for which further shares may get a third file.
+  std::vector<Share> in_turns(std::size_t turns) const;
+  /// By machine. It needs three sites.
+  std::vector<Share> with_three_files() const;
 
  private:
+  Machine count() const { return static_cast<Machine>(seats_.size()); }
   /// On as many sites, of which a lost host or rack leaves one.
   bool is_safe(std::span<const Machine> share) const;
   /// Also on as many hosts, and apart in today's list. Nothing promises that, so it gives way to room.
   bool is_best(std::span<const Machine> share) const;
 
-  Share first_choice(Machine own, std::size_t files) const;
+  /// A safe one that is close to the `wish`, whatever the loads.
+  Share first_choice(const Share& wish, std::size_t files) const;
+  std::vector<Share> evened(std::vector<Share> shares, std::size_t room, bool may_add_files) const;
   /// With the first machine from `first` on that makes it pass the `test`.
   std::optional<Share> extended(Share share, Machine first,
                                 bool (ShareChoice::*test)(std::span<const Machine>) const) const;

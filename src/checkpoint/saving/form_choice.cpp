@@ -223,8 +223,9 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   const double utmost = free < least_width * slice_bytes ? 0 : std::min(spare, free / slice_bytes);
   // Wider links leave half of the spare room to a recovery on fewer machines.
   const double width = spare < needed ? 0 : std::max<double>(least_width_, std::min(spare / 4, utmost));
-  // Unless they are owed, they leave all that it takes to go on without one disk.
-  const double growth = sites > 2 ? 1 + 2.0 / sites : 1;
+  // Unless they are owed, they leave all that it takes to go on without one disk. Of an even number, the
+  // opposite one can then take no copies.
+  const double growth = sites > 2 ? 1 + 2.0 / (sites % 2 == 0 ? sites - 2 : sites) : 1;
   const double unowed = std::max<double>(least_width_, ((spare + slice_count) / growth - slice_count) / 2);
   const auto in_slices = [](double count) {
     return static_cast<int>(std::clamp<double>(count, 0, slice_count));
