@@ -43,6 +43,35 @@ would leave that list unaware of it. The lone parts of a lost machine all have t
 
 The third copy shifted the timing of a simulated start of 36 machines, and showed a race in `Watch`: a reply that crossed a hang-up opened the link again, for good. Such a link now closes once it is quiet.
 
+## Racks first, and then room
+
+0.8.1 fixed each second file at the opposite place of today's list, and chose the third by the loads of hosts. That lost runs after an eviction (bug 856), and overloaded disks (962 and 964).
+Now one rule holds: a part's files lie on different disks, and no host and no half of the user's list has them all. The opposite place is only the first choice. Any copy may then move to an emptier machine within that rule.
+
+Three files always do, unless one rack has all that is left: the part's own, and those on both sides of the opposite place. In an even list, two files do only on opposite hosts.
+So the machine opposite an evicted one needs a third file for its slices.
+
+| Those two copies | The fullest disk of seven, in shares | Verdict |
+| --- | ---: | --- |
+| Always on the evicted machine's neighbours | 3 | By count it breaks the stated room at each eviction from an even list. |
+| By a hash of the link's step | By chance | Not built. A chain has too few links for the mean to hold. |
+| In eight layouts, by the link's first slice | 2.375 | **Chosen.** On 64 machines it is 2.125. |
+
+The loads are evened out by chains of single moves. For two copies of a part that is not exact, so it was checked against the count of files that must lie outside each rack, and outside a shared folder.
+
+| The search | Drawn lists in which a disk held more whole checkpoints than the count |
+| --- | --- |
+| A chain changes each part once | 44 of 19,689. Eight machines without two neighbours were among the failures. |
+| A chain may change a part again | 5 of 7,882. An integer program found a better placing for all five. |
+| And up to eight new starts from drawn places | 4 in 60,000 draws. An integer program found no better placing for any. |
+
+No list was unsafe. A plain list of 1,024 machines takes 1.5 ms to place, 38 ms without one machine, and 1.4 s without a third of them, on a busy machine. The time grows with the square of the machines.
+It was 1.5 to 4 times that until the search stopped asking about parts that have only one possible partner.
+
+On the real program, 48 drawn clusters lost 198 racks or pairs of disks, and no saved step. They had shared folders, hosts with several disks, and up to just under half evicted. About half were begun by 0.8.0 or 0.8.1.
+
+Two things that 0.8.1 did now give way to room: three files on three hosts, and outlasting a half of today's list that reaches across evicted machines. Such a half is no rack.
+
 ## Requests to a shared folder
 
 These are the calls of 16 machines that share a folder, as `strace` counted them for `cortex_small`.

@@ -311,8 +311,7 @@ TEST(PlacesOfCopies, ShareOutTheSlicesOfTheMachineOppositeAnEvictedOne) {
 }
 
 TEST(PlacesOfCopies, AreSafeAndAsEvenAsCountingAllowsInDrawnLists) {
-  const char* const many = std::getenv("MANY");
-  for (unsigned seed = 0; seed < (many ? 60000 : 1500); ++seed) {
+  for (unsigned seed = 0; seed < 1500; ++seed) {
     const Cluster cluster = drawn_cluster(seed);
     check_safety(cluster);
     if (grouped(cluster.site_of).count() == 1 || !cluster.outlast_each_rack(up_to(cluster.count()))) continue;

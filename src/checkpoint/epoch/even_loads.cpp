@@ -74,7 +74,7 @@ class Loads {
     std::vector<Move> arrivals(loads_.size());
     // From the next machine on, so that copies stay near their usual place.
     std::vector<Machine> unreached = open;
-    std::ranges::rotate(unreached, std::ranges::find(unreached, full));
+    std::rotate(unreached.begin(), std::ranges::find(unreached, full), unreached.end());
     unreached.erase(unreached.begin());
     std::vector<Machine> reached = {full};
     for (std::size_t nth = 0; nth < reached.size(); ++nth) {
