@@ -17,7 +17,7 @@ A recovery moves a stored chain to such places before it simulates. A `resume` w
 | Case | What the count gives |
 | --- | --- |
 | Slices, one of four machines evicted | One disk is alone outside a rack, and holds the weights of all four, which take 4 × 1.15 times a machine's. The manual's 4.3 could not hold, and is now 5. The measured peak is 4.64, and was 3.36. |
-| Slices, one of six or of eight | The stated 3.7 and 3.3 still hold. The peaks are 3.56 and 3.23, and were 3.06 and 2.90. |
+| Slices, one of six or of eight | The stated 3.7 and 3.3 still hold. The peaks are 3.56 and 3.25, and were 3.06 and 2.90. |
 | Of L machines, g neighbours evicted | L/2 − g disks hold L − g parts. That is over three each from g > L/4 on. With too little room the run stops, or stores no slices, and loses nothing. A `resume` with the shorter list evens the disks out. |
 | All that are left stand in one half of the list | No placing outlasts that rack. Half of what is left counts then. |
 
