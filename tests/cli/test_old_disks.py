@@ -41,8 +41,16 @@ def notes_of(lab, cluster, machine):
                 yield note
 
 
+def forget_barred_secrets(lab, folder):
+    """On all machines, since a note's name does not show its folder."""
+    run = json.loads((lab.path / folder / "run.json").read_text())["run"]
+    for note in Path("/dev/shm").glob(f"spikemux-vote-{run}-barred-*"):
+        note.unlink()
+
+
 def reboot(lab, cluster, machines):
     for machine in machines:
+        forget_barred_secrets(lab, cluster.folders[machine])
         for note in notes_of(lab, cluster, machine):
             note.unlink()
 

@@ -52,6 +52,14 @@ std::string token_of(const NotedMeeting& meeting, Machine index) {
   return fmt::format("{}by{}-", tokens_of(meeting.run, meeting.id), index);
 }
 
+Digest digest_of_path(const Path& folder, Digest seed) {
+  return checksum(text_bytes((absolute(folder) / "").lexically_normal().native()), seed);
+}
+
+std::string name_of_bar(std::uint64_t run, const Path& folder, Digest trace) {
+  return fmt::format("{}barred-{:016x}-", name_for(run), digest_of_path(folder, trace));
+}
+
 Path own_file(const std::string& name) { return fmt::format("{}/{}{}", shared_memory, name, geteuid()); }
 
 std::vector<Path> notes_named(std::string_view start) try {
@@ -141,8 +149,7 @@ MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint
       has_list_(!host_options.hosts.empty()),
       identity_(identity_of(folder_, run)),
       name_of_votes_(name_for(mix(identity_) + index_)),
-      name_of_meeting_(
-          name_for(checksum(text_bytes((absolute(folder_) / "").lexically_normal().native()), index_))) {
+      name_of_meeting_(name_for(digest_of_path(folder_, index_))) {
   const std::string& list = host_options.hosts;
   // A machine by itself only corrects what it has noted as one of several.
   if (!list.empty() || !notes_named(name_for(identity_)).empty()) names_.push_back(name_for(identity_));
@@ -190,6 +197,15 @@ Recollection MachineNote::recall_meeting() const {
   // An orderly end counts as one more epoch begun.
   if (!since || since->in_folder > meeting->epoch || since->begun > meeting->epoch + 1) return {};
   return {meeting->id, static_cast<Machine>(meeting->disk)};
+}
+
+void MachineNote::bar(const SecretTraces& secrets) const {
+  for (const Digest trace : secrets) write_note(name_of_bar(run_, folder_, trace), 0, bytes_of(trace));
+}
+
+bool MachineNote::has_barred(const SecretTraces& secret) const {
+  return std::ranges::any_of(
+      secret, [&](Digest trace) { return read_note<Digest>(name_of_bar(run_, folder_, trace)) == trace; });
 }
 
 Bytes MachineNote::read_votes() const {

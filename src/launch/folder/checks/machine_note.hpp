@@ -34,6 +34,12 @@ class MachineNote {
   /// Empty if the folder of that time, or the run on this machine, has since gone on in any other way.
   Recollection recall_meeting() const;
 
+  /// Further notes, of Manifest::barred_secrets. A folder that is lost or put back forgets those.
+  void bar(const SecretTraces& secrets) const;
+  /// Whether the run has barred `secret` under this folder's path. A backup that is tried elsewhere bars
+  /// none.
+  bool has_barred(const SecretTraces& secret) const;
+
   /// A further note, for VoteNote. A write that fails removes it.
   Bytes read_votes() const;
   void remove_votes() const;

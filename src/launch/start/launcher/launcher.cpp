@@ -203,7 +203,9 @@ class Launcher {
     memory_->keep(state.history);
     if (votes_) {
       votes_->keep(state.history);
-      job.note_epochs = [this](Epoch begun, Epoch in_folder) {
+      const MachineNote note(request_.folder, request_.host_options, state.run);
+      job.note_epochs = [this, note](Epoch begun, Epoch in_folder) {
+        note.bar(session_.job().manifest.barred_secrets);  // only now, since a refused start bars none
         session_.job().note_epochs(begun, in_folder);
         votes_.value().note_start(begun);
       };

@@ -80,6 +80,7 @@ class Session {
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
   Manifest decide(Manifest newest, const Gathering& gathering) const;
+  void refuse_barred_secret(const Manifest& run, const Machines& machines) const;
   bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);

@@ -180,6 +180,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
       if (terms.manifest) {
         const Gathering gathering(folders_of(states), &machines, *terms.manifest);
         terms.manifest = decide(*terms.manifest, gathering);
+        refuse_barred_secret(*terms.manifest, machines);
         terms.rests_on_one_disk = gathering.rests_on_one_disk();
         terms.marked_epoch = gathering.marked_epoch();
       }
@@ -197,7 +198,11 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     }
     return encoded;
   };
-  callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
+  callbacks.check = [this, check, &machines](const Terms& encoded) {
+    const RunTerms terms = RunTerms::of(encoded);
+    check(terms, true);
+    if (terms.manifest) refuse_barred_secret(*terms.manifest, machines);
+  };
   callbacks.changes_nothing = [this](const auto& states) {
     const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, {}).manifest;
     return !newest || disagreement(request_.options, newest->options).empty();
@@ -263,6 +268,17 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
   newest.options = std::move(options);
   if (newest.run == 0) newest.run = request_.script_run != 0 ? request_.script_run : random_id();
   return newest;
+}
+
+/// The folders pass for the run's last ones if the only one that knew better is lost or put back.
+void Session::refuse_barred_secret(const Manifest& run, const Machines& machines) const {
+  if (!MachineNote(job_.folder, request_.host_options, run.run).has_barred(group_.secret)) return;
+  throw InputError(fmt::format(
+      "{} remembers that the run has gone on with a new secret, since machines that were replaced or left "
+      "out may still have this secret or read its file. If a machine of this list was once replaced, resume "
+      "its successor instead, which may have saved later steps. Resume each machine with the run's new "
+      "secret as --secret-file, or make another in a new file",
+      machines.name(machines.of(group_.member))));
 }
 
 /// With --resume, a new disk gives up the copy that it has made of the model for that of a converted run.

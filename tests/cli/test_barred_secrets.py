@@ -1,0 +1,58 @@
+"""A machine that has not rebooted refuses an old secret, though its folder has forgotten that it is old."""
+
+import shutil
+
+import pytest
+from cluster import Cluster, kill_all
+from lab import until
+from test_identity import ends
+from test_old_disks import put_back, take_snapshot
+
+REFUSAL = "remembers that the run has gone on with a new secret"
+
+
+def with_successors(old, stays):
+    new = old.only(old.all).renew_secret()
+    new.folders = ["run" if each == stays else f"successor{each}" for each in old.all]
+    return new
+
+
+def expect_refusal(run):
+    until(lambda: run.process.poll() is not None or "going on from" in run.log, "an outcome")
+    assert run.process.poll() == 2 and REFUSAL in run.log
+
+
+@pytest.mark.parametrize(
+    ("machines", "stays", "fate"),
+    [(2, 0, "put back"), (2, 1, "put back"), (3, 0, "lost"), (3, 1, "put back")],
+)
+def test_replaced_machines_take_no_step_back(lab, machines, stays, fate):
+    old = Cluster(lab, machines)
+    old.folders[0], old.folders[stays] = old.folders[stays], "run"
+    old.run_until(50)
+    take_snapshot(lab, "run")
+    new = with_successors(old, stays)
+    new.resume_until(70)
+    put_back(lab, "run") if fate == "put back" else shutil.rmtree(lab.path / "run")
+    runs = [old.resume(each, "--duration", 90) for each in old.all]
+    expect_refusal(runs[stays])
+    kill_all(runs)
+    (new if machines > 2 else new.renew_secret()).resume_until(90)
+    assert lab.report()["first_step"] == 700
+
+
+def test_a_backup_that_was_tried_with_a_new_secret_bars_none_of_the_run(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    trial = with_successors(cluster, 0)
+    trial.folders[0] = "backup"
+    trial.resume_until(60)
+    cluster.resume_until(70)
+
+
+def test_a_start_that_was_refused_bars_no_secret(lab):
+    cluster = Cluster(lab, 7).run_until(50)
+    few = cluster.only([0, 2, 3]).renew_secret()  # None has the state of machine 1.
+    runs = [few.resume(each, "--duration", 70) for each in few.all]
+    assert ends(runs) == [2] * 3 and "--accept-lost-steps" in runs[0].log
+    cluster.resume_until(70)
