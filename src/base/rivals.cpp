@@ -11,7 +11,8 @@ void for_each_number(Each& standing, Visit visit) {
   const auto each = [&](auto&... field) { (visit(field), ...); };
   each(standing.listed, standing.disk, standing.epoch, standing.joined, standing.joined_itself,
        standing.missed, standing.disks, standing.saved, standing.stored, standing.is_at_rest,
-       standing.is_copy, standing.is_gathered, standing.of_machine.meeting, standing.of_machine.disk);
+       standing.is_copy, standing.is_gathered, standing.of_machine.meeting, standing.of_machine.disk,
+       standing.of_machine.saved);
 }
 
 template <class Each, class Visit>
@@ -49,6 +50,12 @@ MarkedEpoch marked_epoch(Epoch epoch, std::span<const Standing> folders) {
     for (const Meeting& meeting : folder.meetings) {
       if (meeting.epoch == epoch) marked.meeting = &meeting;
     }
+  }
+  // A machine's memory stands in for its lost mark. One whose folder is back may have been restored on
+  // purpose.
+  for (const Standing& folder : folders) {
+    if (folder.epoch == 0 && marked.meeting != nullptr && folder.of_machine.meeting == marked.meeting->id)
+      marked.saved = std::max(marked.saved, folder.of_machine.saved);
   }
   return marked;
 }

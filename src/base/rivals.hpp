@@ -34,6 +34,7 @@ struct Meeting {
 struct Recollection {
   std::uint64_t meeting = 0;  ///< 0 if it remembers none.
   Machine disk = 0;
+  Step saved = 0;  ///< Every disk of that meeting has stored this step.
 };
 
 /// What a folder knows of the last generation that it was in.

@@ -272,6 +272,14 @@ def goes_on(run):
     return not run.process.poll()
 
 
+def test_nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted(lab):
+    cluster, first = restore_images_of_a_majority(lab)
+    kill_all([first])
+    shutil.rmtree(lab.path / "run")
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    assert not goes_on(runs[0]) and runs[0].end() == 2 and REFUSAL in runs[0].log
+
+
 @open_bug(780, "images of two disks pass for their machines if the third disk is lost")
 def test_nor_do_they_once_the_third_disk_is_lost(lab):
     cluster, first = restore_images_of_a_majority(lab)

@@ -36,6 +36,12 @@ struct NotedMeeting {
   std::uint64_t run = 0;
 };
 
+struct NotedSave {
+  std::uint64_t run = 0;
+  Epoch epoch = 0;
+  std::uint64_t step = 0;
+};
+
 /// The start of all users' names for a note.
 std::string name_for(Digest subject) { return fmt::format("{}{:016x}-", prefix, subject); }
 
@@ -188,6 +194,10 @@ void MachineNote::write_meeting(const Meeting& meeting) const {
   if (has_list_) write_note(token_of(noted, index_), 0, bytes_of(noted.id));
 }
 
+void MachineNote::write_save(Epoch epoch, Step step) const {
+  write_note(name_of_meeting_ + "saved-", 0, bytes_of(NotedSave{run_, epoch, step}));
+}
+
 Recollection MachineNote::recall_meeting() const {
   const auto meeting = read_note<NotedMeeting>(name_of_meeting_);
   if (!meeting || is_superseded(name_for(meeting->folder), folder_)) return {};
@@ -196,7 +206,9 @@ Recollection MachineNote::recall_meeting() const {
   const std::optional<Content> since = read_note(name_for(meeting->folder));
   // An orderly end counts as one more epoch begun.
   if (!since || since->in_folder > meeting->epoch || since->begun > meeting->epoch + 1) return {};
-  return {meeting->id, static_cast<Machine>(meeting->disk)};
+  const auto save = read_note<NotedSave>(name_of_meeting_ + "saved-");
+  const bool has_saved = save && save->run == meeting->run && save->epoch == meeting->epoch;
+  return {meeting->id, static_cast<Machine>(meeting->disk), has_saved ? static_cast<Step>(save->step) : 0};
 }
 
 void MachineNote::bar(const SecretTraces& secrets) const {

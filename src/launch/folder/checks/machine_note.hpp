@@ -31,6 +31,8 @@ class MachineNote {
   /// A further note, which outlasts the loss of the folder. Call it before any disk has a mark of the
   /// meeting, but after all folders have noted it, so that they can stand in for machines that have not yet.
   void write_meeting(const Meeting& meeting) const;
+  /// Likewise, for SaveWitness.
+  void write_save(Epoch epoch, Step step) const;
   /// Empty if the folder of that time, or the run on this machine, has since gone on in any other way.
   Recollection recall_meeting() const;
 

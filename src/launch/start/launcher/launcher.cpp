@@ -174,7 +174,11 @@ class Launcher {
     // A script's new run has nothing to lose, and cannot split, since it never goes on without its first
     // machine.
     state.history.votes |= session_.job().is_served && state.attended == 0;
-    if (!alone()) votes_.emplace(MachineNote(request_.folder, request_.host_options, state.run), state);
+    if (!alone()) {
+      const MachineNote note(request_.folder, request_.host_options, state.run);
+      votes_.emplace(note, state);
+      memory_->note_saves_in(note);
+    }
     for (std::optional<StandIn> stand_in;;) {
       const std::optional<Outcome> outcome = run_generation(state, stand_in);
       session_.job().check_folder();  // or the report may be another run's

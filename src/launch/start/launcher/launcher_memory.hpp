@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "launch/agreement/generation.hpp"
+#include "launch/folder/checks/machine_note.hpp"
 #include "launch/system/shared_array.hpp"
 #include "spikemux/run.hpp"
 
@@ -15,8 +16,12 @@ class LauncherMemory final : public SaveWitness {
  public:
   explicit LauncherMemory(Machine machine_count) : machine_count_(machine_count) {}
 
+  /// So that the saves outlast the launcher. Call it before any child is started.
+  void note_saves_in(MachineNote note) { machine_note_ = std::move(note); }
+
   void note(Save save) override {
     save_.front().change([&](Save& next) { next = save; });
+    if (machine_note_) machine_note_->write_save(save.epoch, save.step);
   }
   Save last_noted() override { return save_.front().value(); }
 
@@ -48,6 +53,7 @@ class LauncherMemory final : public SaveWitness {
   using Encoded = std::array<std::byte, 64 << 10>;
 
   Machine machine_count_;
+  std::optional<MachineNote> machine_note_;
   SharedArray<Alternating<Save>> save_{1};
   SharedArray<Alternating<Encoded>> history_{1};
 };
