@@ -92,6 +92,19 @@ The same holds for a later meeting that broke off before its marks ([bug 951](bu
 The first idea was to count such a machine like a disk. That is unsafe: if B's disk moves to a new machine while C is replaced, the disk counts beside A, and the old machine beside the old C.
 After a reboot, a machine with an empty disk has nothing that a successor lacks, so it still needs the secret.
 
+## What a machine remembers
+
+[The arguments below](#what-no-rule-can-end) assume that the machine which stayed has lost its memory. We tried the real program where it has not. Of 18 histories of bugs 565 and 566, 14 went back.
+They were caught only if the old machines still ran, or if the folder was lost on a machine other than the first. So two more facts are now kept in `/dev/shm`, under the folder's path.
+
+| Fact | Use | Why not more |
+| --- | --- | --- |
+| Each secret that the run has barred, once its ranks have started | The machine refuses it, as `run.json` did before it was lost or put back. | Refusing every folder that is behind the remembered epoch would also refuse a whole backup that is restored on purpose. Without the path, a backup that is tried with a new secret would bar that of the real run. |
+| The last save of its last meeting | If its folder has no mark, the other folders must have that step to stay. | A folder that has a mark may have been restored on purpose, with all the others. |
+
+Neither can refuse one crash or one lost disk under the run's present secret. The first costs a new secret to a user who restores, under the same path and before a reboot, a backup from before the last new secret.
+The second costs one small write to memory at each save. A run that has got its new secret from 0.8.1 has the first note after its next start.
+
 ## Copies
 
 A mark on several disks holds a digest of the inodes and times of birth of its own file and of `record`. So two files can each show that a folder is a copy, and neither's loss is taken for that ([bug 841](bugs/841-damaged-machine-file-lets-backups-count.md)).
@@ -144,3 +157,27 @@ A model that had not written these arguments tried to refute them, by reading al
 | 565, resumed | It holds only while one lost disk of three must heal unasked. A new secret for every lost disk would turn it into 567. |
 | 566, resumed on a snapshot of the whole disk, and 567 | They hold. Nothing on the machines that are up differs from T. |
 | B and C replaced one by one | It holds. It needs no misuse of a secret, and has no expected failure of its own. |
+
+### Old machines that still run
+
+Leases were given up because every reboot would wait. But only a start that needs a new secret has to wait, so we tried that in `generation_simulation`. It played 4,000 histories, of which 2,553 need the user's word.
+In these, the machine that stayed gets the old secret again. The table counts those that lose steps.
+
+| The successors wait, with a timeout of 60 s | 0 s | 10 s | 30 s | 61 s |
+| --- | ---: | ---: | ---: | ---: |
+| The old machines were simulating, and are cut off | 111 | 104 | 83 | 0 |
+| Their `resume` was waiting, and is cut off | 288 | 266 | 222 | 0 |
+| Either, and paused | 86 | 60 | 60 | 60 |
+| They are resumed later | 627 | 627 | 627 | 627 |
+
+The simulation has no notes of barred secrets, so the program loses fewer. We did not trace the paused cases that remain.
+
+**It was not built into the program.** Only a wait of the whole timeout helps much, and that ends 38% of the cases, all of which need a misused secret. Every replacement of one of two machines would then recover in over 300 s, where 120 s are promised.
+The successors also do not know the old machines' `--timeout`, which each machine may set for itself. To simulate meanwhile and only report later would leave 300 s unsaved, which breaks the same promise.
+
+Two other ways were weighed on paper only:
+
+| Way | Why not |
+| --- | --- |
+| A machine that has waited for some seconds counts as one that has slept, and asks for a `resume`. The successors wait only that long. | One crash of two machines, or one lost disk of three, then needs a person if the machine comes back later than that. So the limit must be the whole timeout, which is the table's last column. |
+| The waiting machine compares clocks, since a snapshot with memory has lost time. | That holds only where the hypervisor does not move the clock on. And a snapshot with memory normally brings the processes back too. Those look like a paused machine, which must go on. |

@@ -9,7 +9,10 @@
 **Fix.** Replacing two of three needs [a new secret](../replaced-machines.md). The bug's script gives none, so it is refused in its set-up.
 Two that were replaced one by one are refused when they come back, since only one of them was in their last epoch.
 
-**What remains.** The run still goes back if the third machine is given the old secret again. If the old two are resumed, [no rule can end that](../replaced-machines.md#what-no-rule-can-end). If they still run, [leases would](../replaced-machines.md#a-second-reading), but were only simulated: after a reboot, they would report no save for a whole `--timeout`.
-The meetings and marks of 0.8.1 change nothing here, since no machine that is up has any file or memory from after the replacement.
+**A second fix.** The proof that nothing more can be done assumes that the third machine has lost its memory too. But the program also went back when it had only lost its folder, if it was the first of the list, or when that was put back.
+The machine now [remembers the barred secrets](../replaced-machines.md#what-a-machine-remembers) until it reboots, and refuses them.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `two_of_them_take_no_step_back` and `machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other`. The expected failure is `two_of_them_take_no_step_back_even_with_the_old_secret`.
+**What remains.** The run still goes back if the third machine has also rebooted, and is given the old secret again. If the old two are resumed, [no rule can end that](../replaced-machines.md#what-no-rule-can-end).
+If they still run, successors that wait for a whole `--timeout` would end most cases. That was [tried in the simulation, and left out](../replaced-machines.md#old-machines-that-still-run): an ordinary replacement would take 300 s in place of seconds.
+
+**Test.** `tests/cli/test_replaced_machines.py`: `two_of_them_take_no_step_back` and `machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other`. `tests/cli/test_barred_secrets.py` has the second fix. The expected failure is `two_of_them_take_no_step_back_even_with_the_old_secret`.

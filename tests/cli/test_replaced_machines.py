@@ -101,7 +101,7 @@ def demand_saved_step(runs, saved):
     demand("going on from" not in runs[0].log or first_step_of(runs[0]) >= saved, runs[0].log)
 
 
-@open_bug(565, "two replaced machines go on if the machine that stayed gets the old secret again")
+@open_bug(565, "two replaced machines go on if the one that stayed reboots and gets the old secret again")
 def test_two_of_them_take_no_step_back_even_with_the_old_secret(lab):
     cluster, runs = begin(lab, "abc")
     cluster.stop(runs)
