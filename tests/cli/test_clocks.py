@@ -29,3 +29,12 @@ def test_status_names_a_paused_rank_whose_clock_is_behind(lab, monkeypatch):
     run.when(lambda status: status["last_saved_step"] > 0, "a save")
     signal_all(run, signal.SIGSTOP)
     run.when_waiting_for([0])
+
+
+@needs_gates
+def test_status_tells_a_paused_rank_from_a_healthy_one_if_their_clock_is_ahead(lab, monkeypatch):
+    run = lab.start("run", MODEL, "--out", "run", *ENDLESS, "--threads", 1, "--checkpoint-every", 30)
+    monkeypatch.setenv("LD_PRELOAD", BEHIND)  # for the reader
+    run.when(lambda status: status["state"] == "running" and status["last_saved_step"] > 0, "a save")
+    signal_all(run, signal.SIGSTOP)
+    assert any(run.status()["waiting_for"] == [0] for _ in range(3))

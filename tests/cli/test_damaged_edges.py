@@ -1,12 +1,15 @@
 """A file of the model that is damaged while the run goes on is no bad input."""
 
 import contextlib
+import os
+import shutil
 import signal
 
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import send, until
+from lab import MODEL, send, until
+from test_tasks import needs_mpi, on_nodes
 
 DAMAGES = {
     "row": lambda rows: rows[:-48] + rows[-24:],
@@ -112,3 +115,40 @@ def test_a_finished_run_has_its_manifest_on_every_disk(lab, monkeypatch):
         lose_manifest(lab, "disk1")
     assert [run.end() for run in runs] == [0, 0]
     assert (lab.path / "disk1/run.json").read_bytes() == whole
+
+
+@pytest.mark.parametrize(
+    ("name", "loss"), [("model", "lost"), ("model/model.toml", "loop"), ("run.json", "loop")]
+)
+def test_a_restarted_rank_does_not_end_the_run_for_what_another_disk_has(lab, name, loss):
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(2)
+    path, pids = lab.path / "disk1" / name, runs[1].status()["pids"]
+    path.rename(lab.path / "lost")
+    if loss == "loop":  # It cannot be opened.
+        path.symlink_to(path.name)
+    send(pids, signal.SIGKILL)
+    until(lambda: os.path.exists(path) or runs[1].process.poll() is not None)
+    assert runs[1].process.poll() is None
+    runs[0].when_logged("going on from step")
+    runs[0].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
+
+
+@needs_mpi
+@pytest.mark.parametrize("harm", ["model", "manifest"])
+def test_a_finished_job_has_its_model_and_manifest_on_every_disk(lab, monkeypatch, harm):
+    nodes = ("a", "b")
+    with Gates(lab, monkeypatch).closed("write", "b/run/checkpoints/step") as reached:
+        job = on_nodes(lab, nodes, "run", MODEL, "--out", "run", "--duration", 50)
+        reached()
+        (spoil_model if harm == "model" else lose_manifest)(lab, "b/run")
+    if harm == "model":
+        assert job.end() == 3 and "model.toml was changed" in job.log
+        job = on_nodes(lab, nodes, "resume", "run")
+    assert job.end() == 0
+    shutil.rmtree(lab.path / "a/run")
+    assert on_nodes(lab, nodes, "resume", "run", "--duration", 60).end() == 0
+    assert lab.report("a/run")["first_step"] == 500
+    lab.check("a/run")

@@ -78,7 +78,7 @@ void Monitor::on_start(Step step) {
   // Only ranks that have joined all others know that theirs is the newest generation, unless they have slept
   // since.
   if (!started_ && speaks && saved_step_in(job_.folder) <= step && !job_.has_gone_on_since(epoch)) {
-    if (!job_.witness || speaks_for_folder()) remove_drafts_of_report(job_.folder);
+    if (speaks_for_folder()) remove_drafts_of_report(job_.folder);
     if (!notes_.has_reported) remove_report(job_.folder, *make_guarded_disk(job_.folder, job_.check_folder));
   }
   first_step_ = step;

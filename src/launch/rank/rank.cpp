@@ -3,6 +3,7 @@
 
 #include "launch/folder/checks/finish.hpp"
 #include "launch/folder/checks/identity.hpp"
+#include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/syncing.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/rank/balanced_engine.hpp"
@@ -61,7 +62,7 @@ class RankRun {
   Outcome build_and_simulate() {
     try {
       if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {})) {
-        sync_terms(*disk_, job_.folder, job_.manifest);
+        sync_terms_or_fetch_them();
         job_.before_joining(*disk_);
       }
       workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
@@ -74,6 +75,18 @@ class RankRun {
       if (!ending_) return fail(error);
     }
     return outcome_of(*ending_);
+  }
+
+  void sync_terms_or_fetch_them() try {
+    sync_terms(*disk_, job_.folder, job_.manifest);
+  } catch (const DiskError&) {
+    if (job_.witness && job_.witness->last_noted().epoch != 0) try {
+        job_.check_folder();
+        // If the model is the cause, the machine rejoins, and gets it from another disk.
+        monitor_.disk_watch().during("read", model_folder(job_.folder), job_.model.on_unreadable_edges);
+      } catch (const DamagedModelCopy&) {  // It cannot rejoin, so the disk's error counts.
+      }
+    throw;
   }
 
   /// False after a stop for a move, or if a process was replaced during the last steps. Its successor starts

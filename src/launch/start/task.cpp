@@ -56,6 +56,23 @@ Digest own_binding() {
   return checksum(std::as_bytes(std::span(cores)), checksum(text_bytes(this_host_name()), this_boot()));
 }
 
+/// A job restarts no rank, so the rank's own memory will do.
+class RanksMemory final : public SaveWitness {
+ public:
+  void note(Save save) override {
+    const std::lock_guard lock(mutex_);
+    save_ = save;
+  }
+  Save last_noted() override {
+    const std::lock_guard lock(mutex_);
+    return save_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Save save_;
+};
+
 class StartedRank {
  public:
   StartedRank(Request request, TaskEnvironment task) : request_(std::move(request)), task_(std::move(task)) {}
@@ -244,7 +261,8 @@ class StartedRank {
   }
 
   Outcome simulate() try {
-    const Job& job = session_->job();
+    Job job = session_->job();
+    job.witness = std::make_shared<RanksMemory>();
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
     return run_rank(job, {*transport_, session_->status(), notes_, cores, 0, task_.rank == 0, end_now(),

@@ -25,7 +25,7 @@ using Statuses = std::vector<ObservedStatus>;
 /// A rank writes ten times a second. Another machine's writes arrive later, and by another clock.
 bool is_paused(const ProcessStatus& rank, Digest boot, Duration now) {
   const Duration silence = now - rank.written;
-  if (rank.boot != boot) return silence > 15s;
+  if (rank.boot != boot) return std::chrono::abs(silence) > 15s;
   return silence > 2s || (silence > 250ms && is_stopped(rank.pid));
 }
 
@@ -40,8 +40,8 @@ Statuses look_at_processes(const Path& folder) {
   return statuses;
 }
 
-/// Another machine's clock may be behind, so a process there is paused only if it also writes nothing while
-/// the reader watches.
+/// Another machine's clock may be behind or ahead, so a process there is paused only if it also writes
+/// nothing while the reader watches.
 Statuses observe_processes(const Path& folder) {
   if (!make_system_disk()->is_folder(folder)) return {};
   const auto is_in_doubt = [boot = this_boot()](const ObservedStatus& status) {

@@ -3,6 +3,7 @@
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
+#include "launch/system/files.hpp"
 
 namespace spikemux::launch {
 
@@ -14,7 +15,11 @@ void sync_terms(Disk& disk, const Path& folder, const Manifest& manifest) {
       if (is_needed) throw;  // A spare that can be neither opened nor replaced must not end the run for good.
     }
   };
-  sync(manifest_file(folder), true);
+  try {
+    sync(manifest_file(folder), true);
+  } catch (const BrokenFile&) {  // A new file has new sectors. The spare may stand in for the old one.
+    replace_file(manifest_file(folder), to_text(readable_manifest(folder).value_or(manifest)), disk);
+  }
   sync(spare_manifest_file(folder), false);
   const Path model = model_folder(folder);
   for (const std::string& name : disk.list(model)) {
