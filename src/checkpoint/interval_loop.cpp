@@ -175,7 +175,7 @@ Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
   forms_.reset();
   step_ = cut_step_ = start_.saved;
   const Digest before = own.digest_of_both();
-  for (bool is_over = false; !is_over;) {
+  for (bool is_over = step_ >= last_step(); !is_over;) {
     is_over = is_last(simulate_interval());
     const SaveJob cut = cut_record();
     own.add_entries(cut.spikes);
@@ -185,7 +185,11 @@ Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
     so_far_.passes_early_end = true;
     std::rethrow_exception(go_back(context_, "the run goes on beyond its earlier end"));
   }
-  const TimePoint closed = close(true);
+  const TimePoint closed = close(step_ > start_.saved);
+  if (step_ < start_.step && step_ >= wanted_end()) {
+    context_.communicator.barrier(Channel::main);  // so that all have closed
+    refuse_repeat(fmt::format("but this program now ends it at step {}", wanted_end()));
+  }
   if (so_far_.result.finished) {
     own.add({.totals = simulation_.totals()});
     Counts counts = sum_over_processes(context_, own);
@@ -206,11 +210,16 @@ Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
 }
 
 void IntervalLoop::require_repeated(bool is_equal) const {
-  if (is_equal) return;
+  if (!is_equal) refuse_repeat("with another record than this program now gives");
+}
+
+void IntervalLoop::refuse_repeat(std::string_view difference) const {
+  const bool has_ended_early = start_.step < options_.last_step;  // Such a run is always simulated again.
   throw InputError(fmt::format(
-      "the run in {} has finished at step {} with another record than this program now gives, so its state "
-      "cannot be had again; its record is kept, and needs_final_state = false gives its result",
-      context_.folder.string(), last_step()));
+      "the run in {} has finished at step {} {}, so its state cannot be had again; its record is kept, and "
+      "{}",
+      context_.folder.string(), start_.step, difference,
+      has_ended_early ? "a new run needs another folder" : "needs_final_state = false gives its result"));
 }
 
 Ballot IntervalLoop::cast_ballot() {

@@ -50,6 +50,7 @@ class IntervalLoop {
   bool saves_at(Step step, const Ballot& tally) const;
   Counts repeat(Counts own, const Counts& finished);
   void require_repeated(bool is_equal) const;
+  [[noreturn]] void refuse_repeat(std::string_view difference) const;
   Ballot cast_ballot();
   bool is_spill_due() const;
   void checkpoint();

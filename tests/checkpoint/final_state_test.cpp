@@ -61,9 +61,36 @@ TEST_F(FinalState, OfAnEarlyEndThatComesOutOtherwiseIsRefusedAndTheRecordStays) 
     needs_final_state = needs_state;
     for (const Step stop : {max_step, Step{25}}) {
       wants_stop = [stop](Rank, Step step) { return step == stop; };
-      for (const Outcome& outcome : run_all(4, 2, 100)) EXPECT_EQ(outcome.status, 2);
+      for (const Outcome& outcome : run_all(4, 2, 100)) {
+        EXPECT_EQ(outcome.status, 2);
+        EXPECT_THAT(outcome.error, testing::Not(testing::HasSubstr("needs_final_state")));
+      }
       EXPECT_EQ(read_record(folder()), right.record);
     }
+  }
+}
+
+TEST_F(FinalState, OfAnEarlierEndIsRefusedAlsoIfNothingIsRecordedInBetween) {
+  policy.when = When::never;
+  model.fires_one_in = UINT64_MAX;
+  model.first_sampled_step = max_step;
+  for (const Step first_end : {Step{60}, Step{100}}) {
+    model.early_end = first_end;
+    ASSERT_TRUE(run_all(4, 2, 100)[0].result.finished);
+    for (const Step end : {first_end - 1, Step{30}, Step{0}}) {
+      model.early_end = end;
+      for (const Outcome& outcome : run_all(4, 2, 100)) {
+        EXPECT_EQ(outcome.status, 2);
+        EXPECT_THAT(outcome.error, testing::HasSubstr("finished at step " + std::to_string(first_end)));
+        EXPECT_THAT(outcome.error, testing::HasSubstr("now ends it at step " + std::to_string(end)));
+        EXPECT_EQ(outcome.error.find("needs_final_state") != std::string::npos, first_end == 100);
+      }
+    }
+    model.early_end = first_end;
+    const RunResult result = run_all(4, 2, 100)[0].result;
+    EXPECT_TRUE(result.finished);
+    EXPECT_EQ(result.last_step, first_end);
+    EXPECT_EQ(read_record(folder()), simulate_plainly(model, first_end).record);
   }
 }
 
