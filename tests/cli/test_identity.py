@@ -64,6 +64,31 @@ def test_resuming_takes_only_the_very_same_run(lab):
         assert lab.report(folder)["first_step"] == 700
 
 
+def test_a_restart_picks_its_section_by_name_or_else_by_position(lab):
+    def restarted(origin, key, out, *options, expect=0):
+        return lab.call(
+            "branch", origin, "--out", out, "--duration", 60, "--restart", key, *options, expect=expect
+        )
+
+    lab.call("run", MODEL, "--out", "warm", "--duration", 30)
+    for kind, name, value in (("population", "I", "V_m"), ("synapse_type", "depressing", "x")):
+        restarted("warm", f"{kind}.{name}.params.{value}", name)
+        restarted("warm", f"{kind}.1.params.{value}", kind)
+        assert spikes(lab, kind) == spikes(lab, name)
+        restarted("warm", f"{kind}.1.params.{value}", name, "--resume")
+    assert "restarts other" in restarted("warm", "population.0.params.V_m", "I", "--resume", expect=2).stderr
+    assert "positions are 0 to 3" in restarted("warm", "population.4.params.V_m", "no", expect=2).stderr
+    assert "initial value" in restarted("warm", "population.0.params.I_e", "no", expect=2).stderr
+
+    section = '[[population]]\nname = "{}"\nmodel = "iaf_psc_exp"\nsize = 1\nparams = {{ I_e = 400.0 }}\n'
+    (lab.path / "digits.toml").write_text(
+        "[simulation]\nduration_ms = 30\n" + section.format("a") + section.format(0)
+    )
+    lab.call("run", "digits.toml", "--out", "digits")
+    said = restarted("digits", "population.0.params.V_m", "second").stderr
+    assert "population.0.params.V_m" in said and "population.a" not in said
+
+
 def test_a_stored_branch_is_known_by_its_restarts_too(lab):
     for name in ("brief", "branch"):
         shutil.copytree(ROOT / "tests/data/release-0.4.0" / name, lab.path / name)

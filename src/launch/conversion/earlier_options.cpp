@@ -34,8 +34,7 @@ bool lost_part_of_a_gain(const toml::table& origin, const toml::table& branch) {
 
 bool may_be_a_repeat(const sim::Change& change, const Path& file, const sim::ModelOverrides& overrides) {
   const sim::Inheritance& origin = overrides.inheritance.value();
-  const auto names_it = [&](const std::string& key) { return change.text.starts_with(key + ":"); };
-  if (file == origin.model || std::ranges::any_of(overrides.restart_keys, names_it)) return false;
+  if (file == origin.model || change.is_named_by_restart) return false;
   if (!origin.given) return true;
   const sim::Restart& restart = change.restart.value();
   const auto value_in = [&](const toml::table& document) {  // which lacks the built-in type

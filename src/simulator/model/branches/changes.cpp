@@ -5,6 +5,7 @@
 #include "simulator/model/branches/inheritance.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/document/overrides.hpp"
 #include "simulator/model/document/population_names.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "spikemux/disk.hpp"
@@ -71,7 +72,7 @@ void add_sections(std::string_view kind, toml::table& origin, toml::table& branc
 struct Documents {
   toml::table origin;
   toml::table branch;
-  std::span<const std::string> restart_keys;
+  std::vector<std::string> restart_keys = {};  ///< By their sections' names.
 };
 
 /// A parameter of a population or synapse type.
@@ -160,20 +161,23 @@ void add_populations(const Model& origin, const Model& branch, const Documents& 
 
 std::vector<Change> list_changes(const Model& origin, const Model& branch, const ModelOverrides& overrides) {
   const Inheritance& inheritance = overrides.inheritance.value();
-  Documents documents = {load_document(inheritance.model, {}), load_document(branch.file, overrides),
-                         overrides.restart_keys};
+  Documents documents = {load_document(inheritance.model, {}), load_document(branch.file, overrides)};
+  for (const std::string& key : overrides.restart_keys)
+    documents.restart_keys.push_back(restart_key_by_name(key, documents.branch));
   for (const std::size_t at : inheritance.idle_rescales)
     documents.origin["projection"][at].as_table()->erase("rescale");
   std::vector<Change> changes;
   add_synapse_types(origin, branch, documents, changes);
   add_populations(origin, branch, documents, changes);
-  for (const std::string& key : overrides.restart_keys) {
-    const auto restarts_it = [&](const Change& each) {
-      return each.restart && each.text.starts_with(key + ":");
-    };
-    if (std::ranges::none_of(changes, restarts_it))
-      throw InputError(
-          fmt::format("--restart {}: name an initial value, such as population.NAME.params.V_m", key));
+  for (std::size_t at = 0; at < documents.restart_keys.size(); ++at) {
+    const auto named = std::ranges::find_if(changes, [&](const Change& each) {
+      return each.restart && each.text.starts_with(documents.restart_keys[at] + ":");
+    });
+    if (named == changes.end()) {
+      throw InputError(fmt::format("--restart {}: name an initial value, such as population.NAME.params.V_m",
+                                   overrides.restart_keys[at]));
+    }
+    named->is_named_by_restart = true;
   }
   add_sections("population", documents.origin, documents.branch, changes);
   take_population_names(documents.origin, documents.branch);

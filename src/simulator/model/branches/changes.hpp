@@ -12,6 +12,7 @@ struct Change {
   std::string key;                         ///< Such as params.I_e. Empty for a whole section.
   std::string text;                        ///< For the user.
   std::optional<Restart> restart = {};     ///< If it sets an initial value.
+  bool is_named_by_restart = false;        ///< By the option --restart.
 };
 
 /// `branch` comes from its file and `overrides`, which have an inheritance. It has the wiring of `origin`.

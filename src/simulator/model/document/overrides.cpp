@@ -42,6 +42,15 @@ class Assignment {
     }
   }
 
+  /// The key, with its section's name also if it has given the position.
+  std::string key_by_name(toml::table& document) {
+    const std::string_view whole = rest_;
+    const std::string_view kind = take(rest_.find('.'));
+    if (!document[kind].is_array_of_tables()) return std::string(whole);
+    const auto name = element(*document[kind].as_array(), kind)["name"].value<std::string>();
+    return name ? fmt::format("{}.{}.{}", kind, *name, rest_) : std::string(whole);
+  }
+
  private:
   [[noreturn]] void refuse(std::string_view cause) const {
     throw InputError(fmt::format("{}: {}", option_, cause));
@@ -149,6 +158,10 @@ std::size_t find_equals(std::string_view assignment, toml::table& document) {
 
 }  // namespace
 
+std::string restart_key_by_name(std::string_view key, toml::table& document, ShiftedSections shifted) {
+  return Assignment(fmt::format("--restart {}", key), key, {}, std::move(shifted)).key_by_name(document);
+}
+
 void apply_overrides(const ModelOverrides& overrides, toml::table& document, ShiftedSections shifted) {
   for (const std::string_view assignment : overrides.assignments) {
     const std::string option = fmt::format("--set {}", assignment);
@@ -160,6 +173,8 @@ void apply_overrides(const ModelOverrides& overrides, toml::table& document, Shi
     Assignment(option, key, without_blanks(assignment.substr(equals + 1)), shifted).apply(document);
     shifted.erase(key);  // A list that is given anew has its own positions.
   }
+  for (const std::string& key : overrides.restart_keys)
+    restart_key_by_name(key, document, shifted);  // Only here is it known which positions have shifted.
   if (overrides.duration_ms) {
     Assignment("--duration", "simulation.duration_ms", fmt::format("{:.17e}", *overrides.duration_ms))
         .apply(document);
