@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 
 namespace spikemux {
 namespace {
@@ -148,6 +149,11 @@ int FileReader::attach(Kinds kinds) {
   if (!is_stream) size_ = status.st_size;
   if (is_stream && kinds == Kinds::regular_files) descriptor_ = {};
   return descriptor_ && S_ISDIR(status.st_mode) ? EISDIR : 0;
+}
+
+bool shows_unfit_name(int error) {
+  constexpr std::array errors{EACCES, EPERM, EROFS, EEXIST, EISDIR, ENXIO, EINVAL, ETXTBSY, EOPNOTSUPP};
+  return shows_absence(error) || std::ranges::count(errors, error) > 0;
 }
 
 std::optional<FileReader> FileReader::open(const Path& file) {

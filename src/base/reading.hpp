@@ -23,6 +23,10 @@ struct ReadFailure : DiskError {
   int error;
 };
 
+/// Whether a failure to create or open a name for writing is the fault of whoever chose it. Any other error,
+/// known or not, is the disk's or the machine's, and another try may work.
+bool shows_unfit_name(int error);
+
 /// What `look` returns, or an empty value for a name that is someone else's.
 template <class Look>
 auto unless_denied(const Look& look) -> decltype(look()) try {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/model/values/expression_parser.hpp"
 
@@ -9,7 +10,7 @@ namespace spikemux::cli {
 
 int bounds(const Arguments& arguments) {
   const sim::ValueRange range = sim::parse_expression(arguments.expression)->whole().values.range();
-  fmt::print("[{}, {}]\n", range.low, range.high);
+  fmt::print(answers(), "[{}, {}]\n", range.low, range.high);
   return launch::exit_finished;
 }
 

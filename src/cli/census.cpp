@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/wiring/wiring.hpp"
 #include "spikemux/core_set.hpp"
@@ -72,7 +73,7 @@ nlohmann::ordered_json outlined(const sim::Model& model) {
 
 int census(const Arguments& arguments) {
   const sim::Model model = sim::load_model(arguments.request.model_file.value(), arguments.request.overrides);
-  fmt::print("{}\n", (arguments.outline ? outlined(model) : counted(model)).dump());
+  fmt::print(answers(), "{}\n", (arguments.outline ? outlined(model) : counted(model)).dump());
   return launch::exit_finished;
 }
 

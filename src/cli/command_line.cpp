@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <cmath>
 #include <iostream>
+#include <sstream>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/guards/run_files.hpp"
 #include "launch/start/members/task_environment.hpp"
@@ -64,7 +66,7 @@ class CommandLine {
     add_positions();
     add_command("models", "List the models with their parameters and defaults, as JSON", models);
     const Command tasks = [](const Arguments&) {
-      fmt::print("{}\n", launch::read_task_environment().size);
+      fmt::print(answers(), "{}\n", launch::read_task_environment().size);
       return launch::exit_finished;
     };
     add_command("tasks", "For the Python package: how many tasks were started with this one", tasks)
@@ -100,7 +102,10 @@ class CommandLine {
       count == 2 && words[1] == std::string_view("--arguments-on-stdin") ? app_.parse(read_arguments())
                                                                          : app_.parse(count, words);
     } catch (const CLI::ParseError& error) {
-      return app_.exit(error) == 0 ? launch::exit_finished : launch::exit_bad_input;
+      std::ostringstream help;
+      const int status = app_.exit(error, help);
+      fmt::print(answers(), "{}", help.str());
+      return status == 0 ? launch::exit_finished : launch::exit_bad_input;
     }
     if (command_ != nullptr) return command_(arguments_);
     fmt::print(stderr, "{}", app_.help());

@@ -2,6 +2,7 @@
 #include <cstdio>
 
 #include "cli/command_line.hpp"
+#include "cli/printing.hpp"
 #include "cli/questions.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/facts.hpp"
@@ -21,7 +22,7 @@ int run_program(int count, char** words) try {
   launch::stop_with_parent();
   sim::use_vector_target_from_environment();
   const int exit_status = run_command_line(count, words);
-  if (std::fflush(stdout) != 0) throw Error("cannot write to standard output");
+  if (std::fflush(answers()) != 0) throw Error("cannot write to standard output");
   launch::state_end({exit_status, launch::State::failed, {}});
   return exit_status;
 } catch (const std::exception& error) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/stimuli/stimulus_model.hpp"
@@ -55,7 +56,7 @@ int models(const Arguments& /*arguments*/) {
     all["stimuli"][std::string(model.name)] = describe(model);
   for (const sim::SynapseModel& model : sim::synapse_models)
     all["synapses"][std::string(sim::name_of(model))] = describe(model);
-  fmt::print("{}\n", all.dump(2));
+  fmt::print(answers(), "{}\n", all.dump(2));
   return launch::exit_finished;
 }
 

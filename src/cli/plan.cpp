@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "launch/rehearsal/assumed_layout.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
@@ -43,17 +44,17 @@ void print_json(const sim::Model& model, const launch::AssumedLayout& layout, co
   };
   for (const sim::RowCount& count : sim::count_edge_rows(model))
     json["edge_files"].push_back({{"file", count.file.string()}, {"rows", count.rows}});
-  fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  fmt::print(answers(), "{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 void print_text(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
                 double rate_hz) {
   const auto row = [](std::string_view name, double bytes) {
-    fmt::print("  {:<24}{:>10}\n", name, launch::size_text(bytes));
+    fmt::print(answers(), "  {:<24}{:>10}\n", name, launch::size_text(bytes));
   };
-  for (const sim::RowCount& count : sim::count_edge_rows(model)) fmt::print("{}\n", count.text());
-  fmt::print("{} neurons, {:.4g} synapses\n{}\n\nThe largest process:\n", model.neurons(), plan.synapses,
-             layout.text());
+  for (const sim::RowCount& count : sim::count_edge_rows(model)) fmt::print(answers(), "{}\n", count.text());
+  fmt::print(answers(), "{} neurons, {:.4g} synapses\n{}\n\nThe largest process:\n", model.neurons(),
+             plan.synapses, layout.text());
   row("synapses", plan.synapse_bytes);
   row("tables", plan.table_bytes);
   row("buffers", plan.buffer_bytes);
@@ -62,7 +63,7 @@ void print_text(const sim::Model& model, const launch::AssumedLayout& layout, co
   row("buffers in a full burst", plan.burst_buffer_bytes);
   row(plan.weight_bytes > 0 ? "whole checkpoint" : "checkpoint", plan.checkpoint_bytes);
   if (plan.weight_bytes > 0) row("brief checkpoint", plan.checkpoint_bytes - plan.weight_bytes);
-  fmt::print("\nAll processes, in one interval of {:.10g} ms at {} Hz:\n  {:<24}{:>10.4g}\n",
+  fmt::print(answers(), "\nAll processes, in one interval of {:.10g} ms at {} Hz:\n  {:<24}{:>10.4g}\n",
              model.interval_steps * model.step_ms, rate_hz, "entries", plan.entries);
   row("their bytes", plan.entry_bytes);
 }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/model/values/names.hpp"
 #include "simulator/space/layer.hpp"
@@ -31,12 +32,12 @@ void print_table(std::span<const sim::Population* const> populations) {
   std::size_t columns = 0;
   for (const sim::Population* population : populations)
     columns = std::max(columns, population->layer->points.axes());
-  fmt::print("id,x,y{}\n", columns == sim::most_axes ? ",z" : "");
+  fmt::print(answers(), "id,x,y{}\n", columns == sim::most_axes ? ",z" : "");
   for (const sim::Population* population : populations) {
     const sim::Points& points = population->layer->points;
     for (std::uint32_t place = 0; place < population->neurons.size; ++place) {
       const std::span own(&points.coordinates()[place * points.axes()], points.axes());
-      fmt::print("{},{}{}\n", population->first_id() + place, fmt::join(own, ","),
+      fmt::print(answers(), "{},{}{}\n", population->first_id() + place, fmt::join(own, ","),
                  own.size() < columns ? "," : "");
     }
   }
@@ -54,7 +55,7 @@ void print_binary(const sim::Population& population) {
     if (layer.shape) json["shape"].push_back((*layer.shape)[axis]);
   }
   const std::span bytes = std::as_bytes(layer.points.coordinates());
-  fmt::print("{}\n{}", json.dump(),
+  fmt::print(answers(), "{}\n{}", json.dump(),
              std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
 }
 

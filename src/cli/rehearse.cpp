@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "cli/run_activity.hpp"
 #include "launch/rehearsal/rehearsal.hpp"
 #include "launch/status/console.hpp"
@@ -13,17 +14,20 @@ namespace {
 
 using launch::Report;
 
-void row(std::string_view name, std::string_view value) { fmt::print("  {:<36}{}\n", name, value); }
+void row(std::string_view name, std::string_view value) {
+  fmt::print(answers(), "  {:<36}{}\n", name, value);
+}
 double number(const Report& part, const char* key) { return part.at(key).get<double>(); }
 std::string size(const Report& part, const char* key) { return launch::size_text(number(part, key)); }
 
 void print_text(const Report& report, const launch::AssumedLayout& layout) {
   const Report& forecast = report.at("rehearsal");
   fmt::print(
+      answers(),
       "Forecasts from a rehearsal of rank {} for {:.10g} ms, with made-up spikes of the other ranks\n{}\n",
       number(forecast, "rank"), number(report, "last_step") * number(report, "step_ms"), layout.text());
 
-  fmt::print("\nThis rank, with {:.4g} synapses:\n", number(report, "synapses"));
+  fmt::print(answers(), "\nThis rank, with {:.4g} synapses:\n", number(report, "synapses"));
   row("firing rate", fmt::format("{:.3g} Hz, and {:.3g} Hz on the others", number(forecast, "own_rate_hz"),
                                  number(forecast, "rate_hz")));
   row("build", fmt::format("{:.3g} s", number(report, "build_s")));
@@ -40,7 +44,7 @@ void print_text(const Report& report, const launch::AssumedLayout& layout) {
     row("  learned weights", size(forecast, "weight_bytes") + ", which most checkpoints leave out");
 
   const Report& interval = forecast.at("per_interval");
-  fmt::print("\nIts intervals of {:.10g} ms:\n",
+  fmt::print(answers(), "\nIts intervals of {:.10g} ms:\n",
              number(report, "interval_steps") * number(report, "step_ms"));
   row("time", fmt::format("{:.3g} ms in the median, and {:.3g} ms at p99",
                           number(report.at("interval_ms"), "p50"), number(report.at("interval_ms"), "p99")));
@@ -50,7 +54,7 @@ void print_text(const Report& report, const launch::AssumedLayout& layout) {
                               number(interval, "messages_received")));
   row("sent",
       fmt::format("{} in {:.3g} messages", size(interval, "bytes_sent"), number(interval, "messages_sent")));
-  fmt::print("\nThe whole run of {:.10g} ms:\n", number(forecast, "record_ms"));
+  fmt::print(answers(), "\nThe whole run of {:.10g} ms:\n", number(forecast, "record_ms"));
   row("record", size(forecast, "record_bytes"));
 }
 
@@ -66,7 +70,7 @@ int rehearse(const Arguments& arguments) {
   const Report report =
       launch::rehearse({std::move(model), options, layout, arguments.rank, arguments.rate_hz, measured});
   if (arguments.json) {
-    fmt::print("{}\n", report.dump(2));
+    fmt::print(answers(), "{}\n", report.dump(2));
   } else {
     print_text(report, layout);
   }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "cli/run_reader.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/files/change_file.hpp"
@@ -57,10 +58,10 @@ int compare(const Arguments& arguments) {
     throw InputError(run.folder().path.string() + " holds nothing to compare; the run has not finished");
   }
   if (comparison.equal && differ_only_in_names(arguments.request.folder, arguments.second_folder)) {
-    fmt::print("the spikes agree, but the sections of the two models have different names\n");
+    fmt::print(answers(), "the spikes agree, but the sections of the two models have different names\n");
     return launch::exit_other;
   }
-  fmt::print("{}\n", comparison.summary);
+  fmt::print(answers(), "{}\n", comparison.summary);
   if (comparison.equal) runs[runs[0].has_finished() ? 1 : 0].note_if_unfinished(comparison.steps);
   return comparison.equal ? launch::exit_finished : launch::exit_other;
 }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/status/console.hpp"
@@ -34,14 +35,16 @@ int status(const Arguments& arguments) {
                                    {"pids", run.pids}};
     if (!run.evicted.empty()) json["evicted"] = run.evicted;
     if (!doubt.empty()) json["earlier_results"] = doubt;
-    fmt::print("{}\n", json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::print(answers(), "{}\n", json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
     return launch::exit_finished;
   }
-  fmt::print("state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),
+  fmt::print(answers(), "state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),
              run.done_step, run.last_saved_step);
-  if (!run.waiting_for.empty()) fmt::print("waiting for      {}\n", launch::name_ranks(run.waiting_for));
-  if (!run.evicted.empty()) fmt::print("evicted          --host-index {}\n", fmt::join(run.evicted, ", "));
-  if (!run.pids.empty()) fmt::print("pids             {}\n", fmt::join(run.pids, " "));
+  if (!run.waiting_for.empty())
+    fmt::print(answers(), "waiting for      {}\n", launch::name_ranks(run.waiting_for));
+  if (!run.evicted.empty())
+    fmt::print(answers(), "evicted          --host-index {}\n", fmt::join(run.evicted, ", "));
+  if (!run.pids.empty()) fmt::print(answers(), "pids             {}\n", fmt::join(run.pids, " "));
   return launch::exit_finished;
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
+#include "cli/printing.hpp"
 #include "cli/run_reader.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
@@ -61,12 +62,14 @@ int verify(const Arguments& arguments) {
       stored.model, sample, last_step, [&] { return record.next(); }, *workers);
   require_same_run(folder, manifest);
   if (const auto& found = verdict.difference) {
-    fmt::print("the record differs from the reference: neuron {} fires at step {} ({} ms) only in the {}\n",
+    fmt::print(answers(),
+               "the record differs from the reference: neuron {} fires at step {} ({} ms) only in the {}\n",
                sim::id_of(stored.model, found->spike.source), found->spike.step,
                record.time().milliseconds(found->spike.step), found->is_recorded ? "record" : "reference");
     return launch::exit_other;
   }
   fmt::print(
+      answers(),
       "the record agrees with the reference: {} neurons got {} deliveries and fired {} spikes in {} steps\n",
       sample.size(), verdict.deliveries, verdict.spikes, last_step);
   run.note_if_unfinished(record.last_step());

@@ -132,3 +132,26 @@ def test_a_disk_without_room_for_the_folder_is_no_bad_input(lab, site, error):
     full = os.environ | arm(lab.path / "fault", lab.path / "disk", site, 1, error)
     done = lab.call("run", MODEL, "--out", "disk/run", env=full, expect=3)
     assert os.strerror(error) in done.stderr
+
+
+@needs_gates
+@pytest.mark.parametrize("site", ["make *run", "open *run/lock"])
+def test_a_folder_is_bad_input_only_if_its_name_is_at_fault(lab, site):
+    passing = dict.fromkeys((errno.ETIMEDOUT, errno.ENOMEM, errno.ENFILE, errno.ENOTCONN), 3)
+    for error, status in (passing | {errno.EROFS: 2, errno.EACCES: 2, errno.EINVAL: 2}).items():
+        (disk := lab.path / f"disk{error}").mkdir()
+        fault = os.environ | arm(lab.path / f"fault{error}", disk, site, 1, error)
+        assert (
+            os.strerror(error)
+            in lab.call("run", MODEL, "--out", disk / "run", env=fault, expect=status).stderr
+        )
+
+
+@needs_gates
+def test_an_export_is_bad_input_only_if_its_name_is_at_fault(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 30)
+    (lab.path / "disk").mkdir()
+    for error, status in {errno.ETIMEDOUT: 1, errno.ENOSPC: 1, errno.EIO: 1, errno.EROFS: 2}.items():
+        fault = os.environ | arm(lab.path / f"fault{error}", lab.path / "disk", "open *.part", 1, error)
+        done = lab.call("spikes", "run", "--output", "disk/spikes", env=fault, expect=status)
+        assert os.strerror(error) in done.stderr

@@ -6,7 +6,8 @@ import os
 import resource
 import signal
 import subprocess
-from contextlib import contextmanager, suppress
+import time
+from contextlib import ExitStack, contextmanager, suppress
 
 from gates import Gates, needs_gates
 from lab import MODEL, PATIENCE_S, PROGRAM, until
@@ -132,6 +133,34 @@ def test_an_export_writes_through_no_link_that_lies_in_wait_for_its_draft(lab):
     lab.call("spikes", "run", "--output", "spikes", preexec_fn=plant)
     assert (lab.path / "victim").read_text() == "mine"
     assert (lab.path / "spikes").read_text() == lab.call("spikes", "run").stdout
+
+
+def test_every_answer_waits_for_a_full_pipe_that_does_not_block(lab):
+    lab.call("run", MODEL, "--out", run := lab.path / "run", "--duration", 30)
+    commands = [
+        ("compare", run, run),
+        ("verify", run),
+        ("models",),
+        ("--help",),
+        ("--version",),
+        ("stats", run),
+    ]
+    commands += [
+        (*words, *form) for words in (("status", run), ("plan", MODEL)) for form in ((), ("--json",))
+    ]
+    with ExitStack() as stack:
+        waiting = []
+        for words in commands:
+            out, into = os.pipe()
+            os.set_blocking(into, False)
+            filled = os.write(into, bytes(fcntl.fcntl(into, fcntl.F_GETPIPE_SZ)))
+            command = stack.enter_context(subprocess.Popen([PROGRAM, *words], stdout=into))
+            os.close(into)
+            waiting.append((command, stack.enter_context(open(out)), filled))
+        expected = [lab.call(*words).stdout for words in commands]
+        time.sleep(1)  # for each to meet its full pipe
+        got = [(pipe.read()[filled:], command.wait()) for command, pipe, filled in waiting]
+    assert got == [(text, 0) for text in expected]
 
 
 def test_an_export_waits_for_a_full_pipe_that_does_not_block(lab):

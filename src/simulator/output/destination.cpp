@@ -59,7 +59,7 @@ Destination::Destination(const std::filesystem::path& file) try : file_(target_o
   if (!opened_) {
     const int error = errno;
     const std::string text = fmt::format("cannot write {}: {}", file.string(), std::strerror(error));
-    if (error == EIO || error == ESTALE) throw Error(text);
+    if (!shows_unfit_name(error)) throw Error(text);
     throw InputError(text);
   }
   // A private file stays so. Some file systems have no modes.
@@ -107,6 +107,21 @@ void Destination::commit() {
   }
 }
 
+bool write_whole(int descriptor, std::string_view text) {
+  pollfd sink = {descriptor, POLLOUT, 0};
+  while (!text.empty()) {
+    const ssize_t written = ::write(descriptor, text.data(), text.size());
+    if (written >= 0) {
+      text.remove_prefix(static_cast<std::size_t>(written));
+    } else if (errno == EAGAIN) {
+      poll(&sink, 1, -1);
+    } else if (errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
+}
+
 OutputStream::OutputStream(const std::filesystem::path& file)
     : name_("to standard output"), stream_(stdout, &std::fflush), buffer_(4 * most_room) {
   if (file.empty()) return;
@@ -134,18 +149,7 @@ void OutputStream::finish() {
 }
 
 void OutputStream::flush() {
-  if (std::fflush(stream_.get()) != 0) fail();
-  pollfd sink = {fileno(stream_.get()), POLLOUT, 0};
-  for (std::size_t done = 0; done < used_;) {
-    const ssize_t written = ::write(sink.fd, buffer_.data() + done, used_ - done);
-    if (written >= 0) {
-      done += static_cast<std::size_t>(written);
-    } else if (errno == EAGAIN) {  // The caller's pipe may be one that does not block.
-      poll(&sink, 1, -1);
-    } else if (errno != EINTR) {
-      fail();
-    }
-  }
+  if (std::fflush(stream_.get()) != 0 || !write_whole(fileno(stream_.get()), {buffer_.data(), used_})) fail();
   used_ = 0;
 }
 

@@ -34,6 +34,9 @@ class Destination {
   Descriptor opened_;  ///< The draft, if there is one.
 };
 
+/// Waits for room, also in a pipe that does not block. False if it fails, as `errno` says.
+bool write_whole(int descriptor, std::string_view text);
+
 /// Buffered output to a Destination, or to standard output if the path is empty.
 class OutputStream {
  public:

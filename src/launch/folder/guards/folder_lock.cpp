@@ -52,11 +52,9 @@ bool keep_trying(Duration limit, const std::function<bool()>& attempt) {
   return true;
 }
 
-/// Unless the disk is full or has failed, the user has named a place that can hold no run.
+/// It is bad input only if the user has named a place that can hold no run.
 [[noreturn]] void refuse_place(std::string_view action, const Path& path, int error) {
-  if (error == ENOSPC || error == EDQUOT) throw ReadFailure(action, path, error);
-  if (shows_broken_file(error) && error != ELOOP && error != EISDIR && error != ENXIO)
-    throw ReadFailure(action, path, error);
+  if (!shows_unfit_name(error)) throw ReadFailure(action, path, error);
   throw InputError(ReadFailure(action, path, error).what());
 }
 

@@ -1,0 +1,30 @@
+#include "cli/printing.hpp"
+
+#include <unistd.h>
+
+#include <new>
+
+#include "simulator/output/destination.hpp"
+
+namespace spikemux::cli {
+namespace {
+
+ssize_t write_answer(void* /*cookie*/, const char* text, std::size_t size) {
+  return sim::write_whole(STDOUT_FILENO, {text, size}) ? static_cast<ssize_t>(size) : 0;
+}
+
+std::FILE* open_answers() {
+  std::FILE* stream = fopencookie(nullptr, "w", {nullptr, write_answer, nullptr, nullptr});
+  if (stream == nullptr) throw std::bad_alloc();
+  if (isatty(STDOUT_FILENO) == 1) setlinebuf(stream);
+  return stream;
+}
+
+}  // namespace
+
+std::FILE* answers() {
+  static std::FILE* const stream = open_answers();
+  return stream;
+}
+
+}  // namespace spikemux::cli

@@ -1,0 +1,11 @@
+// The commands' answers on standard output.
+#pragma once
+
+#include <cstdio>
+
+namespace spikemux::cli {
+
+/// Use it in place of `stdout`, which drops its text if the caller's pipe is full and does not block.
+std::FILE* answers();
+
+}  // namespace spikemux::cli
