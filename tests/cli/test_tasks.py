@@ -98,8 +98,8 @@ def test_a_single_task_of_mpirun_is_a_rank(lab, monkeypatch):
     lab.check()
 
 
-def on_nodes(lab, nodes, *words, workplace="$NODE"):
-    """One rank for each entry of `nodes`, which are daemons of Open MPI with a working folder each."""
+def variables_for_nodes(lab):
+    """They make each name in mpirun's --host a daemon of Open MPI, with the folder $NODE."""
     if not is_open_mpi():
         pytest.skip("needs Open MPI")
     agent = lab.path / "agent"
@@ -111,7 +111,12 @@ def on_nodes(lab, nodes, *words, workplace="$NODE"):
     settings = {"plm_rsh_agent": str(agent), "plm_rsh_no_tree_spawn": "1", "btl": "self,tcp", "pml": "ob1"}
     settings |= {"oob_tcp_if_include": "lo", "btl_tcp_if_include": "lo", "if_base_do_not_resolve": "1"}
     settings |= {"rtc": "^hwloc"}  # whose shared memory the daemons of one machine would take from each other
-    variables = os.environ | OPEN_MPI | {f"OMPI_MCA_{name}": value for name, value in settings.items()}
+    return OPEN_MPI | {f"OMPI_MCA_{name}": value for name, value in settings.items()}
+
+
+def on_nodes(lab, nodes, *words, workplace="$NODE"):
+    """One rank for each entry of `nodes`, which are daemons of Open MPI with a working folder each."""
+    variables = os.environ | variables_for_nodes(lab)
     through = (
         MPIEXEC,
         "--bind-to",
