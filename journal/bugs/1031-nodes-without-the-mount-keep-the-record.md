@@ -9,7 +9,9 @@ But `spikes` refuses that folder, since the record lies below the two mount poin
 
 0.8.1 shows it with the first and third of four nodes. Since the copies lie otherwise (bug 962), it took the first two of three nodes; with four to six nodes, no pair that includes the first showed it.
 
-**Cause.** MPI allows a folder on each node's disk, so such a node counts as a disk of its own, and may be chosen to keep the record. Nothing tells the ranks that `job.sh` expects one folder.
+Over TCP, that case ends alike: no node meets another, so the script goes on with the second alone, and the whole run lies below its mount point. The shared folder says `failed`.
+
+**Cause.** MPI allows a folder on each node's disk, so such a node counts as a disk of its own, and may be chosen to keep the record. Nothing tells the ranks that `job.sh` expects one folder, nor a lone node whether its folder is the shared one.
 
 **Fixes that were weighed.** None was built.
 
