@@ -31,7 +31,7 @@ endmacro()
 if(SPIKEMUX_SANITIZE)
   leave_out(changed_lists cut_copies cut_off_witness evicted_machines failed_calls identity job_script leftover_folders majorities
             old_disks one_disk rejoining replaced_machines restarted_leader rivals starved_ranks upgraded_clusters)
-  leave_out(barred_secrets cut_links job_faults launchers second_faults)
+  leave_out(barred_secrets cut_links job_faults job_mounts launchers second_faults)
 endif()
 if(SPIKEMUX_SANITIZE)
   leave_out(quotas room_for_slices)  # millions of synapses
