@@ -68,7 +68,7 @@ The loads are evened out by chains of single moves. For two copies of a part tha
 No list was unsafe. A plain list of 1,024 machines takes 1.5 ms to place, 38 ms without one machine, and 1.4 s without a third of them, on a busy machine. The time grows with the square of the machines.
 It was 1.5 to 4 times that until the search stopped asking about parts that have only one possible partner.
 
-On the real program, 62 drawn clusters lost 249 racks or pairs of disks, and no saved step. They had shared folders, hosts with several disks, and up to just under half evicted. About half were begun by an earlier release.
+On the real program, 70 drawn clusters lost 276 racks or pairs of disks, and no saved step. They had shared folders, hosts with several disks, and up to just under half evicted. About half were begun by an earlier release.
 
 Two things that 0.8.1 did now give way to room: three files on three hosts, and outlasting a half of today's list that reaches across evicted machines. Such a half is no rack.
 
