@@ -80,7 +80,9 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       log_(std::move(start.log)),
       saver_(std::make_unique<Saver>(context, start)) {
   if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start, so_far.build);
-  if (forms_ && step_ < last_step()) forms_->agree_on_quota(so_far.has_met_quota);
+  if (!forms_ || step_ >= last_step()) return;
+  forms_->agree_on_quota(so_far.has_met_quota);
+  forms_->decide_on_laying(intervals_before_a_save(), brief_bytes_);
 }
 
 IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule({}); }
@@ -116,7 +118,8 @@ Ballot IntervalLoop::simulate_interval() {
   Interval interval = {step_ + 1, static_cast<Step>(std::min<std::uint64_t>(boundary, last_step()))};
   const Ballot ballot = cast_ballot();
   context_.communicator.impl().save_guard.set_rule([this, step = interval.last](const Ballot& tally) {
-    return step >= last_step() || (tally.any & (vote_stop | vote_may_end)) != 0 || saves_at(step, tally);
+    return is_laying() || step >= last_step() || (tally.any & (vote_stop | vote_may_end)) != 0 ||
+           saves_at(step, tally);
   });
   const bool was_last = interval.last == last_step();
   const TimePoint began = forms_ ? scheduler_.now() : TimePoint();
@@ -153,11 +156,13 @@ bool IntervalLoop::advance() {
   if (is_last(tally)) return false;
 
   const bool saves = saves_at(step_, tally);
-  if (!saves && (tally.any & (vote_spill | vote_overdue)) == 0) return true;
+  if (!saves && !is_laying() && (tally.any & (vote_spill | vote_overdue)) == 0) return true;
   const TimePoint began = scheduler_.now();
   if (saves) {
     checkpoint();
     checkpoint_work_ = work_until(began);
+  } else if (is_laying()) {
+    lay_link();
   } else if ((tally.any & vote_overdue) != 0) {
     saver_->await_commit(checkpoint_step_);
     report_saved();
@@ -225,7 +230,8 @@ void IntervalLoop::refuse_repeat(std::string_view difference) const {
 Ballot IntervalLoop::cast_ballot() {
   Ballot ballot{context_.rank() == 0 ? vote_of_first : vote_of_others};
   if (observer_.stop_requested()) so_far_.stop_requested = true;
-  if (so_far_.stop_requested) ballot.any |= vote_stop;
+  // The rest of the links are less to write than the whole checkpoint that would take their place.
+  if (so_far_.stop_requested && !is_laying()) ballot.any |= vote_stop;
   if (so_far_.before_sudden_end == step_) ballot.any |= vote_may_end;
   if (is_spill_due()) ballot.any |= vote_spill;
   if (options_.checkpoints.when == When::automatic) {
@@ -235,6 +241,7 @@ Ballot IntervalLoop::cast_ballot() {
         std::min(Cadence::longest, context_.communicator.impl().member.options().progress_timeout);
     const bool still_saving = so_far_.result.last_saved_step < checkpoint_step_;
     if ((still_saving && now - checkpoint_time_ < patience) || !cadence_.due(now)) ballot.any |= vote_not_yet;
+    if (is_laying()) ballot.any |= vote_not_yet;
     // Until it is complete, a fault goes back to the save before it.
     if (still_saving && forms_ && bounds_recovery(options_.checkpoints) &&
         work_until(now) - saved_work_ >= FormChoice::longest_period)
@@ -249,6 +256,23 @@ bool IntervalLoop::is_spill_due() const {
   const std::size_t divisor = nears_end ? 16 : 1;
   return record_.size() >= spill_spikes_ / divisor ||
          samples_.count() >= spill_samples_of(context_.communicator.size()) / divisor;
+}
+
+std::uint64_t IntervalLoop::intervals_before_a_save() const {
+  std::uint64_t due = last_step();
+  if (options_.checkpoints.when == When::periodic)
+    due = std::min(due, (step_ / period_steps_ + 1) * period_steps_);
+  return (due - 1) / options_.interval_steps - step_ / options_.interval_steps;
+}
+
+void IntervalLoop::lay_link() {
+  SaveJob job = cut_record();
+  forms_->on_estimate(simulation_.replayer()->replay_time());
+  if (!so_far_.has_met_quota) saver_->outlast_quota();
+  add_link(job, forms_->lay(step_));
+  context_.communicator.impl().save_guard.check();
+  saver_->submit(std::move(job));
+  saver_->await_commit(step_);  // which frees the room for items
 }
 
 void IntervalLoop::checkpoint() {
@@ -353,16 +377,8 @@ void IntervalLoop::add_state(SaveJob& job) {
     simulation_.save(*job.part);
     if (log_) log_.emplace(context_.placement, context_.rank(), step_);
   } else {
-    if (held_items_.size() == 0)
-      held_items_ = LargeArray<std::byte>(held_item_bytes(simulation_.replayer()->replayable_bytes()));
-    std::span<std::byte> room = held_items_;
-    if (const Slices slices = forms_->chosen_slices()) {
-      job.link = begin_part(context_, step_, log_->anchor(), {}, StateKind::slices);
-      job.link->hold_in(room);
-      log_->save(*simulation_.replayer(), slices, *job.link);
-      room = room.subspan(std::min(room.size(), job.link->item_bytes()));
-      log_.emplace(context_.placement, context_.rank(), step_);
-    }
+    const std::span<std::byte> room =
+        forms_->chosen_slices() != 0 ? add_link(job, forms_->chain()) : room_for_items();
     job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
     job.part->hold_in(room);
     log_->save(*simulation_.replayer(), 0, *job.part);
@@ -371,6 +387,22 @@ void IntervalLoop::add_state(SaveJob& job) {
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
   job.totals = simulation_.totals();
+}
+
+std::span<std::byte> IntervalLoop::add_link(SaveJob& job, const Chain& chain) {
+  const std::span<std::byte> room = room_for_items();
+  job.chain = chain;
+  job.link = begin_part(context_, step_, log_->anchor(), {}, StateKind::slices);
+  job.link->hold_in(room);
+  log_->save(*simulation_.replayer(), chain.links.back().slices, *job.link);
+  log_.emplace(context_.placement, context_.rank(), step_);
+  return room.subspan(std::min(room.size(), job.link->item_bytes()));
+}
+
+std::span<std::byte> IntervalLoop::room_for_items() {
+  if (held_items_.size() == 0)
+    held_items_ = LargeArray<std::byte>(held_item_bytes(simulation_.replayer()->replayable_bytes()));
+  return held_items_;
 }
 
 void IntervalLoop::report_saved() {

@@ -53,6 +53,10 @@ class IntervalLoop {
   [[noreturn]] void refuse_repeat(std::string_view difference) const;
   Ballot cast_ballot();
   bool is_spill_due() const;
+  bool is_laying() const { return forms_ && forms_->is_laying(); }
+  /// Those that end before the next checkpoint is due. An automatic one waits for them.
+  std::uint64_t intervals_before_a_save() const;
+  void lay_link();
   void checkpoint();
   /// Notes where the run ends, and returns when.
   TimePoint close(bool has_advanced);
@@ -61,6 +65,9 @@ class IntervalLoop {
   void verify_files() const;
   SaveJob cut_record();
   void add_state(SaveJob& job);
+  /// Begins the log anew. Gives what is left of the room for items.
+  std::span<std::byte> add_link(SaveJob& job, const Chain& chain);
+  std::span<std::byte> room_for_items();
   void write_base();
   void report_saved();
   void count_cost();

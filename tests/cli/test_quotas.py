@@ -11,6 +11,8 @@ from test_room_for_slices import LAYERS, WEIGHT_BYTES, run_layers
 
 pytestmark = needs_gates
 
+GAIN = ("--set", "projection.0.gain=2")
+
 
 def set_quota(lab, monkeypatch, factor, told, folders=("run",)):
     """Each folder may hold `factor` times the weights."""
@@ -147,9 +149,19 @@ def test_the_disks_beside_a_shared_folder_hold_equal_shares_of_a_checkpoint(lab)
     assert shares == [6, 4, 4, 4]  # Each of the six shares is on three disks.
 
 
-@open_bug(814, "a branch's first own checkpoint is whole, whatever the room")
-def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch):
-    run_layers(lab, "8checkpoints", "--duration", 30)
-    set_quota(lab, monkeypatch, 1.05 * (2.5 + 2 + 228 * 10_000 / WEIGHT_BYTES), "user-hard", ["branch"])
-    done = lab.call("branch", "run", "--out", "branch", "--duration", 210)
-    demand("lacks about" not in done.stderr, done.stderr)
+def branch_in_the_stated_room(lab, monkeypatch, every):
+    """The origin is `run`. The folder `branch` has the quota, and `whole` has the right weights."""
+    run_layers(lab, every, "--duration", 30)
+    room = 1.05 * (2.5 + 2 + 228 * 10_000 / WEIGHT_BYTES)
+    set_quota(lab, monkeypatch, room, "user-hard", ["branch"])
+    lab.call("branch", "run", "--out", "whole", *GAIN, "--duration", 210, "--weights-every", "checkpoint")
+
+
+@pytest.mark.parametrize("every", ["8checkpoints", "32checkpoints"])
+def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch, every):
+    branch_in_the_stated_room(lab, monkeypatch, every)
+    done = lab.call("branch", "run", "--out", "branch", *GAIN, "--duration", 45)
+    again = lab.call("resume", "branch", "--duration", 210, "--processes", 2)
+    assert "lacks about" not in done.stderr + again.stderr
+    assert any(lab.path.glob("branch/checkpoints/slices/step0000002100*"))
+    assert lab.report("branch")["weights_digest"] == lab.report("whole")["weights_digest"]

@@ -1,5 +1,6 @@
 #include "checkpoint/saving/form_choice.hpp"
 
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -144,12 +145,66 @@ void FormChoice::agree_on_quota(bool& has_met_quota) {
   has_met_quota_ = has_met_quota = holds_anywhere(context_.communicator, Channel::main, has_met_quota);
 }
 
+bool FormChoice::builds_on_origin() const {
+  return context_.origin && stored_.links.front().id.step <= context_.origin_step();
+}
+
+double FormChoice::bytes_of_a_slice() const {
+  return shares_on_disk(context_) * static_cast<double>(replayable_bytes_) / slice_count;
+}
+
+void FormChoice::decide_on_laying(std::uint64_t intervals, std::uint64_t brief_bytes) {
+  if (!heeds_room() || !builds_on_origin()) return;
+  bool lacks_room_for_whole = false;
+  bool lacks_room_for_chain = false;
+  if (context_.leads() && replayable_bytes_ > 0) {
+    const double link = std::max(given_count(0), least_width_);
+    const double link_state =
+        shares_on_disk(context_) * static_cast<double>(brief_bytes) / bytes_of_a_slice();
+    const double chain = slice_count + (slice_count / link + 3) * link_state;
+    const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) / bytes_of_a_slice();
+    const int whole = width_of_whole(context_);
+    lacks_room_for_chain = free < chain && free >= whole;  // else the chain is the only chance
+    // After a refusal no more slices follow, so all that counts is which of the two is smaller.
+    lacks_room_for_whole = has_met_quota_
+                               ? whole > chain
+                               : free < std::max(whole, slice_count) + chain + 2 * link + spare_margin;
+  }
+  const std::vector<std::uint64_t> lacks =
+      all_reduce(context_.communicator, Channel::main,
+                 {lacks_room_for_whole ? 1U : 0U, lacks_room_for_chain ? 1U : 0U}, Reduction::max);
+  const std::uint64_t fewest =
+      all_reduce(context_.communicator, Channel::main, {intervals}, Reduction::min)[0];
+  if (lacks[0] == 0 || lacks[1] != 0 || fewest < 2) return;  // A link never has all slices.
+  intervals_to_lay_ = fewest;
+  kept_checkpoints_ = kept_wholes_ = 0;  // The first checkpoint never gives its room back.
+}
+
+const Chain& FormChoice::lay(Step step) {
+  const int first = stored_.next_slice();
+  const int missing = std::popcount(stored_.needed_from(0));
+  const int usual = given_count(first) > 0 ? given_count(first) : sizes_.count_for_width(first, least_width_);
+  const int least = 1 + static_cast<int>(static_cast<std::uint64_t>(missing - 1) / intervals_to_lay_);
+  stored_.extend(context_.id_at(step), std::clamp(usual, least, missing));
+  intervals_to_lay_ = builds_on_origin() ? intervals_to_lay_ - 1 : 0;
+  kept_slices_ = slices_in(stored_, sizes_);
+  restart_timing(step);
+  return stored_;
+}
+
+void FormChoice::restart_timing(Step step) {
+  simulated_ = {};
+  timed_replay_time_ = replay_time_.value_or(Duration());
+  timed_step_ = step;
+}
+
 FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base,
                                     std::uint64_t brief_bytes) {
   const Votes votes = vote(step, log, is_storing_base, find_room(brief_bytes));
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
-  const bool has_own_anchor = !context_.origin || log.anchor() > context_.origin_step();
+  const bool has_own_anchor = !context_.origin || (log.anchor() > context_.origin_step() && !is_laying());
+  intervals_to_lay_ = 0;
   const bool leaves_chain = !takes_slices_ && !chain_.empty();
   count_ = has_own_anchor && !leaves_chain ? count_for(votes, ends_run) : slice_count;
   width_ = count_ == slice_count ? slice_count : sizes_.width_of(slices_from(stored_.next_slice(), count_));
@@ -165,11 +220,7 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
     chain_ = stored_;
   }
   expected_replay_ = std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, sizes_, step), step));
-  if (count_ > 0) {
-    simulated_ = {};
-    timed_replay_time_ = replay_time_.value_or(Duration());
-    timed_step_ = step;
-  }
+  if (count_ > 0) restart_timing(step);
   if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
   return count_ == slice_count ? Form::whole : Form::brief;
 }
@@ -202,7 +253,7 @@ std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) cons
 FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   if (!heeds_room() || !context_.leads() || replayable_bytes_ == 0) return {};
   const double shares = shares_on_disk(context_);
-  const double slice_bytes = shares * static_cast<double>(replayable_bytes_) / slice_count;
+  const double slice_bytes = bytes_of_a_slice();
   // A quota that has refused a save is one whose room the system does not tell, or that others use up.
   const std::uint64_t free_bytes = has_met_quota_ ? 0 : context_.disk.free_bytes(context_.folder);
   // One slice is held back, since a link also has spikes, and its slices may be larger than the mean.

@@ -35,6 +35,15 @@ class FormChoice {
   /// Those of the chosen checkpoint, if it would have chosen less had it known of less room.
   std::optional<StoredWeights> optional_weights() const;
 
+  /// Collective, after agree_on_quota(). A branch cannot build on its first checkpoint, so its next one is
+  /// whole, and takes room until all slices are stored. Where that room is lacking, the branch *lays* a chain
+  /// first: a link without a checkpoint after each interval, until it has all slices. `intervals` end before
+  /// a checkpoint is due.
+  void decide_on_laying(std::uint64_t intervals, std::uint64_t brief_bytes);
+  bool is_laying() const { return intervals_to_lay_ > 0; }
+  /// While it lays. Gives the chain that ends with that step's link.
+  const Chain& lay(Step step);
+
   /// What an interval took.
   void on_simulated(Duration time) { simulated_ += time; }
   /// Before each choose(), with Replayer::replay_time().
@@ -90,6 +99,10 @@ class FormChoice {
   /// For so many steps, at the latest pace.
   std::chrono::duration<double> replay_of(double steps, Step now) const;
   bool heeds_room() const { return takes_slices_ && given_count(0) < slice_count; }
+  bool builds_on_origin() const;
+  /// On this disk, with the copies.
+  double bytes_of_a_slice() const;
+  void restart_timing(Step step);
   Room find_room(std::uint64_t brief_bytes);
   Room room_for_given_counts(double free, double spare, double slice_bytes);
   /// How many slices the policy puts into a link that begins with that one. 0 if it leaves the choice.
@@ -117,6 +130,7 @@ class FormChoice {
   int kept_checkpoints_;
   int kept_wholes_;     // of those, since the last brief one
   double kept_slices_;  // in their links
+  std::uint64_t intervals_to_lay_ = 0;
   bool has_met_quota_ = false;
   bool is_first_whole_ = false;  // the chosen one
   std::uint64_t lacking_bytes_ = 0;

@@ -63,6 +63,8 @@ class Retention {
 
   const std::optional<SavedCheckpoint>& newest() const { return newest_; }
   std::vector<NeededState> needed_states() const { return states_needed_by(newest_, reserve_); }
+  /// One that this epoch has stored without a checkpoint.
+  void add_link(const CheckpointId& id) { own_links_.push_back(id); }
   /// On all processes, once `newest` counts as saved.
   void keep(const SavedCheckpoint& newest);
 

@@ -172,7 +172,7 @@ void Saver::pack_jobs() {
   while (await(packer, [&] { return !jobs_.empty(); })) {
     SaveJob job = pop(jobs_);
     if (job.step > packed_step_) add_to_backlog(job);
-    if (!job.part && !job.ends_run) continue;
+    if (!job.part && !job.link && !job.ends_run) continue;
     Commit commit{std::move(job), packed_counts_, std::exchange(packed_bytes_, 0)};
     commit.counts.add({.totals = commit.job.totals});
     update([&] { commits_.push_back(std::move(commit)); });
@@ -238,6 +238,7 @@ void Saver::commit_jobs() {
 
 void Saver::commit(Commit commit) {
   SaveJob& job = commit.job;
+  if (job.link && !job.part) return lay_link(job);
   const bool is_brief = job.part && job.part->anchor();
   const Chain chain = job.part ? job.part->chain() : Chain();
   std::optional<CheckpointId> anchor;
@@ -302,6 +303,12 @@ void Saver::commit(Commit commit) {
   });
   if (stored) retention_.keep({*stored, is_brief, anchor, job.base, chain, holders});
   if (job.ends_run) return remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
+  settle(job.step);
+}
+
+void Saver::lay_link(const SaveJob& job) {
+  store_link(context_, *job.link, job.step, ChunkWindow::full_speed);
+  retention_.add_link(context_.id_at(job.step));
   settle(job.step);
 }
 

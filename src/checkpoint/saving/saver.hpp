@@ -22,11 +22,13 @@ namespace spikemux::checkpoint {
 /// All processes submit the same jobs in the same order, each with its own data.
 struct SaveJob {
   Step step = 0;
-  std::vector<Spike> spikes = {};             ///< Recorded since the previous job.
-  PackedEntries samples = {};                 ///< Likewise.
-  std::unique_ptr<PartWriter> part = {};      ///< With all items added, if this is a checkpoint.
-  std::unique_ptr<PartWriter> link = {};      ///< Likewise, if its chain has a new one.
-  Totals totals = {};                         ///< Since the epoch began.
+  std::vector<Spike> spikes = {};         ///< Recorded since the previous job.
+  PackedEntries samples = {};             ///< Likewise.
+  std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
+  std::unique_ptr<PartWriter> link =
+      {};              ///< Likewise, for a new one. A branch may lay it without a checkpoint.
+  Chain chain = {};    ///< That which ends with the `link`.
+  Totals totals = {};  ///< Since the epoch began.
   std::optional<CheckpointId> base = {};      ///< The newest that all processes have stored.
   std::optional<StoredWeights> weights = {};  ///< If it stores any, and the run could do without.
   bool ends_run = false;
@@ -52,8 +54,8 @@ class Saver {
   Duration link_time() const { return link_time_; }
   /// After finish(): the size of this process's file of the last checkpoint.
   std::uint64_t part_bytes() const { return part_bytes_; }
-  /// Until the checkpoint of that step is saved or given up, and all processes have removed what that
-  /// outdates.
+  /// Until the checkpoint of that step is saved or given up, or its link laid, and all processes have removed
+  /// what that outdates.
   void await_commit(Step step);
   /// Waits for the job that ends the run, and returns the whole run's counts.
   Counts finish();
@@ -108,6 +110,7 @@ class Saver {
   void collect_backlog();
   void commit_jobs();
   void commit(Commit commit);
+  void lay_link(const SaveJob& job);
   void settle(Step step);
   bool is_ending();
   void store_bases();
