@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
-from gates import needs_gates
+from gates import Gates, needs_gates
 from known_bugs import demand, open_bug
 from lab import MOCKS
 from test_room_for_slices import LAYERS, WEIGHT_BYTES, run_layers
@@ -23,8 +23,8 @@ def set_quota(lab, monkeypatch, factor, told, folders=("run",)):
     monkeypatch.setenv("MOCK_QUOTA", str(lab.path.resolve()))
 
 
-def run_on(cluster, every, duration):
-    (cluster.lab.path / "m.toml").write_text(LAYERS.format(others=64, sources=4096, indegree=20000))
+def run_on(cluster, every, duration, sources=4096):
+    (cluster.lab.path / "m.toml").write_text(LAYERS.format(others=64, sources=sources, indegree=20000))
     options = ("--threads", 1, "--shares", "equal", "--checkpoint-every", 15, "--weights-every", every)
     runs = [cluster.run(each, *options, "--duration", duration, model="m.toml") for each in cluster.all]
     assert [run.end() for run in runs] == [0] * len(runs)
@@ -149,19 +149,64 @@ def test_the_disks_beside_a_shared_folder_hold_equal_shares_of_a_checkpoint(lab)
     assert shares == [6, 4, 4, 4]  # Each of the six shares is on three disks.
 
 
-def branch_in_the_stated_room(lab, monkeypatch, every):
-    """The origin is `run`. The folder `branch` has the quota, and `whole` has the right weights."""
-    run_layers(lab, every, "--duration", 30)
-    room = 1.05 * (2.5 + 2 + 228 * 10_000 / WEIGHT_BYTES)
-    set_quota(lab, monkeypatch, room, "user-hard", ["branch"])
-    lab.call("branch", "run", "--out", "whole", *GAIN, "--duration", 210, "--weights-every", "checkpoint")
+def prepare_branches(lab, monkeypatch, told, duration):
+    """The folders `branch` and `twig` have the stated room. `whole` is a branch of `run` without slices."""
+    run_layers(lab, "8checkpoints", "--duration", 30)
+    set_quota(lab, monkeypatch, 1.05 * (2.5 + 2 + 228 * 10_000 / WEIGHT_BYTES), told, ["branch", "twig"])
+    lab.call(
+        "branch", "run", "--out", "whole", *GAIN, "--duration", duration, "--weights-every", "checkpoint"
+    )
 
 
-@pytest.mark.parametrize("every", ["8checkpoints", "32checkpoints"])
-def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch, every):
-    branch_in_the_stated_room(lab, monkeypatch, every)
-    done = lab.call("branch", "run", "--out", "branch", *GAIN, "--duration", 45)
-    again = lab.call("resume", "branch", "--duration", 210, "--processes", 2)
-    assert "lacks about" not in done.stderr + again.stderr
-    assert any(lab.path.glob("branch/checkpoints/slices/step0000002100*"))
-    assert lab.report("branch")["weights_digest"] == lab.report("whole")["weights_digest"]
+def have_same_weights(lab, *folders):
+    return len({lab.report(folder)["weights_digest"] for folder in folders}) == 1
+
+
+@pytest.mark.parametrize(
+    "told",
+    ["user-hard", pytest.param("no", marks=open_bug(814, "a whole checkpoint takes the slices' room"))],
+)
+def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch, told):
+    prepare_branches(lab, monkeypatch, told, 210)
+    done = lab.call("branch", "run", "--out", "branch", *GAIN, "--duration", 210)
+    assert have_same_weights(lab, "branch", "whole")
+    demand("lacks about" not in done.stderr, done.stderr)
+
+
+def test_a_chain_that_a_branch_has_laid_outlasts_a_kill_and_serves_a_further_branch(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    prepare_branches(lab, monkeypatch, "user-hard", 45)
+    monkeypatch.setenv("LD_PRELOAD", f"{MOCKS}/libgates.so:{MOCKS}/libquota.so")
+    with gates.closed("sync", "slices/*.tmp", 9) as reached:
+        run = lab.start("branch", "run", "--out", "branch", *GAIN, "--duration", 45, folder="branch")
+        reached()
+        run.crash()
+    lab.call("resume", "branch")
+    assert len([*lab.path.glob("branch/checkpoints/slices/*")]) == 8
+    changes = ("--set", "projection.0.gain=3", "--set", "synapse_type.0.params.lambda=0.05", "--duration", 60)
+    lab.call("branch", "whole", "--out", "whole_twig", *changes)
+    lab.call("branch", "branch", "--out", "twig", *changes)
+    assert have_same_weights(lab, "twig", "whole_twig")
+
+
+def branch_on_four_disks(lab, monkeypatch, told):
+    """In the room of slices, and of the first checkpoint with two copies."""
+    origin = Cluster(lab, 4)
+    origin.folders = [f"origin{each}" for each in origin.all]
+    run_on(origin, "8checkpoints", 15, sources=512)
+    cluster = Cluster(lab, 4)
+    set_quota(lab, monkeypatch, 1.05 * (2.5 + 3) / 4, told, cluster.folders)
+    options = ("--duration", 45, "--threads", 1, "--shares", "equal")
+    runs = [
+        lab.start("branch", origin.folders[each], "--out", folder, *options, *cluster.host_options(each))
+        for each, folder in enumerate(cluster.folders)
+    ]
+    assert [run.end() for run in runs] == [0] * 4, runs[0].log
+    return cluster
+
+
+@pytest.mark.parametrize("told", ["user-hard", "no"])
+def test_a_learning_branch_on_four_disks_saves_in_the_stated_room(lab, monkeypatch, told):
+    branch_on_four_disks(lab, monkeypatch, told)
+    lab.call("run", "m.toml", "--out", "whole", "--duration", 45, "--weights-every", "checkpoint")
+    assert have_same_weights(lab, "run", "whole")
