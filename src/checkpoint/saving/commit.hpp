@@ -25,8 +25,7 @@ struct Copying {
   std::function<bool()> is_obsolete = {};
 };
 
-/// Seals the part of the `chain`'s last link, and makes it durable twice. The checkpoint of that step must
-/// follow.
+/// Seals the part of the `chain`'s last link, and makes it durable twice. A checkpoint must follow.
 void store_link(const Context& context, PartWriter& part, Step step, const Chain& chain, ChunkWindow window);
 
 /// Seals the part, and makes it durable here and on the sites of its copies. `tail` ends at the checkpoint's

@@ -256,7 +256,7 @@ void Saver::commit(Commit commit) {
     if (job.link) {
       Scheduler& scheduler = context_.communicator.scheduler();
       const TimePoint began = scheduler.now();
-      store_link(context_, *job.link, job.step, chain, copying.window);
+      store_link(context_, *job.link, job.step, job.chain, copying.window);
       link_time_ = scheduler.now() - began;
     }
     holders = context_.ring.layout_for(chain).holders(context_.sites);
@@ -307,7 +307,7 @@ void Saver::commit(Commit commit) {
 }
 
 void Saver::lay_link(const SaveJob& job) {
-  store_link(context_, *job.link, job.step, ChunkWindow::full_speed);
+  store_link(context_, *job.link, job.step, job.chain, ChunkWindow::full_speed);
   retention_.add_link(context_.id_at(job.step));
   settle(job.step);
 }
