@@ -155,7 +155,7 @@ bool IntervalLoop::advance() {
   report_saved();
   if (is_last(tally)) return false;
 
-  const bool saves = saves_at(step_, tally);
+  const bool saves = saves_at(step_, tally) || (forms_ && forms_->lays_last_link());
   if (!saves && !is_laying() && (tally.any & (vote_spill | vote_overdue)) == 0) return true;
   const TimePoint began = scheduler_.now();
   if (saves) {

@@ -173,7 +173,7 @@ def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch, to
     demand("lacks about" not in done.stderr, done.stderr)
 
 
-def test_a_chain_that_a_branch_has_laid_outlasts_a_kill_and_serves_a_further_branch(lab, monkeypatch):
+def test_a_chain_that_a_branch_has_laid_outlasts_faults_and_serves_a_further_branch(lab, monkeypatch):
     gates = Gates(lab, monkeypatch)
     prepare_branches(lab, monkeypatch, "user-hard", 45)
     monkeypatch.setenv("LD_PRELOAD", f"{MOCKS}/libgates.so:{MOCKS}/libquota.so")
@@ -182,7 +182,9 @@ def test_a_chain_that_a_branch_has_laid_outlasts_a_kill_and_serves_a_further_bra
         reached()
         run.crash()
     lab.call("resume", "branch")
-    assert len([*lab.path.glob("branch/checkpoints/slices/*")]) == 8
+    (last,) = lab.path.glob("branch/checkpoints/step0000000450*/part0.state")
+    last.unlink()
+    assert "recomputing from step 420" in lab.call("resume", "branch").stderr
     changes = ("--set", "projection.0.gain=3", "--set", "synapse_type.0.params.lambda=0.05", "--duration", 60)
     lab.call("branch", "whole", "--out", "whole_twig", *changes)
     lab.call("branch", "branch", "--out", "twig", *changes)

@@ -180,13 +180,21 @@ void FormChoice::decide_on_laying(std::uint64_t intervals, std::uint64_t brief_b
   kept_checkpoints_ = kept_wholes_ = 0;  // The first checkpoint never gives its room back.
 }
 
-const Chain& FormChoice::lay(Step step) {
+int FormChoice::count_to_lay() const {
   const int first = stored_.next_slice();
   const int missing = std::popcount(stored_.needed_from(0));
   const int usual = given_count(first) > 0 ? given_count(first) : sizes_.count_for_width(first, least_width_);
   const int least = 1 + static_cast<int>(static_cast<std::uint64_t>(missing - 1) / intervals_to_lay_);
-  stored_.extend(context_.id_at(step), std::clamp(usual, least, missing));
-  intervals_to_lay_ = builds_on_origin() ? intervals_to_lay_ - 1 : 0;
+  return std::clamp(usual, least, missing);
+}
+
+bool FormChoice::lays_last_link() const {
+  return is_laying() && count_to_lay() == std::popcount(stored_.needed_from(0));
+}
+
+const Chain& FormChoice::lay(Step step) {
+  stored_.extend(context_.id_at(step), count_to_lay());
+  --intervals_to_lay_;
   kept_slices_ = slices_in(stored_, sizes_);
   restart_timing(step);
   return stored_;
@@ -204,9 +212,10 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
   const bool has_own_anchor = !context_.origin || (log.anchor() > context_.origin_step() && !is_laying());
-  intervals_to_lay_ = 0;
   const bool leaves_chain = !takes_slices_ && !chain_.empty();
   count_ = has_own_anchor && !leaves_chain ? count_for(votes, ends_run) : slice_count;
+  if (lays_last_link()) count_ = count_to_lay();
+  intervals_to_lay_ = 0;
   width_ = count_ == slice_count ? slice_count : sizes_.width_of(slices_from(stored_.next_slice(), count_));
   kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
   is_first_whole_ = count_ == slice_count && (kept_wholes_ == 0 || !has_own_anchor);

@@ -41,7 +41,10 @@ class FormChoice {
   /// a checkpoint is due.
   void decide_on_laying(std::uint64_t intervals, std::uint64_t brief_bytes);
   bool is_laying() const { return intervals_to_lay_ > 0; }
-  /// While it lays. Gives the chain that ends with that step's link.
+  /// That one comes with a checkpoint, from choose(). So the next has one to fall back to that shares its
+  /// chain.
+  bool lays_last_link() const;
+  /// For the others. Gives the chain that ends with that step's link.
   const Chain& lay(Step step);
 
   /// What an interval took.
@@ -100,6 +103,7 @@ class FormChoice {
   std::chrono::duration<double> replay_of(double steps, Step now) const;
   bool heeds_room() const { return takes_slices_ && given_count(0) < slice_count; }
   bool builds_on_origin() const;
+  int count_to_lay() const;
   /// On this disk, with the copies.
   double bytes_of_a_slice() const;
   void restart_timing(Step step);
