@@ -23,4 +23,4 @@ Laying a chain in every branch that stores slices would be simpler, and would ne
 - With fewer than about ten intervals before the first save, the links are wider than usual, and need more room. With fewer than two, the checkpoint is whole.
 - On four or more disks the first checkpoint has two copies, also in a branch that stores slices. The manual of 0.8.1 could be read to count only one, and in that room the branch still stops.
 
-**Tests.** `test_a_learning_branch_stores_slices_in_the_stated_room`, whose second case is the expected failure, `test_a_chain_that_a_branch_has_laid_outlasts_faults_and_serves_a_further_branch` and `test_a_learning_branch_on_four_disks_saves_in_the_stated_room`.
+**Tests.** `test_a_learning_branch_stores_slices_in_the_stated_room`, whose second case is the expected failure, `test_a_chain_that_a_branch_has_laid_outlasts_faults_and_serves_a_further_branch` and `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room`.

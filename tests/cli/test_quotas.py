@@ -208,7 +208,10 @@ def branch_on_four_disks(lab, monkeypatch, told):
 
 
 @pytest.mark.parametrize("told", ["user-hard", "no"])
-def test_a_learning_branch_on_four_disks_saves_in_the_stated_room(lab, monkeypatch, told):
-    branch_on_four_disks(lab, monkeypatch, told)
-    lab.call("run", "m.toml", "--out", "whole", "--duration", 45, "--weights-every", "checkpoint")
+def test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room(lab, monkeypatch, told):
+    cluster = branch_on_four_disks(lab, monkeypatch, told)
+    shutil.rmtree(lab.path / cluster.folders[2])
+    runs = [cluster.resume(each, "--duration", 60) for each in cluster.all]
+    assert [run.end() for run in runs] == [0] * 4, runs[0].log
+    lab.call("run", "m.toml", "--out", "whole", "--duration", 60, "--weights-every", "checkpoint")
     assert have_same_weights(lab, "run", "whole")

@@ -15,6 +15,7 @@
 #include "checkpoint/recovery/clean_up.hpp"
 #include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/fallback_mending.hpp"
+#include "checkpoint/recovery/first_mending.hpp"
 #include "checkpoint/recovery/leavers.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/recovery/replaying.hpp"
@@ -196,6 +197,7 @@ void restore_first(const Context& context, const CleanUp& clean_up, const Replay
       keep_anchor_twice(context, id, part);
     return context.communicator.barrier(Channel::main);
   }
+  if (add_missing_copies(context, first.id.value(), first.parts)) return;
   start.reserve.first = rewrite_checkpoint(context, first.step(), first.parts);
   context.communicator.barrier(Channel::main);
   clean_up.remove_outdated(start);
