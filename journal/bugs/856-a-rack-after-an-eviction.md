@@ -21,4 +21,4 @@ A recovery moves a stored chain to such places before it simulates. A `resume` w
 | Of L machines, g neighbours evicted | L/2 − g disks hold L − g parts. That is over three each from g > L/4 on. With too little room the run stops, or stores no slices, and loses nothing. A `resume` with the shorter list evens the disks out. |
 | All that are left stand in one half of the list | No placing outlasts that rack. Half of what is left counts then. |
 
-**Tests.** `test_the_other_rack_may_still_be_lost`, the three `SavedSteps.OutlastEachRackOfTheFullList*`, `PlacesOfCopies.OutlastEachRackOfTheFullListWhileAMajorityIsLeft` and `PlacesOfCopies.ShareOutTheSlicesOfTheMachineOppositeAnEvictedOne`.
+**Tests.** `test_the_other_rack_may_still_be_lost`, the three `OutlastEachRackOfTheFullList*` of `lost_racks_test.cpp`, `PlacesOfCopies.OutlastEachRackOfTheFullListWhileAMajorityIsLeft` and `PlacesOfCopies.ShareOutTheSlicesOfTheMachineOppositeAnEvictedOne`.

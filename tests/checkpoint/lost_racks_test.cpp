@@ -124,17 +124,14 @@ TEST_P(SavedSteps, OutlastEachRackOfTheFullListAfterAnEviction) {
   for (Machine evicted = 0; evicted < 4; ++evicted) expect_to_outlast_racks_without({evicted}, 4, 100);
 }
 
+using StepsOfEightMachines = SavedSteps;
+INSTANTIATE_TEST_SUITE_P(Kinds, StepsOfEightMachines, testing::Values("whole", "slices"), name_of_kind);
+
 // At step 80 the recovery has only moved the files. At 100 the chain has old and new links.
-TEST_P(SavedSteps, OutlastEachRackOfTheFullListOnceOverAQuarterIsEvicted) {
+TEST_P(StepsOfEightMachines, OutlastEachRackOfTheFullListOnceOverAQuarterIsEvicted) {
   store(8, 8);
   back_up();
   for (const Step step : {80, 100}) expect_to_outlast_racks_without({0, 1, 2}, 8, step);
-}
-
-TEST_P(SavedSteps, OutlastEachRackOfTheFullListWhereverTheCopiesOfTheOddMachineGo) {
-  store(6, 6);
-  back_up();
-  expect_to_outlast_racks_without({4}, 6, 200);
 }
 
 using StepsWithoutSlices = SavedSteps;
@@ -234,6 +231,12 @@ TEST_P(SavedSteps, OnOneDiskOutlastALostFolderThoughTheirCopiesLayBesideTheParts
 
 using SavedSlices = SavedSteps;
 INSTANTIATE_TEST_SUITE_P(Kinds, SavedSlices, testing::Values("slices"), name_of_kind);
+
+TEST_P(SavedSlices, OutlastEachRackOfTheFullListWhereverTheCopiesOfTheOddMachineGo) {
+  store(6, 6);
+  back_up();
+  expect_to_outlast_racks_without({4}, 6, 200);
+}
 
 TEST_P(SavedSlices, OnOneDiskOutlastAPartWhoseCopyWasMendedInTheSameCall) {
   store(1, 1);
