@@ -1,4 +1,4 @@
-"""Which of the origin's stimuli one in a branch's file stands for."""
+"""Which of the origin's stimuli or recorders one in a branch's file stands for."""
 
 import shutil
 import tomllib
@@ -79,6 +79,23 @@ def test_a_stimulus_that_is_split_in_two_needs_options_for_what_the_origin_has_s
     assert rates(lab) == [8000, 12000]
 
 
+@pytest.mark.parametrize(
+    "old, later, first",
+    [
+        ("", "start = 30", "name = 'early', stop = 30"),
+        ("", "name = 'late', start = 30", "name = 'early', start = 0, stop = 30"),
+        (", name = 'all'", "start = 30", "name = 'early', stop = 30"),
+    ],
+)
+def test_a_new_name_does_not_make_the_first_part_a_copy(lab, old, later, first):
+    write_drives(lab, "warm.toml", DRIVE + old)
+    write_drives(lab, "next.toml", f"{DRIVE}, {later}", f"{DRIVE}, {first}")
+    lab.call("run", "warm.toml", "--out", "warm", "--set", FASTER)
+    assert "--set stimulus.early.rate=VALUE" in lab.call(*BRANCH, expect=2).stderr
+    lab.call(*BRANCH, "--set", "stimulus.0.rate=8000", "--set", "stimulus.early.rate=12000")
+    assert rates(lab) == [8000, 12000]
+
+
 def test_so_does_the_one_that_is_left_of_two_alike(lab):
     write_drives(lab, "warm.toml", DRIVE, DRIVE)
     write_drives(lab, "next.toml", DRIVE)
@@ -103,6 +120,55 @@ def test_but_not_if_nothing_is_in_doubt(lab, option, before, now, wanted):
     assert rates(lab) == wanted
 
 
+def write_samplers(lab, name, *samplers, types="TU", projected="T"):
+    listed = (f"{{ name = '{each}', model = 'stdp_synapse' }}" for each in types)
+    keys = f"model = 'weight_sampler', target = 'E', synapse_type = '{types[0]}', interval = 1"
+    recorders = (f"{{ name = '{each}', {keys} }}" for each in samplers)
+    (lab.path / name).write_text(
+        "simulation.duration_ms = 20\npopulation = [{ size = 2, name = 'E', model = 'iaf_psc_exp' }]\n"
+        f"synapse_type = [{', '.join(listed)}]\nrecorder = [{', '.join(recorders)}]\n"
+        "[[projection]]\nsource = 'E'\ntarget = 'E'\nrule = 'all_to_all'\nweight = 1\ndelay = 1\n"
+        f"synapse_type = '{projected}'\n"
+    )
+
+
+def samplers(lab, key):
+    return [each[key] for each in tomllib.loads((lab.path / "next/model/model.toml").read_text())["recorder"]]
+
+
+@pytest.mark.parametrize("names, wanted", [("Q", [2]), ("QR", [1, 2])])
+def test_a_renamed_recorder_keeps_what_the_origin_has_set(lab, names, wanted):
+    write_samplers(lab, "warm.toml", "R")
+    write_samplers(lab, "next.toml", *names)
+    lab.call("run", "warm.toml", "--out", "warm", "--set", "recorder.R.interval=2")
+    for _ in range(2):
+        lab.call(*BRANCH)
+    assert samplers(lab, "interval") == wanted
+
+
+def test_two_recorders_that_could_be_the_renamed_one_need_options(lab):
+    write_samplers(lab, "warm.toml", "R")
+    write_samplers(lab, "next.toml", "P", "Q")
+    lab.call("run", "warm.toml", "--out", "warm", "--set", "recorder.R.interval=2")
+    assert (
+        "--set recorder.P.interval=VALUE --set recorder.Q.interval=VALUE"
+        in lab.call(*BRANCH, expect=2).stderr
+    )
+    lab.call(*BRANCH, "--set", "recorder.P.interval=1", "--set", "recorder.Q.interval=2")
+    assert samplers(lab, "interval") == [1, 2]
+
+
+@pytest.mark.parametrize("types", ["XU", "TY"])
+def test_a_renamed_synapse_type_is_still_the_one_that_the_origin_has_set(lab, types):
+    write_samplers(lab, "warm.toml", "R")
+    write_samplers(lab, "next.toml", "R", types=types, projected=types[0])
+    options = ("--set", "recorder.R.synapse_type=U", "--set", "projection.0.synapse_type=U")
+    lab.call("run", "warm.toml", "--out", "warm", *options)
+    for _ in range(2):
+        lab.call(*BRANCH)
+    assert samplers(lab, "synapse_type") == [types[1]]
+
+
 def test_the_command_of_an_earlier_releases_branch_keeps_its_meaning(lab):
     shutil.copytree(ROOT / "tests/data/branches-0.8.0/renamed", lab.path / "next")
     write_drives(lab, "next.toml", DRIVE.replace("E", "X"), names="XI")
@@ -111,3 +177,11 @@ def test_the_command_of_an_earlier_releases_branch_keeps_its_meaning(lab):
     assert rates(lab) == [8000]
     longer = lab.call("spikes", "next").stdout
     assert longer.startswith(stored) and longer != stored
+
+
+def test_so_does_that_of_a_branch_whose_release_took_a_renamed_recorder_for_a_new_one(lab):
+    shutil.copytree(ROOT / "tests/data/branches-0.8.1/renamed", lab.path / "next")
+    write_samplers(lab, "next.toml", "Q")
+    lab.call(*BRANCH)
+    assert samplers(lab, "interval") == [1]
+    assert lab.report("next")["first_step"] == 300

@@ -343,6 +343,7 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
   }
   inheritance->keeps_trains = !stored.model().first_twins.empty();
   inheritance->follows_populations = sim::has_followed_populations(copy);
+  inheritance->follows_names = sim::has_followed_names(copy);
   const bool has_duration = sets_duration(request);
   inherit(request, *inheritance, stored);
   // The command means what it meant to the release that began the branch.

@@ -94,8 +94,9 @@ void keep_edge_file(const toml::table& ran, const toml::table& given, const Fold
 class SectionMerge {
  public:
   SectionMerge(std::string_view kind, toml::table& ran, toml::table& given, toml::table& document,
-               std::vector<Kept>& kept, ShiftedSections& shifted)
+               std::vector<Kept>& kept, ShiftedSections& shifted, bool follows_names)
       : kind_(kind),
+        goes_by_similarity_(follows_names && (kind == "stimulus" || kind == "recorder")),
         ran_(sections_of(ran, kind)),
         given_(sections_of(given, kind)),
         document_(document),
@@ -139,7 +140,7 @@ class SectionMerge {
     return names;
   }
 
-  /// The values that depend on which stimulus is taken for which of the origin's.
+  /// The values that depend on which section is taken for which of the origin's.
   const std::vector<Place>& doubts() const { return doubts_; }
 
  private:
@@ -164,12 +165,13 @@ class SectionMerge {
     }
     const std::vector<toml::table*> now = sections_of(document_, kind_);
     counterparts_.resize(now.size());
-    const std::vector<SectionPair> pairs = pair_sections(kind_, given_, now);
+    const std::vector<SectionPair> pairs =
+        goes_by_similarity_ ? pair_similar(given_, now) : pair_sections(kind_, given_, now);
     for (const auto& [given, at] : pairs) {
       if (given && at) counterparts_[*at] = {given, as_run[*given]};
       if (at && !counterparts_[*at].ran) fresh.push_back(*at);
     }
-    if (kind_ == "stimulus") find_doubts(pairs, as_run, now);
+    if (goes_by_similarity_) find_doubts(pairs, as_run, now);
     // The file may have such a section by now.
     std::vector<std::size_t> missing;
     for (const auto& [old, own] : pair_namesakes(chosen(ran_, added), chosen(now, fresh))) {
@@ -244,6 +246,7 @@ class SectionMerge {
   }
 
   std::string_view kind_;
+  bool goes_by_similarity_;
   std::vector<toml::table*> ran_;
   std::vector<toml::table*> given_;
   toml::table& document_;
@@ -265,10 +268,10 @@ void refuse_doubts(const std::vector<Place>& doubts, const toml::table& document
     if (!is_confirmed(place, document)) options.push_back(fmt::format("--set {}=VALUE", place.key));
   }
   if (options.empty()) return;
-  throw InputError(
-      fmt::format("the origin's --set has changed a stimulus, and no name shows which of the file's that is; "
-                  "say what you mean with {}",
-                  fmt::join(options, " ")));
+  throw InputError(fmt::format(
+      "the origin's --set has changed a stimulus or recorder, and no name shows which of the file's "
+      "that is; say what you mean with {}",
+      fmt::join(options, " ")));
 }
 
 /// For an origin that has no given.toml: refuses any value that is not the origin's, unless an option
@@ -316,15 +319,16 @@ std::vector<std::string> inherit_and_override(const Path& file, const ModelOverr
   ShiftedSections shifted;
   std::vector<Place> doubts;
   for (const std::string_view kind : section_kinds) {
-    SectionMerge merge(kind, ran, given, document, kept, shifted);
+    SectionMerge merge(kind, ran, given, document, kept, shifted, inheritance.follows_names);
     merge.apply({inheritance.model.parent_path(), file.parent_path()});
-    if (!inheritance.follows_populations) continue;
-    if (kind == "stimulus") doubts = merge.doubts();
-    if (kind != "population") continue;
+    std::ranges::copy(merge.doubts(), std::back_inserter(doubts));
+    const bool is_followed = kind == "population" ? inheritance.follows_populations
+                                                  : kind == "synapse_type" && inheritance.follows_names;
+    if (!is_followed) continue;
     const SectionMerge::Renamings names = merge.renamings();
-    refer_by(names.ran, ran);
-    refer_by(names.given, given);
-    refer_by(names.file, document);
+    refer_by(kind, names.ran, ran);
+    refer_by(kind, names.given, given);
+    refer_by(kind, names.file, document);
   }
   apply_overrides(overrides, document, std::move(shifted));
   refuse_doubts(doubts, document);

@@ -50,6 +50,8 @@ Inheritance inheritance_from(const std::filesystem::path& copy, const Model& mod
 std::optional<Inheritance> inheritance_of(const std::filesystem::path& copy);
 /// The Inheritance::follows_populations with which that branch began.
 bool has_followed_populations(const std::filesystem::path& copy);
+/// Likewise Inheritance::follows_names.
+bool has_followed_names(const std::filesystem::path& copy);
 
 /// Writes these files, but for the last, into the folder that copy_model() has filled, and returns their
 /// names. Nothing is synced.

@@ -39,6 +39,16 @@ bool may_be_one(const toml::table& a, const toml::table& b) {
          (name_of(a).empty() || name_of(b).empty() || count_differences(a, b) == 1);
 }
 
+/// Whether `part` has all of the values of `whole` but its name and times.
+bool may_be_part_of(const toml::table& whole, const toml::table& part) {
+  return std::all_of(whole.begin(), whole.end(), [&](const auto& entry) {
+    return entry.first == "name" || entry.first == "start" || entry.first == "stop" ||
+           agree_in(entry.first, whole, part);
+  });
+}
+
+double start_of(const toml::table& section) { return section["start"].value_or(0.0); }
+
 std::string text_of(const toml::table& section) {
   std::ostringstream text;
   text << toml::json_formatter(section);
@@ -149,11 +159,18 @@ std::vector<SectionPair> pair_sections(std::string_view kind, const std::vector<
   } else if (kind != "stimulus" && before.size() == now.size()) {
     pairing.by_position(false);
   } else {
-    pairing.by_key(name_of);
-    pairing.by_position(true);
-    pairing.by_key(text_of);  // so that thousands that have only moved are not all compared with each other
-    pairing.by_similarity();
+    return pair_similar(before, now);
   }
+  return pairing.pairs();
+}
+
+std::vector<SectionPair> pair_similar(const std::vector<toml::table*>& before,
+                                      const std::vector<toml::table*>& now) {
+  Pairing pairing(before, now);
+  pairing.by_key(name_of);
+  pairing.by_position(true);
+  pairing.by_key(text_of);  // so that thousands that have only moved are not all compared with each other
+  pairing.by_similarity();
   return pairing.pairs();
 }
 
@@ -185,6 +202,10 @@ std::vector<SectionPair> rival_pairs(const std::vector<SectionPair>& pairs,
     if (!own.before || !own.now) return false;
     const toml::table &old = *before[*own.before], &heir = *now[*own.now];
     if (!name_of(old).empty() && agree_in("name", old, heir)) return false;
+    // A name does not show that a part is the copy, if that part is the one that goes on first.
+    if (!other.before && may_be_part_of(old, *now[*other.now]) && start_of(heir) > start_of(old) &&
+        start_of(heir) > start_of(*now[*other.now]))
+      return true;
     if (other.before && !may_be_one(*before[*other.before], heir)) return false;
     if (other.now && (!may_be_one(old, *now[*other.now]) || are_equal(&heir, now[*other.now]))) return false;
     const auto edits = [&](const SectionPair& from, const SectionPair& to) -> std::size_t {
@@ -192,11 +213,8 @@ std::vector<SectionPair> rival_pairs(const std::vector<SectionPair>& pairs,
     };
     if (edits(own, other) + edits(other, own) <= edits(own, own) + edits(other, other)) return true;
     // Where a stimulus was split in two, the number of edits does not tell which part is the copy.
-    const auto is_kept = [&](const auto& entry) {
-      return entry.first == "start" || entry.first == "stop" || agree_in(entry.first, old, *now[*other.now]);
-    };
     return !other.before && edits(own, own) > 0 && name_of(*now[*other.now]).empty() &&
-           std::all_of(old.begin(), old.end(), is_kept);
+           may_be_part_of(old, *now[*other.now]);
   };
   std::vector<SectionPair> rivals;
   for (const SectionPair& other : pairs) {

@@ -25,14 +25,17 @@ struct SectionPair {
 /// target. Other sections are known by their position, or like stimuli if their number has changed.
 std::vector<SectionPair> pair_sections(std::string_view kind, const std::vector<toml::table*>& before,
                                        const std::vector<toml::table*>& now);
-/// The same for a document before and after --set, which moves no section unless it replaces their whole
-/// list.
+/// As pair_sections() pairs stimuli, so that a section which has only got a new name is still the same.
+std::vector<SectionPair> pair_similar(const std::vector<toml::table*>& before,
+                                      const std::vector<toml::table*>& now);
+/// Like pair_sections(), for a document before and after --set, which moves no section unless it replaces
+/// their whole list.
 std::vector<SectionPair> pair_overridden(std::string_view kind, const std::vector<toml::table*>& before,
                                          const std::vector<toml::table*>& now);
 /// Pairs only sections that have one name, or are equal.
 std::vector<SectionPair> pair_namesakes(const std::vector<toml::table*>& before,
                                         const std::vector<toml::table*>& now);
-/// The pairs that result if `subject` swaps with another of the stimuli's `pairs`, where that is as likely.
+/// The pairs that result if `subject` swaps with another of pair_similar(), where that is as likely.
 std::vector<SectionPair> rival_pairs(const std::vector<SectionPair>& pairs,
                                      const std::vector<toml::table*>& before,
                                      const std::vector<toml::table*>& now, const SectionPair& subject);

@@ -5,6 +5,10 @@
 namespace spikemux::sim {
 namespace {
 
+/// Each key that names a section, and that section's kind.
+constexpr std::pair<std::string_view, std::string_view> references[] = {
+    {"source", "population"}, {"target", "population"}, {"synapse_type", "synapse_type"}};
+
 void replace_names(const NewNames& names, toml::node* neurons) {
   if (neurons == nullptr) return;
   if (toml::array* parts = neurons->as_array()) {
@@ -16,10 +20,12 @@ void replace_names(const NewNames& names, toml::node* neurons) {
 
 }  // namespace
 
-void refer_by(const NewNames& names, toml::table& document) {
+void refer_by(std::string_view kind, const NewNames& names, toml::table& document) {
   for (const auto& entry : document) {
     for (toml::table* section : sections_of(document, entry.first)) {
-      for (const char* key : {"source", "target"}) replace_names(names, section->get(key));
+      for (const auto& [key, named] : references) {
+        if (named == kind) replace_names(names, section->get(key));
+      }
     }
   }
 }
@@ -35,7 +41,7 @@ void take_population_names(toml::table& origin, const toml::table& branch) {
     const std::string old = name->get();
     name->get() = names[old] = branch["population"][at]["name"].value_or(old);
   }
-  refer_by(names, origin);
+  refer_by("population", names, origin);
 }
 
 }  // namespace spikemux::sim
