@@ -3,7 +3,7 @@ pkg_check_modules(hwloc REQUIRED IMPORTED_TARGET GLOBAL hwloc)
 spikemux_add_library(
   launch
   PUBLIC spikemux::engine spikemux::checkpoint spikemux::transport spikemux::changes nlohmann_json::nlohmann_json
-  PRIVATE spikemux::reference spikemux::wiring spikemux::dynamics spikemux::numerics PkgConfig::hwloc $<TARGET_NAME_IF_EXISTS:spikemux::mpi>)
+  PRIVATE spikemux::reference spikemux::wiring spikemux::dynamics spikemux::numerics PkgConfig::hwloc PkgConfig::sodium $<TARGET_NAME_IF_EXISTS:spikemux::mpi>)
 target_compile_definitions(spikemux_launch PRIVATE SPIKEMUX_VERSION="${PROJECT_VERSION}")
 # The converter rewrites model files.
 target_include_directories(spikemux_launch SYSTEM PRIVATE ${TOML_INCLUDE_DIR})

@@ -296,6 +296,29 @@ def test_weights_says_that_a_killed_job_has_not_come_to_its_last_changes(tmp_pat
     assert set(spikemux.Run(run).weights("static_synapse")["weight"]) == {0}
 
 
+DAMAGES = {
+    "digit": lambda text: text.replace("V_m = -70.0", "V_m = -50.0"),
+    "end": lambda text: text[: text.index("[order]")],
+    "first line": lambda text: text[:10],
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGES.values(), ids=list(DAMAGES))
+def test_damaged_last_changes_are_not_taken_in(damage, tmp_path):
+    run = run_killed(lambda: (silence_neurons(3), kill_the_job()), tmp_path)
+    file = run / "unsent-changes-100"
+    file.write_text(damage(file.read_text()))
+    assert_says_that_it_lacks_changes(run)
+
+
+def test_last_changes_without_a_checksum_are_those_of_an_earlier_release(tmp_path):
+    run = run_killed(lambda: (silence_neurons(3), kill_the_job()), tmp_path)
+    file = run / "unsent-changes-100"
+    file.write_text(file.read_text().partition("\n")[2])
+    call("resume", run)
+    assert_stays_silent(run)
+
+
 def test_the_reference_does_not_go_on_without_lost_changes(tmp_path):
     copy = run_killed(lambda: (silence_neurons(101), die()), tmp_path) / "model"
     command = ["reference", copy / "model.toml", "--changes", copy / "changes.log", "--out", tmp_path / "ref"]

@@ -16,10 +16,8 @@ from test_nest_scripts import run_text
 SPELL_CALLS = 1 << 30
 
 
-@pytest.mark.parametrize("index, spell_s", [(0, 5), (1, 5), (1, 20)])
-def test_some_seconds_of_read_errors_on_one_machine_cost_only_time(index, spell_s, tmp_path, monkeypatch):
-    text = NETWORK + "trial()\nrest()\ntrial()\ntrial()"
-    expected = alone(text, tmp_path)
+def prepare_read_errors(index, tmp_path, monkeypatch):
+    """Setting the first of the two counts begins the errors, and the second ends them."""
     (fault := tmp_path / "fault").mkdir()
     links = {"under": tmp_path / f"machine-{index}/kept", "site": "none", "nth": 1, "error": errno.EIO}
     for name, value in (links | {"spell": SPELL_CALLS, "spell-of": "open *"}).items():
@@ -30,13 +28,50 @@ def test_some_seconds_of_read_errors_on_one_machine_cost_only_time(index, spell_
     mocks = Path(program_path()).parents[1] / "tests/cli/mocks"
     monkeypatch.setenv("LD_PRELOAD", str(mocks / "libfailing_calls.so"))
     monkeypatch.setenv("MOCK_FAILING_CALLS", str(fault))
+    return counts
+
+
+@pytest.mark.parametrize("index, spell_s", [(0, 5), (1, 5), (1, 20)])
+def test_some_seconds_of_read_errors_on_one_machine_cost_only_time(index, spell_s, tmp_path, monkeypatch):
+    text = NETWORK + "trial()\nrest()\ntrial()\ntrial()"
+    expected = alone(text, tmp_path)
+    counts = prepare_read_errors(index, tmp_path, monkeypatch)
     with Machines(tmp_path, text, 2, "--out", "kept", "--checkpoint-every", "10") as machines:
         with machines.resting():
             counts[0] = 1
-        wait_until((fault / "failed").exists)
+        wait_until((tmp_path / "fault/failed").exists)
         time.sleep(spell_s)
         counts[1] = SPELL_CALLS
         assert machines.ends() == [expected, SERVED]
+
+
+RAISES_AND_GOES_ON = """
+from spikemux.nest import live
+live.RETRY_PAUSE_S = 0
+rest()
+try:
+    nest.Simulate(10)
+except Exception as error:
+    print(type(error).__name__)
+rest()
+nest.Simulate(10)
+"""
+
+
+def test_a_disk_that_has_come_back_is_waited_for_again(tmp_path, monkeypatch):
+    counts = prepare_read_errors(1, tmp_path, monkeypatch)
+    with Machines(tmp_path, NETWORK + RAISES_AND_GOES_ON, 2, "--out", "kept", "--timeout", "8") as machines:
+        with machines.resting():
+            counts[0] = 1
+        with machines.resting():
+            counts[1] = SPELL_CALLS
+            wait_until(lambda: "can be read again" in machines.errors(1))
+            counts[1] = 0
+        wait_until(
+            lambda: machines.errors(1).count("waiting for the disk") == 2 or machines.commands[0].poll()
+        )
+        counts[1] = SPELL_CALLS
+        assert machines.ends() == [(0, "RunStopped\n"), SERVED]
 
 
 def test_a_chief_that_is_killed_with_its_shell_is_replaced_too(tmp_path):

@@ -3,6 +3,7 @@
 See src/launch/folder/files/parting_edit.hpp.
 """
 
+import hashlib
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -63,12 +64,16 @@ class PartingEdit:
         try:
             if self._text == "":
                 file.unlink(missing_ok=True)
-            elif not _replace(file, (self._text or "").encode()):
+            elif not _replace(file, _with_checksum((self._text or "").encode())):
                 file.write_bytes(b"")  # That needs no room.
         except OSError as error:
             if not self._has_warned:
                 say(f"if a signal ends the script, {self._folder} lacks its last changes: {error}")
             self._has_warned = True
+
+
+def _with_checksum(edit: bytes) -> bytes:
+    return edit and f"# sha256 {hashlib.sha256(edit).hexdigest()}\n".encode() + edit
 
 
 def _replace(file: Path, content: bytes) -> bool:

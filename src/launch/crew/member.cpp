@@ -6,6 +6,7 @@
 #include "launch/agreement/agreement.hpp"
 #include "launch/crew/crew_link.hpp"
 #include "launch/crew/served_run.hpp"
+#include "launch/folder/files/manifest.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/secret.hpp"
@@ -98,6 +99,7 @@ class Member {
       run_.reset();
       next_report_ = {};
     }
+    if (unreadable_since_ && order_.run == run_id_) look_at_disk();
     if (run_ || order_.run == run_id_ || is_done()) return;
     ending_.reset();
     try {
@@ -121,6 +123,15 @@ class Member {
       mention(fmt::format("{}; waiting for the disk", error.what()));
     }
     return link_.clock() - *unreadable_since_ < timeout_ - 1s;
+  }
+
+  /// The retries of one call share a wait, but a disk that has come back since gets a new one.
+  void look_at_disk() try {
+    readable_manifest(request_.folder);
+    unreadable_since_.reset();
+    mention("the disk can be read again");
+  } catch (const Error&) {
+    return;
   }
 
   void report() {

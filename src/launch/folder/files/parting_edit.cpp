@@ -1,8 +1,11 @@
 #include "launch/folder/files/parting_edit.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <sodium.h>
 
 #include <algorithm>
+#include <array>
 
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/status/console.hpp"
@@ -16,6 +19,20 @@ constexpr std::string_view prefix = "unsent-changes-";
 
 Path file_of(const Path& folder, Step step) { return folder / fmt::format("{}{}", prefix, step); }
 
+/// SHA-256, since Python has none of our other checksums. An empty file stays empty, and so needs no room.
+std::string with_checksum(std::string_view edit) {
+  if (edit.empty()) return {};
+  std::array<unsigned char, crypto_hash_sha256_BYTES> hash{};
+  crypto_hash_sha256(hash.data(), reinterpret_cast<const unsigned char*>(edit.data()), edit.size());
+  return fmt::format("# sha256 {:02x}\n{}", fmt::join(hash, ""), edit);
+}
+
+std::string_view without_checksum(std::string_view text) {
+  if (!text.starts_with('#')) return text;
+  const std::string_view edit = text.substr(text.find('\n') + 1);
+  return with_checksum(edit) == text ? edit : std::string_view();
+}
+
 std::string describe_lack(const Path& folder) {
   return folder.string() + " lacks changes that its script made after the last Simulate";
 }
@@ -25,14 +42,14 @@ std::string describe_lack(const Path& folder) {
 std::optional<Bytes> read_parting_edit(const Path& folder, Step step) {
   const std::optional<std::string> text = read_file(file_of(folder, step));
   if (!text) return {};
-  const ByteView bytes = text_bytes(*text);
+  const ByteView bytes = text_bytes(without_checksum(*text));
   return Bytes(bytes.begin(), bytes.end());
 }
 
 void add_parting_edit(Disk& disk, const Path& folder, Step step, ByteView edit) {
   forget_missing_names(folder);
   if (const Path file = file_of(folder, step); !is_there(file))
-    replace_file(file, std::string_view(reinterpret_cast<const char*>(edit.data()), edit.size()), disk);
+    replace_file(file, with_checksum({reinterpret_cast<const char*>(edit.data()), edit.size()}), disk);
 }
 
 std::optional<Bytes> unlogged_parting_edit(const Path& folder, sim::KnownLog log, Step last_step) {
