@@ -10,4 +10,4 @@
 
 **What is left.** After a change of the list or of the number of processes, the checkpoint is still stored anew, and needs its room twice for that time.
 
-**Test.** `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room`.
+**Tests.** `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room`, and the expected failure `test_a_learning_branch_goes_on_with_more_processes_in_the_stated_room`.

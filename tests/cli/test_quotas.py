@@ -215,3 +215,12 @@ def test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_ro
     assert [run.end() for run in runs] == [0] * 4, runs[0].log
     lab.call("run", "m.toml", "--out", "whole", "--duration", 60, "--weights-every", "checkpoint")
     assert have_same_weights(lab, "run", "whole")
+
+
+@open_bug(985, "the first checkpoint is stored anew for another number of processes")
+def test_a_learning_branch_goes_on_with_more_processes_in_the_stated_room(lab, monkeypatch):
+    cluster = branch_on_four_disks(lab, monkeypatch, "user-hard")
+    runs = [cluster.resume(each, "--duration", 60, "--processes", 8) for each in cluster.all]
+    ends = [run.end() for run in runs]
+    assert not any(ends) or any("quota exceeded" in run.log for run in runs)
+    demand(not any(ends), runs[0].log)
