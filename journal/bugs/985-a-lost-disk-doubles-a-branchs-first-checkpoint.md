@@ -8,6 +8,6 @@
 
 **Fix.** If all files that are left lie where a save would put them, only the missing ones are copied. Nothing is removed.
 
-**What is left.** After a change of the list or of the number of processes, the checkpoint is still stored anew, and needs its room twice for that time.
+**What is left.** If it lacks copies, and the list or the number of processes has changed, the checkpoint is still stored anew, and needs its room twice for that time.
 
-**Tests.** `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room`, and the expected failure `test_a_learning_branch_goes_on_with_more_processes_in_the_stated_room`.
+**Tests.** `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room`, and the expected failure `test_a_learning_branch_outlasts_a_disk_with_more_processes_in_the_stated_room`.

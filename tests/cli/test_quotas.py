@@ -139,6 +139,23 @@ def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch, to
     assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
 
 
+@pytest.mark.parametrize("told", ["no", "user-hard"])
+def test_slices_that_go_past_a_quota_still_outlast_a_rack(lab, monkeypatch, told):
+    cluster = Cluster(lab, 4)
+    run_on(cluster, "8checkpoints", 150)
+    shutil.rmtree(lab.path / "disk2")
+    set_quota(lab, monkeypatch, 0.3, told, ["disk2"])
+    runs = [cluster.resume(each) for each in cluster.all]
+    assert [run.end() for run in runs] == [0] * 4, runs[2].log
+    disks = {}
+    for nth, folder in enumerate(cluster.folders):
+        for file in lab.path.glob(f"{folder}/checkpoints/slices/*/*.state"):
+            disks.setdefault((file.parent.name, file.name[4:]), set()).add(nth)
+    needed = [held for (link, _), held in disks.items() if link >= "step0000000450"]
+    assert len(needed) == 8 * 4
+    assert all(held - {first, (first + 1) % 4} for held in needed for first in cluster.all), needed
+
+
 def test_the_disks_beside_a_shared_folder_hold_equal_shares_of_a_checkpoint(lab):
     cluster = Cluster(lab, 6)
     cluster.folders[:3] = ["run"] * 3
@@ -218,8 +235,9 @@ def test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_ro
 
 
 @open_bug(985, "the first checkpoint is stored anew for another number of processes")
-def test_a_learning_branch_goes_on_with_more_processes_in_the_stated_room(lab, monkeypatch):
+def test_a_learning_branch_outlasts_a_disk_with_more_processes_in_the_stated_room(lab, monkeypatch):
     cluster = branch_on_four_disks(lab, monkeypatch, "user-hard")
+    shutil.rmtree(lab.path / cluster.folders[2])
     runs = [cluster.resume(each, "--duration", 60, "--processes", 8) for each in cluster.all]
     ends = [run.end() for run in runs]
     assert not any(ends) or any("quota exceeded" in run.log for run in runs)

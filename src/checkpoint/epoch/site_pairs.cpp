@@ -98,9 +98,10 @@ class PairChoice {
   }
 
   std::optional<SiteSet> best_for(const PlacedPart& part) const {
+    if (part.usual && cost_of(part, *part.usual)) return part.usual;
     std::optional<SiteSet> best;
     Cost least;
-    for (const SiteSet& pair : part.usual ? std::span(&*part.usual, 1) : std::span(pairs_)) {
+    for (const SiteSet& pair : pairs_) {
       const std::optional<Cost> cost = cost_of(part, pair);
       if (!cost || (best && *cost >= least)) continue;
       best = pair;

@@ -22,7 +22,7 @@ namespace {
 enum class Way { home, elsewhere };
 
 struct CopyPlan {
-  std::vector<std::vector<Transfer>> transfers;  ///< By link, one for each of its lone parts.
+  std::vector<std::vector<Transfer>> transfers;  ///< By link, at least one for each of its lone parts.
   /// Some disk has no room for the copies beside the replay's scratch files.
   bool waits_for_replay = false;
   std::uint64_t held_bytes = 0;  ///< The room that this site keeps from the copies.
@@ -32,43 +32,65 @@ bool has_same_ranks(const Context& context, const Link& link) {
   return link.id.parts == context.communicator.size();
 }
 
-bool belongs_at_home(const Context& context, const Link& link, LonePart lone) {
-  return has_same_ranks(context, link) && context.sites.of(lone.part) != context.sites.of(lone.supplier);
+bool belongs_at_home(const Context& context, const Link& link, const PartSurvey& parts, Rank part) {
+  return context.sites.count() > 1 && has_same_ranks(context, link) &&
+         !parts.places[part].sites.contains(context.sites.of(part));
 }
 
 bool is_on_any(const Context& context, Rank rank, std::span<const Machine> sites) {
   return std::ranges::count(sites, context.sites.of(rank)) > 0;
 }
 
-/// Where a save would put the missing file.
-std::optional<Rank> usual_holder(const Context& context, const Link& link, LonePart lone) {
+/// Where a save would put the missing file. Nowhere for a link of other ranks.
+std::vector<Rank> usual_holder(const Context& context, const Link& link, const PartSurvey& parts, Rank part) {
   if (!has_same_ranks(context, link)) return {};
-  return belongs_at_home(context, link, lone) ? lone.part
-                                              : context.ring.layout_for(link).holders_for(lone.part).front();
+  if (belongs_at_home(context, link, parts, part)) return {part};
+  return {context.ring.layout_for(link).holders_for(part).front()};
 }
 
 struct MissingFile {
   std::size_t link = 0;
   LonePart lone;
+  SiteSet held;
   std::uint64_t bytes = 0;
-  std::optional<Rank> to;
+  std::vector<Rank> to;
 };
 
-/// Sends the `files` that have no place yet where there is most room, and those that would fill their disk
-/// too. Takes each from the `room` of its site. False if all had their places.
+/// Sites with `least_room` that make the file outlast each rack, as its usual holder would have. That may
+/// take two. None if there are no such sites.
+std::vector<Machine> substitutes_for(const Ring& ring, const MissingFile& file,
+                                     std::span<const std::uint64_t> room, std::uint64_t least_room) {
+  const auto suffice = [&](std::vector<Machine> added) {
+    std::ranges::copy(file.held.all(), std::back_inserter(added));
+    return ring.are_apart(added);
+  };
+  std::vector<Machine> roomy;
+  for (Machine site = 0; site < room.size(); ++site) {
+    if (room[site] >= least_room && !file.held.contains(site)) roomy.push_back(site);
+  }
+  std::ranges::stable_sort(roomy, std::greater(), [&](Machine site) { return room[site]; });
+  for (const Machine site : roomy) {
+    if (suffice({site})) return {site};
+  }
+  if (!suffice(roomy)) return {};
+  for (std::size_t nth = roomy.size(); nth-- > 0;) {
+    std::vector<Machine> fewer = roomy;
+    fewer.erase(fewer.begin() + static_cast<std::ptrdiff_t>(nth));
+    if (suffice(fewer)) roomy = std::move(fewer);
+  }
+  return roomy;
+}
+
+/// Sends the `files` that have no place yet where there is most room. Those that would fill their disk go
+/// elsewhere only if that is as safe. Takes each from the `room` of its site. False if all kept their places.
 bool place_files(const Context& context, std::span<MissingFile> files, std::span<std::uint64_t> room) {
   const Machines& sites = context.sites;
   const auto take = [&](const MissingFile& file) {
-    std::uint64_t& left = room[sites.of(file.to.value())];
-    left -= std::min(left, file.bytes);
-  };
-  const auto roomiest_for = [&](const MissingFile& file) {
-    const Rank from = file.lone.supplier;
-    return rank_at(sites, from, SecondSites(room).choose_distance(sites.of(from), file.bytes));
+    for (const Rank to : file.to) room[sites.of(to)] -= std::min(room[sites.of(to)], file.bytes);
   };
   std::vector<std::uint64_t> load(room.size());
   for (const MissingFile& file : files) {
-    if (file.to) load[sites.of(*file.to)] += file.bytes;
+    for (const Rank to : file.to) load[sites.of(to)] += file.bytes;
   }
   // A disk of the size that the manual states never counts as too small.
   std::vector<std::uint64_t> spared(room.size());
@@ -77,17 +99,24 @@ bool place_files(const Context& context, std::span<MissingFile> files, std::span
   }
   std::vector<MissingFile*> homeless;
   for (MissingFile& file : files) {
-    const Machine site = sites.of(file.to.value_or(0));
-    const bool fits = file.to && (spared[site] == 0 || room[site] >= file.bytes + spared[site]);
-    fits ? take(file) : homeless.push_back(&file);
+    const auto has_room = [&](Rank to) {
+      return spared[sites.of(to)] == 0 || room[sites.of(to)] >= file.bytes + spared[sites.of(to)];
+    };
+    std::ranges::any_of(file.to, has_room) ? take(file) : homeless.push_back(&file);
   }
   bool has_placed = false;
   for (MissingFile* file : homeless) {
-    const Rank other = roomiest_for(*file);
-    if (!file->to || room[sites.of(other)] >= file->bytes + spared[sites.of(*file->to)]) {
-      file->to = other;
-      has_placed = true;
+    const Rank from = file->lone.supplier;
+    std::vector<Rank> others;
+    if (file->to.empty()) {  // spread_chain() then moves these apart
+      others = {rank_at(sites, from, SecondSites(room).choose_distance(sites.of(from), file->bytes))};
+    } else {
+      const std::uint64_t least_room = file->bytes + spared[sites.of(file->to.front())];
+      for (const Machine site : substitutes_for(context.ring, *file, room, least_room))
+        others.push_back(examiner_of(sites.ranks_on(site), file->lone.part));
     }
+    has_placed = has_placed || !others.empty();
+    if (!others.empty()) file->to = std::move(others);
     take(*file);
   }
   return has_placed;
@@ -103,9 +132,10 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each file
   for (std::size_t nth = 0; nth < links.size(); ++nth) {
     for (const LonePart lone : links[nth].lone) {
-      std::optional<Rank> to = usual_holder(context, chain.links[nth], lone);
-      if (to && is_on_any(context, *to, full)) to.reset();
-      files.push_back({.link = nth, .lone = lone, .to = to});
+      files.push_back({.link = nth,
+                       .lone = lone,
+                       .held = links[nth].places[lone.part].sites,
+                       .to = usual_holder(context, chain.links[nth], links[nth], lone.part)});
       bytes.push_back(lone.supplier == context.rank() ? supplied_bytes(context.disk, links[nth], lone.part)
                                                       : 0);
     }
@@ -120,9 +150,10 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   const bool needs_scratch = place_files(context, files, room);
   std::uint64_t arriving = 0;
   for (const MissingFile& file : files) {
-    const Rank to = file.to.value();
-    plan.transfers[file.link].push_back({file.lone.part, file.lone.supplier, to});
-    if (context.sites.of(to) == context.site()) arriving += file.bytes;
+    for (const Rank to : file.to) {
+      plan.transfers[file.link].push_back({file.lone.part, file.lone.supplier, to});
+      if (context.sites.of(to) == context.site()) arriving += file.bytes;
+    }
   }
   // A replay holds two links at a time. The third allows for uneven shares.
   const Link& most_split =
@@ -214,7 +245,8 @@ class Mending {
     }
   }
 
-  /// What a quota refuses goes to another site, until only those are left that have refused.
+  /// What a quota refuses goes to other sites. If only those would do that have refused, a refusal stops the
+  /// run.
   void copy_where_room_is(std::size_t nth, Way way) {
     const Link& link = chain_.links[nth];
     PartSurvey& parts = mended_links_[nth];
@@ -236,12 +268,17 @@ class Mending {
       } else {
         found = offer_parts(context_, link, parts, transfers);
       }
-      for (const Transfer& done : transfers) {
-        if (is_on_any(context_, done.to, found)) continue;
-        const auto is_done = [&](const auto& each) { return each.part == done.part; };
-        std::erase_if(parts.lone, is_done);
-        std::erase_if(plan_.transfers[nth], is_done);
-      }
+      const auto is_done = [&](const auto& missing) {
+        const auto is_its = [&](const Transfer& each) { return each.part == missing.part; };
+        const auto is_refused = [&](const Transfer& each) {
+          return is_its(each) && is_on_any(context_, each.to, found);
+        };
+        return std::ranges::any_of(transfers, is_its) && std::ranges::none_of(transfers, is_refused);
+      };
+      std::erase_if(parts.lone, is_done);
+      std::erase_if(plan_.transfers[nth], is_done);
+      // Of a part's two transfers, one may have arrived.
+      for (LonePart& lone : parts.lone) lone.supplier = parts.places[lone.part].supplier;
       if (found.empty()) return;
       full_.insert(full_.end(), found.begin(), found.end());
       make_plan();
@@ -249,8 +286,9 @@ class Mending {
   }
 
   bool has_parts_away(std::size_t nth, const PartSurvey& parts) const {
-    return std::ranges::any_of(
-        parts.lone, [&](LonePart each) { return belongs_at_home(context_, chain_.links[nth], each); });
+    return std::ranges::any_of(parts.lone, [&](LonePart each) {
+      return belongs_at_home(context_, chain_.links[nth], parts, each.part);
+    });
   }
 
   void await_replay() {
