@@ -11,7 +11,7 @@ A process whose write is refused goes on receiving without storing. Then all agr
 | What is refused | What follows |
 | --- | --- |
 | A file that moves apart from its copy | The new files of that link go. The links that have moved go back, last first, so that no disk holds more than it did before. One more plan counts those disks as full. |
-| The second copy of a lone part | It goes to another disk. Nothing is removed. If no disk takes it, the run stops. |
+| The second copy of a lone part | It goes to another disk, or for today's processes to those that are as safe from a lost rack. Nothing is removed. If no disk takes it, the run stops. |
 | A scratch file of the replay | Its items are sent again, into memory. Each of at most two links may take 168 MB and a fifth of the process's weights. Beyond that, the run stops. |
 
 In both directions, an old file goes only when all processes know that the new ones are checked and synced. So each part is on two disks at every moment of a move.

@@ -12,6 +12,6 @@ Room is [held](../refused-writes.md#holding-the-room-to-go-on) while the copies 
 **What failed.** With that alone, all of 39 cases went on where the system told no quota, but only 21 of 39 where it did. No room is held on a disk that is known to be tight, so the copies filled it.
 The plan now sends the files that such a disk cannot take to one that has room for them. Then all 78 went on.
 
-With only two disks, the run still stops, since a recovery ends only when everything is on two disks.
+That version heeded no racks ([bug 1060](1060-a-tight-disk-put-both-copies-in-one-rack.md)). Now the run still stops if no other disks that are as safe have room, and so always on two disks.
 
 **Tests.** `test_a_recovery_on_the_same_processes_goes_past_a_quota`. `SuccessorUnderAQuota` refuses each call in turn, and then loses another disk.
