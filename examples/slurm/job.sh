@@ -54,8 +54,8 @@ command_for() {
 # The mount may be lost or hung on this node alone.
 find_command() {
   answer_within 10 command_for "$start" "$folder" ||
-    answer_within 60 srun --mpi=none --overlap --kill-on-bad-exit=0 --output=all \
-      bash -c "$(declare -f command_for); command_for \"\$@\"" bash "$start" "$folder" | grep -x branch ||
+    answer_within 60 srun --mpi=none --export=ALL --overlap --kill-on-bad-exit=0 --output=all \
+      bash -c "$(declare -f command_for); command_for \"\$@\"" bash "$start" "$folder" | grep -o 'branch$' ||
     echo run
 }
 
@@ -520,11 +520,11 @@ if [[ ! $spares =~ ^(0|[1-9][0-9]*)$ ]] || ((spares >= ${#nodes[@]})); then
   exit 2
 fi
 choose_nodes
-command=$(find_command)
 has_saved='' is_requeued='' terminated='' stop_wanted=''
 first_tasks=${#node_of_rank[@]} attempts=0 fruitless=0
 trap on_sigterm TERM
 trap on_sigusr1 USR1
+command=$(find_command)
 attempt "$@"
 until has_ended || ! prepare_next_attempt || [[ $terminated$stop_wanted ]]; do attempt "$@"; done
 

@@ -6,6 +6,6 @@
 
 **Cause.** The package wrote the file's name as a path from its temporary folder, and `branch` looks in the origin only for the bare name.
 
-**Fix.** The package keeps that name if no such file lies beside the loaded copy. Letting `branch` ignore the folder was rejected: a mistyped path to another run's edges would then give the origin's.
+**Fix.** The package keeps that name if no such file lay beside the copy when it was loaded. A first form looked only later, so a model whose run had been removed meanwhile took another origin's edges; a tester saw that. Letting `branch` ignore the folder was rejected: a mistyped path to another run's edges would then give the origin's.
 
-**Test.** `a_loaded_copy_of_a_runs_model_finds_the_origins_edge_files` in `tests/python/test_commands.py`.
+**Test.** `a_loaded_copy_of_a_runs_model_finds_the_origins_edge_files` and `a_model_whose_run_is_gone_does_not_take_another_runs_edges` in `tests/python/test_commands.py`.

@@ -6,6 +6,7 @@ import os
 import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass
+from fnmatch import fnmatchcase
 from functools import cache
 from pathlib import Path
 from typing import Any, BinaryIO, Self
@@ -88,6 +89,7 @@ class Model:
     """`document` is the model file as dicts and lists. Each `add_` method returns its table in there."""
 
     _folder: Path | None = None  # Of the file that it was loaded from.
+    _left_behind: frozenset[Path] = frozenset()  # Edge files of a run whose model was copied without them.
 
     def __init__(
         self, duration_ms: float | None = None, *, step_ms: float | None = None, seed: int | None = None
@@ -104,7 +106,10 @@ class Model:
             raise InputError(f"{file}: {error}") from None
         model._folder = Path(file).parent.resolve()
         for projection in _projections_with_files(model.document):
-            projection["file"] = _find_edges(Path(file), str(projection["file"]))
+            name = str(projection["file"])
+            edges = projection["file"] = _find_edges(Path(file), name)
+            if fnmatchcase(name, STORED_EDGES) and not edges.exists():
+                model._left_behind |= {edges}
         return model
 
     def add_synapse_type(self, name: str, model: str | None = None, **keys: Any) -> Table:
@@ -159,7 +164,7 @@ class Model:
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
                 edges = save_edges([edges], path, number, is_durable)[0]
-            elif edges.parent == self._folder and edges.match(STORED_EDGES) and not edges.exists():
+            elif edges in self._left_behind and not edges.exists():
                 projection["file"] = edges.name  # By that name, `branch` finds it in the origin.
                 continue
             elif is_linked:

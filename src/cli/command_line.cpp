@@ -34,6 +34,14 @@ CLI::Option* add_text(CLI::App& app, const std::string& name, const std::string&
   return app.add_option_function<std::string>(name, take, help)->type_name(value_name)->take_last();
 }
 
+/// CLI11 reads a flag's value as a count, and lets the errors of that through.
+std::string why_no_flag_value(const std::string& text) try {
+  CLI::detail::to_flag_value(text);
+  return {};
+} catch (const std::logic_error&) {
+  return "its value must be on or off";
+}
+
 template <class Choice>
 void add_choice(CLI::App& app, const std::string& name, Choice& choice,
                 const std::vector<std::pair<std::string, Choice>>& words, const std::string& help) {
@@ -378,7 +386,7 @@ class CommandLine {
       if (spec.value_name == nullptr) {
         app.add_flag_function(
                name, [set](std::int64_t count) { set(count > 0 ? "on" : "off"); }, spec.help)
-            ->check(CLI::TypeValidator<bool>(""));
+            ->check(why_no_flag_value);
       } else {
         const std::string fallback =
             spec.fallback == nullptr ? "" : fmt::format(" (default: {})", spec.fallback);

@@ -86,6 +86,7 @@ def test_a_model_too_large_for_the_machine(lab):
         (("--set", "population.X.size=3"), "X"),
         (("--thread", 2), "--thread"),
         (("--audit=junk",), "--audit"),
+        (("--audit=99999999999999999999",), "on or off"),
         (("--host-index", 1), "--host-index"),
         (HOSTS, "--host-index"),
         ((*HOSTS, "--host-index", 0), "--secret-file"),

@@ -28,6 +28,7 @@ WRONG = {
     "edges": "misread its edge file",
     "script-gain-branch": "divided learned weights",
     "script-set-divided": "without steps divided learned weights",
+    "script-set-divided-080": "without steps divided learned weights",
     "lesion": "only one of its connections",
     "digits": "lost digits",
     "charge": "too much charge",
@@ -262,6 +263,13 @@ def test_a_right_branch_of_a_scripts_old_branch_is_not_doubted(lab):
     stored(lab, "script-set-further")
     lab.call("resume", "run", *LONGER)
     assert lab.report()["record_digest"] == CONTINUED["script-set-further"]
+
+
+def test_a_gain_that_a_model_file_dropped_is_not_taken_for_a_scripts(lab):
+    shutil.copytree(FOLDERS / "undoubled", lab.path / "undoubled")
+    stored(lab, "undoubled-branch")
+    lab.call("resume", "run", *LONGER)
+    assert lab.report()["record_digest"] == CONTINUED["undoubled-branch"]
 
 
 def old_second_branch(lab, since):

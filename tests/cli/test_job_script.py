@@ -13,8 +13,8 @@ from test_slurm import start_task
 
 COMMANDS = {
     # The n-th step only prints the file failure-n, if there is one.
-    "srun": 'case "$*" in *" bash -c "*) while [ "$1" != bash ]; do shift; done; '
-    'cd other-node && exec "$@";; esac; '
+    "srun": 'case "$*" in *--export=ALL*" bash -c "*) while [ "$1" != bash ]; do shift; done; '
+    'cd other-node && "$@" | sed "s/^/1: /"; exit;; esac; '
     'echo "$*" >> steps; if [ -e warn ]; then trap "" USR1; kill -USR1 $PPID; sleep 1; fi; '
     'if cat "failure-$(wc -l < steps)" >&2 2>&-; then exit "${FAILURE_STATUS:-137}"; fi; '
     'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; '

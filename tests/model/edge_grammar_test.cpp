@@ -309,13 +309,17 @@ TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
                   {header + "# id id pA seconds\n1,2,1,1", "1: the comment in line 2"},
                   {header + "# -,-,[pS],float\n1,2,1,1", "1: the comment in line 2"},
                   {header + "# -,-,[float32 pS],[float64 ms]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# - - [pA] [0.1 ms]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# - - [float32 pS] [float64 s]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# -,-,[float pA],[float 0.1 ms]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# int,int,pS,seconds\n1,2,1,1", "1: the comment in line 2"},
                   {header + "#,,,s\n1,2,1,1", "1: the comment in line 2"},
                   {"# source target weight delay\n# id id pA steps\n1 2 1 1", "1: the comment in line 2"},
                   {"source,target,weight_pA,delay\n#,,mV,\n1,2,1,1", "1: the comment in line 2"},
                   {tabs + "\n#\t\tnS\tms\n1\t2\t1\t1", "3: the header says 'weight nS'"}});
-  for (const char* comment :
-       {"# - - [pA] [ms]", "%,,pA,msec", "# - - (float64) (ms)", "# weights are in pA", "# - - - -",
-        "# -,-,[float32 pA],double", "# id id float float", "# took 3 s", "#"})
+  for (const char* comment : {"# - - [pA] [ms]", "%,,pA,msec", "# - - (float64) (ms)", "# weights are in pA",
+                              "# - - - -", "# id,id,weight,delay", "# - - [float32 pA] (float64 ms)",
+                              "# -,-,[float32 pA],double", "# id id float float", "# took 3 s", "#"})
     EXPECT_EQ(read(header + comment + "\n1,2,1,1"), "1>2 1 10;") << comment;
 }
 

@@ -74,3 +74,13 @@ def test_a_loaded_copy_of_a_runs_model_finds_the_origins_edge_files(network, tmp
     longer = {"duration": 220, "progress": False}
     branch = spikemux.branch(tmp_path / "run", tmp_path / "branch", model=spikemux.Model.load(copy), **longer)
     assert spikemux.compare(branch, spikemux.resume(tmp_path / "run", **longer))
+
+
+def test_a_model_whose_run_is_gone_does_not_take_another_runs_edges(network, tmp_path):
+    network.add_edges([1], [2], 300.0, 1.5)
+    for name in "gone", "other":
+        spikemux.run(network, tmp_path / name, progress=False)
+    model = spikemux.Model.load(tmp_path / "gone/model/model.toml")
+    (tmp_path / "gone").rename(tmp_path / "moved")
+    with pytest.raises(spikemux.InputError, match="edges_"):
+        spikemux.branch(tmp_path / "other", tmp_path / "branch", model=model, duration=220, progress=False)

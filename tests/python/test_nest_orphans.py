@@ -31,7 +31,7 @@ def test_the_trials_of_a_sweep_pile_up_no_zombies(tmp_path, options):
 
 
 POOL = """
-import multiprocessing, os, pathlib, subprocess, time
+import multiprocessing, os, pathlib, subprocess, threading, time
 import spikemux.nest as nest
 def trial(_):
     nest.ResetKernel()
@@ -39,7 +39,7 @@ def trial(_):
     nest.Simulate(1)
 def zombies():
     return sum(") Z " in each.read_text() for each in pathlib.Path("/proc").glob("[0-9]*/stat"))
-assert os.getpid() == 1
+assert os.getpid() == 1 and threading.active_count() == 1  # A script may wait for all threads.
 own = [subprocess.Popen(["sh", "-c", "exit 7"], start_new_session=apart) for apart in (False, True)]
 with multiprocessing.get_context("fork").Pool(2) as pool:
     pool.map(trial, range(10))

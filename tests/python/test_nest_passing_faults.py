@@ -119,17 +119,16 @@ def test_a_write_error_in_a_restart_counts_as_a_failed_try(call, count, tmp_path
 
 FAILING_SPELL = """
 import errno, os, tempfile, time, types
-from spikemux.nest import live, transcript
+from spikemux.nest import live, patience
 def pause(seconds):
     del faults[:{cured_by_a_pause}]
-live.time = transcript.time = types.SimpleNamespace(sleep=pause)
+live.time = patience.time = types.SimpleNamespace(sleep=pause)
 faults, working = [OSError(errno.{error}, "the disk fails")] * 1000, {call}
 def failing(*arguments, **keywords):
     if faults:
         raise faults[0]
     return working(*arguments, **keywords)
 {call} = failing
-trial()
 """
 
 
@@ -138,12 +137,33 @@ trial()
 )
 def test_a_spell_of_errors_in_the_scripts_own_files_costs_only_time(before, call, tmp_path):
     spell = FAILING_SPELL.format(call=call, error="EIO", cured_by_a_pause=1000)
-    assert alone(NETWORK + before + spell, tmp_path) == alone(NETWORK + before + "\ntrial()", tmp_path)
+    assert alone(NETWORK + before + spell + "trial()", tmp_path) == alone(
+        NETWORK + before + "\ntrial()", tmp_path
+    )
 
 
 @pytest.mark.parametrize("call", ["os.pwrite", "tempfile.mkdtemp"])
 @pytest.mark.parametrize("error, raised", [("EIO", "RunStopped"), ("ENOSPC", "OSError")])
 def test_errors_that_last_end_the_call(call, error, raised, tmp_path):
     spell = FAILING_SPELL.format(call=call, error=error, cured_by_a_pause=0)
-    last = run_text(NETWORK + spell, folder=tmp_path).stderr.splitlines()[-1]
+    last = run_text(NETWORK + spell + "trial()", folder=tmp_path).stderr.splitlines()[-1]
     assert raised in last and "the disk fails" in last
+
+
+@pytest.mark.parametrize(
+    "reading",
+    [
+        "nest.GetConnections(few, few).target",
+        "nest.Connect(few, few, {'rule': 'pairwise_bernoulli', 'p': 0.5}), nest.num_connections",
+        "nest.GetPosition(nest.Create('iaf_psc_exp', 3, positions="
+        "nest.spatial.free(nest.random.uniform(), extent=[2, 2])))",
+    ],
+    ids=["connections", "count", "positions"],
+)
+def test_a_spell_of_errors_costs_a_reading_only_time(reading, tmp_path):
+    before = 'import nest\nfew = nest.Create("iaf_psc_exp", 5)\n'
+    before += 'nest.Connect(few, few, {"rule": "fixed_indegree", "indegree": 2})\n'
+    spell = FAILING_SPELL.format(call="tempfile.mkdtemp", error="EIO", cured_by_a_pause=1000)
+    after = f"print({reading})\n"
+    got = alone(before + spell + after + "assert not faults", tmp_path)
+    assert got == alone(before + after, tmp_path)

@@ -11,8 +11,10 @@ from ..binary import read_table
 from ..interrupts import temporary_folder
 from ..model import Model, save_temporary
 from ..program import stream
+from .patience import patient
 
 
+@patient
 def drawn_rows(
     model: Model,
     sources: NDArray[Any],

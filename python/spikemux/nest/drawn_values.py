@@ -10,9 +10,11 @@ from ..interrupts import temporary_folder
 from ..model import Model
 from ..runs import reference
 from .parameters import Parameter
+from .patience import patient
 from .settings import Settings
 
 
+@patient
 def drawn_values(parameter: Parameter, size: int, settings: Settings) -> NDArray[Any]:
     """For so many neurons from its draws' `first_id` on. They are drawn as potentials that never change."""
     assert parameter.law is not None

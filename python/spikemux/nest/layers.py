@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from ..interrupts import temporary_folder
 from ..model import Model, Table, save_temporary
 from .errors import NESTError, as_mistakes
+from .patience import patient
 from .places import AXES, Places
 from .questions import answer_to
 
@@ -39,6 +40,7 @@ class Layer:
         return self.keys | {"draws": draws | {"seed": self._seed}}
 
     @cached_property
+    @patient
     def _answer(self) -> tuple[Table, bytes]:
         model = Model(0, seed=self._seed)
         model.add_population("layer", self.size, "parrot_neuron", positions=self.keys)

@@ -16,6 +16,7 @@ from .errors import unsupported
 from .links import Link
 from .nodes import Ids, Nodes
 from .parameters import Parameter
+from .patience import patient
 from .settings import Settings
 from .wiring import projection_of
 
@@ -90,6 +91,7 @@ class Listing:
             total += self._totals.setdefault(frozenset(alike), census.connections)
         return total
 
+    @patient
     def _census_of(self, links: list[Link]) -> Census:
         with temporary_folder() as folder:
             return Census(**json.loads(call("census", save_temporary(self._model_of(links), folder))))

@@ -1,9 +1,9 @@
 """Reaps a shell's background processes, which fall to a script that is a container's first process."""
 
+import _thread
 import os
 import signal
 import subprocess
-import threading
 import time
 from contextlib import suppress
 
@@ -37,4 +37,4 @@ def _keep_reaping() -> None:
 
 
 if os.getpid() == 1:  # It gets its workers' orphans too, and may start no helper itself.
-    threading.Thread(target=_keep_reaping, name="spikemux-orphans", daemon=True).start()
+    _thread.start_new_thread(_keep_reaping, ())  # Unlisted, since a script may wait for all threads.

@@ -20,6 +20,7 @@ from .math import min as at_most
 from .nodes import Ids
 from .pairs import RULES, rule_keys, shape_of
 from .parameters import Parameter
+from .patience import patient
 from .pieces import scattered
 from .places import Places
 from .questions import answer_to
@@ -126,6 +127,7 @@ class Sketch:
             return pool.between(source.points(sources), pool.folded(target, targets))
         return pool.between(pool.folded(source, sources), target.points(targets))
 
+    @patient
     def _census(self, keys: Table, *options: str) -> Table:
         with temporary_folder() as folder:
             file = save_temporary(self._model(keys), folder)

@@ -1,19 +1,16 @@
 """The requests that have brought a simulation to the script's clock, with which another can get there too."""
 
-import errno
 import os
 import struct
 import tempfile
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from weakref import finalize
 
-from ..errors import RunStopped
 from .messages import Request
+from .patience import patient
 
 HEAD = struct.Struct("<IQ")
-PATIENCE_S = 10  # With a disk's fault, which may pass.
 
 
 def nameless_file() -> int:
@@ -43,19 +40,11 @@ class Transcript:
     @contextmanager
     def adding(self, requests: list[Request]) -> Iterator[None]:
         """They are written at once, but count only if the block ends well."""
-        for waited_s in range(PATIENCE_S + 1):
-            try:
-                written = self._write(requests)
-                break
-            except OSError as error:
-                if error.errno != errno.EIO:
-                    raise
-                if waited_s == PATIENCE_S:
-                    raise RunStopped(f"cannot write in {tempfile.gettempdir()}: {error}") from error
-                time.sleep(1)
+        written = self._write(requests)
         yield
         self._size += written
 
+    @patient
     def _write(self, requests: list[Request]) -> int:
         if self._owner != os.getpid():
             inherited, file = list(self), nameless_file()

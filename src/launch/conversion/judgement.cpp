@@ -382,16 +382,16 @@ void add_mistakes_of_0_8_0(const Path& folder, const StoredText& text, Manifest&
     add_reason(of_trains, true, manifest);
 }
 
-/// For a run that 0.8.1 has begun or judged. It took a script's idle gain out of a stepless origin's model,
+/// For a run that 0.8.0 or 0.8.1 has begun. They took a script's idle gain out of a stepless origin's model,
 /// but not out of the values of its checkpoint.
 void add_mistakes_of_0_8_1(const Path& folder, const StoredText& text, Manifest& manifest) {
   constexpr std::string_view reason =
-      "in release 0.8.1, a branch of a script's old branch without steps divided learned weights by a gain";
+      "in releases 0.8.0 and 0.8.1, a branch of a script's old branch without steps divided learned weights "
+      "by a gain";
   const Manifest stored = manifest;
-  if (!stored.origin || stored.earlier_results.find(of_doubtful_gains) != std::string::npos ||
-      !may_stem_from_old_script(folder, stored))
-    return;
+  if (!stored.origin || began_before_0_8(stored) || !may_stem_from_old_script(folder, stored)) return;
   const sim::Model model = launch::as_stored(text.model(stored.quirks), text.copy, stored);
+  if (!has_a_scripts_names(model)) return;
   const toml::table origins_text = sim::load_document(text.copy / sim::origin_name, {});
   const auto was_divided = [&](std::size_t at) {
     return learns(model.synapse_types[model.projections[at].type]) &&
@@ -426,10 +426,9 @@ bool needs_judgement(const Manifest& manifest) {
 }
 
 void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest) {
-  // Each covers the later mistakes too, as far as they can touch its runs.
-  constexpr std::array<decltype(&add_mistakes), launch::known_mistakes> by_knowledge = {
-      add_mistakes_up_to_0_7_1, add_mistakes_of_0_8_0, add_mistakes_of_0_8_1};
-  by_knowledge.at(manifest.judged_for)(folder, text, manifest);
+  if (manifest.judged_for == 0) add_mistakes_up_to_0_7_1(folder, text, manifest);
+  if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, manifest);
+  if (manifest.judged_for > 0) add_mistakes_of_0_8_1(folder, text, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

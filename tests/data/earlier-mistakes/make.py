@@ -184,12 +184,23 @@ def make_all():
         del made_by[name]
     call("071", "branch", "script-set", "--duration", "20", out="script-set-stepless")
     call("081", "branch", "script-set-stepless", "--duration", "30", out="script-set-divided")
+    call("080", "branch", "script-set-stepless", "--duration", "30", out="script-set-divided-080")
     call("081", "branch", "script-set-longer", "--duration", "40", out="script-set-further")
     for at in 0, 1:
         change = f"projection.{at}.gain=0.5"
         call(
             "071", "branch", "script-set-longer", "--duration", "40", "--set", change, out=f"script-set-{at}"
         )
+
+
+def make_a_dropped_gain():
+    """No script takes part, and the first run is gone."""
+    Path("plain.toml").write_text(NEURONS + LEARNING + "weight = 50\n")
+    run("071", "doubled", Path("plain.toml").read_text() + "gain = 2\n")
+    call("071", "branch", "doubled", "--model", "plain.toml", out="undoubled")
+    shutil.rmtree("doubled")
+    call("081", "branch", "undoubled", "--duration", "30", out="undoubled-branch")
+    del made_by["doubled"]
 
 
 def make_those_of_080():
@@ -211,6 +222,7 @@ with tempfile.TemporaryDirectory() as scratch:
     os.chdir(scratch)
     make_all()
     make_those_of_080()
+    make_a_dropped_gain()
     continued = {}
     for name, release in made_by.items():
         if name in (sys.argv[2:] or made_by):

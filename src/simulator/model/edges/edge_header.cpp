@@ -77,16 +77,29 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
 std::string without_type(const std::string& word) {
   constexpr std::string_view types[] = {"int",    "uint", "integer", "long",   "float",
                                         "double", "real", "number",  "numeric"};
-  constexpr const char* digits = "0123456789";
-  const std::size_t letters = std::min(word.find_first_of(digits), word.size());
+  const std::size_t letters = std::min(word.find_first_of("0123456789"), word.size());
   if (std::ranges::count(types, std::string_view(word).substr(0, letters)) == 0) return word;
-  return word.substr(std::min(word.find_first_not_of(digits, letters), word.size()));
+  for (const std::string_view bits : {"8", "16", "32", "64", "128"}) {
+    if (word.compare(letters, bits.size(), bits) == 0) return word.substr(letters + bits.size());
+  }
+  return word.substr(letters);
+}
+
+/// So that each bracket is one cell among blanks too.
+std::string with_closed_up_brackets(std::string_view comment) {
+  std::string closed_up;
+  bool is_inside = false;
+  for (const char sign : comment) {
+    is_inside = sign == '[' || sign == '(' || (is_inside && sign != ']' && sign != ')');
+    closed_up += is_inside && sign == ' ' ? '_' : sign;
+  }
+  return closed_up;
 }
 
 void take_unit(std::string_view cell, std::uint64_t line, EdgeTitle& title, std::string& fault) {
   const std::string word = without_type(plain_name(cell));
   const std::string unit = word == "msec" || word.starts_with("millisec") ? "ms" : word;
-  if (unit.empty() || unit == title.unit) return;
+  if (unit.empty() || unit == title.unit || unit == title.name) return;
   const EdgeTitle joined = {fmt::format("{} {}", title.text, cell), title.name, unit};
   if (!title.unit.empty() || !has_its_unit(joined)) {
     fault = fmt::format(
@@ -138,6 +151,7 @@ EdgeHeader read_edge_header(std::string_view line, std::uint64_t number) {
 void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& header) {
   comment.remove_prefix(
       std::min(comment.find_first_not_of("#%", comment.find_first_of("#%")), comment.size()));
+  const std::string closed_up = with_closed_up_brackets(comment);
   std::vector<Cell> cells;
   const auto below = [&](EdgeColumn column) { return cells[header.positions[column]].text; };
   const auto fits = [&](EdgeColumn column) {
@@ -147,11 +161,11 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
     return is_in_brackets || is_unit(cell) || plain_name(cell).empty();
   };
   const auto is_of_id = [&](EdgeColumn column) {
-    const std::string word = plain_name(below(column));
+    const std::string word = without_type(plain_name(below(column)));
     return word.empty() || word == "id";
   };
   for (const char separator : cell_separators) {
-    split_cells(comment, separator, cells);
+    split_cells(separator == ' ' ? std::string_view(closed_up) : comment, separator, cells);
     if (header.has_row_names) cells.emplace(cells.begin());
     if (!header.has_width(cells)) continue;
     const bool is_no_prose = is_of_id(source_column) && is_of_id(target_column);
