@@ -181,6 +181,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [cliffs](cliffs.md) | A suite of drawn models is compared with a cost model, to find those that are far too slow. | |
 | [freed-memory](freed-memory.md) | Slow intervals on virtual machines came from memory that the run before had freed. | |
 | [real-machines](real-machines.md) | Learning areas ran on real machines, to answer what a rehearsal cannot. | |
+| [cost-of-0.8.2](cost-of-0.8.2.md) | This lists what the fixes of 0.8.2 cost, and what they store. | |
+| [leads-of-0.8.2](leads-of-0.8.2.md) | This lists what the tests of 0.8.2 suspected, and what came of it. | |
 | [cost-of-0.8.1](cost-of-0.8.1.md) | This lists what the fixes of 0.8.1 cost, and what they store. | |
 | [leads-of-0.8.1](leads-of-0.8.1.md) | This lists what the tests of 0.8.1 suspected, and did not show. | |
 | [cost-of-0.8.0](cost-of-0.8.0.md) | This lists what the fixes of 0.8.0 cost in time, room and waiting. | |

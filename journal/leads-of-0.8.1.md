@@ -1,6 +1,6 @@
 # Leads of the tests of 0.8.1
 
-Models that tested 0.8.0 and its fixes saw or read these. None has a test yet.
+Models that tested 0.8.0 and its fixes saw or read these. [Some have been tried since](leads-of-0.8.2.md).
 
 Of [the earlier leads](leads-of-0.8.0.md), the rack after an eviction is bug 856, the library's copied folder 901, the gain with `--model` 833, long read errors 905, `sum_keys` 910, different verdicts 911, and the disk with five spoilt files 866.
 Old synapse types that no longer open were not found among 155 odd values. The others stand.

@@ -1,0 +1,38 @@
+# Leads of the tests of 0.8.2
+
+Models that tested 0.8.1 and its fixes saw or read these.
+
+## Leads that were tried
+
+| Lead | Outcome |
+| --- | --- |
+| `job.sh` calls `status` without a limit, and tells a branch by its own node. | Bugs 1020 and 1024 |
+| A repeat of a host ends earlier than its record. | Bug 1030 |
+| Nodes of a job lack the shared mount. | Bug 1031 |
+| A full pipe that does not block; a position in `--restart`; `--audit=junk` | Bugs 1032, 1033 and 990 |
+| Rows of bare units | Bugs 1012 and 1074 |
+| A renamed recorder, or a split and named stimulus, in a branch | Bugs 1040 to 1042 |
+| A damaged `unsent-changes-STEP` | Bug 1043 |
+| After a SIGKILL, the advice to remove that file loses changes that `resume` would take in. | Not seen in 10 tries on one machine |
+| A script's machine gets no second wait for its disk. | Bug 1044 |
+| `compare` tells runs with other section names apart. | It is meant to, and the manual now says so. |
+
+## Leads without a test
+
+### Clusters, disks and jobs
+
+- A folder that has lost `run.json` and its spare "holds no run", although folders that are gathered in it have the file.
+- On two disks, a machine that has lost its model and `run.json` makes the healthy one exit when it rejoins. So does a disk from a tried backup that comes while the others wait.
+- The guard of bug 861 may miss the case in which the furthest mark is unreadable too. The rewrite of bug 963 may use an old duration in a script's run.
+- If the disk of a backup's trial is moved into the run and has saved further, its options win. Nothing tells it from the run beside old disks.
+- After a kill during a save, `branch` on three intact disks once asked for `--from-step`. A killed origin with `--evict-after` refuses a second branch once its gathered copies are removed.
+- With bug 1031, parts of a checkpoint may lie only on the stray disks although the record is in the shared folder.
+- A hung mount that holds the job's log, its working folder or a part of `PATH` may still hang `job.sh`.
+- Not tried: hubs under faults, NFS, `srun` with local folders, and two users on one machine.
+
+### Scripts and models
+
+- A named stimulus or recorder that gets another name and further edits counts as new in a branch, and inherits no `--set`.
+- On one machine, some seconds of disk errors in the run's folder end a script with status 3.
+- A comment below an edge file's header is prose if it has other words below the ids, and an unknown bare word below a number.
+- A message to standard error is dropped if that is a full pipe that does not block.
