@@ -1,5 +1,6 @@
 """A command must not do without the run's other machines unasked."""
 
+import os
 import shutil
 
 import pytest
@@ -7,6 +8,7 @@ import test_identity
 from cluster import Cluster, kill_all
 from gates import Gates, needs_gates
 from lab import ENDLESS, until
+from sweep import arm
 from test_identity import ends
 from test_rivals import EVICT, REFUSAL, evict
 from trees import snapshot
@@ -72,15 +74,61 @@ def test_evicted_machines_do_not_resume_a_branch_that_they_have_only_set_up(lab)
     assert lab.report("branch0")["first_step"] == saved
 
 
-@pytest.mark.parametrize("loss", ["none", "folder", "run.json", "machine"])
-def test_a_branch_of_a_crashed_run_that_evicts_can_do_without_one_disk(lab, loss):
-    cluster = Cluster(lab, 3)
+def crash_run_that_evicts(lab, cluster):
+    """Gives its saved step."""
     runs = cluster.start_endless(3, "--evict-after", 100, "--shares", "equal")
     cluster.stop(runs)
     runs = [cluster.resume(each, "--checkpoint-every", ENDLESS[1]) for each in cluster.all]
     saved = lab.status()["last_saved_step"]
     runs[0].when(lambda s: s["state"] == "running" and s["done_step"] > saved + 100, "the simulation")
     kill_all(runs)
+    return saved
+
+
+@pytest.mark.parametrize("early", [0, 2])
+def test_a_branch_that_one_machine_has_set_up_is_resumed_with_the_others(lab, early):
+    cluster = Cluster(lab, 3)
+    saved = crash_run_that_evicts(lab, cluster)
+    duration = lab.soon()
+    for each, folder in enumerate(cluster.folders):
+        (lab.path / f"home{each}").mkdir()
+        (lab.path / folder).rename(lab.path / f"home{each}/origin")
+    cluster.secret = lab.path / "secret"
+
+    def start(machine, *words):
+        at_home = ("env", f"--chdir=home{machine}")
+        return lab.start(*words, *cluster.host_options(machine), through=at_home)
+
+    origin = "/proc/self/cwd/origin"  # One path leads each machine to its own disk.
+    waiting = start(early, "branch", origin, "--out", "branch", *duration)
+    until((lab.path / f"home{early}/branch/machine-{early}.json").exists)
+    kill_all([waiting])
+    assert ends([start(each, "resume", "branch") for each in cluster.all]) == [0] * 3
+    assert lab.report("home0/branch")["first_step"] == saved
+    lab.check("home0/branch")
+
+
+@needs_gates
+def test_a_failed_read_of_the_origin_does_not_let_an_evicted_machine_branch(lab):
+    pair = evict_two_of_five(lab).only([0, 1])
+    branches = branches_of(pair)
+    words = ("--duration", 20, "--processes", 2)
+
+    def refusal(nth):
+        fault = os.environ | arm(lab.path / f"fault{nth}", lab.path / "run", "open record", nth)
+        first = lab.start("branch", "run", "--out", "branch0", *branches.host_options(0), *words, env=fault)
+        assert ends([first, test_identity.branch(branches, 1, "nowhere", *words)]) == [2, 2]
+        return first.log
+
+    assert REFUSAL in refusal(1000)
+    last = len((lab.path / "fault1000/calls").read_text().splitlines())
+    assert "no other machine can tell" in refusal(last)
+
+
+@pytest.mark.parametrize("loss", ["none", "folder", "run.json", "machine"])
+def test_a_branch_of_a_crashed_run_that_evicts_can_do_without_one_disk(lab, loss):
+    cluster = Cluster(lab, 3)
+    saved = crash_run_that_evicts(lab, cluster)
     if loss == "folder":
         shutil.rmtree(lab.path / "disk2")
     if loss == "run.json":

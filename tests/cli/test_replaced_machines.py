@@ -432,6 +432,45 @@ def test_a_crash_while_a_lost_folder_is_refilled_needs_no_new_secret(lab, monkey
 
 
 @needs_gates
+def test_nor_does_a_crash_between_two_folders_notes_of_a_start(lab, monkeypatch):
+    cluster = Cluster(lab, 2).run_until(50)
+
+    def newest_meeting(machine):
+        file = lab.path / cluster.folders[machine] / f"machine-{machine}.json"
+        return json.loads(file.read_text())["meetings"][-1]
+
+    before = newest_meeting(1)["id"]
+    with Gates(lab, monkeypatch).closed("sync", "run/*machine-0", passes=2) as reached:
+        runs = [cluster.resume(each, "--duration", 70) for each in cluster.all]
+        reached()
+        until(lambda: (noted := newest_meeting(1))["id"] != before and noted["disks"] == 2, "the other note")
+        time.sleep(0.3)  # for a machine that would note it at once
+        kill_all(runs)
+    assert newest_meeting(0)["disks"] == 0
+    shutil.rmtree(lab.path / "disk1")
+    cluster.finish(at_least=500)
+
+
+@needs_gates
+@open_bug(1053, "after two broken starts, a machine without its folder dismisses the rebooted one")
+def test_one_that_has_lost_its_folder_after_broken_starts_dismisses_no_rebooted_machine(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 2).run_until(50), Gates(lab, monkeypatch)
+    for _ in range(2):
+        marks = {*lab.path.glob("disk1/record/*.running")}
+        with gates.closed("sync", "run/record/saved") as reached:
+            runs = [cluster.resume(each, "--duration", 70) for each in cluster.all]
+            reached()
+            until(lambda marks=marks: {*lab.path.glob("disk1/record/*.running")} - marks, "the other mark")
+            kill_all(runs)
+    reboot(lab, cluster, [0])
+    shutil.rmtree(lab.path / "disk1")
+    first, _ = (cluster.resume(each, "--duration", 70) for each in cluster.all)
+    status = first.end()
+    demand("have gone on without this one" not in first.log, first.log)
+    assert status == 0
+
+
+@needs_gates
 def test_a_backup_from_such_a_crash_does_not_vouch_for_a_replaced_machine(lab, monkeypatch):
     old = Cluster(lab, 2).run_until(50)
     crash_before_marks(old, Gates(lab, monkeypatch), "", [])

@@ -354,6 +354,7 @@ void Agreement::draft_terms(const States& present) {
     dismissal_ = Dismissal::outdated;
     return;
   }
+  if (callbacks_.is_incomplete && callbacks_.is_incomplete(present)) return;
   Terms terms = callbacks_.draft(present);
   terms.drafted = scheduler_.now();
   terms.command = scheduler_.random();

@@ -47,6 +47,8 @@ class Agreement final : private Receiver {
   struct Callbacks {
     /// Gives a leader the terms if no member has any, from the states of all.
     std::function<Terms(const States& states)> draft = {};
+    /// Whether the draft must wait, since a member is about to send a fuller state.
+    std::function<bool(const States& states)> is_incomplete = {};
     /// Sees another member's terms before they become this one's.
     std::function<void(const Terms& terms)> check = {};
     /// For a member that has started its ranks. It must leave once its latest generation is not theirs.

@@ -3,6 +3,7 @@
 
 #include "exchange/group/plan.hpp"
 #include "simulation/sleepers/scene.hpp"
+#include "support/known_bugs.hpp"
 
 // Killed processes run no destructors.
 extern "C" int __lsan_is_turned_off() { return 1; }  // NOLINT(bugprone-reserved-identifier)
@@ -216,6 +217,39 @@ TEST(NewSecret, IsDemandedForAnOldImageOfTheSameEpoch) {
     restart_with(scene, 1);
     expect_demand_for_secret(scene);
   });
+}
+
+TEST(NewSecret, IsNotDemandedForOneDiskOfThreeFromABackupThatWasTried) {
+  std::string failure;
+  Scene::play(3, 1, [&](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    std::vector<Volume> originals;
+    for (const Machine machine : {0, 1, 2}) {
+      originals.push_back(scene[machine].volume->clone());
+      scene[machine].volume->identity = 1;
+    }
+    // The trial saves nothing, and begins more epochs than the run will.
+    scene.on_stage = [](Process& process, Stage) { process.pauses += process.started_in != 0 ? 1 : 0; };
+    for (int starts = 0; starts < 3; ++starts) {
+      restart_with(scene, 1);
+      scene.await_start(scene[2]);
+    }
+    scene.on_stage = [](Process&, Stage) {};
+    switch_all_off(scene);
+    const Volume tried = scene[2].volume->clone();
+    for (const Machine machine : {0, 1, 2}) *scene[machine].volume = originals[machine];
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    *scene[2].volume = tried;
+    scene[2].volume->identity = 2;
+    restart_with(scene, 1);
+    scene.wait(peer_timeout * 3 / 4);
+    failure += scene[0].leader().failure;
+  });
+  SKIP_AS_OPEN_BUG(1056, failure, HasSubstr("kept only 0 of its 3 disks"));
 }
 
 bool has_mark(Scene& scene, Machine machine) {

@@ -103,14 +103,21 @@ auto progress_in(const Path& folder, const Manifest& manifest) {
 }
 
 /// Before the files, whose steps may lie beyond the earlier duration.
-void take_options(const Path& folder, const Manifest& theirs, Disk& disk) {
+void take_options(const Path& folder, const Subfolder& subfolder, Disk& disk) {
+  const Manifest& theirs = subfolder.manifest.value();
   Manifest own = read_manifest(folder).value();
   // A script lengthens its run without a new revision.
   const auto age = [](const Manifest& each) {
     return std::pair(each.revision, each.has_changes() ? settings_from(each.options).duration_ms : 0);
   };
-  if (age(theirs) <= age(own)) return;
-  own.revision = theirs.revision;
+  // The revisions of a backup that was tried say nothing of the run that has gone on since.
+  const auto is_outlived_backup = [&] {
+    return !own.has_changes() && common_part(own.options) != common_part(theirs.options) &&
+           progress_in_last_epoch(disk, folder).is_copy &&
+           newest_epoch(disk, subfolder.path) > newest_epoch(disk, folder);
+  };
+  if (age(theirs) <= age(own) && !is_outlived_backup()) return;
+  own.revision = std::max(own.revision, theirs.revision);
   own.options = changed(own.options, common_part(theirs.options));
   write_manifest(folder, own, disk);
   if (has_spare_manifest(folder)) write_spare_manifest(folder, own, disk);
@@ -196,7 +203,7 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk,
   refuse_other_history(folder, subfolder);
   const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
                                                    progress_in(folder, read_manifest(folder).value());
-  if (was_ahead) take_options(folder, *subfolder.manifest, disk);
+  if (was_ahead) take_options(folder, subfolder, disk);
   if (subfolder.manifest)
     take_log(folder, subfolder.path, is_noted, disk);  // before the steps that rest on it
   TakenIn taken;

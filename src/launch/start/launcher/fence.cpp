@@ -55,6 +55,8 @@ void Fence::on_join(Communicator& communicator) const {
   const unsigned counts = notes && meeting.disk == host_options.index ? 1 : 0;
   meeting.disks = static_cast<Machine>(all_reduce(communicator, Channel::main, {counts}, Reduction::sum)[0]);
   note();
+  // A machine that remembers the meeting needs the others' folders to know how many disks it had.
+  communicator.barrier(Channel::main);
   if (disk != nullptr) machine_note.write_meeting(meeting);
 }
 

@@ -69,14 +69,36 @@ std::vector<Standing> standings_in(const Path& folder, bool evicts, bool has_sec
   return standings;
 }
 
-OriginState survey_origin(const Path& origin, Rank members) try {
-  const std::optional<Manifest> manifest = readable_manifest(origin);
-  const bool evicts = manifest && settings_from(manifest->options).evict_after;
-  return {manifest ? manifest->run : 0, evicts, standings_in(origin, evicts, /*has_secret=*/false)};
-} catch (const Error& error) {
-  if (members == 1) throw;
-  say(fmt::format("{}; judging without {}", error.what(), origin.string()));
-  return {};
+OriginState survey_origin(const Path& origin, Rank members) {
+  OriginState state{.folder = absolute(origin).string()};
+  try {
+    if (const std::optional<Manifest> manifest = readable_manifest(origin)) {
+      state.run = manifest->run;
+      state.evicts = settings_from(manifest->options).evict_after.has_value();
+    }
+    state.standings = standings_in(origin, state.evicts, /*has_secret=*/false);
+  } catch (const Error& error) {
+    if (members == 1) throw;
+    say(fmt::format("{}; judging without {}", error.what(), origin.string()));
+    if (state.evicts || state.run == 0) state.error = error.what();
+  }
+  return state;
+}
+
+std::optional<Manifest> manifest_that_came_further(const Path& folder, const Manifest& own,
+                                                   const Standing& standing) {
+  const auto disk = make_system_disk();
+  std::optional<Manifest> further;
+  Step saved = standing.saved;
+  for (const Path& copy : copied_folders_in(folder)) {
+    std::optional<Manifest> theirs = readable_manifest(copy);
+    if (!theirs || common_part(theirs->options) == common_part(own.options)) continue;
+    const StoredSteps steps = stored_steps(*disk, copy);
+    if (steps.epoch == standing.epoch || steps.saved <= saved) continue;
+    saved = steps.saved;
+    further = std::move(theirs);
+  }
+  return further;
 }
 
 Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines, const Manifest& run)
@@ -120,14 +142,26 @@ std::string Gathering::refusal(const Path& folder) const {
 }
 
 std::string Gathering::refusal_to_begin(const Manifest& branch, const Path& origin) const {
-  std::vector<Standing> standings;
+  std::vector<FolderState> origins;
   bool evicts = false;
+  std::string error;
   for (const FolderState& folder : folders_) {
     if (folder.origin.run != 0 && folder.origin.run != branch.origins_run) continue;
-    std::ranges::copy(folder.origin.standings, std::back_inserter(standings));
+    origins.push_back({.manifest = {}, .standings = folder.origin.standings});
     evicts |= folder.origin.evicts;
+    if (error.empty()) error = folder.origin.error;
   }
+  set_aside_trials(origins, branch.origins_run);
+  std::vector<Standing> standings;
+  for (const FolderState& each : origins) std::ranges::copy(each.standings, std::back_inserter(standings));
   const Step first = branch.origin.value().step;
+  const auto has_mark = [](const Standing& each) { return each.epoch != 0; };
+  if (!error.empty() && std::ranges::none_of(standings, has_mark) && !accepts_lost_steps()) {
+    return fmt::format(
+        "step {} may not be the origin's last, and no other machine can tell: {}; mend that, and give the "
+        "command again",
+        first, error);
+  }
   if (const std::string loss = unaccepted_loss(find_absence(standings), evicts, origin); !loss.empty())
     return fmt::format("step {} may not be the origin's last: {}", first, loss);
   // The missing folders may have come only after the step was chosen.

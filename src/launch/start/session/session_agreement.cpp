@@ -43,8 +43,13 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
     throw InputError(damage_ + "; a run goes on only with the model that it started with" +
                      how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
-  const Gathering gathering({survey_folder()}, nullptr, *stored_);
-  adopt(decide(*stored_, gathering), 0, course_.logged.step);
+  const FolderState own = survey_folder();
+  const Gathering gathering({own}, nullptr, *stored_);
+  Manifest agreed = decide(*stored_, gathering);
+  if (const std::string doubt = doubt_of(own, {own}, request_.options);
+      !doubt.empty() && !request_.is_served())
+    throw InputError(doubt);
+  adopt(std::move(agreed), 0, course_.logged.step);
   if (gathering.rests_on_one_disk()) mention_single_witness();
   deputy_.reset();
   return {};
@@ -106,7 +111,7 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
       say("no other machine answers, and the run in this folder needs none");
       return ending;
     }
-    startup.wait_for_terms();
+    startup.wait_for_terms([&](const Path& origin) { return survey_origin(origin, group_.members); });
     lock_probe_.reset();
     take_terms(startup);
   } catch (const InputError& error) {
@@ -126,15 +131,19 @@ FolderState Session::survey_folder() {
     standings.front().of_machine = MachineNote(job_.folder, request_.host_options, 0).recall_meeting();
   if (!standings.empty()) standing_ = standings.front();
   const Path origin = origin_to_judge();
-  return {.manifest = damage_.empty() ? stored_ : std::nullopt,
-          .saved = saved_here_,
-          .doubt = doubt_,
-          .cannot_begin = cannot_begin_,
-          .accepts_lost_steps = request_.accepts_lost_steps,
-          .course = course_,
-          .secret = group_.secret,
-          .standings = standings,
-          .origin = origin.empty() ? OriginState() : survey_origin(origin, group_.members)};
+  return {
+      .manifest = damage_.empty() ? stored_ : std::nullopt,
+      .saved = saved_here_,
+      .doubt = doubt_,
+      .cannot_begin = cannot_begin_,
+      .accepts_lost_steps = request_.accepts_lost_steps,
+      .course = course_,
+      .secret = group_.secret,
+      .standings = standings,
+      .origin = origin.empty() ? OriginState{.lacks_path = !stored_} : survey_origin(origin, group_.members),
+      .further = damage_.empty() && standing_.is_copy
+                     ? manifest_that_came_further(job_.folder, *stored_, standing_)
+                     : std::nullopt};
 }
 
 /// Empty unless this is a branch that has not begun. A plain `resume` may begin one that was only set up.
@@ -198,6 +207,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     }
     return encoded;
   };
+  callbacks.is_incomplete = awaits_origins;
   callbacks.check = [this, check, &machines](const Terms& encoded) {
     const RunTerms terms = RunTerms::of(encoded);
     check(terms, true);
@@ -240,6 +250,9 @@ void Session::take_terms(Startup& startup) {
     damage_ = "an earlier release began this run";
     wanted_.reset();
   }
+  // As in an empty folder, since set_aside_trials() has left its mark out.
+  if (stored_ && standing_.is_copy && standing_.epoch > terms.marked_epoch)
+    stored_->options = terms.manifest->options;
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.logged); });
   if (terms.rests_on_one_disk && speaks() && !has_come_late_) mention_single_witness();
@@ -256,7 +269,10 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
     newest.barred_secrets = gathering.barred_secrets();
   }
   if (newest.run == 0 && newest.origin) {
-    if (const std::string refusal = gathering.refusal_to_begin(newest, origin_to_judge()); !refusal.empty())
+    const Path own = origin_to_judge();
+    if (const std::string refusal =
+            gathering.refusal_to_begin(newest, own.empty() ? newest.origin->folder : own);
+        !refusal.empty())
       throw InputError(refusal);
   }
   newest.has_host_list = !request_.host_options.hosts.empty();

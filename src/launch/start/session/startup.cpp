@@ -10,7 +10,6 @@
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/guards/folder_lock.hpp"
 #include "launch/rank/rank_notes.hpp"
-#include "launch/start/session/terms.hpp"
 #include "launch/status/facts.hpp"
 #include "launch/status/progress.hpp"
 
@@ -59,8 +58,21 @@ bool Startup::hears_from_another(Duration limit) {
   return true;
 }
 
-void Startup::wait_for_terms() {
+Path Startup::origin_of_others() const {
+  for (const auto& [member, theirs] : agreement_.states()) {
+    if (theirs.run != 0) continue;
+    if (Path origin = FolderState::of(theirs).origin.folder; !origin.empty()) return origin;
+  }
+  return {};
+}
+
+void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)>& survey) {
+  FolderState own = FolderState::of(state());
   while (!state().terms) {
+    if (const Path origin = own.origin.lacks_path ? origin_of_others() : Path(); !origin.empty()) {
+      while_busy([&] { own.origin = survey(origin); });
+      agreement_.set_folder_state(own.encode());
+    }
     // It was allowed to start so much later.
     if (state().missing_are_reading) limit_loading(scheduler_->now() - began_ - timeout_);
     turn(state().missing);

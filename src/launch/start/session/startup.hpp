@@ -7,6 +7,7 @@
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/start/members/group.hpp"
 #include "launch/start/session/model_transfer.hpp"
+#include "launch/start/session/terms.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/signals.hpp"
@@ -28,7 +29,8 @@ class Startup {
 
   /// False if no other member is heard of within `limit`.
   bool hears_from_another(Duration limit);
-  void wait_for_terms();
+  /// Calls `survey` if this member lacks the path of a branch's origin, and another tells it.
+  void wait_for_terms(const std::function<OriginState(const Path& origin)>& survey);
   /// The launcher numbers of the terms, with a number for this member above its predecessors'. Call it as
   /// soon as the terms are there.
   Launchers launchers() const;
@@ -46,6 +48,7 @@ class Startup {
 
  private:
   Agreement::Callbacks completed(Agreement::Callbacks callbacks, const Path& folder);
+  Path origin_of_others() const;
   std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
   bool fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft);
   std::optional<Bytes> fetch_chunk(Machine source, Digest model, const std::string& name,

@@ -68,50 +68,28 @@ Options common_options(const FolderState& folder) {
   return common_part(completed(folder.manifest.value().options));
 }
 
-/// The folder that ran last may be a backup that was tried, unless most disks have its options. These are the
-/// folders that suggest so, since they have come further, or are originals beside a copy.
+/// The folder that ran last may be a backup that was tried, unless most disks have its options, and not only
+/// as copies. These are the folders that suggest so, since they have come further, or are originals beside a
+/// copy.
 std::vector<const FolderState*> those_against(const FolderState& newest,
                                               std::vector<const FolderState*> holders) {
   const Options options = common_options(newest);
   std::set<Digest> disks, agreeing;
   Step saved = 0;
+  bool are_copies = true;
   for (const FolderState* each : holders) {
     disks.insert(each->record);
     if (common_options(*each) != options) continue;
     agreeing.insert(each->record);
     saved = std::max(saved, each->saved);
+    are_copies &= is_copy(*each);
   }
-  if (2 * agreeing.size() > disks.size()) return {};
+  if (2 * agreeing.size() > disks.size() && !are_copies) return {};
   std::erase_if(holders, [&](const FolderState* each) {
     if (each->newest_epoch == 0 || each->newest_epoch >= newest.newest_epoch) return true;
     return each->saved <= saved && (is_copy(*each) || !is_copy(newest));
   });
   return holders;
-}
-
-/// Why the options of `newest` cannot be trusted beyond those `given`, if so.
-std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& folders,
-                     const Options& given) {
-  const Manifest& manifest = newest.manifest.value();
-  if (manifest.run == 0) return {};
-  const std::vector<const FolderState*> holders = holders_of(manifest.run, folders);
-  const auto witnesses = std::ranges::count_if(holders, [&](const FolderState* each) {
-    return each->manifest.value().options.at("duration") == manifest.options.at("duration");
-  });
-  if (witnesses == 1 && !newest.doubt.empty() && !given.contains("duration")) return newest.doubt;
-  Options open = common_options(newest);
-  for (const auto& [name, value] : given) open.erase(name);
-  if (manifest.has_changes()) open.erase("duration");  // Its log tells that.
-  for (const FolderState* other : those_against(newest, holders)) {
-    const std::string difference = disagreement(open, common_options(*other), "in it", "in another");
-    if (difference.empty()) continue;
-    return fmt::format(
-        "the folder that was resumed last may be a backup that was tried: {}; give the value that you want "
-        "for "
-        "each of these options",
-        difference);
-  }
-  return {};
 }
 
 /// The begun run that most folders hold, and of equals the earliest machine's. 0 if there is none.
@@ -144,6 +122,10 @@ Bytes FolderState::encode() const {
   writer.varint(origin.run);
   writer.varint(origin.evicts ? 1 : 0);
   put_standings(writer, origin.standings);
+  writer.array(origin.folder);
+  writer.array(origin.error);
+  writer.varint(origin.lacks_path ? 1 : 0);
+  put_manifest(writer, further);
   return bytes;
 }
 
@@ -156,7 +138,9 @@ FolderState FolderState::decode(ByteView bytes) {
                      reader.get<Digest>(), reader.varint() != 0,
                      Course::get(reader),  get_traces(reader)};
   folder.standings = get_standings(reader);
-  folder.origin = {reader.varint(), reader.varint() != 0, get_standings(reader)};
+  folder.origin = {reader.varint(), reader.varint() != 0, get_standings(reader),
+                   reader.text(),   reader.text(),        reader.varint() != 0};
+  folder.further = get_manifest(reader);
   return folder;
 }
 
@@ -193,6 +177,40 @@ void set_aside_trials(std::vector<FolderState>& folders, std::uint64_t run) {
     if (takes_part(folder)) std::ranges::copy(folder.standings, std::back_inserter(standings));
   }
   if (!find_absence(standings).needs_new_secret) folders = std::move(others);
+}
+
+bool awaits_origins(const std::map<Machine, const MemberState*>& states) {
+  if (std::ranges::any_of(states, [](const auto& entry) { return entry.second->run != 0; })) return false;
+  const std::vector<FolderState> folders = folders_of(states);
+  return std::ranges::any_of(folders, [](const FolderState& each) { return each.origin.lacks_path; }) &&
+         std::ranges::any_of(folders, [](const FolderState& each) { return !each.origin.folder.empty(); });
+}
+
+std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& folders,
+                     const Options& given) {
+  const Manifest& manifest = newest.manifest.value();
+  if (manifest.run == 0) return {};
+  const std::vector<const FolderState*> holders = holders_of(manifest.run, folders);
+  const auto witnesses = std::ranges::count_if(holders, [&](const FolderState* each) {
+    return each->manifest.value().options.at("duration") == manifest.options.at("duration");
+  });
+  if (witnesses == 1 && !newest.doubt.empty() && !given.contains("duration")) return newest.doubt;
+  Options open = common_options(newest);
+  for (const auto& [name, value] : given) open.erase(name);
+  if (manifest.has_changes()) open.erase("duration");  // Its log tells that.
+  std::vector<Options> others;
+  for (const FolderState* other : those_against(newest, holders)) others.push_back(common_options(*other));
+  if (newest.further) others.push_back(common_part(completed(newest.further->options)));
+  for (const Options& other : others) {
+    const std::string difference = disagreement(open, other, "in it", "in another");
+    if (difference.empty()) continue;
+    return fmt::format(
+        "the folder that was resumed last may be a backup that was tried: {}; give the value that you want "
+        "for "
+        "each of these options",
+        difference);
+  }
+  return {};
 }
 
 bool share_one_record(const std::map<Machine, const MemberState*>& states) {

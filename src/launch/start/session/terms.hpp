@@ -19,6 +19,9 @@ struct OriginState {
   std::uint64_t run = 0;  ///< 0 if its run.json is lost.
   bool evicts = false;
   std::vector<Standing> standings = {};  ///< As in FolderState.
+  std::string folder = {};               ///< Where the member has looked.
+  std::string error = {};                ///< Why it could not read that.
+  bool lacks_path = false;               ///< It has no run.json, and looks where another member has.
 };
 
 struct FolderState {
@@ -34,6 +37,7 @@ struct FolderState {
   SecretTraces secret = {};              ///< Of the member's command.
   std::vector<Standing> standings = {};  ///< Its own, and those of the leavers' folders in it.
   OriginState origin = {};
+  std::optional<Manifest> further = {};  ///< See manifest_that_came_further().
 
   Bytes encode() const;
   static FolderState decode(ByteView bytes);
@@ -44,6 +48,11 @@ std::vector<FolderState> folders_of(const std::map<Machine, const MemberState*>&
 /// Lets a copy of a backup that was tried count as an empty folder, if the others can then go on unasked. Its
 /// epoch is later than theirs, since epochs follow the clock, but it has not come as far.
 void set_aside_trials(std::vector<FolderState>& folders, std::uint64_t run);
+/// Whether a member has yet to look at its folder of a branch's origin.
+bool awaits_origins(const std::map<Machine, const MemberState*>& states);
+/// Why the options of `newest`, one of the `folders`, cannot be trusted beyond those `given`, if so.
+std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& folders,
+                     const Options& given);
 bool share_one_record(const std::map<Machine, const MemberState*>& states);
 
 struct RunTerms {

@@ -1,0 +1,91 @@
+"""A backup that was resumed to try it, and then restored, passes neither for the run nor for its options."""
+
+import json
+import shutil
+
+import pytest
+from cluster import Cluster, kill_all
+from lab import ENDLESS
+from test_forgotten_machines import branch
+from test_identity import ends
+from test_replaced_machines import expect_own_options, restore, try_backup_last
+
+QUESTION = "may be a backup that was tried"
+
+
+def back_up(lab, cluster):
+    backup = Cluster(lab, len(cluster.all))
+    backup.folders = [f"backup-{folder}" for folder in cluster.folders]
+    for folder in cluster.folders:
+        shutil.copytree(lab.path / folder, lab.path / f"backup-{folder}")
+    return backup
+
+
+def gather_in_restored_folder(lab, cluster):
+    restore(lab, "run")
+    for folder in cluster.folders[1:]:
+        shutil.move(lab.path / folder, lab.path / "run" / folder)
+
+
+def test_a_killed_trial_does_not_block_a_branch(lab):
+    cluster = Cluster(lab, 3).run_until(50, "--evict-after", 100)
+    backup = back_up(lab, cluster)
+    cluster.resume_until(80)
+    trial = [backup.resume(each, *ENDLESS, "--checkpoint-every", "never") for each in backup.all]
+    for run in trial:
+        run.when(lambda status: status["state"] == "running" and status["done_step"] > 500, "the trial")
+    kill_all(trial)
+    restore(lab, "disk2")
+    assert ends(branch(cluster, "--duration", 90)) == [0] * 3
+    assert lab.report("branch0")["first_step"] == 800
+    lab.check("branch0")
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_gathered_folders_that_have_come_further_make_it_ask_for_the_options(lab, machines):
+    cluster = Cluster(lab, 3).run_until(50)
+    backup = back_up(lab, cluster)
+    cluster.resume_until(80)
+    backup.resume_until(55, "--routing", "routed")
+    backup.resume_until(60)
+    gather_in_restored_folder(lab, cluster)
+    rest = cluster.only(range(machines)).renew_secret()
+    for _ in range(2):  # The first has taken the files in.
+        runs = [rest.resume(each) for each in rest.all]
+        assert ends(runs) == [2] * machines and QUESTION in runs[0].log
+        assert "--duration is 60 in it and 80 in another" in runs[0].log
+    rest.resume_until(90, "--routing", "auto")
+    expect_own_options(lab, rest)
+    assert ends([rest.resume(each) for each in rest.all]) == [0] * machines
+
+
+def test_gathered_folders_that_have_gone_on_since_the_trial_give_their_options(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    backup = back_up(lab, cluster)
+    for duration in (55, 60):
+        backup.resume_until(duration, "--routing", "routed")
+    cluster.resume_until(80)
+    gather_in_restored_folder(lab, cluster)
+    lab.call("resume", "run", "--hosts", "localhost")
+    expect_own_options(lab, cluster.only([0]))
+
+
+def test_two_restored_disks_of_three_make_it_ask_for_the_options(lab):
+    cluster = Cluster(lab, 3)
+    try_backup_last(lab, cluster, 60, every=1000)
+    for folder in cluster.folders[:2]:
+        restore(lab, folder)
+    cluster.renew_secret()
+    runs = [cluster.resume(each) for each in cluster.all]
+    assert ends(runs) == [2] * 3 and QUESTION in runs[0].log
+
+
+def test_a_restored_machine_drops_its_own_options_of_the_trial(lab):
+    cluster = Cluster(lab, 3).run_until(50, "--timeout", 77)
+    backup = back_up(lab, cluster)
+    cluster.resume_until(80)
+    backup.resume_until(60, "--timeout", 66)
+    restore(lab, "disk2")
+    cluster.resume_until(90)
+    for name in ("run.json", "machine-2.json"):
+        assert json.loads((lab.path / "disk2" / name).read_text())["options"]["timeout"] == "77"
