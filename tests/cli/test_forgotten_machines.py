@@ -85,27 +85,38 @@ def crash_run_that_evicts(lab, cluster):
     return saved
 
 
-@pytest.mark.parametrize("early", [0, 2])
-def test_a_branch_that_one_machine_has_set_up_is_resumed_with_the_others(lab, early):
-    cluster = Cluster(lab, 3)
-    saved = crash_run_that_evicts(lab, cluster)
-    duration = lab.soon()
+def resume_branch_set_up_by(cluster, early, *options):
+    """The others never get the `branch` command. One path leads each machine to its own disk."""
+    lab = cluster.lab
     for each, folder in enumerate(cluster.folders):
         (lab.path / f"home{each}").mkdir()
         (lab.path / folder).rename(lab.path / f"home{each}/origin")
     cluster.secret = lab.path / "secret"
 
     def start(machine, *words):
-        at_home = ("env", f"--chdir=home{machine}")
-        return lab.start(*words, *cluster.host_options(machine), through=at_home)
+        return lab.start(*words, *cluster.host_options(machine), through=("env", f"--chdir=home{machine}"))
 
-    origin = "/proc/self/cwd/origin"  # One path leads each machine to its own disk.
-    waiting = start(early, "branch", origin, "--out", "branch", *duration)
+    waiting = start(early, "branch", "/proc/self/cwd/origin", "--out", "branch", *options)
     until((lab.path / f"home{early}/branch/machine-{early}.json").exists)
     kill_all([waiting])
-    assert ends([start(each, "resume", "branch") for each in cluster.all]) == [0] * 3
+    return [start(each, "resume", "branch") for each in cluster.all]
+
+
+@pytest.mark.parametrize("early", [0, 2])
+def test_a_branch_that_one_machine_has_set_up_is_resumed_with_the_others(lab, early):
+    cluster = Cluster(lab, 3)
+    saved = crash_run_that_evicts(lab, cluster)
+    assert ends(resume_branch_set_up_by(cluster, early, *lab.soon())) == [0] * 3
     assert lab.report("home0/branch")["first_step"] == saved
     lab.check("home0/branch")
+
+
+def test_it_is_not_resumed_from_the_step_of_a_backup(lab):
+    cluster = Cluster(lab, 2).run_until(50)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    cluster.resume_until(80)
+    cluster.folders[0] = "backup"
+    assert are_refused(resume_branch_set_up_by(cluster, 0, "--duration", 90), "saved up to step 800;")
 
 
 @needs_gates
@@ -121,7 +132,7 @@ def test_a_failed_read_of_the_origin_does_not_let_an_evicted_machine_branch(lab)
         return first.log
 
     assert REFUSAL in refusal(1000)
-    last = len((lab.path / "fault1000/calls").read_text().splitlines())
+    last = (lab.path / "fault1000/calls").read_text().splitlines().count("open record")
     assert "no other machine can tell" in refusal(last)
 
 

@@ -464,10 +464,16 @@ def test_one_that_has_lost_its_folder_after_broken_starts_dismisses_no_rebooted_
             kill_all(runs)
     reboot(lab, cluster, [0])
     shutil.rmtree(lab.path / "disk1")
-    first, _ = (cluster.resume(each, "--duration", 70) for each in cluster.all)
+    first, second = (cluster.resume(each, "--duration", 70) for each in cluster.all)
     status = first.end()
-    demand("have gone on without this one" not in first.log, first.log)
-    assert status == 0
+    is_dismissed = "have gone on without this one" in first.log
+    assert status == (3 if is_dismissed else 0)
+    if is_dismissed:
+        kill_all([second])
+        reboot(lab, cluster, [1])
+        cluster.renew_secret().resume_until(70)
+    assert lab.report()["first_step"] == 500
+    demand(not is_dismissed, first.log)
 
 
 @needs_gates

@@ -222,6 +222,12 @@ TEST(NewSecret, IsDemandedForAnOldImageOfTheSameEpoch) {
 TEST(NewSecret, IsNotDemandedForOneDiskOfThreeFromABackupThatWasTried) {
   std::string failure;
   Scene::play(3, 1, [&](Scene& scene) {
+    const auto launch_as_of = [&](Duration time) {
+      for (const Machine machine : {0, 1, 2}) {
+        scene[machine].launchers[machine] = launcher_number(time);
+        scene.restart(scene[machine], 0);
+      }
+    };
     restart_with(scene, 1);
     scene.advance();
     switch_all_off(scene);
@@ -230,12 +236,10 @@ TEST(NewSecret, IsNotDemandedForOneDiskOfThreeFromABackupThatWasTried) {
       originals.push_back(scene[machine].volume->clone());
       scene[machine].volume->identity = 1;
     }
-    // The trial saves nothing, and begins more epochs than the run will.
+    // The trial saves nothing. Its launchers' numbers give it a later epoch than the run will have.
     scene.on_stage = [](Process& process, Stage) { process.pauses += process.started_in != 0 ? 1 : 0; };
-    for (int starts = 0; starts < 3; ++starts) {
-      restart_with(scene, 1);
-      scene.await_start(scene[2]);
-    }
+    launch_as_of(24h);
+    scene.await_start(scene[2]);
     scene.on_stage = [](Process&, Stage) {};
     switch_all_off(scene);
     const Volume tried = scene[2].volume->clone();
@@ -245,9 +249,9 @@ TEST(NewSecret, IsNotDemandedForOneDiskOfThreeFromABackupThatWasTried) {
     switch_all_off(scene);
     *scene[2].volume = tried;
     scene[2].volume->identity = 2;
-    restart_with(scene, 1);
+    launch_as_of(48h);
     scene.wait(peer_timeout * 3 / 4);
-    failure += scene[0].leader().failure;
+    failure = scene[0].leader().failure;
   });
   SKIP_AS_OPEN_BUG(1056, failure, HasSubstr("kept only 0 of its 3 disks"));
 }

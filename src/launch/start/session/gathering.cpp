@@ -147,7 +147,7 @@ std::string Gathering::refusal_to_begin(const Manifest& branch, const Path& orig
   std::string error;
   for (const FolderState& folder : folders_) {
     if (folder.origin.run != 0 && folder.origin.run != branch.origins_run) continue;
-    origins.push_back({.manifest = {}, .standings = folder.origin.standings});
+    origins.push_back({.manifest = {}, .standings = folder.origin.standings, .origin = folder.origin});
     evicts |= folder.origin.evicts;
     if (error.empty()) error = folder.origin.error;
   }
@@ -164,14 +164,19 @@ std::string Gathering::refusal_to_begin(const Manifest& branch, const Path& orig
   }
   if (const std::string loss = unaccepted_loss(find_absence(standings), evicts, origin); !loss.empty())
     return fmt::format("step {} may not be the origin's last: {}", first, loss);
-  // The missing folders may have come only after the step was chosen.
-  const auto later = std::ranges::max_element(standings, {}, &Standing::saved);
-  if (!evicts || later == standings.end() || later->saved <= first || accepts_lost_steps()) return {};
+  // The missing folders may have come only after the step was chosen. A member that never had the branch
+  // command has had no say in that.
+  Step saved = 0;
+  for (const FolderState& each : origins) {
+    if (!evicts && !each.origin.lacks_path) continue;
+    for (const Standing& standing : each.standings) saved = std::max(saved, standing.saved);
+  }
+  if (saved <= first || accepts_lost_steps()) return {};
   return fmt::format(
       "this branch was set up to begin at step {}, but its origin is saved up to step {}; remove the "
       "branch's "
       "folder on each machine, and give the branch command again",
-      first, later->saved);
+      first, saved);
 }
 
 bool Gathering::accepts_lost_steps() const {

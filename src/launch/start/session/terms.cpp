@@ -182,7 +182,9 @@ void set_aside_trials(std::vector<FolderState>& folders, std::uint64_t run) {
 bool awaits_origins(const std::map<Machine, const MemberState*>& states) {
   if (std::ranges::any_of(states, [](const auto& entry) { return entry.second->run != 0; })) return false;
   const std::vector<FolderState> folders = folders_of(states);
-  return std::ranges::any_of(folders, [](const FolderState& each) { return each.origin.lacks_path; }) &&
+  return std::ranges::any_of(
+             folders,
+             [](const FolderState& each) { return each.origin.lacks_path && each.origin.folder.empty(); }) &&
          std::ranges::any_of(folders, [](const FolderState& each) { return !each.origin.folder.empty(); });
 }
 

@@ -19,7 +19,7 @@ struct OriginState {
   std::uint64_t run = 0;  ///< 0 if its run.json is lost.
   bool evicts = false;
   std::vector<Standing> standings = {};  ///< As in FolderState.
-  std::string folder = {};               ///< Where the member has looked.
+  std::string folder = {};               ///< Where the member has looked, once it has.
   std::string error = {};                ///< Why it could not read that.
   bool lacks_path = false;               ///< It has no run.json, and looks where another member has.
 };
