@@ -123,6 +123,8 @@ def test_it_is_not_resumed_from_the_step_of_a_backup(lab):
 def test_a_failed_read_of_the_origin_does_not_let_an_evicted_machine_branch(lab):
     pair = evict_two_of_five(lab).only([0, 1])
     branches = branches_of(pair)
+    # So that the first disk has all the state.
+    shutil.copytree(lab.path / "disk1/checkpoints", lab.path / "run/checkpoints", dirs_exist_ok=True)
     words = ("--duration", 20, "--processes", 2)
 
     def refusal(nth):

@@ -463,6 +463,7 @@ def test_one_that_has_lost_its_folder_after_broken_starts_dismisses_no_rebooted_
             until(lambda marks=marks: {*lab.path.glob("disk1/record/*.running")} - marks, "the other mark")
             kill_all(runs)
     reboot(lab, cluster, [0])
+    memory = [*notes_of(lab, cluster, 1)]
     shutil.rmtree(lab.path / "disk1")
     first, second = (cluster.resume(each, "--duration", 70) for each in cluster.all)
     status = first.end()
@@ -470,7 +471,8 @@ def test_one_that_has_lost_its_folder_after_broken_starts_dismisses_no_rebooted_
     assert status == (3 if is_dismissed else 0)
     if is_dismissed:
         kill_all([second])
-        reboot(lab, cluster, [1])
+        for note in memory:
+            note.unlink()
         cluster.renew_secret().resume_until(70)
     assert lab.report()["first_step"] == 500
     demand(not is_dismissed, first.log)
