@@ -2,11 +2,13 @@
 
 import signal
 
+import pytest
 from cluster import Cluster, signal_all
 from gates import needs_gates
 from lab import ENDLESS, MOCKS, MODEL
 
-BEHIND = f"{MOCKS / 'libclock.so'} {MOCKS / 'libother_boot.so'}"
+SET_BACK = str(MOCKS / "libclock.so")
+BEHIND = f"{SET_BACK} {MOCKS / 'libother_boot.so'}"
 
 
 @needs_gates
@@ -32,9 +34,10 @@ def test_status_names_a_paused_rank_whose_clock_is_behind(lab, monkeypatch):
 
 
 @needs_gates
-def test_status_tells_a_paused_rank_from_a_healthy_one_if_their_clock_is_ahead(lab, monkeypatch):
+@pytest.mark.parametrize("clock", [BEHIND, SET_BACK], ids=["other machine", "set back"])
+def test_status_tells_a_paused_rank_from_a_healthy_one_if_their_clock_is_ahead(lab, monkeypatch, clock):
     run = lab.start("run", MODEL, "--out", "run", *ENDLESS, "--threads", 1, "--checkpoint-every", 30)
-    monkeypatch.setenv("LD_PRELOAD", BEHIND)  # for the reader
+    monkeypatch.setenv("LD_PRELOAD", clock)  # for the reader
     run.when(lambda status: status["state"] == "running" and status["last_saved_step"] > 0, "a save")
     signal_all(run, signal.SIGSTOP)
     assert any(run.status()["waiting_for"] == [0] for _ in range(3))

@@ -5,6 +5,7 @@ import json
 import pytest
 from cluster import Cluster
 from lab import SANITIZED
+from test_tasks import mpirun, needs_mpi
 
 pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
 
@@ -252,3 +253,28 @@ def test_stimuli_of_distant_neurons_are_not_planned_for_all_between(lab):
     write_model(lab, 3, 100_000, 'model = "iaf_psc_exp"', more=stimuli)
     plan, taken = plan_and_run(lab, "run", "--processes", 1, "--threads", 1)
     assert 0.75 < plan["memory_bytes"]["peak_rss"] / taken["peak_rss"] < 2
+
+
+def write_sheet(lab, slope):
+    """Returns the bytes of its parameters, if `slope` gives each neuron its own."""
+    bases = {"I_e": 0, "V_m": -70, "V_th": -55, "V_reset": -70, "E_L": -70}
+    params = ", ".join(f'{name} = "{base}{slope}"' for name, base in bases.items())
+    sheet = f"positions = {{ shape = [1000, 1000] }}\nparams = {{ {params} }}"
+    write_model(lab, 0.2, 1_000_000, 'model = "iaf_psc_exp"', more=sheet)
+    return len(bases) * 8 * 1_000_000
+
+
+@needs_mpi
+def test_a_jobs_rank_holds_the_models_arrays_once(lab):
+    peaks = {}
+    for folder, slope in ("drawn", " + uniform(0, 1)"), ("listed", " + x"):
+        arrays = write_sheet(lab, slope)
+        assert mpirun(lab, 2, "run", "model.toml", "--out", folder, "--threads", 1).end() == 0
+        peaks[folder] = lab.report(folder)["memory_bytes"]["peak_rss"]
+    assert peaks["listed"] - peaks["drawn"] < 1.25 * arrays
+
+
+def test_the_plan_counts_parameters_that_go_by_position(lab):
+    write_sheet(lab, " + x")
+    plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
+    assert taken["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.25)

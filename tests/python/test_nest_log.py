@@ -185,3 +185,16 @@ def test_damaged_edges_are_no_reason_to_refuse_new_weights(tmp_path, harmed):
             wait_until(lambda: spikemux.Run(runs[1]).status().last_saved_step == 800)
             damage_model(runs[harmed])
         assert machines.ends() == [alone(text, tmp_path), SERVED]
+
+
+@pytest.mark.parametrize("files", ["changes.log*", "*"], ids=["log", "all"])
+def test_a_script_starts_anew_if_its_machine_loses_the_changes_since_the_last_save(tmp_path, files):
+    with Machines(tmp_path, SCRIPT, 2, "--out", "kept", "--checkpoint-every", "40") as machines:
+        first, second = (own / "kept/run-1" for own in machines.folders)
+        with machines.resting():
+            wait_until(lambda: spikemux.Run(second).status().last_saved_step == 800)
+            rank = spikemux.Run(first).status().pids[0]
+            for file in first.glob(f"model/{files}"):
+                file.unlink()
+            os.kill(rank, signal.SIGKILL)
+        assert machines.ends() == [alone(SCRIPT, tmp_path), SERVED]

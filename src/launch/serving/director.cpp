@@ -59,7 +59,7 @@ Order Director::next(bool stops) {
     if (!waiting_) waiting_ = part();
     if (!waiting_) release();
     if (waiting_ && waiting_->number > file_.end().entries) {
-      throw InputError(
+      throw Fault(  // The script still has them, so it may start anew.
           "changes.log and its spare were both damaged while the run went on, so some of the script's "
           "changes are not known; run the script again");
     }

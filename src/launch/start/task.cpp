@@ -261,8 +261,8 @@ class StartedRank {
   }
 
   Outcome simulate() try {
-    Job job = session_->job();
-    job.witness = std::make_shared<RanksMemory>();
+    session_->set_witness(std::make_shared<RanksMemory>());
+    const Job& job = session_->job();
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
     return run_rank(job, {*transport_, session_->status(), notes_, cores, 0, task_.rank == 0, end_now(),

@@ -18,14 +18,15 @@ namespace {
 using namespace std::chrono_literals;
 
 struct ObservedStatus : ProcessStatus {
-  bool is_absent = false;  ///< The process is dead or paused, and has not ended.
+  bool is_absent = false;        ///< The process is dead or paused, and has not ended.
+  bool has_other_clock = false;  ///< It is on another machine, or this one's clock may have been set back.
 };
 using Statuses = std::vector<ObservedStatus>;
 
 /// A rank writes ten times a second. Another machine's writes arrive later, and by another clock.
 bool is_paused(const ProcessStatus& rank, Digest boot, Duration now) {
-  const Duration silence = now - rank.written;
-  if (rank.boot != boot) return std::chrono::abs(silence) > 15s;
+  const Duration silence = std::chrono::abs(now - rank.written);
+  if (rank.boot != boot) return silence > 15s;
   return silence > 2s || (silence > 250ms && is_stopped(rank.pid));
 }
 
@@ -35,17 +36,18 @@ Statuses look_at_processes(const Path& folder) {
   Statuses statuses;
   for (ProcessStatus& status : read_process_statuses(folder)) {
     const bool is_absent = !has_ended(status.state) && (!status.alive || is_paused(status, boot, now));
-    statuses.push_back({std::move(status), is_absent});
+    const bool has_other_clock = status.boot != boot || status.written > now;
+    statuses.push_back({std::move(status), is_absent, has_other_clock});
   }
   return statuses;
 }
 
-/// Another machine's clock may be behind or ahead, so a process there is paused only if it also writes
+/// Another clock may be behind or ahead, so a process that wrote by one is paused only if it also writes
 /// nothing while the reader watches.
 Statuses observe_processes(const Path& folder) {
   if (!make_system_disk()->is_folder(folder)) return {};
-  const auto is_in_doubt = [boot = this_boot()](const ObservedStatus& status) {
-    return status.role == Role::rank && status.is_absent && status.alive && status.boot != boot;
+  const auto is_in_doubt = [](const ObservedStatus& status) {
+    return status.role == Role::rank && status.is_absent && status.alive && status.has_other_clock;
   };
   const Statuses first = look_at_processes(folder);
   const auto is_unchanged = [&](const ObservedStatus& status) {

@@ -26,6 +26,8 @@ class Session {
   std::optional<Ending> agree(const std::function<std::shared_ptr<Transport>()>& connect = {});
 
   const Job& job() const { return job_; }
+  /// In place, since a copy of the job would hold the model's arrays again.
+  void set_witness(std::shared_ptr<SaveWitness> witness) { job_.witness = std::move(witness); }
   /// This member's state after agree().
   const MemberState& state() const { return state_; }
   /// Whether the others had settled the job before this member came with a folder that may be new, old or
