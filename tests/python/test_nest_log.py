@@ -72,7 +72,7 @@ def test_a_rank_that_restarts_on_a_damaged_log_forgets_no_change(tmp_path, files
         nest.Simulate(100)
         assert recorder.n_events == expected
     else:
-        with pytest.raises(spikemux.SpikemuxError, match="both damaged"):
+        with pytest.raises(spikemux.RunStopped, match="both damaged"):
             nest.Simulate(100)
 
 
