@@ -16,8 +16,8 @@
 
 **The rest.** Up to 0.8.1, that case still stopped on a single disk whose quota the system does not tell. To go on, the run would have had to rest on an anchor without a copy.
 Now the first whole checkpoint is saved only while [the room of two more is held](../refused-writes.md#holding-the-room-to-go-on), so the refusal comes before anything rests on it.
-That writes two more checkpoints' worth, once in a run: a first save of 120 MB took 0.86 s in place of 0.47 s, on a busy machine. A run under such a quota simulates the steps before its first save twice. A folder in which 0.8.1 has stopped so still needs more room.
-The tests mock the quota. None has run on a real one.
+That writes two more checkpoints' worth, once in a run: a first save of 120 MB took 0.86 s in place of 0.47 s, on a busy machine. A run under such a quota simulates the steps before its first save twice. A folder whose whole checkpoints 0.8.1 has saved under such a quota still needs more room to go on.
+The tests mock the quota. A real one showed [bug 1061](1061-a-quota-refuses-a-rename.md).
 
 **Tests.** `test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for`, `test_a_run_begins_no_slices_that_its_quota_could_not_complete`,
 `test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint` and `test_no_whole_checkpoint_is_saved_if_a_quota_has_no_room_to_go_on_from_it`.

@@ -85,6 +85,12 @@ def test_no_whole_checkpoint_is_saved_if_a_quota_has_no_room_to_go_on_from_it(la
     assert "going back to the last save" in save_one_by_one(lab, "", 3)
 
 
+def test_a_run_goes_on_if_its_quota_refuses_only_the_names_of_slices(lab, monkeypatch):
+    set_quota(lab, monkeypatch, 10, "no")
+    (lab.path / "unnamed").symlink_to("/slices/")
+    assert "make room in your quota" in run_layers(lab, "8checkpoints", "--duration", 45).stderr
+
+
 def test_a_run_goes_on_when_its_record_takes_the_room_of_the_third_whole_checkpoint(lab, monkeypatch):
     set_quota(lab, monkeypatch, 3 * 1.25 + 0.1, "no")
     voltages = '[[recorder]]\nname = "V"\nmodel = "multimeter"\ntarget = "E"\n'

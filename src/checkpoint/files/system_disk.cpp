@@ -28,6 +28,7 @@ std::string describe(const char* operation, const Path& path, int error) {
 }
 
 [[noreturn]] void fail_on_stored(const char* operation, const Path& path, int error = errno) {
+  if (error == EDQUOT) fail(operation, path, error);  // a new name takes room too
   if (shows_broken_file(error)) throw BrokenFile(describe(operation, path, error));
   throw ReadFailure(operation, path, error);
 }

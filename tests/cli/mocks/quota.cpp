@@ -2,6 +2,7 @@
 //
 //   FOLDER.quota   the bytes that the files in that folder may have
 //   told           the limit as which the system tells of it, if it does: user-hard, group-soft and so on
+//   unnamed        a part of the paths to which it refuses to rename a file
 //
 // A call of fallocate() leaves the link `reserved` there.
 #include <fcntl.h>
@@ -10,6 +11,7 @@
 
 #include <cerrno>
 #include <cstdarg>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 
@@ -83,6 +85,12 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
   const Quota quota = growth > 0 ? quota_of(fd) : Quota();
   if (quota.limit > 0 && quota.used + growth > quota.limit) return fail_with(EDQUOT);
   return systems<ssize_t(int, const void*, size_t, off_t)>("pwrite")(fd, buf, n, offset);
+}
+
+extern "C" int rename(const char* from, const char* to) noexcept {
+  const std::string part = target_of(root() + "unnamed");
+  if (!part.empty() && std::string(to).find(part) != std::string::npos) return fail_with(EDQUOT);
+  return systems<int(const char*, const char*)>("rename")(from, to);
 }
 
 extern "C" int fallocate(int fd, int mode, off_t offset, off_t len) {
