@@ -54,7 +54,8 @@ MarkedEpoch marked_epoch(Epoch epoch, std::span<const Standing> folders) {
   // A machine's memory stands in for its lost mark. One whose folder is back may have been restored on
   // purpose.
   for (const Standing& folder : folders) {
-    if (folder.epoch == 0 && marked.meeting != nullptr && folder.of_machine.meeting == marked.meeting->id)
+    if (folder.epoch == 0 && marked.meeting != nullptr &&
+        std::ranges::count(folder.of_machine.before_save, marked.meeting->id) > 0)
       marked.saved = std::max(marked.saved, folder.of_machine.saved);
   }
   return marked;
@@ -163,6 +164,7 @@ void Standing::put(ByteWriter& writer) const {
   put_machines(writer, places);
   put_machines(writer, evicted);
   put_traces(writer, secret);
+  writer.array(of_machine.before_save);
   writer.varint(tried.size());
   for (const MachineSet& each : tried) put_machines(writer, each);
   writer.varint(meetings.size());
@@ -179,6 +181,7 @@ Standing Standing::get(ByteReader& reader) {
   standing.places = get_machines(reader, standing.listed);
   standing.evicted = get_machines(reader, standing.listed);
   standing.secret = get_traces(reader);
+  standing.of_machine.before_save = reader.array<std::uint64_t>();
   for (std::uint64_t left = reader.varint(); left > 0; --left)
     standing.tried.insert(get_machines(reader, standing.listed));
   standing.meetings.resize(reader.count());
@@ -227,7 +230,8 @@ Absence find_absence(std::span<const Standing> folders) {
   };
   const Epoch missed = std::ranges::max_element(folders, {}, &Standing::missed)->missed;
   // A run on one disk needs no secret yet: it cannot take in another without a new one.
-  return {.listed = newest.listed,
+  return {.meeting = marked.meeting != nullptr ? marked.meeting->id : 0,
+          .listed = newest.listed,
           .machines = without(away, newest.evicted),
           .disks = disks,
           .staying = staying.size(),

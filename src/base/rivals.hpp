@@ -34,7 +34,8 @@ struct Meeting {
 struct Recollection {
   std::uint64_t meeting = 0;  ///< 0 if it remembers none.
   Machine disk = 0;
-  Step saved = 0;  ///< Every disk of that meeting has stored this step.
+  Step saved = 0;                               ///< The last step that it has seen every disk store.
+  std::vector<std::uint64_t> before_save = {};  ///< The meetings that it had joined by then, in that folder.
 };
 
 /// What a folder knows of the last generation that it was in.
@@ -72,6 +73,7 @@ SecretTraces get_traces(ByteReader& reader);
 
 /// What the folders that are here lack of the last generation that any of them was in.
 struct Absence {
+  std::uint64_t meeting = 0;  ///< That of the newest mark. 0 if no folder has noted it.
   Machine listed = 0;
   MachineSet machines = {};       ///< In a list of that length.
   std::size_t disks = 0;          ///< Of that generation.

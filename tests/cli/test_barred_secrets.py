@@ -17,14 +17,14 @@ def with_successors(old, stays):
     return new
 
 
-def expect_refusal(run):
+def expect_refusal(run, words):
     until(lambda: run.process.poll() is not None or "going on from" in run.log, "an outcome")
-    assert run.process.poll() == 2 and REFUSAL in run.log
+    assert run.process.poll() == 2 and words in run.log
 
 
 @pytest.mark.parametrize(
     ("machines", "stays", "fate"),
-    [(2, 0, "put back"), (2, 1, "put back"), (3, 0, "lost"), (3, 1, "put back")],
+    [(2, 0, "put back"), (2, 1, "put back"), (3, 0, "lost"), (3, 1, "put back"), (3, 0, "lost, moved")],
 )
 def test_replaced_machines_take_no_step_back(lab, machines, stays, fate):
     old = Cluster(lab, machines)
@@ -34,8 +34,11 @@ def test_replaced_machines_take_no_step_back(lab, machines, stays, fate):
     new = with_successors(old, stays)
     new.resume_until(70)
     put_back(lab, "run") if fate == "put back" else shutil.rmtree(lab.path / "run")
+    if "moved" in fate:
+        old.folders[stays] = "elsewhere"
     runs = [old.resume(each, "--duration", 90) for each in old.all]
-    expect_refusal(runs[stays])
+    # Under the same path, its last save already shows that the others are behind.
+    expect_refusal(runs[stays], "needs a new secret" if fate == "lost" else REFUSAL)
     kill_all(runs)
     (new if machines > 2 else new.renew_secret()).resume_until(90)
     assert lab.report()["first_step"] == 700
@@ -48,6 +51,24 @@ def test_a_backup_that_was_tried_with_a_new_secret_bars_none_of_the_run(lab):
     trial.folders[0] = "backup"
     trial.resume_until(60)
     cluster.resume_until(70)
+
+
+@pytest.mark.parametrize("begins_with_old_secret", [False, True])
+def test_nor_does_one_that_was_tried_where_a_spare_later_joins(lab, begins_with_old_secret):
+    cluster = Cluster(lab, 3).run_until(50)
+    trial = cluster.only(cluster.all)
+    trial.folders = [f"spare{each}" for each in cluster.all]
+    for folder, copy in zip(cluster.folders, trial.folders, strict=True):
+        shutil.copytree(lab.path / folder, lab.path / copy)
+    if begins_with_old_secret:
+        trial.resume_until(60)
+    trial.folders[:2] = "other0", "other1"
+    shutil.copytree(lab.path / "spare0", lab.path / "other0")
+    trial.renew_secret().resume_until(80)
+    shutil.rmtree(lab.path / "spare2")
+    cluster.folders[2] = "spare2"
+    cluster.resume_until(70)
+    assert lab.report()["first_step"] == 500
 
 
 def test_a_start_that_was_refused_bars_no_secret(lab):

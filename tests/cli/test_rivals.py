@@ -1,6 +1,7 @@
 """Machines that may have been evicted go on without the others only at the user's word."""
 
 import contextlib
+import copy
 import functools
 import shutil
 import signal
@@ -214,7 +215,7 @@ def test_nor_do_two_backups_that_lack_their_machine_files(lab):
     expect_refusal(cluster)
 
 
-def restore_images_of_a_majority(lab, machines=3):
+def restore_images_of_a_majority(lab, machines=3, resumed_with=None):
     """Their folders keep their inodes, and lack saved steps of their epoch. The others still wait."""
     cluster, rest = Cluster(lab, machines), machines // 2
     runs = cluster.start_endless(machines, "--evict-after", 100, "--shares", "equal")
@@ -222,6 +223,15 @@ def restore_images_of_a_majority(lab, machines=3):
     parts = [lab.path / each / part for each in cluster.folders[rest:] for part in ("checkpoints", "record")]
     # Only the marks are kept, since a pause for copying the rest could begin another epoch.
     marks = until(functools.partial(keep_marks, parts[1::2]), "marks of one save")
+    kept_files = {}
+    if resumed_with:
+        files = [lab.path / cluster.folders[each] / f"machine-{each}.json" for each in cluster.all[rest:]]
+        files += [file.with_name("run.json") for file in files]
+        kept_files = {file: file.read_bytes() for file in files}
+        cluster.stop(runs)
+        later = resumed_with(cluster.only(cluster.all))
+        runs = [later.resume(machine) for machine in later.all]
+        first, others = runs[0], runs[rest:]
     for _ in range(3):  # Its status may be a save behind their marks.
         first.when_saved_again()
     kill_all(others)
@@ -231,6 +241,8 @@ def restore_images_of_a_majority(lab, machines=3):
             shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
     for mark, kept in marks.items():
         kept.rename(mark)
+    for file, content in kept_files.items():
+        file.write_bytes(content)
     return cluster, first
 
 
@@ -272,8 +284,11 @@ def goes_on(run):
     return not run.process.poll()
 
 
-def test_nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted(lab):
-    cluster, first = restore_images_of_a_majority(lab)
+@pytest.mark.parametrize(
+    "resumed_with", [None, copy.copy, Cluster.renew_secret], ids=["one start", "resumed", "unasked secret"]
+)
+def test_nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted(lab, resumed_with):
+    cluster, first = restore_images_of_a_majority(lab, resumed_with=resumed_with)
     kill_all([first])
     shutil.rmtree(lab.path / "run")
     runs = [cluster.resume(machine) for machine in cluster.all]
@@ -285,6 +300,15 @@ def test_nor_do_they_once_the_third_disk_is_lost(lab):
     cluster, first = restore_images_of_a_majority(lab)
     kill_all([first])
     reboot(lab, cluster, [0])
+    cluster.folders[0] = "empty"
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    demand(not goes_on(runs[0]), runs[0].log)
+
+
+@open_bug(780, "a machine remembers its last save only under its folder's path")
+def test_nor_do_they_if_its_machine_goes_on_under_another_path(lab):
+    cluster, first = restore_images_of_a_majority(lab)
+    kill_all([first])
     cluster.folders[0] = "empty"
     runs = [cluster.resume(machine) for machine in cluster.all]
     demand(not goes_on(runs[0]), runs[0].log)

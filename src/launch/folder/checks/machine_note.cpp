@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "base/descriptor.hpp"
@@ -17,7 +18,9 @@ namespace {
 
 constexpr const char* shared_memory = "/dev/shm";
 constexpr std::string_view prefix = "spikemux-vote-";
-/// Each takes a page of memory, and nothing tells that a run will never be resumed.
+constexpr std::string_view sign_of_bar = "barred-";
+/// Each takes a page of memory, and nothing tells that a run will never be resumed. Bars are counted apart,
+/// since they are rare and never written again.
 constexpr std::size_t most_notes = 4096;
 constexpr mode_t foreign_writes = S_IWGRP | S_IWOTH;
 
@@ -36,10 +39,12 @@ struct NotedMeeting {
   std::uint64_t run = 0;
 };
 
+/// The ids of the last meetings that the machine has joined in one folder, newest first. The rest are 0.
+using Past = std::array<std::uint64_t, 64>;
+
 struct NotedSave {
-  std::uint64_t run = 0;
-  Epoch epoch = 0;
   std::uint64_t step = 0;
+  Past past = {};
 };
 
 /// The start of all users' names for a note.
@@ -62,9 +67,18 @@ Digest digest_of_path(const Path& folder, Digest seed) {
   return checksum(text_bytes((absolute(folder) / "").lexically_normal().native()), seed);
 }
 
-std::string name_of_bar(std::uint64_t run, const Path& folder, Digest trace) {
-  return fmt::format("{}barred-{:016x}-", name_for(run), digest_of_path(folder, trace));
+/// A snapshot that is mounted beside its original has the same identity, but another device.
+Digest digest_of_place(const Path& folder, Digest identity) {
+  struct stat status {};
+  stat(folder.c_str(), &status);
+  return checksum(bytes_of(status.st_dev), identity);
 }
+
+std::string bars_of(std::uint64_t run, Digest trace) {
+  return fmt::format("{}{}{:016x}-", name_for(run), sign_of_bar, checksum(bytes_of(trace), run));
+}
+
+bool is_bar(const Path& note) { return note.filename().native().find(sign_of_bar) != std::string::npos; }
 
 Path own_file(const std::string& name) { return fmt::format("{}/{}{}", shared_memory, name, geteuid()); }
 
@@ -78,8 +92,9 @@ std::vector<Path> notes_named(std::string_view start) try {
   return {};
 }
 
-void remove_oldest_notes() {
-  const std::vector<Path> notes = notes_named(prefix);
+void make_room_for(const Path& new_note) {
+  std::vector<Path> notes = notes_named(prefix);
+  std::erase_if(notes, [&](const Path& note) { return is_bar(note) != is_bar(new_note); });
   if (notes.size() <= most_notes) return;
   std::multimap<std::filesystem::file_time_type, Path> by_time;
   std::error_code ignored;
@@ -98,19 +113,26 @@ Descriptor open_private(const Path& file, int flags) {
   return is_private ? std::move(opened) : Descriptor();
 }
 
-template <class Noted = Content>
-std::optional<Noted> read_note(const std::string& name) {
+template <class Noted>
+std::optional<Noted> read_file(const Path& path) {
   Noted noted;
-  const Descriptor file = open_private(own_file(name), O_RDONLY);
+  const Descriptor file = open_private(path, O_RDONLY);
   return pread(file.get(), &noted, sizeof noted, 0) == sizeof noted ? std::optional(noted) : std::nullopt;
 }
+
+template <class Noted = Content>
+std::optional<Noted> read_note(const std::string& name) {
+  return read_file<Noted>(own_file(name));
+}
+
+Past past_in(Digest place) { return read_note<Past>(name_for(place)).value_or(Past()); }
 
 void write_note(const std::string& name, std::size_t offset, ByteView bytes) {
   const Path path = own_file(name);
   Descriptor file = open_private(path, O_WRONLY);
   if (!file) {
     unlink(path.c_str());
-    remove_oldest_notes();
+    make_room_for(path);
     file = open_private(path, O_WRONLY | O_CREAT);
   }
   if (pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) != std::ssize(bytes))
@@ -154,6 +176,7 @@ MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint
       index_(host_options.index.value_or(0)),
       has_list_(!host_options.hosts.empty()),
       identity_(identity_of(folder_, run)),
+      place_(digest_of_place(folder_, identity_)),
       name_of_votes_(name_for(mix(identity_) + index_)),
       name_of_meeting_(name_for(digest_of_path(folder_, index_))) {
   const std::string& list = host_options.hosts;
@@ -191,11 +214,25 @@ void MachineNote::write_meeting(const Meeting& meeting) const {
   const NotedMeeting noted{meeting.id, meeting.epoch, meeting.disk, identity_, run_};
   remove_tokens(run_, meeting.id);
   write_note(name_of_meeting_, 0, bytes_of(noted));
-  if (has_list_) write_note(token_of(noted, index_), 0, bytes_of(noted.id));
+  if (!has_list_) return;
+  write_note(token_of(noted, index_), 0, bytes_of(noted.id));
+  Past past = past_in(place_);
+  if (past.front() == meeting.id) return;  // Another machine on this host shares the folder.
+  std::shift_right(past.begin(), past.end(), 1);
+  past.front() = meeting.id;
+  write_note(name_for(place_), 0, bytes_of(past));
 }
 
-void MachineNote::write_save(Epoch epoch, Step step) const {
-  write_note(name_of_meeting_ + "saved-", 0, bytes_of(NotedSave{run_, epoch, step}));
+void MachineNote::write_save(Step step) const {
+  write_note(name_of_meeting_ + "saved-", 0, bytes_of(NotedSave{step, past_in(place_)}));
+}
+
+Recollection MachineNote::recollect() const {
+  Recollection found = recall_meeting();
+  const NotedSave save = read_note<NotedSave>(name_of_meeting_ + "saved-").value_or(NotedSave());
+  found.saved = static_cast<Step>(save.step);
+  found.before_save.assign(save.past.begin(), std::ranges::find(save.past, 0));
+  return found;
 }
 
 Recollection MachineNote::recall_meeting() const {
@@ -206,18 +243,24 @@ Recollection MachineNote::recall_meeting() const {
   const std::optional<Content> since = read_note(name_for(meeting->folder));
   // An orderly end counts as one more epoch begun.
   if (!since || since->in_folder > meeting->epoch || since->begun > meeting->epoch + 1) return {};
-  const auto save = read_note<NotedSave>(name_of_meeting_ + "saved-");
-  const bool has_saved = save && save->run == meeting->run && save->epoch == meeting->epoch;
-  return {meeting->id, static_cast<Machine>(meeting->disk), has_saved ? static_cast<Step>(save->step) : 0};
+  return {meeting->id, static_cast<Machine>(meeting->disk)};
 }
 
 void MachineNote::bar(const SecretTraces& secrets) const {
-  for (const Digest trace : secrets) write_note(name_of_bar(run_, folder_, trace), 0, bytes_of(trace));
+  for (const Digest trace : secrets) {
+    const std::string name = fmt::format("{}{:016x}-", bars_of(run_, trace), place_);
+    // The first one has the meetings that replaced machines know.
+    if (!read_note<Past>(name)) write_note(name, 0, bytes_of(past_in(place_)));
+  }
 }
 
-bool MachineNote::has_barred(const SecretTraces& secret) const {
-  return std::ranges::any_of(
-      secret, [&](Digest trace) { return read_note<Digest>(name_of_bar(run_, folder_, trace)) == trace; });
+bool MachineNote::has_barred(const SecretTraces& secret, std::uint64_t meeting) const {
+  const auto follows_meeting = [&](const Path& bar) {
+    return std::ranges::count(read_file<Past>(bar).value_or(Past()), meeting) > 0;
+  };
+  return meeting != 0 && std::ranges::any_of(secret, [&](Digest trace) {
+           return std::ranges::any_of(notes_named(bars_of(run_, trace)), follows_meeting);
+         });
 }
 
 Bytes MachineNote::read_votes() const {

@@ -32,15 +32,14 @@ class MachineNote {
   /// meeting, but after all folders have noted it, so that they can stand in for machines that have not yet.
   void write_meeting(const Meeting& meeting) const;
   /// Likewise, for SaveWitness.
-  void write_save(Epoch epoch, Step step) const;
-  /// Empty if the folder of that time, or the run on this machine, has since gone on in any other way.
-  Recollection recall_meeting() const;
+  void write_save(Step step) const;
+  Recollection recollect() const;
 
   /// Further notes, of Manifest::barred_secrets. A folder that is lost or put back forgets those.
   void bar(const SecretTraces& secrets) const;
-  /// Whether the run has barred `secret` under this folder's path. A backup that is tried elsewhere bars
-  /// none.
-  bool has_barred(const SecretTraces& secret) const;
+  /// Whether a folder in which this machine joined that meeting has barred `secret` since. Paths do not
+  /// matter, and a backup that was tried bars nothing for the run itself, whose meetings it has not joined.
+  bool has_barred(const SecretTraces& secret, std::uint64_t meeting) const;
 
   /// A further note, for VoteNote. A write that fails removes it.
   Bytes read_votes() const;
@@ -48,11 +47,15 @@ class MachineNote {
   void write_votes(std::size_t offset, ByteView bytes) const;
 
  private:
+  /// Empty if the folder of that time, or the run on this machine, has since gone on in any other way.
+  Recollection recall_meeting() const;
+
   Path folder_;
   std::uint64_t run_;
   Machine index_;
   bool has_list_;
   Digest identity_;  // of the folder
+  Digest place_;     // names its past
   std::string name_of_votes_;
   std::string name_of_meeting_;  // by the path, since an empty folder does not know its run
   // The note is kept twice: a folder can change its list of machines, and a machine its folder.

@@ -20,8 +20,10 @@ class LauncherMemory final : public SaveWitness {
   void note_saves_in(MachineNote note) { machine_note_ = std::move(note); }
 
   void note(Save save) override {
+    // An epoch's first save comes before its marks, and only repeats the step that it goes on from.
+    const bool is_further = last_noted().epoch == save.epoch;
     save_.front().change([&](Save& next) { next = save; });
-    if (machine_note_) machine_note_->write_save(save.epoch, save.step);
+    if (machine_note_ && is_further) machine_note_->write_save(save.step);
   }
   Save last_noted() override { return save_.front().value(); }
 

@@ -28,6 +28,7 @@ class Gathering {
   /// Those that replaced machines may have, once this command has gone on.
   const SecretTraces& barred_secrets() const { return barred_secrets_; }
   Epoch marked_epoch() const { return marked_epoch_; }
+  std::uint64_t marked_meeting() const { return absence_.meeting; }
   /// Gives `run` the `earlier_results` of all its folders.
   void add_reasons_to(Manifest& run) const;
   /// See common_end().

@@ -10,6 +10,7 @@
 #include "launch/start/session/gathering.hpp"
 #include "launch/start/session/request.hpp"
 #include "launch/start/session/startup.hpp"
+#include "launch/start/session/terms.hpp"
 #include "launch/status/report_file.hpp"
 #include "spikemux/record.hpp"
 
@@ -82,7 +83,7 @@ class Session {
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
   Manifest decide(Manifest newest, const Gathering& gathering) const;
-  void refuse_barred_secret(const Manifest& run, const Machines& machines) const;
+  void refuse_barred_secret(const RunTerms& terms, const Machines& machines) const;
   bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);

@@ -128,7 +128,7 @@ FolderState Session::survey_folder() {
   auto standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after,
                                 !group_.secret.empty());
   if (!group_.secret.empty())
-    standings.front().of_machine = MachineNote(job_.folder, request_.host_options, 0).recall_meeting();
+    standings.front().of_machine = MachineNote(job_.folder, request_.host_options, 0).recollect();
   if (!standings.empty()) standing_ = standings.front();
   const Path origin = origin_to_judge();
   return {
@@ -189,7 +189,8 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
       if (terms.manifest) {
         const Gathering gathering(folders_of(states), &machines, *terms.manifest);
         terms.manifest = decide(*terms.manifest, gathering);
-        refuse_barred_secret(*terms.manifest, machines);
+        terms.marked_meeting = gathering.marked_meeting();
+        refuse_barred_secret(terms, machines);
         terms.rests_on_one_disk = gathering.rests_on_one_disk();
         terms.marked_epoch = gathering.marked_epoch();
       }
@@ -211,7 +212,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   callbacks.check = [this, check, &machines](const Terms& encoded) {
     const RunTerms terms = RunTerms::of(encoded);
     check(terms, true);
-    if (terms.manifest) refuse_barred_secret(*terms.manifest, machines);
+    if (terms.manifest) refuse_barred_secret(terms, machines);
   };
   callbacks.changes_nothing = [this](const auto& states) {
     const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, {}).manifest;
@@ -287,8 +288,9 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
 }
 
 /// The folders pass for the run's last ones if the only one that knew better is lost or put back.
-void Session::refuse_barred_secret(const Manifest& run, const Machines& machines) const {
-  if (!MachineNote(job_.folder, request_.host_options, run.run).has_barred(group_.secret)) return;
+void Session::refuse_barred_secret(const RunTerms& terms, const Machines& machines) const {
+  const MachineNote note(job_.folder, request_.host_options, terms.manifest.value().run);
+  if (!note.has_barred(group_.secret, terms.marked_meeting)) return;
   throw InputError(fmt::format(
       "{} remembers that the run has gone on with a new secret, since machines that were replaced or left "
       "out may still have this secret or read its file. If a machine of this list was once replaced, resume "

@@ -272,14 +272,22 @@ Terms RunTerms::encode() const {
   writer.array(refusal);
   writer.varint(rests_on_one_disk ? 1 : 0);
   writer.put(marked_epoch);
+  writer.put(marked_meeting);
   return terms;
 }
 
 RunTerms RunTerms::of(const Terms& terms) {
   ByteReader reader(terms.body);
-  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(),
-          reader.get<Epoch>(),  reader.get<Step>(),    reader.get<Step>(),
-          reader.text(),        reader.varint() != 0,  reader.get<Epoch>()};
+  return {get_manifest(reader),
+          reader.get<Machine>(),
+          reader.array<std::uint64_t>(),
+          reader.get<Epoch>(),
+          reader.get<Step>(),
+          reader.get<Step>(),
+          reader.text(),
+          reader.varint() != 0,
+          reader.get<Epoch>(),
+          reader.get<std::uint64_t>()};
 }
 
 }  // namespace spikemux::launch

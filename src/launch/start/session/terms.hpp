@@ -65,6 +65,7 @@ struct RunTerms {
   std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
   bool rests_on_one_disk = false;    ///< Of the several that the run had.
   Epoch marked_epoch = 0;            ///< The newest of any folder's mark.
+  std::uint64_t marked_meeting = 0;  ///< See Absence::meeting.
   std::string doubt = {};            ///< Why the user must choose further options than those given. Not sent.
 
   /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
