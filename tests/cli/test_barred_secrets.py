@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from cluster import Cluster, kill_all
+from known_bugs import demand, open_bug
 from lab import until
 from test_identity import ends
 from test_old_disks import put_back, take_snapshot
@@ -77,3 +78,18 @@ def test_a_start_that_was_refused_bars_no_secret(lab):
     runs = [few.resume(each, "--duration", 70) for each in few.all]
     assert ends(runs) == [2] * 3 and "--accept-lost-steps" in runs[0].log
     cluster.resume_until(70)
+
+
+@open_bug(566, "a new secret that the run has not asked for bars none")
+def test_a_snapshot_takes_no_step_back_after_a_new_secret_that_was_not_asked_for(lab):
+    old = Cluster(lab, 2).run_until(50)
+    for folder in old.folders:
+        take_snapshot(lab, folder)
+        (lab.path / "snapshot").rename(lab.path / f"image-{folder}")
+    old.only(old.all).renew_secret().resume_until(70)
+    for folder in old.folders:  # The second is now the replaced machine, whose successor had its image.
+        (lab.path / f"image-{folder}").replace(lab.path / "snapshot")
+        put_back(lab, folder)
+        shutil.rmtree(lab.path / "snapshot")
+    statuses = ends([old.resume(each, "--duration", 90) for each in old.all])
+    demand(statuses[0] == 2, f"it went on from step {lab.report()['first_step']}")
