@@ -95,15 +95,20 @@ After a reboot, a machine with an empty disk has nothing that a successor lacks,
 ## What a machine remembers
 
 [The arguments below](#what-no-rule-can-end) assume that the machine which stayed has lost its memory. We tried the real program where it has not. Of 18 histories of bugs 565 and 566, 14 went back.
-They were caught only if the old machines still ran, or if the folder was lost on a machine other than the first. So two more facts are now kept in `/dev/shm`, under the folder's path.
+They were caught only if the old machines still ran, or if the folder was lost on a machine other than the first. So two more facts are now kept in `/dev/shm`.
+
+Both need to tell the run from a trial of its backup, which has the same id. We first used the folder's path. That was wrong both ways: a drill on spares has the same path ([bug 1082](bugs/1082-drill-bars-the-real-secret.md)), and a lost disk's successor has another ([bug 1080](bugs/1080-another-path-forgets-the-barred-secret.md)).
+Now a machine lists the last 64 meetings that it has joined in each folder, by the folder's inode, time of birth and device. Each fact carries a copy of that list, and counts only if the newest mark is of one of those meetings.
 
 | Fact | Use | Why not more |
 | --- | --- | --- |
-| Each secret that the run has barred, once its ranks have started | The machine refuses it, as `run.json` did before it was lost or put back. | Refusing every folder that is behind the remembered epoch would also refuse a whole backup that is restored on purpose. Without the path, a backup that is tried with a new secret would bar that of the real run. |
-| The last save of its last meeting | If its folder has no mark, the other folders must have that step to stay. | A folder that has a mark may have been restored on purpose, with all the others. |
+| Each secret that the run has barred, once its ranks have started | The machine refuses it under any path, as `run.json` did before it was lost or put back. | Refusing every folder that is behind the remembered epoch would also refuse a whole backup that is restored on purpose. |
+| Its last save | If its folder has no mark, the other folders must have that step to stay. | A folder that has a mark may have been restored on purpose, with all the others. The note is found by path and index, since an empty folder does not know its run. An epoch's first save is left out, since a crash can come before its marks. |
 
-Neither can refuse one crash or one lost disk under the run's present secret. The first costs a new secret to a user who restores, under the same path and before a reboot, a backup from before the last new secret.
-The second costs one small write to memory at each save. A run that has got its new secret from 0.8.1 has the first note after its next start.
+Neither can refuse one crash or one lost disk under the run's present secret. The first costs a new secret to a user who restores, before a reboot, a backup from before the last new secret.
+The second costs one small read and write of memory at each save. Meetings under 0.8.1, or before a reboot, are in no list, so a new secret in the first start after either leaves no bar that applies.
+
+Two other keys were weighed on paper. Barring only in an original folder fails in a drill with disk images. Barring only a secret that the folder has used fails in a drill that begins with the old secret.
 
 ## Copies
 
