@@ -48,9 +48,19 @@ def forget_barred_secrets(lab, folder):
         note.unlink()
 
 
+def forget_last_save(lab, cluster, machine):
+    """That note is named after the meeting's. The fourth number there is the folder's identity."""
+    identity = note_of_place(lab, cluster, machine).read_bytes()[24:32]
+    for note in Path("/dev/shm").glob("spikemux-vote-*-saved-*"):
+        with contextlib.suppress(FileNotFoundError, PermissionError):  # another run's
+            if note.with_name(note.name.replace("saved-", "")).read_bytes()[24:32] == identity:
+                note.unlink()
+
+
 def reboot(lab, cluster, machines):
     for machine in machines:
         forget_barred_secrets(lab, cluster.folders[machine])
+        forget_last_save(lab, cluster, machine)
         for note in notes_of(lab, cluster, machine):
             note.unlink()
 

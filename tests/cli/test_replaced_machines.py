@@ -14,7 +14,15 @@ from known_bugs import demand, open_bug
 from lab import until
 from test_cut_off_witness import begin, first_step_of, waiting_resume
 from test_identity import ends
-from test_old_disks import forget_barred_secrets, note_of_place, notes_of, put_back, reboot, take_snapshot
+from test_old_disks import (
+    forget_barred_secrets,
+    forget_last_save,
+    note_of_place,
+    notes_of,
+    put_back,
+    reboot,
+    take_snapshot,
+)
 from test_rivals import when_ranks_start
 
 REFUSAL = "needs a new secret"
@@ -49,6 +57,7 @@ def replace_and_forget(lab, cluster, first, fate):
     # The user makes a new secret only when told to.
     saved = save_twice(resume_unless_refused(elsewhere) or resume_unless_refused(elsewhere.renew_secret()))
     forget_barred_secrets(lab, "run")
+    forget_last_save(lab, cluster, 0)
     put_back(lab, "run") if fate == "put back" else shutil.rmtree(lab.path / "run")
     for note, content in memory.items():
         note.write_bytes(content) if fate == "put back" else note.unlink()
