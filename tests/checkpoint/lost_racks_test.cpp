@@ -32,8 +32,9 @@ class SavedSteps : public StoredRuns {
   }
 
   /// From the backup, the others go on to `step`. Then the whole list resumes without a rack's folders.
-  void expect_to_outlast_racks_without(const std::vector<Machine>& evicted, Machine machines, Step step) {
-    SCOPED_TRACE(testing::PrintToString(std::pair(evicted, step)));
+  void expect_to_outlast_racks_without(const std::vector<Machine>& evicted, Machine machines, Step step,
+                                       bool keep_their_folders = false) {
+    SCOPED_TRACE(testing::PrintToString(std::tuple(evicted, step, keep_their_folders)));
     put_back();
     for (const Machine machine : evicted) left_out.push_back({machine, "evicted" + std::to_string(machine)});
     folder_of = [&](Machine machine) {
@@ -44,7 +45,9 @@ class SavedSteps : public StoredRuns {
     finish(left, left, step);
     left_out = {};
     folder_of = [](Machine machine) { return machine; };
-    for (const Machine machine : evicted) fs::remove_all(folder(machine));
+    if (!keep_their_folders) {
+      for (const Machine machine : evicted) fs::remove_all(folder(machine));
+    }
     expect_to_outlast(racks(machines), machines, step);
   }
 
@@ -121,7 +124,10 @@ TEST_P(SavedSteps, OutlastARackBesideOneThatSharesAFolder) {
 TEST_P(SavedSteps, OutlastEachRackOfTheFullListAfterAnEviction) {
   store(4, 4);
   back_up();
-  for (Machine evicted = 0; evicted < 4; ++evicted) expect_to_outlast_racks_without({evicted}, 4, 100);
+  for (Machine evicted = 0; evicted < 4; ++evicted) {
+    for (const bool keep_its_folder : {false, true})
+      expect_to_outlast_racks_without({evicted}, 4, 100, keep_its_folder);
+  }
 }
 
 using StepsOfEightMachines = SavedSteps;

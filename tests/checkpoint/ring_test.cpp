@@ -280,7 +280,8 @@ TEST(PlacesOfCopies, FitTheStatedRoomBesideASharedFolderThatLiesOppositeItself) 
 }
 
 TEST(PlacesOfCopies, OutlastEachRackOfTheFullListWhileAMajorityIsLeft) {
-  for (const Cluster& cluster : evictions(10)) {
+  for (const Cluster& cluster : evictions(13)) {
+    if (cluster.length > 10 && cluster.left_out > cluster.length / 4) continue;  // for time
     ASSERT_TRUE(cluster.outlast_each_rack(up_to(cluster.count())));
     ASSERT_NO_FATAL_FAILURE(check_safety(cluster));
   }

@@ -220,6 +220,13 @@ def test_a_run_lacks_its_last_changes_whatever_becomes_of_the_first_machine(indi
         assert not any(each.returncode for each in resume(machines, indices, 50))
 
 
+def test_a_run_lacks_its_last_changes_whichever_of_two_machines_is_the_first(tmp_path):
+    with Machines(tmp_path, KILLED_AFTER_A_LONG_LOOP, 2, "--out", "kept") as machines:
+        machines.ends()
+        for indices in [0, 1], [1, 0]:
+            assert_lack_changes(resume(machines, indices, 50))
+
+
 @pytest.mark.parametrize("is_gathered", [False, True])
 @pytest.mark.parametrize("count", [3, 101])
 def test_the_last_changes_of_a_killed_job_are_found_on_any_disk(count, is_gathered, tmp_path):

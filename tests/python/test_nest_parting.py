@@ -288,6 +288,18 @@ def test_weights_gives_no_static_weights_that_lost_changes_may_have_replaced(end
     assert set(spikemux.Run(run).weights("static_synapse")["weight"]) == {1}
 
 
+def test_weights_tells_of_lost_changes_in_a_run_that_has_not_been_resumed(tmp_path):
+    def script():
+        nest.Connect(neurons := nest.Create("iaf_psc_exp", 101), neurons, "one_to_one")
+        nest.Simulate(10)
+        for synapse in nest.GetConnections():
+            synapse.weight = 0.0
+        die()
+
+    done = attempt("weights", run_killed(script, tmp_path), "--synapse-type", "static_synapse")
+    assert (done.returncode, done.stdout) == (2, "") and "lacks changes" in done.stderr
+
+
 def test_weights_says_that_a_killed_job_has_not_come_to_its_last_changes(tmp_path):
     run = run_killed(lambda: (cut_synapses(3), kill_the_job()), tmp_path)
     assert "has not finished" in attempt("weights", run, "--synapse-type", "static_synapse").stderr
@@ -382,6 +394,19 @@ def test_a_long_loop_that_leaves_the_model_alone_lacks_nothing(idle, tmp_path):
     plain = log_after_a_plain_end(changes, tmp_path / "plain")
     assert log_after_a_kill(changes + loop, tmp_path / "killed") == plain
     assert log_after_a_plain_end(loop, tmp_path / "idle") == log_after_a_plain_end("", tmp_path / "none")
+
+
+def test_a_loop_that_clears_many_recorders_lacks_nothing(tmp_path):
+    def script():
+        recorders = nest.Create("spike_recorder", 101)
+        nest.Connect(nest.Create("iaf_psc_exp"), recorders)
+        nest.Simulate(10)
+        for recorder in recorders:
+            recorder.n_events = 0
+        die()
+
+    done = attempt("resume", run_killed(script, tmp_path), "--duration", "100")
+    assert done.returncode == 0 and "lacks changes" not in done.stderr
 
 
 @pytest.mark.parametrize("change", SMALL_CHANGES)
