@@ -119,4 +119,51 @@ No fault test's limits or seed changed.
 | `earlier-releases.md` | Some branches of 0.8.0, and some runs that it continued unasked, are now doubtful. |
 | `pynest.md` | `branch` refuses some new gains for 0.7.x's branches of scripts. If a run lacks a script's last changes, `weights` refuses static weights, and `reference` goes no further. These had been wrong answers. |
 
-After that reading, the run to 180 ms of bug 811 and both `--set` cases of the twins were put back. Nobody else has checked two later changes: the images of bug 780 are of one save, and the replay of volleys has one save.
+After that reading, the run to 180 ms of bug 811 and both `--set` cases of the twins were put back.
+
+## After 0.8.1
+
+Another model, which had written none of them, read the changes from `6cb2b50b` to `57497451`. No fault test's limits or seed changed.
+Each case that it put back passed ten runs of ten. Nobody has checked those restorations.
+
+| Case that was no longer run | What was done |
+| --- | --- |
+| In `ring_test.cpp`, the racks of lists of 11 to 13 machines with up to a quarter evicted. The new test stopped at 10, though with more evictions. | It is back. |
+| `OutlastEachRackOfTheFullListAfterAnEviction` removed the evicted machine's folder, which it had kept. That is harder, but no outdated folder took part. | Both run now. |
+| Bug 814's branch without changes. Its successor sets a gain, in the same room, and also compares the weights. | Both run now. |
+| Bug 951's single crash. Its successor loses the folder and crashes twice. | Both run now. |
+| Bug 952's `resume` with a new secret. The old test could never pass, since it also found the default of `--evict-after`. | It is back, with the successor's checks. |
+| The first forms of the tests of bugs 850 to 852. | They are back. That of bug 851 now demands the refusal. |
+
+| Sound change | Why it is sound |
+| --- | --- |
+| `ring_test.cpp` checks layouts in place of spacings. | The lists and the bounds on loads are the same. The check that two files outlast a rack now falls on the slices' layouts. Exactly three shares on the fullest disk is stricter than the old bound on third copies. Its one exemption, a rack that holds all that is left, applies to no old case. |
+| The images of bug 780 are of one save. | That is the harder case, since a later image gives an earlier one away. Both tests that demand a refusal use it too. |
+| The volleys' run has one save. | The test demands a replay of all 100 steps, which a busy machine's earlier saves shortened. With a save every 0.5, 1.5, 3 or 5 ms, it replays 40 to 60 steps, within the same processor time and to the same weights. |
+| `reboot()` and `replace_and_forget()` remove the new notes of barred secrets and of the last save. | A real reboot does so too, and machines that keep them have new tests. But `reboot()` removes the bars of all machines, which could hide a needless refusal. At `fcc43b19`, the seven files of `tests/cli` that use it gave the same outcomes when it removed none. |
+| `one_disk_from_a_tried_backup_shortens_no_run` no longer expects a refusal. | It had demanded bug 952. A plain `resume` must now go on, and a new test has the refusal where it is still due. |
+| One case of `test_barred_secrets.py` expects other words. | It still demands status 2, and then the saved step. A new case gets the old words. |
+| The expected failures of bugs 618, 856, 860, 862, 900, 920, 955 and 961 became tests, as did those of 962 and 964. | Each keeps its case, and demands as much or more. Those of 565 and 810 changed only their words. |
+| A log whose copies are both damaged must raise `RunStopped`. | That is narrower than `SpikemuxError`. |
+| The mocks of `srun` and of a quota have further faults. The test of a rank that never finishes loading turns facts on. | The old tests use no new fault, and that one checks more. |
+| `test_barred_secrets.py` and `test_job_mounts.py` do not run under sanitizers. | They are new, and the files of their subjects do not either. |
+| Set-ups moved into helpers, and types and headers were renamed. | No check changed. |
+
+| Page | Where the manual promises less than in 0.8.1 |
+| --- | --- |
+| `checkpoints.md` | After an eviction, checkpoints need three times their room also on three disks and with slices. It was twice. |
+| `checkpoints.md` | Four machines that store slices, and are to go on without one, need 5 times a machine's weights. It was 4.3. |
+| `checkpoints.md` | Disks outside a half that has most disks need more room, with no figure. That was part of the known issue of bug 962, so that bug is partly fixed, and partly a weaker promise. |
+| `checkpoints.md` | A branch's first checkpoint takes twice or three times its size on several disks. The old row gave a factor only for one disk. |
+| `checkpoints.md` | A run that stores weights holds further room. On one disk, its first whole checkpoint writes more. |
+| `checkpoints.md` | A copy may lie elsewhere than half of the list further on. A rack after an eviction is a half of the user's list only. |
+| `cluster.md` | `resume` asks for the list if a folder has lost it, and for each option in doubt after a tried backup. A backup from before a new secret may need that secret. |
+| `branching.md` | `branch` refuses lists that leave out machines which may have gone on. It asks for `--set` for recorders in doubt too. |
+| `earlier-releases.md` | Some descendants of 0.7.x's branches without steps are now doubtful, also if 0.8.0 or 0.8.1 made them. |
+| `embedding-reference.md` | A repeat that ends earlier than the stored run is refused. |
+| `slurm.md` | The test of a shared folder can miss a lost mount (bug 1031). |
+| `pynest.md` | A script starts anew if all copies of its latest changes are lost. |
+| `outputs.md`, `space.md` | `compare` tells runs apart by their sections' names, and parameters by position take memory. Both were so before, unsaid. |
+| `README.md` | The known issues have gained bugs 925, 985 and 1031. |
+
+`promises.md` promises no less: its one changed caveat is narrower.

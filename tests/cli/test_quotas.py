@@ -172,12 +172,12 @@ def test_the_disks_beside_a_shared_folder_hold_equal_shares_of_a_checkpoint(lab)
     assert shares == [6, 4, 4, 4]  # Each of the six shares is on three disks.
 
 
-def prepare_branches(lab, monkeypatch, told, duration):
+def prepare_branches(lab, monkeypatch, told, duration, changes=GAIN):
     """The folders `branch` and `twig` have the stated room. `whole` is a branch of `run` without slices."""
     run_layers(lab, "8checkpoints", "--duration", 30)
     set_quota(lab, monkeypatch, 1.05 * (2.5 + 2 + 228 * 10_000 / WEIGHT_BYTES), told, ["branch", "twig"])
     lab.call(
-        "branch", "run", "--out", "whole", *GAIN, "--duration", duration, "--weights-every", "checkpoint"
+        "branch", "run", "--out", "whole", *changes, "--duration", duration, "--weights-every", "checkpoint"
     )
 
 
@@ -186,12 +186,16 @@ def have_same_weights(lab, *folders):
 
 
 @pytest.mark.parametrize(
-    "told",
-    ["user-hard", pytest.param("no", marks=open_bug(814, "a whole checkpoint takes the slices' room"))],
+    ("told", "changes"),
+    [
+        ("user-hard", ()),
+        ("user-hard", GAIN),
+        pytest.param("no", GAIN, marks=open_bug(814, "a whole checkpoint takes the slices' room")),
+    ],
 )
-def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch, told):
-    prepare_branches(lab, monkeypatch, told, 210)
-    done = lab.call("branch", "run", "--out", "branch", *GAIN, "--duration", 210)
+def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch, told, changes):
+    prepare_branches(lab, monkeypatch, told, 210, changes)
+    done = lab.call("branch", "run", "--out", "branch", *changes, "--duration", 210)
     assert have_same_weights(lab, "branch", "whole")
     demand("lacks about" not in done.stderr, done.stderr)
 

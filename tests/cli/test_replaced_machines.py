@@ -430,10 +430,10 @@ def test_successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mar
 
 
 @needs_gates
-@pytest.mark.parametrize(("machines", "lost"), [(2, [0]), (2, [1]), (4, [2, 3])])
-def test_a_crash_while_a_lost_folder_is_refilled_needs_no_new_secret(lab, monkeypatch, machines, lost):
-    cluster, gates = Cluster(lab, machines).run_until(50), Gates(lab, monkeypatch)
-    for _ in range(2):
+@pytest.mark.parametrize(("disks", "lost", "times"), [(2, [0], 2), (2, [1], 1), (2, [1], 2), (4, [2, 3], 2)])
+def test_a_crash_while_a_lost_folder_is_refilled_needs_no_new_secret(lab, monkeypatch, disks, lost, times):
+    cluster, gates = Cluster(lab, disks).run_until(50), Gates(lab, monkeypatch)
+    for _ in range(times):
         for machine in lost:
             shutil.rmtree(lab.path / cluster.folders[machine])
         crash_before_marks(cluster, gates, "", [])
@@ -537,6 +537,14 @@ def test_one_disk_from_a_backup_that_was_tried_last_sets_no_options(lab, others,
     try_backup_last(lab, cluster, 60)
     restore(lab, restored)
     cluster.resume_until(90)
+    expect_own_options(lab, cluster)
+
+
+def test_nor_does_it_with_a_new_secret(lab):
+    cluster = Cluster(lab, 3)
+    try_backup_last(lab, cluster, 60)
+    restore(lab, "disk2")
+    cluster.renew_secret().resume_until(90)
     expect_own_options(lab, cluster)
 
 
