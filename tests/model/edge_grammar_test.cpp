@@ -317,9 +317,12 @@ TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
                   {"# source target weight delay\n# id id pA steps\n1 2 1 1", "1: the comment in line 2"},
                   {"source,target,weight_pA,delay\n#,,mV,\n1,2,1,1", "1: the comment in line 2"},
                   {tabs + "\n#\t\tnS\tms\n1\t2\t1\t1", "3: the header says 'weight nS'"}});
-  for (const char* comment : {"# - - [pA] [ms]", "%,,pA,msec", "# - - (float64) (ms)", "# weights are in pA",
-                              "# - - - -", "# id,id,weight,delay", "# - - [float32 pA] (float64 ms)",
-                              "# -,-,[float32 pA],double", "# id id float float", "# took 3 s", "#"})
+  for (const char* comment :
+       {"# - - [pA] [ms]", "%,,pA,msec", "# - - (float64) (ms)", "# weights are in pA", "# - - - -",
+        "# id,id,weight,delay", "# int,int,float (pA),float (ms)", "# int32,int32,f32,f32",
+        "# int,int,double precision,double precision", "# - - [float pA] [float ms]",
+        "# cortex data (Potjans 2014) (scaled down)", "# - - [float32 pA] (float64 ms)",
+        "# -,-,[float32 pA],double", "# id id float float", "# took 3 s", "#"})
     EXPECT_EQ(read(header + comment + "\n1,2,1,1"), "1>2 1 10;") << comment;
 }
 

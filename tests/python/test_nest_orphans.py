@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from test_nest_scripts import run_text
+from test_nest_scripts import environment, run_text
 
 SWEEP = """
 import ctypes, os, nest
@@ -59,5 +59,7 @@ def test_a_pools_trials_pile_up_no_zombies_under_a_containers_first_process(tmp_
     if subprocess.run([*FIRST_PROCESS, "true"], check=False).returncode != 0:
         pytest.skip("it needs namespaces")
     command = [*FIRST_PROCESS, sys.executable, "-c", POOL]
-    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120, check=False)
+    result = subprocess.run(
+        command, cwd=tmp_path, env=environment(), capture_output=True, text=True, timeout=120, check=False
+    )
     assert result.stdout.split() == ["2", "7", "7"], result.stderr

@@ -73,16 +73,24 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
   return header;
 }
 
-/// Without a leading type such as `float64`. Any other word may be a unit.
-std::string without_type(const std::string& word) {
-  constexpr std::string_view types[] = {"int",    "uint", "integer", "long",   "float",
-                                        "double", "real", "number",  "numeric"};
-  const std::size_t letters = std::min(word.find_first_of("0123456789"), word.size());
-  if (std::ranges::count(types, std::string_view(word).substr(0, letters)) == 0) return word;
-  for (const std::string_view bits : {"8", "16", "32", "64", "128"}) {
-    if (word.compare(letters, bits.size(), bits) == 0) return word.substr(letters + bits.size());
+/// Such as `float64` or `f8`. Any other word may be a unit.
+bool is_type(std::string_view word) {
+  constexpr std::string_view types[] = {"int",    "uint",      "integer", "long",   "float",
+                                        "double", "precision", "real",    "number", "numeric"};
+  const std::string_view letters = word.substr(0, word.find_last_not_of("0123456789") + 1);
+  const bool is_short = letters != word && (letters == "i" || letters == "u" || letters == "f");
+  return is_short || std::ranges::count(types, letters) > 0;
+}
+
+/// Its plain name, without the words that are types.
+std::string without_type(std::string_view cell) {
+  std::string rest;
+  while (!cell.empty()) {
+    const std::size_t end = std::min(cell.find_first_of(" _[(/:,"), cell.size());
+    if (const std::string word = plain_name(cell.substr(0, end)); !is_type(word)) rest += word;
+    cell.remove_prefix(std::min(end + 1, cell.size()));
   }
-  return word.substr(letters);
+  return rest;
 }
 
 /// So that each bracket is one cell among blanks too.
@@ -97,7 +105,7 @@ std::string with_closed_up_brackets(std::string_view comment) {
 }
 
 void take_unit(std::string_view cell, std::uint64_t line, EdgeTitle& title, std::string& fault) {
-  const std::string word = without_type(plain_name(cell));
+  const std::string word = without_type(cell);
   const std::string unit = word == "msec" || word.starts_with("millisec") ? "ms" : word;
   if (unit.empty() || unit == title.unit || unit == title.name) return;
   const EdgeTitle joined = {fmt::format("{} {}", title.text, cell), title.name, unit};
@@ -161,19 +169,21 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
     return is_in_brackets || is_unit(cell) || plain_name(cell).empty();
   };
   const auto is_of_id = [&](EdgeColumn column) {
-    const std::string word = without_type(plain_name(below(column)));
+    const std::string word = without_type(below(column));
     return word.empty() || word == "id";
   };
-  for (const char separator : cell_separators) {
-    split_cells(separator == ' ' ? std::string_view(closed_up) : comment, separator, cells);
+  const auto take = [&](std::string_view text, char separator, bool may_have_any_ids) {
+    split_cells(text, separator, cells);
     if (header.has_row_names) cells.emplace(cells.begin());
-    if (!header.has_width(cells)) continue;
+    if (!header.has_width(cells)) return false;
     const bool is_no_prose = is_of_id(source_column) && is_of_id(target_column);
-    if (!is_no_prose && (!fits(weight_column) || !fits(delay_column))) continue;
+    if (!is_no_prose && !(may_have_any_ids && fits(weight_column) && fits(delay_column))) return false;
     for (const EdgeColumn column : {weight_column, delay_column})
       take_unit(below(column), number, header.titles[header.positions[column]], header.fault);
-    return;
-  }
+    return true;
+  };
+  if (std::ranges::none_of(cell_separators, [&](char separator) { return take(comment, separator, true); }))
+    take(closed_up, ' ', false);
 }
 
 ColumnOrder EdgeHeader::order() const {
