@@ -6,6 +6,6 @@
 
 **Cause.** Each question to the program writes a temporary model, outside any retry.
 
-**Fix.** The transcript's patience is now a decorator, `patient`, and all five such questions have it. An error that the program itself meets in writing its answer is not repeated; that was only read.
+**Fix.** The transcript's patience is now a decorator, `patient`, and all five such questions have it. [Bug 1113](1113-write-errors-while-the-program-answers.md) is its rest.
 
 **Test.** `a_spell_of_errors_costs_a_reading_only_time` in `tests/python/test_nest_passing_faults.py`.

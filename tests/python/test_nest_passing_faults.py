@@ -167,3 +167,24 @@ def test_a_spell_of_errors_costs_a_reading_only_time(reading, tmp_path):
     after = f"print({reading})\n"
     got = alone(before + spell + after + "assert not faults", tmp_path)
     assert got == alone(before + after, tmp_path)
+
+
+def test_a_disk_error_that_the_program_meets_in_a_reading_costs_only_time(tmp_path):
+    before = "import nest, os\nfrom spikemux import RunStopped\nfrom spikemux.nest import drawn_values\n"
+    spell = FAILING_SPELL.format(call="drawn_values.reference", error="EIO", cured_by_a_pause=1000)
+    spell += 'faults[0] = RunStopped(f"cannot write a file: {os.strerror(errno.EIO)}")\n'
+    after = "print(nest.Create('iaf_psc_exp', 3000, {'V_m': nest.random.normal(-70, 2)}).V_m)\n"
+    assert alone(before + spell + after + "assert not faults", tmp_path) == alone(before + after, tmp_path)
+
+
+def test_the_programs_answers_need_no_disk(tmp_path):
+    text = """
+import os, tempfile, nest
+def on_disk():
+    links = (os.path.realpath(f"/proc/self/fd/{each}") for each in os.listdir("/proc/self/fd"))
+    return sorted(each for each in links if each.startswith(os.path.realpath(tempfile.gettempdir())))
+before = on_disk()
+nest.GetPosition(nest.Create("iaf_psc_exp", 3, positions=nest.spatial.free(nest.random.uniform(), [2, 2])))
+print(on_disk() == before)
+"""
+    assert alone(text, tmp_path) == (0, "True\n")

@@ -1,17 +1,23 @@
 """Lets a call that writes temporary files outlast a few seconds of disk errors."""
 
 import errno
+import os
 import time
 from collections.abc import Callable
 from functools import wraps
 from typing import ParamSpec, TypeVar
 
-from ..errors import RunStopped
+from ..errors import RunStopped, SpikemuxError
 
 PATIENCE_S = 10
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
+
+
+def _is_disks_fault(error: Exception) -> bool:
+    """The program tells its errors in the system's words."""
+    return error.errno == errno.EIO if isinstance(error, OSError) else os.strerror(errno.EIO) in str(error)
 
 
 def patient(function: Callable[Arguments, Result]) -> Callable[Arguments, Result]:
@@ -23,8 +29,8 @@ def patient(function: Callable[Arguments, Result]) -> Callable[Arguments, Result
         while True:
             try:
                 return function(*arguments, **keywords)
-            except OSError as error:
-                if error.errno != errno.EIO:
+            except (OSError, SpikemuxError) as error:
+                if not _is_disks_fault(error):
                     raise
                 if waited_s == PATIENCE_S:
                     raise RunStopped(f"cannot use the script's temporary files: {error}") from error

@@ -9,7 +9,6 @@ import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from io import BytesIO
-from tempfile import TemporaryFile
 from typing import IO
 
 from ..errors import InputError, error_for
@@ -22,7 +21,7 @@ class _Program:
 
     def __init__(self) -> None:
         with ExitStack() as stack:
-            self._output = stack.enter_context(TemporaryFile(buffering=0))
+            self._output = stack.enter_context(file_for_messages())
             self._messages = stack.enter_context(file_for_messages())
             number = self._output.fileno()
             self._socket, _ = start_detached(["--questions", number], self._messages, (number,))
