@@ -18,9 +18,7 @@ bool add_missing_copies(const Context& context, const CheckpointId& id, PartSurv
       if (!sites.contains(context.sites.of(holder))) transfers.push_back({part, supplier, holder});
     }
   }
-  transfer_parts(context, {id}, parts, transfers);
-  context.communicator.barrier(Channel::main);
-  return true;
+  return offer_parts(context, {id}, parts, std::move(transfers)).empty();
 }
 
 }  // namespace spikemux::checkpoint

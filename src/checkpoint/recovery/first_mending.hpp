@@ -7,8 +7,8 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective, on several sites. False, and changes nothing, unless all files of the whole checkpoint `id`
-/// lie where a save would put them. Throws Damage.
+/// Collective, on several sites. False if some files of the whole checkpoint `id` do not lie where a save
+/// would put them, or if a disk refuses one. It removes nothing. Throws Damage.
 bool add_missing_copies(const Context& context, const CheckpointId& id, PartSurvey parts);
 
 }  // namespace spikemux::checkpoint

@@ -55,7 +55,12 @@ void transfer_round(const Context& context, const Path& folder, const PartSurvey
       Inflow inflow;
       storing([&, part = part, from = from] {
         context.disk.make_folder(folder);
-        copies.emplace_back(context.disk, folder / name_for(part, context.rank()), writer_tag(context.epoch));
+        const Path file = folder / name_for(part, context.rank());
+        const std::string tag = writer_tag(context.epoch);
+        context.disk.is_folder(
+            (Path(file) += tag) +=
+            unfinished_suffix);  // Only a look-up tells a broken folder from a failed write.
+        copies.emplace_back(context.disk, file, tag);
         inflow = inflow_to(copies.back().file(), from);
       });
       inflows.push_back(
@@ -115,7 +120,13 @@ std::vector<Machine> offer_parts(const Context& context, const Link& link, PartS
                                  std::vector<Transfer> transfers) {
   if (transfers.empty()) return {};
   Refusals refusals;
-  send_parts(context, link, parts, transfers, std::bind_front(&Refusals::attempt, &refusals));
+  send_parts(context, link, parts, transfers, [&](const auto& step) {
+    try {
+      refusals.attempt(step);
+    } catch (const BrokenFile&) {
+      refusals.give_up();
+    }
+  });
   std::vector<Machine> full = refusals.sites(context, checkpoint_channel);
   std::erase_if(transfers, [&](const Transfer& each) {
     return std::ranges::count(full, context.sites.of(each.to)) > 0;
