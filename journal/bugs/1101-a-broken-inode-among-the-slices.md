@@ -1,0 +1,13 @@
+# Bug 1101: a broken inode among the slices stops every resume
+
+**Found by.** A model that had not written the code, beside [bug 1100](1100-a-broken-inode-in-a-branchs-first-checkpoint.md). 0.8.1 has it too.
+
+**How it showed.** On one of several disks, the inode of a link's file was broken, or its folder. Each `resume` exited with 3. No saved step was lost.
+
+**Cause.** A recovery gives a link's file its copy back under the usual name, and went on only past a quota.
+
+**Fix.** A broken entry counts as a refusal too, so the file goes to other disks that are as safe.
+
+**What is open.** On two disks there is no other, and the run still stops. The file would need another name or folder there, as it has on a single disk. That was not built.
+
+**Test.** `BrokenName`, for slices. Its case with two disks is the expected failure.
