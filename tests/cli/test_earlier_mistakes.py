@@ -29,6 +29,7 @@ WRONG = {
     "script-gain-branch": "divided learned weights",
     "script-set-divided": "without steps divided learned weights",
     "script-set-divided-080": "without steps divided learned weights",
+    "script-set-renamed": "without steps divided learned weights",
     "lesion": "only one of its connections",
     "digits": "lost digits",
     "charge": "too much charge",

@@ -391,7 +391,7 @@ void add_mistakes_of_0_8_1(const Path& folder, const StoredText& text, Manifest&
   const Manifest stored = manifest;
   if (!stored.origin || began_before_0_8(stored) || !may_stem_from_old_script(folder, stored)) return;
   const sim::Model model = launch::as_stored(text.model(stored.quirks), text.copy, stored);
-  if (!has_a_scripts_names(model)) return;
+  const bool is_of_script = stored.quirks.has_all(sim::script_quirks) || has_a_scripts_names(model);
   const toml::table origins_text = sim::load_document(text.copy / sim::origin_name, {});
   const auto was_divided = [&](std::size_t at) {
     return learns(model.synapse_types[model.projections[at].type]) &&
@@ -400,7 +400,7 @@ void add_mistakes_of_0_8_1(const Path& folder, const StoredText& text, Manifest&
   bool is_touched = false;
   for (std::size_t at = 0; at < model.projections.size(); ++at) is_touched = is_touched || was_divided(at);
   const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
-  if (is_touched || (origin && origin->earlier_results.find(reason) != std::string::npos))
+  if ((is_of_script && is_touched) || (origin && origin->earlier_results.find(reason) != std::string::npos))
     add_reason(reason, true, manifest);
 }
 

@@ -185,6 +185,8 @@ def make_all():
     call("071", "branch", "script-set", "--duration", "20", out="script-set-stepless")
     call("081", "branch", "script-set-stepless", "--duration", "30", out="script-set-divided")
     call("080", "branch", "script-set-stepless", "--duration", "30", out="script-set-divided-080")
+    names = [f"--set={key}=sink" for key in ("population.1.name", "projection.0.target")]
+    call("081", "branch", "script-set-stepless", "--duration", "30", *names, out="script-set-renamed")
     call("081", "branch", "script-set-longer", "--duration", "40", out="script-set-further")
     for at in 0, 1:
         change = f"projection.{at}.gain=0.5"
