@@ -28,6 +28,10 @@ Models that tested 0.8.1 and its fixes saw or read these.
 - After a kill during a save, `branch` on three intact disks once asked for `--from-step`. A killed origin with `--evict-after` refuses a second branch once its gathered copies are removed.
 - With bug 1031, parts of a checkpoint may lie only on the stray disks although the record is in the shared folder.
 - A hung mount that holds the job's log, its working folder or a part of `PATH` may still hang `job.sh`.
+- A job that is asked to stop before its first save is not requeued. It was seen with a hung mount on the first node.
+- With eight entries on hosts of several disks, the sibling of an evicted entry took 3.5 times its weights, where 3.3 are stated. 0.8.1 takes too much there as well.
+- A recovery's merging of the record can meet a quota, and then stops each `resume`. So does a run that 0.8.1 finished under a quota just below three checkpoints.
+- After a quota has made a run go back, edge files are surveyed without a second check of their digest. No fault reached that.
 - Not tried: hubs under faults, NFS, `srun` with local folders, and two users on one machine.
 
 ### Scripts and models
@@ -35,4 +39,7 @@ Models that tested 0.8.1 and its fixes saw or read these.
 - A named stimulus or recorder that gets another name and further edits counts as new in a branch, and inherits no `--set`.
 - On one machine, some seconds of disk errors in the run's folder end a script with status 3.
 - A comment below an edge file's header is prose if it has other words below the ids, and an unknown bare word below a number.
+  So is one with more words than the header has columns, such as `# - - nS 0.1 ms`.
+- A script's further machine looks for `run.json` one folder too high when it asks whether its disk is back. A call then waits longer.
+- Once a `resume` has met a damaged `unsent-changes-STEP`, putting the intact one back does not help.
 - A message to standard error is dropped if that is a full pipe that does not block.
