@@ -96,6 +96,34 @@ def test_a_new_name_does_not_make_the_first_part_a_copy(lab, old, later, first):
     assert rates(lab) == [8000, 12000]
 
 
+IN1, IN2, IN3 = (f"{DRIVE}, name = 'in{each}'" for each in "123")
+
+
+@pytest.mark.parametrize(
+    "before, now, key, asked",
+    [
+        ([IN1], [f"{IN2}, stop = 30", f"{IN3}, start = 30"], "in1.rate", ["in2", "in3"]),
+        ([IN1], [f"{IN2}, stop = 30", f"{IN3}, start = 30"], "in1.delay", ["in2", "in3"]),
+        ([IN1], [f"{IN2}, delay = 2"], "in1.rate", ["in2"]),
+        ([DRIVE], [DRIVE.replace("E", "I")], "0.rate", ["0"]),
+        ([IN1, f"{IN2}, delay = 2"], [IN2, f"{IN3}, delay = 2"], "in1.rate", ["in2", "in3"]),
+        ([IN1, f"{IN2}, delay = 2"], [IN2, f"{IN3}, delay = 2"], "in2.rate", ["in2", "in3"]),
+        ([IN1, f"{IN2}, delay = 2"], [IN2, f"{IN1}, delay = 2"], "in1.rate", ["in2", "in1"]),
+    ],
+)
+def test_a_value_without_a_sure_heir_needs_options_for_all_that_could_be_it(lab, before, now, key, asked):
+    write_drives(lab, "warm.toml", *before)
+    write_drives(lab, "next.toml", *now)
+    lab.call("run", "warm.toml", "--out", "warm", "--set", f"stimulus.{key}=3")
+    key = key.partition(".")[2]
+    options = " ".join(f"--set stimulus.{each}.{key}=VALUE" for each in asked)
+    assert f"with {options}\n" in lab.call(*BRANCH, expect=2).stderr
+    for _ in range(2):
+        lab.call(*BRANCH, *options.replace("VALUE", "4").split())
+    stimuli = tomllib.loads((lab.path / "next/model/model.toml").read_text())["stimulus"]
+    assert [each[key] for each in stimuli] == [4] * len(asked)
+
+
 def test_so_does_the_one_that_is_left_of_two_alike(lab):
     write_drives(lab, "warm.toml", DRIVE, DRIVE)
     write_drives(lab, "next.toml", DRIVE)
@@ -110,6 +138,15 @@ def test_so_does_the_one_that_is_left_of_two_alike(lab):
         (FASTER, [""], [", start = 30", ""], [8000, 12000]),
         (FASTER, [""], [", start = 30, name = 'late'", ", stop = 30"], [8000, 12000]),
         (FASTER, ["", ", delay = 2"], [", delay = 2, stop = 30", ", stop = 30"], [8000, 12000]),
+        (FASTER, [", name = 'a'", ", name = 'b'"], [", name = 'b'"], [8000]),
+        (FASTER, [", name = 'a'", ", name = 'b'"], [", name = 'b', stop = 30"], [8000]),
+        (FASTER, [", name = 'a'"], [", name = 'b'", ", name = 'a', stop = 30"], [8000, 12000]),
+        (
+            FASTER,
+            [", name = 'a'", ", name = 'b'"],
+            [", name = 'a'", ", name = 'c', stop = 30"],
+            [12000, 8000],
+        ),
     ],
 )
 def test_but_not_if_nothing_is_in_doubt(lab, option, before, now, wanted):
@@ -167,6 +204,20 @@ def test_a_renamed_synapse_type_is_still_the_one_that_the_origin_has_set(lab, ty
     for _ in range(2):
         lab.call(*BRANCH)
     assert samplers(lab, "synapse_type") == [types[1]]
+
+
+@pytest.mark.parametrize("types", ["XU", "TY"])
+def test_so_is_the_one_that_another_is_a_copy_of(lab, types):
+    for name, names in (("warm.toml", "TU"), ("next.toml", types)):
+        write_samplers(lab, name, types=names, projected="V")
+        text = (lab.path / name).read_text().replace("recorder = []\n", "")
+        copy = f"'stdp_synapse' }}, {{ name = 'V', copy_of = '{names[0]}' }}]"
+        (lab.path / name).write_text(text.replace("'stdp_synapse' }]", copy))
+    lab.call("run", "warm.toml", "--out", "warm", "--set", "synapse_type.V.copy_of=U")
+    for _ in range(2):
+        lab.call(*BRANCH)
+    merged = tomllib.loads((lab.path / "next/model/model.toml").read_text())
+    assert merged["synapse_type"][2]["copy_of"] == types[1]
 
 
 def test_the_command_of_an_earlier_releases_branch_keeps_its_meaning(lab):

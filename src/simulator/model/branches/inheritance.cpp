@@ -101,7 +101,9 @@ class SectionMerge {
         given_(sections_of(given, kind)),
         document_(document),
         kept_(kept),
-        shifted_(shifted) {}
+        shifted_(shifted) {
+    find_counterparts();
+  }
 
   void apply(const Folders& folders) {
     keep_list();
@@ -110,7 +112,6 @@ class SectionMerge {
     for (std::size_t at = 0; at < now.size(); ++at) {
       const auto& [given, ran, doubts] = counterparts_[at];
       pairs.push_back({ran, at});
-      files_names_.emplace_back((*now[at])["name"].value_or(""));
       for (const std::string& key : doubts) doubts_.push_back(place_of(*now[at], at) / key);
       if (!given || !ran) continue;
       if (kind_ == "projection")
@@ -123,19 +124,22 @@ class SectionMerge {
     if (kind_ == "stimulus") keep_streams(pairs, ran_, now);
   }
 
-  /// The sections' present names, by those that they had in each of the three texts.
+  /// The names that apply() will leave the sections with, by those that they had in each of the three texts.
   struct Renamings {
     NewNames ran, given, file;
   };
 
   Renamings renamings() const {
     Renamings names;
-    for (std::size_t at = 0; at < files_names_.size(); ++at) {
-      const std::string name = document_[kind_][at]["name"].value_or("");
+    for (std::size_t at = 0; at < counterparts_.size(); ++at) {
       const Counterparts& each = counterparts_[at];
-      names.file.emplace(files_names_[at], name);
-      if (each.given) names.given.emplace((*given_[*each.given])["name"].value_or(""), name);
-      if (each.ran) names.ran.emplace((*ran_[*each.ran])["name"].value_or(""), name);
+      const std::string files = document_[kind_][at]["name"].value_or("");
+      const std::string given = each.given ? (*given_[*each.given])["name"].value_or("") : "";
+      const std::string ran = each.ran ? (*ran_[*each.ran])["name"].value_or("") : "";
+      const std::string& name = each.given && each.ran && files == given ? ran : files;
+      names.file.emplace(files, name);
+      if (each.given) names.given.emplace(given, name);
+      if (each.ran) names.ran.emplace(ran, name);
     }
     return names;
   }
@@ -155,8 +159,7 @@ class SectionMerge {
             fmt::format("{}[{}]", kind_, at)};
   }
 
-  /// Returns the positions of the sections that only the origin's --set had.
-  std::vector<std::size_t> find_counterparts() {
+  void find_counterparts() {
     std::vector<std::optional<std::size_t>> as_run(given_.size());
     std::vector<std::size_t> added, fresh;
     for (const auto& [given, ran] : pair_overridden(kind_, given_, ran_)) {
@@ -173,12 +176,10 @@ class SectionMerge {
     }
     if (goes_by_similarity_) find_doubts(pairs, as_run, now);
     // The file may have such a section by now.
-    std::vector<std::size_t> missing;
     for (const auto& [old, own] : pair_namesakes(chosen(ran_, added), chosen(now, fresh))) {
       if (old && own) counterparts_[fresh[*own]] = {{}, added[*old]};
-      if (old && !own) missing.push_back(added[*old]);
+      if (old && !own) missing_.push_back(added[*old]);
     }
-    return missing;
   }
 
   void find_doubts(const std::vector<SectionPair>& pairs,
@@ -194,11 +195,21 @@ class SectionMerge {
     };
     std::vector<SectionPair> edited = pairs;  // so that thousands of others are not compared with each other
     std::erase_if(edited, is_unedited);
+    const std::vector<SectionPair> loose = loose_pairs(pairs, given_, now);
     for (const SectionPair& pair : pairs) {
       if (!pair.before || !as_run[*pair.before]) continue;
       const auto note = [&](const std::string& key, const toml::node* /*given*/, const toml::node* /*ran*/) {
         if (key == "stream" || key == "draws") return;  // A branch gives those without any --set.
-        for (const auto& [given, at] : rival_pairs(is_unedited(pair) ? edited : pairs, given_, now, pair)) {
+        std::vector<SectionPair> rivals = rival_pairs(is_unedited(pair) ? edited : pairs, given_, now, pair);
+        // A value without a sure heir may belong to any section without a sure past, or to none.
+        if (std::ranges::count(loose, pair.before, &SectionPair::before) > 0) {
+          if (pair.now) rivals.push_back({{}, pair.now});
+          for (const SectionPair& other : loose) {
+            if (other.now && may_stand_for(*given_[*pair.before], *now[*other.now], key))
+              rivals.push_back({pair.before, other.now});
+          }
+        }
+        for (const auto& [given, at] : rivals) {
           Counterparts& own = counterparts_[*at];
           if (!are_equal(outcome(own.given, *at, key), outcome(given, *at, key))) own.doubts.insert(key);
         }
@@ -216,8 +227,7 @@ class SectionMerge {
 
   /// Removes the unedited sections that the origin's --set has removed, and adds those that it has added.
   void keep_list() {
-    const std::vector<std::size_t> missing = find_counterparts();
-    if (!missing.empty()) document_.emplace<toml::array>(kind_);
+    if (!missing_.empty()) document_.emplace<toml::array>(kind_);
     toml::array* list = document_[kind_].as_array();
     if (list == nullptr || list->size() != counterparts_.size()) return;  // for the model's reader to refuse
     const Place whole = {std::string(kind_), std::string(kind_)};
@@ -231,7 +241,7 @@ class SectionMerge {
     }
     // The network keeps the origin's order. Other sections keep the file's, by which --set picks them.
     const bool may_move = kind_ == "stimulus" || kind_ == "recorder";
-    for (const std::size_t ran : missing) {
+    for (const std::size_t ran : missing_) {
       const auto at = static_cast<std::ptrdiff_t>(may_move ? list->size() : std::min(ran, list->size()));
       kept_.push_back({whole, describe_value(ran_[ran]), "no such section"});
       if (at < std::ssize(*list)) note_shift(at);
@@ -253,7 +263,7 @@ class SectionMerge {
   std::vector<Kept>& kept_;
   ShiftedSections& shifted_;
   std::vector<Counterparts> counterparts_;  // beside the document's sections
-  std::vector<std::string> files_names_;    // likewise
+  std::vector<std::size_t> missing_;        // in ran_: those that only the origin's --set had
   std::vector<Place> doubts_;
 };
 
@@ -320,15 +330,16 @@ std::vector<std::string> inherit_and_override(const Path& file, const ModelOverr
   std::vector<Place> doubts;
   for (const std::string_view kind : section_kinds) {
     SectionMerge merge(kind, ran, given, document, kept, shifted, inheritance.follows_names);
-    merge.apply({inheritance.model.parent_path(), file.parent_path()});
-    std::ranges::copy(merge.doubts(), std::back_inserter(doubts));
     const bool is_followed = kind == "population" ? inheritance.follows_populations
                                                   : kind == "synapse_type" && inheritance.follows_names;
-    if (!is_followed) continue;
-    const SectionMerge::Renamings names = merge.renamings();
-    refer_by(kind, names.ran, ran);
-    refer_by(kind, names.given, given);
-    refer_by(kind, names.file, document);
+    if (is_followed) {  // before the values are compared, since synapse types refer to each other
+      const SectionMerge::Renamings names = merge.renamings();
+      refer_by(kind, names.ran, ran);
+      refer_by(kind, names.given, given);
+      refer_by(kind, names.file, document);
+    }
+    merge.apply({inheritance.model.parent_path(), file.parent_path()});
+    std::ranges::copy(merge.doubts(), std::back_inserter(doubts));
   }
   apply_overrides(overrides, document, std::move(shifted));
   refuse_doubts(doubts, document);

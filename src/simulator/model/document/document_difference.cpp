@@ -55,6 +55,11 @@ std::string text_of(const toml::table& section) {
   return text.str();
 }
 
+std::string nameless_text_of(toml::table section) {
+  section.erase("name");
+  return text_of(section);
+}
+
 /// Each call pairs some of the sections that are still left.
 class Pairing {
  public:
@@ -223,6 +228,32 @@ std::vector<SectionPair> rival_pairs(const std::vector<SectionPair>& pairs,
     if (other.now) rivals.push_back({subject.before, other.now});
   }
   return rivals;
+}
+
+std::vector<SectionPair> loose_pairs(const std::vector<SectionPair>& pairs,
+                                     const std::vector<toml::table*>& before,
+                                     const std::vector<toml::table*>& now) {
+  std::vector<SectionPair> loose = pairs;
+  std::erase_if(loose, [&](const SectionPair& each) {
+    return each.before && each.now && are_equal(before[*each.before], now[*each.now]);
+  });
+  std::set<std::string> left_texts;
+  for (const SectionPair& each : loose) {
+    if (each.before) left_texts.insert(nameless_text_of(*before[*each.before]));
+  }
+  std::erase_if(loose, [&](const SectionPair& each) {
+    if (!each.before || !each.now) return false;
+    const toml::table &old = *before[*each.before], &heir = *now[*each.now];
+    return name_of(old).empty() || !agree_in("name", old, heir) ||
+           !left_texts.contains(nameless_text_of(heir));
+  });
+  return loose;
+}
+
+bool may_stand_for(const toml::table& before, const toml::table& now, std::string_view key) {
+  // That both leave a key out is no likeness.
+  return agree_in("model", before, now) && agree_in(key, before, now) &&
+         (before.contains(key) || may_be_part_of(before, now));
 }
 
 void visit_differences(const toml::table& before, const toml::table& now, const DifferenceVisitor& visit) {

@@ -6,8 +6,10 @@ namespace spikemux::sim {
 namespace {
 
 /// Each key that names a section, and that section's kind.
-constexpr std::pair<std::string_view, std::string_view> references[] = {
-    {"source", "population"}, {"target", "population"}, {"synapse_type", "synapse_type"}};
+constexpr std::pair<std::string_view, std::string_view> references[] = {{"source", "population"},
+                                                                        {"target", "population"},
+                                                                        {"synapse_type", "synapse_type"},
+                                                                        {"copy_of", "synapse_type"}};
 
 void replace_names(const NewNames& names, toml::node* neurons) {
   if (neurons == nullptr) return;

@@ -13,7 +13,7 @@ namespace spikemux::sim {
 using NewNames = std::map<std::string, std::string>;
 
 /// Changes what refers to sections of that kind, such as each `source` and `target` for populations, but not
-/// those sections themselves.
+/// those sections' own names.
 void refer_by(std::string_view kind, const NewNames& names, toml::table& document);
 
 /// Gives the origin's populations, and what refers to them, the names that they have in the branch.
