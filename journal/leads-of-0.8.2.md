@@ -32,6 +32,8 @@ Models that tested 0.8.1 and its fixes saw or read these.
 - With eight entries on hosts of several disks, the sibling of an evicted entry took 3.5 times its weights, where 3.3 are stated. 0.8.1 takes too much there as well.
 - A recovery's merging of the record can meet a quota, and then stops each `resume`. So does a run that 0.8.1 finished under a quota just below three checkpoints.
 - After a quota has made a run go back, edge files are surveyed without a second check of their digest. No fault reached that.
+- A timeout or EIO in locking `lock` gives status 1 in place of 3.
+- Below the stated room, a branch can choose a whole checkpoint that does not fit, or store its newest anew after a lost disk.
 - Not tried: hubs under faults, NFS, `srun` with local folders, and two users on one machine.
 
 ### Scripts and models
