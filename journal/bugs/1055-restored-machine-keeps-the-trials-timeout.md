@@ -8,4 +8,6 @@
 
 **Fix.** Such a machine takes all options from the terms, as one with an empty folder does. Options that it alone had before the backup must be given again.
 
+**What remains.** [A branch, a latecomer and gathered folders](1135-a-trials-own-options-survive.md).
+
 **Test.** `a_restored_machine_drops_its_own_options_of_the_trial` in `tests/cli/test_tried_backups.py`.

@@ -93,3 +93,31 @@ def test_a_snapshot_takes_no_step_back_after_a_new_secret_that_was_not_asked_for
         shutil.rmtree(lab.path / "snapshot")
     statuses = ends([old.resume(each, "--duration", 90) for each in old.all])
     demand(statuses[0] == 2, f"it went on from step {lab.report()['first_step']}")
+
+
+@open_bug(1132, "a folder that was copied to a new disk has no meetings to which a bar could apply")
+def test_replaced_machines_take_no_step_back_with_one_whose_folder_was_copied(lab):
+    old = Cluster(lab, 3).run_until(50)
+    (lab.path / "run").rename(lab.path / "old-disk")
+    shutil.copytree(lab.path / "old-disk", lab.path / "run")
+    shutil.copytree(lab.path / "disk1", lab.path / "successor1")
+    with_successors(old, 0).resume_until(70)
+    shutil.rmtree(lab.path / "run")
+    runs = [old.resume(each, "--duration", 90) for each in old.all]
+    demand(runs[0].end() == 2, runs[0].log)
+
+
+@open_bug(1133, "a machine that comes late looks for a bar on the meeting before the command")
+def test_nor_with_one_that_joins_them_while_they_still_wait(lab):
+    old = Cluster(lab, 3)
+    kill_all(old.start_endless(3)[:1])
+    new = Cluster(lab, 3).renew_secret()
+    new.folders[1:] = "successor1", "successor2"
+    shutil.copytree(lab.path / "disk1/checkpoints", lab.path / "run/checkpoints", dirs_exist_ok=True)
+    new.resume_until(lab.soon(*old.folders)[1])
+    shutil.rmtree(lab.path / "run")
+    _, hosts, *rest = old.host_options(0)
+    hosts = hosts.replace("127.0.0.1", "localhost")
+    run = lab.start("resume", "elsewhere", "--hosts", hosts, *rest, folder="elsewhere")
+    until(lambda: run.process.poll() is not None or "going on from" in run.log, "an outcome")
+    demand("going on from" not in run.log, run.log)

@@ -85,7 +85,7 @@ def crash_run_that_evicts(lab, cluster):
     return saved
 
 
-def resume_branch_set_up_by(cluster, early, *options):
+def resume_branch_set_up_by(cluster, early, *options, out="branch"):
     """The others never get the `branch` command. One path leads each machine to its own disk."""
     lab = cluster.lab
     for each, folder in enumerate(cluster.folders):
@@ -96,10 +96,10 @@ def resume_branch_set_up_by(cluster, early, *options):
     def start(machine, *words):
         return lab.start(*words, *cluster.host_options(machine), through=("env", f"--chdir=home{machine}"))
 
-    waiting = start(early, "branch", "/proc/self/cwd/origin", "--out", "branch", *options)
-    until((lab.path / f"home{early}/branch/machine-{early}.json").exists)
+    waiting = start(early, "branch", "/proc/self/cwd/origin", "--out", out, *options)
+    until((lab.path / f"home{early}/{out}/machine-{early}.json").exists)
     kill_all([waiting])
-    return [start(each, "resume", "branch") for each in cluster.all]
+    return [start(each, "resume", out) for each in cluster.all]
 
 
 @pytest.mark.parametrize("early", [0, 2])
@@ -111,12 +111,20 @@ def test_a_branch_that_one_machine_has_set_up_is_resumed_with_the_others(lab, ea
     lab.check("home0/branch")
 
 
-def test_it_is_not_resumed_from_the_step_of_a_backup(lab):
+@pytest.mark.parametrize("out", ["branch", "../shared"])
+def test_it_is_not_resumed_from_the_step_of_a_backup(lab, out):
     cluster = Cluster(lab, 2).run_until(50)
     shutil.copytree(lab.path / "run", lab.path / "backup")
     cluster.resume_until(80)
     cluster.folders[0] = "backup"
-    assert are_refused(resume_branch_set_up_by(cluster, 0, "--duration", 90), "saved up to step 800;")
+    runs = resume_branch_set_up_by(cluster, 0, "--duration", 90, out=out)
+    assert are_refused(runs, "saved up to step 800;")
+
+
+def test_it_is_resumed_in_a_shared_folder_from_the_last_step(lab):
+    cluster = Cluster(lab, 2).run_until(50)
+    assert ends(resume_branch_set_up_by(cluster, 0, "--duration", 90, out="../shared")) == [0, 0]
+    assert lab.report("shared")["first_step"] == 500
 
 
 @needs_gates

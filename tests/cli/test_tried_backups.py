@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from cluster import Cluster, kill_all
+from known_bugs import demand, open_bug
 from lab import ENDLESS
 from test_forgotten_machines import branch
 from test_identity import ends
@@ -25,6 +26,11 @@ def gather_in_restored_folder(lab, cluster):
     restore(lab, "run")
     for folder in cluster.folders[1:]:
         shutil.move(lab.path / folder, lab.path / "run" / folder)
+
+
+def own_timeout(lab, folder):
+    """That of machine 2."""
+    return json.loads((lab.path / folder / "machine-2.json").read_text())["options"]["timeout"]
 
 
 def test_a_killed_trial_does_not_block_a_branch(lab):
@@ -80,12 +86,65 @@ def test_two_restored_disks_of_three_make_it_ask_for_the_options(lab):
     assert ends(runs) == [2] * 3 and QUESTION in runs[0].log
 
 
-def test_a_restored_machine_drops_its_own_options_of_the_trial(lab):
+@pytest.mark.parametrize("gatherer", ["run", "disk1"])
+def test_so_does_a_folder_that_is_gathered_in_either_of_them(lab, gatherer):
+    cluster = Cluster(lab, 3)
+    try_backup_last(lab, cluster, 60, every=1000)
+    two = cluster.only([0, 1]).renew_secret()
+    for folder in two.folders:
+        restore(lab, folder)
+    shutil.move(lab.path / "disk2", lab.path / gatherer / "disk2")
+    for _ in range(2):  # The first has taken the files in.
+        runs = [two.resume(each) for each in two.all]
+        assert ends(runs) == [2] * 2 and QUESTION in runs[0].log
+    two.resume_until(90, "--routing", "auto", "--checkpoint-every", "auto")
+    lab.check()
+    assert ends([two.resume(each) for each in two.all]) == [0] * 2
+
+
+def try_backup_with_another_timeout(lab):
     cluster = Cluster(lab, 3).run_until(50, "--timeout", 77)
     backup = back_up(lab, cluster)
     cluster.resume_until(80)
     backup.resume_until(60, "--timeout", 66)
+    return cluster
+
+
+def test_a_restored_machine_drops_its_own_options_of_the_trial(lab):
+    cluster = try_backup_with_another_timeout(lab)
     restore(lab, "disk2")
     cluster.resume_until(90)
     for name in ("run.json", "machine-2.json"):
         assert json.loads((lab.path / "disk2" / name).read_text())["options"]["timeout"] == "77"
+
+
+def test_a_copy_that_was_never_tried_keeps_its_own_options_when_it_joins_waiting_machines(lab):
+    cluster = Cluster(lab, 3)
+    runs = [
+        cluster.run(each, *ENDLESS, "--checkpoint-every", 30, "--timeout", 75 + each) for each in cluster.all
+    ]
+    runs[2].when_saved_again()
+    kill_all([runs[2]])
+    shutil.copytree(lab.path / "disk2", lab.path / "backup-disk2")
+    restore(lab, "disk2")
+    cluster.resume(2).when_saved_again()
+    assert own_timeout(lab, "disk2") == "77"
+
+
+@open_bug(1135, "a branch takes a machine's own options from an origin that was set aside")
+def test_a_branch_drops_the_options_of_the_trial_too(lab):
+    cluster = try_backup_with_another_timeout(lab)
+    restore(lab, "disk2")
+    assert ends(branch(cluster, "--duration", 90)) == [0] * 3
+    demand(own_timeout(lab, "branch2") == "77")
+
+
+@open_bug(1135, "a machine that comes late is never set aside")
+def test_so_does_a_restored_machine_that_joins_waiting_ones(lab):
+    cluster = try_backup_with_another_timeout(lab)
+    runs = [cluster.resume(each, *ENDLESS, "--checkpoint-every", 30) for each in cluster.all]
+    runs[2].when_saved_again()
+    kill_all([runs[2]])
+    restore(lab, "disk2")
+    cluster.resume(2).when_saved_again()
+    demand(own_timeout(lab, "disk2") == "77")

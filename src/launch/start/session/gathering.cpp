@@ -168,7 +168,7 @@ std::string Gathering::refusal_to_begin(const Manifest& branch, const Path& orig
   // command has had no say in that.
   Step saved = 0;
   for (const FolderState& each : origins) {
-    if (!evicts && !each.origin.lacks_path) continue;
+    if (!evicts && !each.origin.lacks_command) continue;
     for (const Standing& standing : each.standings) saved = std::max(saved, standing.saved);
   }
   if (saved <= first || accepts_lost_steps()) return {};

@@ -130,20 +130,25 @@ FolderState Session::survey_folder() {
   if (!group_.secret.empty())
     standings.front().of_machine = MachineNote(job_.folder, request_.host_options, 0).recollect();
   if (!standings.empty()) standing_ = standings.front();
-  const Path origin = origin_to_judge();
-  return {
-      .manifest = damage_.empty() ? stored_ : std::nullopt,
-      .saved = saved_here_,
-      .doubt = doubt_,
-      .cannot_begin = cannot_begin_,
-      .accepts_lost_steps = request_.accepts_lost_steps,
-      .course = course_,
-      .secret = group_.secret,
-      .standings = standings,
-      .origin = origin.empty() ? OriginState{.lacks_path = !stored_} : survey_origin(origin, group_.members),
-      .further = damage_.empty() && standing_.is_copy
-                     ? manifest_that_came_further(job_.folder, *stored_, standing_)
-                     : std::nullopt};
+  OriginState origin{.lacks_command = !stored_};
+  if (const Path path = origin_to_judge(); !path.empty()) {
+    origin = survey_origin(path, group_.members);
+    // In a shared folder it finds another's run.json, but `branch` would have left it a machine file too.
+    origin.lacks_command = !request_.origin && group_.role == Role::launcher && group_.members > 1 &&
+                           !contains(standing_.places, group_.member);
+  }
+  return {.manifest = damage_.empty() ? stored_ : std::nullopt,
+          .saved = saved_here_,
+          .doubt = doubt_,
+          .cannot_begin = cannot_begin_,
+          .accepts_lost_steps = request_.accepts_lost_steps,
+          .course = course_,
+          .secret = group_.secret,
+          .standings = standings,
+          .origin = origin,
+          .further = damage_.empty() && standing_.is_copy
+                         ? manifest_that_came_further(job_.folder, *stored_, standing_)
+                         : std::nullopt};
 }
 
 /// Empty unless this is a branch that has not begun. A plain `resume` may begin one that was only set up.
@@ -251,8 +256,9 @@ void Session::take_terms(Startup& startup) {
     damage_ = "an earlier release began this run";
     wanted_.reset();
   }
-  // As in an empty folder, since set_aside_trials() has left its mark out.
-  if (stored_ && standing_.is_copy && standing_.epoch > terms.marked_epoch)
+  // As in an empty folder, since set_aside_trials() has left its mark out. The terms tell nothing of a
+  // latecomer, whose mark may be of this very command.
+  if (stored_ && !has_come_late_ && standing_.is_copy && standing_.epoch > terms.marked_epoch)
     stored_->options = terms.manifest->options;
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.logged); });

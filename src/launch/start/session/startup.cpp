@@ -69,10 +69,10 @@ Path Startup::origin_of_others() const {
 void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)>& survey) {
   FolderState own = FolderState::of(state());
   while (!state().terms) {
-    const bool asks = own.origin.lacks_path && own.origin.folder.empty();
+    const bool asks = own.origin.lacks_command && own.origin.folder.empty();
     if (const Path origin = asks ? origin_of_others() : Path(); !origin.empty()) {
       while_busy([&] { own.origin = survey(origin); });
-      own.origin.lacks_path = true;
+      own.origin.lacks_command = true;
       agreement_.set_folder_state(own.encode());
     }
     // It was allowed to start so much later.

@@ -68,6 +68,11 @@ Options common_options(const FolderState& folder) {
   return common_part(completed(folder.manifest.value().options));
 }
 
+bool are_equal_copies(const FolderState& one, const FolderState& other) {
+  return is_copy(one) && is_copy(other) && one.standings[0].epoch == other.standings[0].epoch &&
+         common_options(one) == common_options(other);
+}
+
 /// The folder that ran last may be a backup that was tried, unless most disks have its options, and not only
 /// as copies. These are the folders that suggest so, since they have come further, or are originals beside a
 /// copy.
@@ -124,7 +129,7 @@ Bytes FolderState::encode() const {
   put_standings(writer, origin.standings);
   writer.array(origin.folder);
   writer.array(origin.error);
-  writer.varint(origin.lacks_path ? 1 : 0);
+  writer.varint(origin.lacks_command ? 1 : 0);
   put_manifest(writer, further);
   return bytes;
 }
@@ -182,9 +187,10 @@ void set_aside_trials(std::vector<FolderState>& folders, std::uint64_t run) {
 bool awaits_origins(const std::map<Machine, const MemberState*>& states) {
   if (std::ranges::any_of(states, [](const auto& entry) { return entry.second->run != 0; })) return false;
   const std::vector<FolderState> folders = folders_of(states);
-  return std::ranges::any_of(
-             folders,
-             [](const FolderState& each) { return each.origin.lacks_path && each.origin.folder.empty(); }) &&
+  return std::ranges::any_of(folders,
+                             [](const FolderState& each) {
+                               return each.origin.lacks_command && each.origin.folder.empty();
+                             }) &&
          std::ranges::any_of(folders, [](const FolderState& each) { return !each.origin.folder.empty(); });
 }
 
@@ -202,7 +208,10 @@ std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& 
   if (manifest.has_changes()) open.erase("duration");  // Its log tells that.
   std::vector<Options> others;
   for (const FolderState* other : those_against(newest, holders)) others.push_back(common_options(*other));
-  if (newest.further) others.push_back(common_part(completed(newest.further->options)));
+  for (const FolderState* each : holders) {
+    if (each->further && (each == &newest || are_equal_copies(*each, newest)))
+      others.push_back(common_part(completed(each->further->options)));
+  }
   for (const Options& other : others) {
     const std::string difference = disagreement(open, other, "in it", "in another");
     if (difference.empty()) continue;

@@ -21,7 +21,7 @@ struct OriginState {
   std::vector<Standing> standings = {};  ///< As in FolderState.
   std::string folder = {};               ///< Where the member has looked, once it has.
   std::string error = {};                ///< Why it could not read that.
-  bool lacks_path = false;               ///< It has no run.json, and looks where another member has.
+  bool lacks_command = false;            ///< It never had `branch`, so it looks where another has.
 };
 
 struct FolderState {

@@ -1,0 +1,12 @@
+# Bug 1135: a restored machine can still keep the trial's `--timeout`
+
+**Found** in 0.8.2's tests by a model that had not written the code. It is a rest of [1055](1055-restored-machine-keeps-the-trials-timeout.md), and 0.8.1 has it too. **Open.**
+
+**How it shows.** One disk is restored from a backup that was tried with `--timeout 3`. In a branch, that machine has this timeout, so a pause of 4.5 s ends it, though the origin's is 15 s. No step is lost.
+The machine also keeps it if it joins others that wait, or if the intact folders are gathered into its own. The same goes for `--workers` and `--progress-timeout`.
+
+**Cause.** A machine drops its own options only if its run folder was set aside when the terms were drafted. A branch takes them from the local origin, and a latecomer has no say in the terms.
+
+**Attempt.** Judging a latecomer by the epoch in the terms took their options from ordinary copies too ([1130](1130-a-copied-folder-loses-its-own-options.md)), and was undone. The other two cases were not tried.
+
+**Tests.** The expected failures are `a_branch_drops_the_options_of_the_trial_too` and `so_does_a_restored_machine_that_joins_waiting_ones` in `tests/cli/test_tried_backups.py`.
