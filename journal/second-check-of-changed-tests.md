@@ -123,7 +123,7 @@ After that reading, the run to 180 ms of bug 811 and both `--set` cases of the t
 
 ## After 0.8.1
 
-Another model, which had written none of them, read the changes from `6cb2b50b` to `57497451`. No fault test's limits or seed changed.
+Another model, which had written none of them, read the changes from `6cb2b50b` to `5d5345bb`. No fault test's limits or seed changed.
 Each case that it put back passed ten runs of ten. Nobody has checked those restorations.
 
 | Case that was no longer run | What was done |
@@ -137,7 +137,7 @@ Each case that it put back passed ten runs of ten. Nobody has checked those rest
 
 | Sound change | Why it is sound |
 | --- | --- |
-| `ring_test.cpp` checks layouts in place of spacings. | The lists and the bounds on loads are the same. The check that two files outlast a rack now falls on the slices' layouts. Exactly three shares on the fullest disk is stricter than the old bound on third copies. Its one exemption, a rack that holds all that is left, applies to no old case. |
+| `ring_test.cpp` checks layouts in place of spacings. | The lists and the bounds on loads are the same. The check that two files outlast a rack now falls on the slices' layouts. Exactly three shares on the fullest disk is at least as strict as the old bound on third copies. Its one exemption, a rack that holds all that is left, applies to no old case. |
 | The images of bug 780 are of one save. | That is the harder case, since a later image gives an earlier one away. Both tests that demand a refusal use it too. |
 | The volleys' run has one save. | The test demands a replay of all 100 steps, which a busy machine's earlier saves shortened. With a save every 0.5, 1.5, 3 or 5 ms, it replays 40 to 60 steps, within the same processor time and to the same weights. |
 | `reboot()` and `replace_and_forget()` remove the new notes of barred secrets and of the last save. | A real reboot does so too, and machines that keep them have new tests. But `reboot()` removes the bars of all machines, which could hide a needless refusal. At `fcc43b19`, the seven files of `tests/cli` that use it gave the same outcomes when it removed none. |
@@ -147,7 +147,7 @@ Each case that it put back passed ten runs of ten. Nobody has checked those rest
 | A log whose copies are both damaged must raise `RunStopped`. | That is narrower than `SpikemuxError`. |
 | The mocks of `srun` and of a quota have further faults. The test of a rank that never finishes loading turns facts on. | The old tests use no new fault, and that one checks more. |
 | `test_barred_secrets.py` and `test_job_mounts.py` do not run under sanitizers. | They are new, and the files of their subjects do not either. |
-| Set-ups moved into helpers, and types and headers were renamed. | No check changed. |
+| Set-ups moved into helpers, types and headers were renamed, and a new test of orphans got the scripts' usual environment. | No check changed. |
 
 | Page | Where the manual promises less than in 0.8.1 |
 | --- | --- |
@@ -157,13 +157,13 @@ Each case that it put back passed ten runs of ten. Nobody has checked those rest
 | `checkpoints.md` | A branch's first checkpoint takes twice or three times its size on several disks. The old row gave a factor only for one disk. |
 | `checkpoints.md` | A run that stores weights holds further room. On one disk, its first whole checkpoint writes more. |
 | `checkpoints.md` | A copy may lie elsewhere than half of the list further on. A rack after an eviction is a half of the user's list only. |
-| `cluster.md` | `resume` asks for the list if a folder has lost it, and for each option in doubt after a tried backup. A backup from before a new secret may need that secret. |
-| `branching.md` | `branch` refuses lists that leave out machines which may have gone on. It asks for `--set` for recorders in doubt too. |
+| `cluster.md` | `resume` asks for the list if a folder has lost it, and for each option in doubt after a tried backup. A backup from before a new secret may need that secret. A restored machine can keep a trial's timeouts and workers (bug 1135). |
+| `branching.md` | `branch` refuses lists that leave out machines which may have gone on. It asks for `--set` in more cases: for recorders in doubt, and for a value without a sure heir. |
 | `earlier-releases.md` | Some descendants of 0.7.x's branches without steps are now doubtful, also if 0.8.0 or 0.8.1 made them. |
 | `embedding-reference.md` | A repeat that ends earlier than the stored run is refused. |
 | `slurm.md` | The test of a shared folder can miss a lost mount (bug 1031). |
 | `pynest.md` | A script starts anew if all copies of its latest changes are lost. |
 | `outputs.md`, `space.md` | `compare` tells runs apart by their sections' names, and parameters by position take memory. Both were so before, unsaid. |
-| `README.md` | The known issues have gained bugs 925, 985 and 1031. |
+| `README.md` | The known issues have gained bugs 925, 985, 1031, 1053, 1056 and 1101. |
 
-`promises.md` promises no less: its one changed caveat is narrower.
+`promises.md` promises no less: its one changed caveat is narrower. The limits of a machine's memory in `cluster.md` (bugs 1132 and 1133) are those of a new guard.
