@@ -150,6 +150,31 @@ TEST_F(Replaying, StartsFromTheFirstWeightsAtEveryVectorWidth) {
   EXPECT_EQ(run_to(3100, {.processes = 2}), 3003U);
 }
 
+// A recovery replays only to mend a checkpoint if the run has already ended without one.
+TEST_F(Replaying, LeavesNoDigestOfTheWeightsUntilAStateIsLoaded) {
+  spikemux::test::run_ranks(spikemux::test::make_machines(1), [&](Transport& transport) {
+    const auto scheduler = make_system_scheduler();
+    const auto workers = make_thread_pool(1);
+    Communicator communicator(transport, *scheduler, {});
+    const EngineOptions options;
+    Engine engine(model, communicator, *workers, options);
+    RunObserver observer;
+    run(engine, communicator, *disk,
+        {scratch.path(),
+         options.placement(model, 1),
+         model.interval_steps,
+         300,
+         {CheckpointPolicy::When::never}},
+        observer);
+    EXPECT_EQ(engine.weights_digest(300), reference_digest(model, 300));
+    engine.replayer()->replay({.next_spikes = []() -> const SpikeTrains* { return nullptr; }});
+    EXPECT_EQ(engine.weights_digest(300), std::nullopt);
+    engine.reset();
+    EXPECT_EQ(engine.weights_digest(0), reference_digest(model, 0));
+    communicator.leave();
+  });
+}
+
 TEST_F(Replaying, TakesDecaysFromATableIfAllTargetsHaveOneTauMinus) {
   std::string text = learning_model("1.3");
   for (std::size_t at = 0; (at = text.find("tau_minus = {")) != std::string::npos;)

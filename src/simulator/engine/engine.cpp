@@ -85,6 +85,7 @@ class Engine::Impl final : public Replayer {
   }
 
   void reset() {
+    is_mid_replay_ = false;
     start_at(0);
     if (!std::exchange(changed_, false)) return;
     items_.reset();
@@ -93,6 +94,7 @@ class Engine::Impl final : public Replayer {
 
   void load(Step step, ItemReader& items, bool is_brief) {
     changed_ = true;
+    is_mid_replay_ = false;
     start_at(step);
     items_.load(items, is_brief);
     neurons_.traces().restore_rows(communicator_, workers_);
@@ -121,13 +123,14 @@ class Engine::Impl final : public Replayer {
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices); }
   void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
   void replay(const Past& past) override {
+    is_mid_replay_ = true;
     weight_replay_.run_stage(network_, communicator_, workers_, past, !std::exchange(changed_, true));
   }
   void make_whole(ItemReader& brief, ItemWriter& whole) override {
     add_weights_to_items(network_, workers_, brief, whole);
   }
   std::optional<Digest> weights_digest(Step step) {
-    if (!learns() || step != input_.now()) return std::nullopt;
+    if (!learns() || is_mid_replay_ || step != input_.now()) return std::nullopt;
     deliver_all();
     return digest_of_weights(network_, workers_);
   }
@@ -483,7 +486,8 @@ class Engine::Impl final : public Replayer {
   alignas(64) std::vector<Spike> fired_;
   std::vector<Spike> fired_in_interval_;  // which may have several exchanges
   Step first_step_ = 0;
-  bool changed_ = false;  // since step 0
+  bool changed_ = false;        // since step 0
+  bool is_mid_replay_ = false;  // so that the weights are of another step than the rest
   std::uint64_t deliveries_at_start_ = 0;
   std::uint64_t spikes_fired_ = 0;
   Digest earlier_digest_ = 0;  // of deliverers that a change has replaced
