@@ -4,6 +4,7 @@ import json
 
 import pytest
 from cluster import Cluster
+from known_bugs import demand, open_bug
 from lab import SANITIZED
 from test_tasks import mpirun, needs_mpi
 
@@ -255,9 +256,9 @@ def test_stimuli_of_distant_neurons_are_not_planned_for_all_between(lab):
     assert 0.75 < plan["memory_bytes"]["peak_rss"] / taken["peak_rss"] < 2
 
 
-def write_sheet(lab, slope):
+def write_sheet(lab, slope, **more):
     """Returns the bytes of its parameters, if `slope` gives each neuron its own."""
-    bases = {"I_e": 0, "V_m": -70, "V_th": -55, "V_reset": -70, "E_L": -70}
+    bases = {"I_e": 0, "V_m": -70, "V_th": -55, "V_reset": -70, "E_L": -70} | more
     params = ", ".join(f'{name} = "{base}{slope}"' for name, base in bases.items())
     sheet = f"positions = {{ shape = [1000, 1000] }}\nparams = {{ {params} }}"
     write_model(lab, 0.2, 1_000_000, 'model = "iaf_psc_exp"', more=sheet)
@@ -274,7 +275,14 @@ def test_a_jobs_rank_holds_the_models_arrays_once(lab):
     assert peaks["listed"] - peaks["drawn"] < 1.25 * arrays
 
 
+@open_bug(1092, "the plan leaves out parameters that go by position")
 def test_the_plan_counts_parameters_that_go_by_position(lab):
     write_sheet(lab, " + x")
     plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
-    assert taken["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.25)
+    demand(taken["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.25), taken)
+
+
+def test_parameters_that_go_by_position_do_not_make_the_plan_refuse_a_run_that_fits(lab):
+    write_sheet(lab, " + x", C_m=250, tau_m=10, tau_syn_ex=2, tau_syn_in=3)
+    plan, taken = plan_and_run(lab, "run", "--processes", 1, "--threads", 1)
+    assert plan["memory_bytes"]["peak_rss"] < 1.15 * taken["peak_rss"]

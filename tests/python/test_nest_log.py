@@ -198,3 +198,48 @@ def test_a_script_starts_anew_if_its_machine_loses_the_changes_since_the_last_sa
                 file.unlink()
             os.kill(rank, signal.SIGKILL)
         assert machines.ends() == [alone(SCRIPT, tmp_path), SERVED]
+
+
+def lose_log_and_first_rank(runs):
+    wait_until(lambda: spikemux.Run(runs[-1]).status().last_saved_step == 800)
+    rank = spikemux.Run(runs[0]).status().pids[0]
+    for run in runs:
+        for file in run.glob("model/changes.log*"):
+            file.unlink()
+    os.kill(rank, signal.SIGKILL)
+
+
+def test_a_script_starts_anew_if_all_machines_lose_the_log(tmp_path):
+    with Machines(tmp_path, SCRIPT, 2, "--out", "kept", "--checkpoint-every", "40") as machines:
+        with machines.resting():
+            lose_log_and_first_rank([own / "kept/run-1" for own in machines.folders])
+        assert machines.ends() == [alone(SCRIPT, tmp_path), SERVED]
+
+
+def test_a_kept_run_ends_at_the_scripts_clock_if_the_log_is_lost_after_the_last_call(tmp_path):
+    text = NETWORK + "trial()\ntrial()\ntrial()\nnest.Simulate(5)\nrest()\n"
+    with Machines(tmp_path, text, 2, "--out", "kept", "--checkpoint-every", "40") as machines:
+        first, second = (own / "kept/run-1" for own in machines.folders)
+        with machines.resting():
+            wait_until(lambda: spikemux.Run(second).status().last_saved_step == 800)
+            lose_log_and_first_rank([first])
+        assert machines.ends() == [alone(text, tmp_path), SERVED]
+    status = spikemux.Run(max(first.parent.glob("run-*"))).status()
+    assert (status.state, status.done_step) == ("finished", 959)
+    assert spikemux.Run(first).status().state != "finished"
+
+
+@pytest.mark.parametrize("lost", ["steps", "weights"])
+def test_a_kept_run_that_has_lost_its_last_changes_does_not_end_in_silence(tmp_path, lost):
+    neuron, _ = driven_neuron(tmp_path, checkpoint_every=10_000)
+    nest.Connect(neuron, neuron, syn_spec={"synapse_model": "stdp_synapse"})
+    nest.Simulate(100)
+    if lost == "steps":
+        nest.Simulate(100)
+    else:
+        nest.GetConnections(synapse_model="stdp_synapse").weight = 3.0
+    for log in tmp_path.glob("run-1/model/changes.log*"):
+        os.truncate(log, log.stat().st_size - 5)
+    os.kill(ranks()[0], signal.SIGKILL)
+    with pytest.raises(spikemux.RunStopped, match="both damaged"):
+        nest.ResetKernel()

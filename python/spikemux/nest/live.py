@@ -209,6 +209,7 @@ class LiveRun:
     def _finish(self) -> None:
         with self._caught_up() as server:
             try:
+                server.require_whole_log()
                 server.finish()
             except RunStopped:  # It may have been killed with only its exit left to do.
                 if Run(self._folder).status().state != "finished":

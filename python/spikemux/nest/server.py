@@ -6,14 +6,17 @@ import signal
 import socket
 import struct
 import sys
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from ..errors import InputError, RunStopped, error_for
+import numpy as np
+
+from ..errors import InputError, RunStopped, SpikemuxError, error_for
 from ..forks import no_fork
 from ..program import KEPT_LINES, POLL_S, PathLike, file_for_messages
 from .detached import exit_status_in, has_news, start_detached
-from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in
+from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in, read_state
 
 REQUEST_HEAD, REPLY_HEAD = struct.Struct("<IIQQ"), struct.Struct("<QQ")
 STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1)
@@ -124,6 +127,14 @@ class Server:
     def kill(self) -> None:
         self._signal(signal.SIGKILL)
         self._wait()
+
+    def require_whole_log(self) -> None:
+        """Only a request's number shows the program that its log has lost entries. Any answer will do."""
+        try:
+            deque(self.ask(read_state(np.array([1]), "V_m")), 0)
+        except SpikemuxError:
+            if self._status:  # Otherwise it has refused, or a signal has finished its run.
+                raise
 
     def finish(self) -> None:
         """Between two requests its run ends there. Otherwise it saves and stops, which raises RunStopped."""

@@ -141,7 +141,7 @@ void SteeredEngine::go_to(Step step) {
   earlier_totals_.assign(sim::total_count, 0);
   loaded_totals_.assign(steered_total_count, 0);
   if (director_) {
-    require_changes_until(step, job_.folder, job_.manifest, director_->log().end());
+    require_changes_until(step, job_.folder, job_.manifest, director_->log().end(), job_.is_served);
     director_->rewind();
   }
 

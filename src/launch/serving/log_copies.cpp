@@ -76,7 +76,7 @@ sim::FoundLog LogCopies::settle(const Manifest& manifest, bool is_served) {
   sim::LogPlace end = place_of(source, own.end);
   refuse_parted_logs(source, own);
   require_changes_until(static_cast<Step>(highest(std::max(stored.saved, stored.recorded))), folder_,
-                        manifest, end);
+                        manifest, end, is_served);
   if (manifest.script_end && end.entries < manifest.script_end->entries) {
     throw InputError(fmt::format(
         "{} has lost some of the script's changes up to step {} since the run was resumed; put it back, or "

@@ -20,16 +20,18 @@ Step require_change_log(const Path& folder, const Manifest& manifest) {
 void require_changes_until(Step step, const Path& folder, const Manifest& manifest) {
   const sim::FoundLog found(model_folder(folder));
   found.require_no_more_than(found.end.bytes);
-  require_changes_until(step, folder, manifest, found.end);
+  require_changes_until(step, folder, manifest, found.end, false);
 }
 
-void require_changes_until(Step step, const Path& folder, const Manifest& manifest,
-                           const sim::LogPlace& end) {
+void require_changes_until(Step step, const Path& folder, const Manifest& manifest, const sim::LogPlace& end,
+                           bool is_served) {
   if (step == 0 || (end.model == manifest.model && (end.goal.passed >= step || manifest.reference))) return;
-  throw InputError(
-      fmt::format("{} and its spare are missing, damaged or old, so the changes before step {} are not "
-                  "known; put one back, or run the script again",
-                  (model_folder(folder) / sim::change_log_name).string(), step));
+  const std::string loss = fmt::format(
+      "{} and its spare are missing, damaged or old, so the changes before step {} are not "
+      "known; put one back, or run the script again",
+      (model_folder(folder) / sim::change_log_name).string(), step);
+  if (is_served) throw Fault(loss);
+  throw InputError(loss);
 }
 
 std::optional<Digest> digest_of_changes_in(const Path& folder, Step step) {

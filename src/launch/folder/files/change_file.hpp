@@ -11,8 +11,10 @@ namespace spikemux::launch {
 Step require_change_log(const Path& folder, const Manifest& manifest);
 /// The same check for any step.
 void require_changes_until(Step step, const Path& folder, const Manifest& manifest);
-/// The same for a log that ends at `end`, wherever it lies.
-void require_changes_until(Step step, const Path& folder, const Manifest& manifest, const sim::LogPlace& end);
+/// The same for a log that ends at `end`, wherever it lies. If the run `is_served`, it throws Fault, since
+/// the script still has the changes and may start anew.
+void require_changes_until(Step step, const Path& folder, const Manifest& manifest, const sim::LogPlace& end,
+                           bool is_served);
 /// sim::digest_of_changes() of the run in `folder`.
 std::optional<Digest> digest_of_changes_in(const Path& folder, Step step);
 

@@ -1,7 +1,5 @@
 #include "simulator/engine/plan/model_bytes.hpp"
 
-#include <algorithm>
-
 #include "simulator/numerics/expression.hpp"
 
 namespace spikemux::sim {
@@ -16,23 +14,12 @@ double bytes_of(const Distribution& law) {
   return law.expression ? readings * static_cast<double>(law.expression->bytes()) : 0;
 }
 
-/// Parameters that go by position become a number for each neuron, though the file has only an expression.
-double bytes_by_position(const Population& population) {
-  std::size_t numbers = 0;
-  const auto count = [&](const NeuronValue& value) {
-    if (const auto* listed = std::get_if<std::vector<double>>(&value)) numbers += listed->size();
-  };
-  for (const auto& entry : population.parameters) count(entry.second);
-  for (const auto& entry : population.port_parameters) std::ranges::for_each(entry.second, count);
-  return population.layer ? readings * static_cast<double>(numbers * sizeof(double)) : 0;
-}
-
 }  // namespace
 
 double model_bytes(const Model& model) {
   double bytes = model.parsed_bytes;
   for (const Population& each : model.populations) {
-    bytes += section_bytes + bytes_by_position(each);
+    bytes += section_bytes;
     for (const auto& entry : each.parameters) {
       if (const auto* law = std::get_if<Distribution>(&entry.second)) bytes += bytes_of(*law);
     }
