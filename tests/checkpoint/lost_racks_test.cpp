@@ -3,6 +3,7 @@
 
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/stored_runs.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -335,6 +336,72 @@ TEST_P(SlicesUnderAQuota, OutlastACrashAndALostDiskOnTheirWayBack) {
     expect_to_outlast({{folder(0)}, {folder(1)}, {folder(2)}, {folder(3)}}, 4, 80);
   }
   EXPECT_GT(changes, 20);
+}
+
+/// The list stays as it is, and some disks refuse all slices that a recovery sends them.
+class SlicesBesideFullDisks : public SavedSteps {
+ protected:
+  void SetUp() override {
+    before_disk = [this](std::string_view operation, const Path& path) {
+      const auto has_path = [&](Machine machine) {
+        return path.native().starts_with(folder(machine).native());
+      };
+      const bool is_of_copy = path.native().find("slices/") != std::string::npos &&
+                              path.filename().native().find(".epoch") != std::string::npos;
+      if (operation != "remove" && is_of_copy && std::ranges::any_of(full, has_path))
+        throw OverQuota("over quota");
+    };
+  }
+
+  /// Of six. So it is after a kill, if the first disk's files were to go to the second and the last.
+  void leave_one_of_two_substitutes() {
+    for (const Path& file : files_below(folder(0) / "checkpoints/slices"))
+      fs::rename(file, folder(1) / fs::relative(file, folder(0)));
+  }
+
+  std::vector<Machine> full;
+};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SlicesBesideFullDisks, testing::Values("slices"), name_of_kind);
+
+TEST_P(SlicesBesideFullDisks, OutlastEachRackThoughOtherProcessesMendThem) {
+  store(6, 6);
+  fs::remove_all(folder(0));
+  full = {0, 2, 4};
+  finish(12, 6, 80);
+  full = {};
+  expect_to_outlast(racks(6), 6, 80);
+}
+
+TEST_P(SlicesBesideFullDisks, StopOtherProcessesThatHaveNoSafePlaceForThem) {
+  store(4, 4);
+  fs::remove_all(folder(0));
+  full = {0, 1};
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    for (const Outcome& outcome : run_all(8, 4, 80)) EXPECT_EQ(outcome.status, 3) << outcome.error;
+  }
+  full = {0};
+  EXPECT_EQ(finish(8, 4, 80).result.first_step, 80U);
+  full = {};
+  expect_to_outlast(racks(4), 4, 80);
+}
+
+TEST_P(SlicesBesideFullDisks, GetTheSubstituteThatAKillHasLeftOut) {
+  store(6, 6);
+  leave_one_of_two_substitutes();
+  full = {0, 2, 4};
+  finish(6, 6, 80);
+  full = {};
+  expect_to_outlast(racks(6), 6, 80);
+}
+
+TEST_P(SlicesBesideFullDisks, StopTheRunIfNoDiskTakesTheSubstituteThatAKillHasLeftOut) {
+  store(6, 6);
+  leave_one_of_two_substitutes();
+  full = {0, 2, 4, 5};
+  const Outcome outcome = run_all(6, 6, 80)[0];
+  EXPECT_THAT(outcome.notices, testing::HasSubstr("lack the room"));
+  SKIP_AS_OPEN_BUG(1103, outcome.status, 0);
 }
 
 TEST_P(SavedSteps, OnOneDiskHaveTheirCopiesAgainAfterAnyFileWasHarmedInTheRun) {

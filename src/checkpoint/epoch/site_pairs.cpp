@@ -119,6 +119,29 @@ class PairChoice {
 
 }  // namespace
 
+std::vector<Machine> substitutes_for(const Ring& ring, const SiteSet& held,
+                                     std::span<const std::uint64_t> room, std::uint64_t least_room) {
+  const auto suffice = [&](std::vector<Machine> added) {
+    std::ranges::copy(held.all(), std::back_inserter(added));
+    return ring.are_apart(added);
+  };
+  std::vector<Machine> roomy;
+  for (Machine site = 0; site < room.size(); ++site) {
+    if (room[site] >= least_room && !held.contains(site)) roomy.push_back(site);
+  }
+  std::ranges::stable_sort(roomy, std::greater(), [&](Machine site) { return room[site]; });
+  for (const Machine site : roomy) {
+    if (suffice({site})) return {site};
+  }
+  if (!suffice(roomy)) return {};
+  for (std::size_t nth = roomy.size(); nth-- > 0;) {
+    std::vector<Machine> fewer = roomy;
+    fewer.erase(fewer.begin() + static_cast<std::ptrdiff_t>(nth));
+    if (suffice(fewer)) roomy = std::move(fewer);
+  }
+  return roomy;
+}
+
 std::vector<std::vector<std::optional<SiteSet>>> choose_pairs(
     const Ring& ring, std::span<const std::uint64_t> free_bytes,
     std::span<const std::vector<PlacedPart>> links) {

@@ -17,6 +17,11 @@ struct PlacedPart {
 /// What a site needs to save and to replay, beside an even share of so many bytes of a chain.
 inline std::uint64_t working_room(std::uint64_t share) { return share / 8; }
 
+/// Further sites, each with `least_room`, that make a file on the `held` ones outlast each rack. That may
+/// take two. None if there are no such sites.
+std::vector<Machine> substitutes_for(const Ring& ring, const SiteSet& held,
+                                     std::span<const std::uint64_t> room, std::uint64_t least_room);
+
 /// By link and part: its new sites. None for one that is apart, or that no pair has room for. The links move
 /// in turn, and each frees its old places. It spares full disks first, then evens out the load, and then
 /// sends little.

@@ -11,6 +11,8 @@ namespace spikemux::checkpoint {
 /// Of more than four, as after folders were copied, it keeps the first four.
 class SiteSet {
  public:
+  static constexpr std::size_t capacity = 4;
+
   SiteSet() = default;
   explicit SiteSet(std::span<const Machine> sites) {
     for (const Machine site : sites) add(site);
@@ -29,7 +31,7 @@ class SiteSet {
 
  private:
   static constexpr Machine none = ~Machine{0};
-  std::array<Machine, 4> sites_ = {none, none, none, none};
+  std::array<Machine, capacity> sites_ = {none, none, none, none};
 };
 
 }  // namespace spikemux::checkpoint

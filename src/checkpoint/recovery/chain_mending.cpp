@@ -56,29 +56,20 @@ struct MissingFile {
   std::vector<Rank> to;
 };
 
-/// Sites with `least_room` that make the file outlast each rack, as its usual holder would have. That may
-/// take two. None if there are no such sites.
-std::vector<Machine> substitutes_for(const Ring& ring, const MissingFile& file,
-                                     std::span<const std::uint64_t> room, std::uint64_t least_room) {
-  const auto suffice = [&](std::vector<Machine> added) {
-    std::ranges::copy(file.held.all(), std::back_inserter(added));
-    return ring.are_apart(added);
-  };
-  std::vector<Machine> roomy;
-  for (Machine site = 0; site < room.size(); ++site) {
-    if (room[site] >= least_room && !file.held.contains(site)) roomy.push_back(site);
+/// Gives each file of other ranks the roomiest site that is apart from its own, whether or not it fits there.
+/// So the rule for a usual holder applies to it. False if there is no such file.
+bool choose_holders_apart(const Context& context, std::span<MissingFile> files,
+                          std::vector<std::uint64_t> room) {
+  bool has_chosen = false;
+  for (MissingFile& file : files) {
+    if (!file.to.empty()) continue;
+    const std::vector<Machine> apart = substitutes_for(context.ring, file.held, room, 0);
+    if (apart.size() != 1) continue;
+    file.to = {examiner_of(context.sites.ranks_on(apart[0]), file.lone.part)};
+    room[apart[0]] -= std::min(room[apart[0]], file.bytes);
+    has_chosen = true;
   }
-  std::ranges::stable_sort(roomy, std::greater(), [&](Machine site) { return room[site]; });
-  for (const Machine site : roomy) {
-    if (suffice({site})) return {site};
-  }
-  if (!suffice(roomy)) return {};
-  for (std::size_t nth = roomy.size(); nth-- > 0;) {
-    std::vector<Machine> fewer = roomy;
-    fewer.erase(fewer.begin() + static_cast<std::ptrdiff_t>(nth));
-    if (suffice(fewer)) roomy = std::move(fewer);
-  }
-  return roomy;
+  return has_chosen;
 }
 
 /// Sends the `files` that have no place yet where there is most room. Those that would fill their disk go
@@ -112,7 +103,7 @@ bool place_files(const Context& context, std::span<MissingFile> files, std::span
       others = {rank_at(sites, from, SecondSites(room).choose_distance(sites.of(from), file->bytes))};
     } else {
       const std::uint64_t least_room = file->bytes + spared[sites.of(file->to.front())];
-      for (const Machine site : substitutes_for(context.ring, *file, room, least_room))
+      for (const Machine site : substitutes_for(context.ring, file->held, room, least_room))
         others.push_back(examiner_of(sites.ranks_on(site), file->lone.part));
     }
     has_placed = has_placed || !others.empty();
@@ -125,11 +116,12 @@ bool place_files(const Context& context, std::span<MissingFile> files, std::span
 /// Collective, on several sites. The parts of today's ranks go where a save would put them, and the others
 /// where there is room. The `full` sites have none, whatever their disks say.
 CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
-                     std::span<const Machine> full) {
+                     std::span<const Machine> full, Machine former_sites) {
   const Machine sites = context.sites.count();
   CopyPlan plan{std::vector<std::vector<Transfer>>(links.size())};
   std::vector<MissingFile> files;
-  std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each file
+  std::vector<std::uint64_t> bytes(
+      sites);  // each site's free room, the size of each file, and the former sites
   for (std::size_t nth = 0; nth < links.size(); ++nth) {
     for (const LonePart lone : links[nth].lone) {
       files.push_back({.link = nth,
@@ -144,10 +136,14 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
 
   if (context.leads() && !is_on_any(context, context.rank(), full))
     bytes[context.site()] = context.disk.free_bytes(context.folder);
+  bytes.push_back(former_sites);
   bytes = all_reduce(context.communicator, checkpoint_channel, bytes, Reduction::max);
   for (std::size_t nth = 0; nth < files.size(); ++nth) files[nth].bytes = bytes[sites + nth];
   const std::span<std::uint64_t> room = std::span(bytes).first(sites);
-  const bool needs_scratch = place_files(context, files, room);
+  // With another number of sites, spread_chain() pairs the files anew, and these places are only a stopover.
+  const bool has_chosen =
+      bytes.back() == sites && choose_holders_apart(context, files, {room.begin(), room.end()});
+  const bool needs_scratch = place_files(context, files, room) || has_chosen;
   std::uint64_t arriving = 0;
   for (const MissingFile& file : files) {
     for (const Rank to : file.to) {
@@ -171,10 +167,11 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
 /// The jobs that go on side by side. An error of one ends the others, which may be waiting for peers.
 class Mending {
  public:
-  Mending(const Context& context, const Chain& chain, std::span<const PartSurvey> links)
+  Mending(const Context& context, const Chain& chain, std::span<const PartSurvey> links, Machine former_sites)
       : context_(context),
         chain_(chain),
         links_(links),
+        former_sites_(former_sites),
         mended_links_(links.begin(), links.end()),
         has_come_home_(links.size()) {}
 
@@ -235,7 +232,7 @@ class Mending {
   void make_plan() {
     for (;;) {
       if (is_on_any(context_, context_.rank(), full_)) room_.release();
-      plan_ = plan_copies(context_, chain_, mended_links_, full_);
+      plan_ = plan_copies(context_, chain_, mended_links_, full_, former_sites_);
       if (std::ranges::all_of(plan_.transfers, &std::vector<Transfer>::empty)) return;
       Refusals refusals;
       if (context_.leads()) refusals.attempt([&] { room_.take(plan_.held_bytes); });
@@ -324,6 +321,7 @@ class Mending {
   const Context& context_;
   const Chain& chain_;
   std::span<const PartSurvey> links_;
+  Machine former_sites_;
   std::vector<PartSurvey> mended_links_;  // the copying task's
   std::vector<Machine> full_;             // likewise
   CopyPlan plan_;                         // likewise
@@ -340,9 +338,9 @@ class Mending {
 }  // namespace
 
 std::vector<PartSurvey> mend_chain(const Context& context, const Chain& chain,
-                                   std::span<const PartSurvey> links,
+                                   std::span<const PartSurvey> links, Machine former_sites,
                                    const std::function<void(const LinkFiles&)>& replay) {
-  if (!links.empty()) return Mending(context, chain, links).run(replay);
+  if (!links.empty()) return Mending(context, chain, links, former_sites).run(replay);
   replay({});
   return {};
 }

@@ -10,9 +10,10 @@ namespace spikemux::checkpoint {
 
 /// Collective. `links` are the surveys of the chain's. The files are checked and copied while `replay` runs,
 /// which may use Channel::main. Each folder's leader must have seen to its mark. Returns the surveys with the
-/// new places. Throws Damage.
+/// new places. `former_sites` is the number of sites in the run's newest mark, or 0 on a process that does
+/// not have it. Throws Damage.
 std::vector<PartSurvey> mend_chain(const Context& context, const Chain& chain,
-                                   std::span<const PartSurvey> links,
+                                   std::span<const PartSurvey> links, Machine former_sites,
                                    const std::function<void(const LinkFiles&)>& replay);
 
 }  // namespace spikemux::checkpoint

@@ -13,6 +13,8 @@ namespace {
 
 /// Each may move many files there and back, which a recovery has to wait for.
 constexpr int most_attempts = 2;
+/// These are the last resort, and each rules out at least one site.
+constexpr int most_attempts_to_add = 8;
 
 std::vector<Link> close_links(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
   const auto is_apart = [&](const PartPlace& place) { return context.ring.are_apart(place.sites.all()); };
@@ -31,9 +33,14 @@ struct Plan {
   std::uint64_t held_bytes = 0;  ///< The room that this site keeps from the moves.
 };
 
+struct Stock {
+  std::vector<std::uint64_t> room;              ///< By site.
+  std::vector<std::vector<PlacedPart>> placed;  ///< By link and part.
+};
+
 /// Collective. The `full` sites have no room, whatever their disks say.
-Plan plan_moves(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
-                std::span<const Machine> full) {
+Stock take_stock(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
+                 std::span<const Machine> full) {
   const Machine sites = context.sites.count();
   std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each part
   if (context.leads() && std::ranges::count(full, context.site()) == 0)
@@ -56,12 +63,17 @@ Plan plan_moves(const Context& context, const Chain& chain, std::span<const Part
         link.back().usual = usual.sites_for(part, context.sites);
     }
   }
-  const auto pairs = choose_pairs(context.ring, std::span(bytes).first(sites), placed);
+  bytes.resize(sites);
+  return {std::move(bytes), std::move(placed)};
+}
 
-  Plan plan{std::vector<Places>(links.size()), std::vector<Places>(links.size())};
+Plan plan_moves(const Context& context, const Stock& stock) {
+  const auto& [room, placed] = stock;
+  const auto pairs = choose_pairs(context.ring, room, placed);
+  Plan plan{std::vector<Places>(placed.size()), std::vector<Places>(placed.size())};
   std::uint64_t total = 0;
   std::uint64_t arriving = 0;
-  for (std::size_t nth = 0; nth < links.size(); ++nth) {
+  for (std::size_t nth = 0; nth < placed.size(); ++nth) {
     for (std::size_t part = 0; part < placed[nth].size(); ++part) {
       const PlacedPart& old = placed[nth][part];
       plan.before[nth].push_back(old.sites);
@@ -71,8 +83,35 @@ Plan plan_moves(const Context& context, const Chain& chain, std::span<const Part
     }
   }
   // On a disk that is known to be tight, the choice of pairs has seen to that room.
-  const std::uint64_t wanted = working_room(total / sites);
-  if (arriving > 0 && arriving + 2 * wanted <= bytes[context.site()]) plan.held_bytes = wanted;
+  const std::uint64_t wanted = working_room(total / room.size());
+  if (arriving > 0 && arriving + 2 * wanted <= room[context.site()]) plan.held_bytes = wanted;
+  return plan;
+}
+
+/// Each part that is close keeps its files, and gets further ones on any sites that make it apart.
+Plan plan_additions(const Context& context, Stock stock) {
+  Plan plan;
+  std::uint64_t arriving = 0;
+  // Each file takes its share of the room to go on.
+  const auto room_for = [](const PlacedPart& part) { return part.bytes + 2 * working_room(part.bytes); };
+  for (const std::vector<PlacedPart>& parts : stock.placed) {
+    Places& before = plan.before.emplace_back();
+    Places& after = plan.after.emplace_back();
+    for (const PlacedPart& part : parts) {
+      before.push_back(part.sites);
+      after.push_back(part.sites);
+      if (context.ring.are_apart(part.sites.all())) continue;
+      const std::vector<Machine> added =
+          substitutes_for(context.ring, part.sites, stock.room, room_for(part));
+      if (part.sites.all().size() + added.size() > SiteSet::capacity) continue;
+      for (const Machine site : added) {
+        after.back().add(site);
+        stock.room[site] -= room_for(part);
+        if (site == context.site()) arriving += part.bytes;
+      }
+    }
+  }
+  plan.held_bytes = working_room(arriving);
   return plan;
 }
 
@@ -138,6 +177,24 @@ std::vector<Machine> move_chain(const Context& context, const Chain& chain, std:
   return full;
 }
 
+/// Collective. For the parts that no pair of opposite sites could take. It removes no file that was there.
+void add_copies(const Context& context, const Chain& chain, std::vector<PartSurvey>& links) {
+  std::vector<Machine> full;  // A site that has refused the moves may still take these fewer files.
+  for (int attempt = 0; attempt < most_attempts_to_add; ++attempt) {
+    const Plan plan = plan_additions(context, take_stock(context, chain, links, full));
+    if (plan.after == plan.before) return;
+    std::vector<PartSurvey> grown = links;
+    const std::vector<Machine> found = move_chain(context, chain, grown, plan);
+    if (found.empty()) {
+      links = std::move(grown);
+      return;
+    }
+    for (std::size_t nth = 0; nth < links.size(); ++nth)
+      vacate(context, chain.links[nth], plan.after[nth], plan.before[nth]);
+    full.insert(full.end(), found.begin(), found.end());
+  }
+}
+
 }  // namespace
 
 std::vector<Link> spread_chain(const Context& context, const Chain& chain, std::vector<PartSurvey> links,
@@ -146,10 +203,11 @@ std::vector<Link> spread_chain(const Context& context, const Chain& chain, std::
   std::vector<Machine> full;
   for (int attempt = 0; attempt < most_attempts; ++attempt) {
     const std::vector<Machine> found =
-        move_chain(context, chain, links, plan_moves(context, chain, links, full));
+        move_chain(context, chain, links, plan_moves(context, take_stock(context, chain, links, full)));
     if (found.empty()) break;
     full.insert(full.end(), found.begin(), found.end());
   }
+  if (!close_links(context, chain, links).empty()) add_copies(context, chain, links);
   std::vector<Link> close = close_links(context, chain, links);
   if (!close.empty() && is_first_on_machine(context.communicator)) {
     observer.on_notice(

@@ -236,7 +236,7 @@ struct FoundStart {
 };
 
 FoundStart find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
-                      const Mark& mark, Step held, RunObserver& observer) {
+                      const Mark& mark, Step held, Machine former_sites, RunObserver& observer) {
   const Step saved = mark.saved;
   const Findings found = search_folders(context, options, mark, held, observer);
   const auto& [record, summary, choice] = found;
@@ -282,7 +282,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   if (start.checkpoint) {
     const Chain& chain = start.checkpoint->chain;
     mended = mend_chain(context, chain, std::span(choice.replay.links).first(chain.links.size()),
-                        [&, &chosen = choice](const LinkFiles& links) {
+                        former_sites, [&, &chosen = choice](const LinkFiles& links) {
                           if (needs_state) load(context, simulation, chosen, links, start);
                         });
   } else if (needs_state) {
@@ -325,7 +325,9 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
     reinstate_intact_segments(context);
     sync_names_of_states(context);
   }
-  auto [start, first, links] = find_start(context, simulation, options, newest, mark.held, observer);
+  const Machine former_sites = file.format != 0 && stored.epoch == mark.epoch ? file.content.disks : 0;
+  auto [start, first, links] =
+      find_start(context, simulation, options, newest, mark.held, former_sites, observer);
   trust_mended_files(context, start, options.distrusted);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   const bool has_sample_digests =
