@@ -136,13 +136,14 @@ void vacate(const Context& context, const Link& link, const Places& former, cons
 }
 
 /// Collective. If any sites refuse their files, the link stays where it is, and they are returned.
-std::vector<Machine> move_link(const Context& context, const Link& link, PartSurvey& parts,
-                               const Places& wanted) {
+std::vector<Machine> move_link(const Context& context, const Link& link, PartSurvey& parts, Places wanted) {
   std::vector<Transfer> transfers;
   Places held;
   for (Rank part = 0; part < wanted.size(); ++part) {
     const auto& [sites, supplier] = parts.places[part];
     held.push_back(sites);
+    // A part that gets no new file keeps its supplier, and so all of its files.
+    if (std::ranges::includes(sites.all(), wanted[part].all())) wanted[part] = sites;
     for (const Machine site : wanted[part].all()) {
       if (!sites.contains(site))
         transfers.push_back({part, supplier, examiner_of(context.sites.ranks_on(site), part)});
