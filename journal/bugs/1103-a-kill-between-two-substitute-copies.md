@@ -8,7 +8,7 @@
 
 **Fix.** After the moves, each file is judged by where its copies lie. One that is still close gets further copies on any disks that make it apart, whatever has brought it there. No file is removed for that. If a quota refuses one, the new copies are taken back, and other disks are tried, up to eight times.
 
-**What is open.** If no such disks have room, the run still goes on after the notice, where it should stop.
+**What is open.** If no such disks have room, the run still goes on after the notice, where it should stop. A recovery that a refusal has stopped between the two copies leaves the same state as a kill.
 A changed list leaves files in the same state, and there the run must go on. The marks name the new list before the files move, so the next recovery cannot tell the two apart. That needs a stored fact, such as a list's first epoch in the mark, and was not built.
 
 **Tests.** `SlicesBesideFullDisks.GetTheSubstituteThatAKillHasLeftOut`. `StopTheRunIfNoDiskTakesTheSubstituteThatAKillHasLeftOut` is the expected failure.
