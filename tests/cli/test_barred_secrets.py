@@ -5,7 +5,7 @@ import shutil
 import pytest
 from cluster import Cluster, kill_all
 from known_bugs import demand, open_bug
-from lab import until
+from lab import ENDLESS, until
 from test_identity import ends
 from test_old_disks import put_back, take_snapshot
 
@@ -107,8 +107,7 @@ def test_replaced_machines_take_no_step_back_with_one_whose_folder_was_copied(la
     demand(runs[0].end() == 2, runs[0].log)
 
 
-@open_bug(1133, "a machine that comes late looks for a bar on the meeting before the command")
-def test_nor_with_one_that_joins_them_while_they_still_wait(lab):
+def test_replaced_machines_that_still_wait_take_no_step_back(lab):
     old = Cluster(lab, 3)
     kill_all(old.start_endless(3)[:1])
     new = Cluster(lab, 3).renew_secret()
@@ -119,5 +118,21 @@ def test_nor_with_one_that_joins_them_while_they_still_wait(lab):
     _, hosts, *rest = old.host_options(0)
     hosts = hosts.replace("127.0.0.1", "localhost")
     run = lab.start("resume", "elsewhere", "--hosts", hosts, *rest, folder="elsewhere")
+    expect_refusal(run, REFUSAL)
+
+
+def test_a_drill_with_a_former_members_folder_does_not_keep_it_from_joining_waiting_machines(lab):
+    first = Cluster(lab, 4).run_until(50)
+    drill = Cluster(lab, 3).renew_secret()
+    drill.folders = ["disk3", "spare1", "spare2"]
+    shutil.copytree(lab.path / "disk1", lab.path / "spare1")
+    real = first.only([0, 1, 2])
+    runs = [real.resume(each, *ENDLESS, "--processes", 3, "--checkpoint-every", 30) for each in real.all]
+    for run in runs:
+        run.when_saved_again()
+    kill_all(runs[2:])
+    drill.resume_until(60, "--processes", 3)
+    real.folders[2] = "successor"
+    run = real.resume(2)
     until(lambda: run.process.poll() is not None or "going on from" in run.log, "an outcome")
-    demand("going on from" not in run.log, run.log)
+    assert "going on from" in run.log

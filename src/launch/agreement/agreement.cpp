@@ -281,11 +281,12 @@ void Agreement::consider(Machine from, const MemberState& state) {
     history = std::move(*inherited);
   if (!history.follow(state.history, self_) || !vouching_.admits(self_)) return;
   if (!own_.terms) {
-    if (callbacks_.check) callbacks_.check(*state.terms);
+    if (callbacks_.check) callbacks_.check(*state.terms, state.meeting);
     own_.terms = state.terms;
     own_.begun = std::max(own_.run == state.run ? own_.begun : 0, state.begun);
     own_.run = state.run;
     own_.attended = state.attended;
+    own_.meeting = state.meeting;
     own_.had_other_disks = state.had_other_disks;
   }
   enter(history);

@@ -49,8 +49,8 @@ class Agreement final : private Receiver {
     std::function<Terms(const States& states)> draft = {};
     /// Whether the draft must wait, since a member is about to send a fuller state.
     std::function<bool(const States& states)> is_incomplete = {};
-    /// Sees another member's terms before they become this one's.
-    std::function<void(const Terms& terms)> check = {};
+    /// Sees another member's terms before they become this one's, and that member's `meeting`.
+    std::function<void(const Terms& terms, std::uint64_t meeting)> check = {};
     /// For a member that has started its ranks. It must leave once its latest generation is not theirs.
     std::function<RankHealth()> look_at_ranks = {};
     /// Comes before any other member hears of a generation that this one has entered.

@@ -11,7 +11,7 @@ template <class State, class Visit>
 void for_each_number(State& state, Visit visit) {
   const auto each = [&](auto&... field) { (visit(field), ...); };
   each(state.run, state.phase, state.stop, state.revision, state.begun, state.attended, state.has_held_up,
-       state.progress_timeout, state.question, state.answer, state.slept, state.obstacle);
+       state.progress_timeout, state.question, state.answer, state.slept, state.obstacle, state.meeting);
 }
 
 template <class State>
@@ -42,6 +42,7 @@ std::optional<History> MemberState::inherited_history(const MemberState& settled
 void MemberState::learn_from(const RankHealth& ranks, const Generation& generation) {
   if (ranks.joined != 0) history.learn_that_it_ran(generation);
   attended = std::max(attended, ranks.joined);
+  if (ranks.meeting != 0) meeting = ranks.meeting;
   if (ranks.started == 0) return;
   begun = std::max(begun, ranks.started);
   had_other_disks = ranks.had_other_disks;

@@ -41,6 +41,7 @@ struct RankHealth {
   Epoch joined = 0;              ///< The newest epoch in which they have joined all others.
   Epoch started = 0;             ///< The newest in which they have loaded their state too.
   bool had_other_disks = false;  ///< Not all machines shared this one's folder then.
+  std::uint64_t meeting = 0;     ///< The last after which they have started. See Meeting::id.
   std::uint64_t intervals = 0;   ///< It rises while they simulate.
   bool are_working = true;       ///< None is paused.
   bool are_starved = false;      ///< One is silent, but only waits for a core.
@@ -79,6 +80,7 @@ struct MemberState {
   bool begins_run = false;     ///< Its command is to make a new run.
   Epoch begun = 0;             ///< The newest epoch that it knows to have begun. An orderly end adds 1.
   Epoch attended = 0;          ///< The newest that its ranks have joined, or that came before its terms.
+  std::uint64_t meeting = 0;   ///< Its command's last, as in RankHealth. 0 before the first.
   std::optional<TimePoint> begun_at = {};  ///< By this machine's clock. A message has the age.
 
   // Whom it waits for.

@@ -93,6 +93,7 @@ RankHealth AgreementProcess::look(RankWatch& watch) const {
   RankHealth ranks = watch.look(std::chrono::steady_clock::now());
   ranks.are_starved = std::ranges::any_of(notes, &RankNotes::is_starved);
   ranks.had_other_disks = memory.last_noted().epoch >= ranks.started;  // only then do they note saves
+  ranks.meeting = memory.meeting();
   return ranks;
 }
 

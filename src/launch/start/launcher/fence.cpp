@@ -57,7 +57,9 @@ void Fence::on_join(Communicator& communicator) const {
   note();
   // A machine that remembers the meeting needs the others' folders to know how many disks it had.
   communicator.barrier(Channel::main);
-  if (disk != nullptr) machine_note.write_meeting(meeting);
+  if (disk == nullptr) return;
+  machine_note.write_meeting(meeting);
+  memory.note_meeting(meeting.id);
 }
 
 }  // namespace spikemux::launch

@@ -6,12 +6,14 @@
 #include "launch/folder/checks/machine_note.hpp"
 #include "launch/folder/files/host_options.hpp"
 #include "launch/rank/job.hpp"
+#include "launch/start/launcher/launcher_memory.hpp"
 
 namespace spikemux::launch {
 
 struct Fence {
   const Job& job;
   const HostOptions& host_options;
+  LauncherMemory& memory;
   Machine listed = 0;
   History history;  ///< The ranks work in its latest generation.
   SecretTraces secret;

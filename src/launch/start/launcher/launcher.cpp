@@ -210,6 +210,7 @@ class Launcher {
       const MachineNote note(request_.folder, request_.host_options, state.run);
       job.note_epochs = [this, note](Epoch begun, Epoch in_folder) {
         note.bar(session_.job().manifest.barred_secrets);  // only now, since a refused start bars none
+        memory_->note_start();
         session_.job().note_epochs(begun, in_folder);
         votes_.value().note_start(begun);
       };
@@ -262,10 +263,10 @@ class Launcher {
 
   void put_up_fence(Job& job, const History& history) const {
     const auto is_on_own_disk = [this](Machine other) { return other == machine_ || shares_disk_(other); };
-    const auto fence = std::make_shared<Fence>(
-        Fence{job, request_.host_options, list_.count(), history, secret_traces(), session_.is_unjudged(),
-              !std::ranges::all_of(history.ran.machines, is_on_own_disk), is_on_own_disk,
-              MachineNote(job.folder, request_.host_options, job.manifest.run), session_.recollection()});
+    const auto fence = std::make_shared<Fence>(Fence{
+        job, request_.host_options, *memory_, list_.count(), history, secret_traces(), session_.is_unjudged(),
+        !std::ranges::all_of(history.ran.machines, is_on_own_disk), is_on_own_disk,
+        MachineNote(job.folder, request_.host_options, job.manifest.run), session_.recollection()});
     job.before_joining = std::bind_front(&Fence::before_joining, fence);
     job.on_join = std::bind_front(&Fence::on_join, fence);
   }

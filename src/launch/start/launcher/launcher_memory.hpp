@@ -27,6 +27,12 @@ class LauncherMemory final : public SaveWitness {
   }
   Save last_noted() override { return save_.front().value(); }
 
+  void note_meeting(std::uint64_t id) { meetings_.front().joined = id; }
+  /// Only now have all machines noted the meeting.
+  void note_start() { meetings_.front().started = meetings_.front().joined.load(); }
+  /// See RankHealth.
+  std::uint64_t meeting() const { return meetings_.front().started; }
+
   void keep(const History& history) {
     Bytes bytes;
     ByteWriter writer(bytes);
@@ -52,12 +58,16 @@ class LauncherMemory final : public SaveWitness {
       current ^= 1;
     }
   };
+  struct Meetings {
+    std::atomic<std::uint64_t> joined, started;
+  };
   using Encoded = std::array<std::byte, 64 << 10>;
 
   Machine machine_count_;
   std::optional<MachineNote> machine_note_;
   SharedArray<Alternating<Save>> save_{1};
   SharedArray<Alternating<Encoded>> history_{1};
+  SharedArray<Meetings> meetings_{1};
 };
 
 }  // namespace spikemux::launch

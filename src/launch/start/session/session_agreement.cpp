@@ -214,8 +214,9 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     return encoded;
   };
   callbacks.is_incomplete = awaits_origins;
-  callbacks.check = [this, check, &machines](const Terms& encoded) {
-    const RunTerms terms = RunTerms::of(encoded);
+  callbacks.check = [this, check, &machines](const Terms& encoded, std::uint64_t meeting) {
+    RunTerms terms = RunTerms::of(encoded);
+    if (meeting != 0) terms.marked_meeting = meeting;  // The terms know only the one before the command.
     check(terms, true);
     if (terms.manifest) refuse_barred_secret(terms, machines);
   };
