@@ -169,15 +169,16 @@ TEST_F(Status, ALiveRankOfTheFirstFormatIsSeen) {
   Bytes body;
   const auto put = [&](auto... field) { (ByteWriter(body).put(field), ...); };
   put(std::uint32_t{1}, Role::rank, std::uint32_t{0}, std::uint64_t{0}, State::running, Epoch{1}, Step{90},
-      Step{30}, std::int32_t{77}, this_boot(), Digest{5}, calendar_time() + std::chrono::hours(1));
+      Step{30}, std::int32_t{77}, this_boot(), Digest{5}, calendar_time() + std::chrono::seconds(2));
   ByteWriter(body).array(std::vector<Rank>());
   Bytes whole;
   ByteWriter(whole).put(checksum(body));
   ByteWriter(whole).array(body);
   folder_.write("status/rank-0", std::string(reinterpret_cast<const char*>(whole.data()), whole.size()));
-  EXPECT_EQ(read().state, State::running);
-  EXPECT_EQ(read().done_step, 90);
-  EXPECT_THAT(read().pids, ElementsAre(77));
+  const auto seen = read();  // within 2 s of that time, or the rank would count as paused
+  EXPECT_EQ(seen.state, State::running);
+  EXPECT_EQ(seen.done_step, 90);
+  EXPECT_THAT(seen.pids, ElementsAre(77));
 }
 
 TEST_F(Status, DamagedFilesAreIgnored) {
