@@ -34,11 +34,14 @@ Models that tested 0.8.1 and its fixes saw or read these.
 - After a quota has made a run go back, edge files are surveyed without a second check of their digest. No fault reached that.
 - A timeout or EIO in locking `lock` gives status 1 in place of 3.
 - Below the stated room, a branch can choose a whole checkpoint that does not fit, or store its newest anew after a lost disk.
+- With two disks from a tried backup and a gathered original, a run once went on from the trial's step without saying that steps were lost. A refusal once named the trial's spares as the missing machines.
+- Bug 1058 may remain if the second machine's origin has another path, or meets a read error. A new secret in the first start after an upgrade from 0.8.1 is not remembered.
+- After a clock is set back, a rank without a core may count as paused. Under `mpirun`, arrays in a model file once took 205 MB a rank, where 169 were planned.
 - Not tried: hubs under faults, NFS, `srun` with local folders, and two users on one machine.
 
 ### Scripts and models
 
-- A named stimulus or recorder that gets another name and further edits counts as new in a branch, and inherits no `--set`.
+- A stimulus that gets another name and other values counts as new in a branch, and inherits no `--set` of a key that neither file has.
 - On one machine, some seconds of disk errors in the run's folder end a script with status 3.
 - A comment below an edge file's header is prose if it has other words below the ids, and an unknown bare word below a number.
   So is one with more words than the header has columns, such as `# - - nS 0.1 ms`.

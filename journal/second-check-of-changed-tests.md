@@ -167,3 +167,5 @@ Each case that it put back passed ten runs of ten. Nobody has checked those rest
 | `README.md` | The known issues have gained bugs 925, 985, 1031, 1053, 1056 and 1101. |
 
 `promises.md` promises no less: its one changed caveat is narrower. The limits of a machine's memory in `cluster.md` (bugs 1132 and 1133) are those of a new guard.
+
+One later change was read by a model that had not written it. `Status.ALiveRankOfTheFirstFormatIsSeen` dated its status an hour ahead to keep it fresh, which is the wrong answer of bug 1085. It now dates it 2 s ahead, with the same assertions.
