@@ -47,4 +47,5 @@ Models that tested 0.8.1 and its fixes saw or read these.
   So is one with more words than the header has columns, such as `# - - nS 0.1 ms`.
 - A script's further machine looks for `run.json` one folder too high when it asks whether its disk is back. A call then waits longer.
 - Once a `resume` has met a damaged `unsent-changes-STEP`, putting the intact one back does not help.
+- After bug 1120's `RunStopped` on one machine, the printed `resume` may finish at the shortened log's end. A script's `setlocale` may hide the words by which `patient` knows a disk error.
 - A message to standard error is dropped if that is a full pipe that does not block.

@@ -73,10 +73,10 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
   return header;
 }
 
-/// Such as `float64` or `f8`. Any other word may be a unit.
+/// Such as `f8`, or a word of `np.float64 in`. Any other word may be a unit.
 bool is_type(std::string_view word) {
-  constexpr std::string_view types[] = {"int",    "uint",      "integer", "long",   "float",
-                                        "double", "precision", "real",    "number", "numeric"};
+  constexpr std::string_view types[] = {"int",  "uint",   "integer", "long", "float", "double", "precision",
+                                        "real", "number", "numeric", "np",   "numpy", "in"};
   const std::string_view letters = word.substr(0, word.find_last_not_of("0123456789") + 1);
   const bool is_short = letters != word && (letters == "i" || letters == "u" || letters == "f");
   return is_short || std::ranges::count(types, letters) > 0;
@@ -86,7 +86,7 @@ bool is_type(std::string_view word) {
 std::string without_type(std::string_view cell) {
   std::string rest;
   while (!cell.empty()) {
-    const std::size_t end = std::min(cell.find_first_of(" _[(/:,"), cell.size());
+    const std::size_t end = std::min(cell.find_first_of(" _[(/:,.-"), cell.size());
     if (const std::string word = plain_name(cell.substr(0, end)); !is_type(word)) rest += word;
     cell.remove_prefix(std::min(end + 1, cell.size()));
   }
@@ -183,7 +183,7 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
     return true;
   };
   if (std::ranges::none_of(cell_separators, [&](char separator) { return take(comment, separator, true); }))
-    take(closed_up, ' ', false);
+    take(closed_up, ' ', comment.find('(') == std::string_view::npos);  // Prose has round brackets.
 }
 
 ColumnOrder EdgeHeader::order() const {
