@@ -4,7 +4,9 @@ import shutil
 import tomllib
 
 import pytest
+from known_bugs import demand, open_bug
 from lab import ROOT
+from test_identity import ends
 
 
 def write(lab, name, keys):
@@ -236,3 +238,28 @@ def test_so_does_that_of_a_branch_whose_release_took_a_renamed_recorder_for_a_ne
     lab.call(*BRANCH)
     assert samplers(lab, "interval") == [1]
     assert lab.report("next")["first_step"] == 300
+
+
+def demand_a_question_or_the_faster_rate(lab, position):
+    run = lab.start(*BRANCH)
+    (status,) = ends([run])
+    assert status == 0 or (status == 2 and "--set stimulus." in run.log)
+    demand(status == 2 or rates(lab)[position] == 12000)
+
+
+@open_bug(1150, "a name that a new stimulus takes over is not doubted")
+def test_renumbering_for_a_new_first_stimulus_drops_no_override_unasked(lab):
+    other = "target = 'E', rate = 500"
+    write_drives(lab, "warm.toml", f"name = 'in1', {DRIVE}", f"name = 'in2', {other}")
+    new = "name = 'in1', target = 'I', rate = 100"
+    write_drives(lab, "next.toml", new, f"name = 'in2', {DRIVE}", f"name = 'in3', {other}")
+    lab.call("run", "warm.toml", "--out", "warm", "--set", FASTER)
+    demand_a_question_or_the_faster_rate(lab, 1)
+
+
+@open_bug(1153, "unnamed stimuli of one model and target pass for the same, however unlike")
+def test_nor_does_moving_a_stimulus_to_the_target_of_a_removed_one(lab):
+    write_drives(lab, "warm.toml", DRIVE, "target = 'I', rate = 500")
+    write_drives(lab, "next.toml", DRIVE.replace("E", "I"))
+    lab.call("run", "warm.toml", "--out", "warm", "--set", FASTER)
+    demand_a_question_or_the_faster_rate(lab, 0)
