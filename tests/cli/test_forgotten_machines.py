@@ -7,6 +7,7 @@ import pytest
 import test_identity
 from cluster import Cluster, kill_all
 from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
 from lab import ENDLESS, until
 from sweep import arm
 from test_identity import ends
@@ -85,21 +86,24 @@ def crash_run_that_evicts(lab, cluster):
     return saved
 
 
-def resume_branch_set_up_by(cluster, early, *options, out="branch"):
-    """The others never get the `branch` command. One path leads each machine to its own disk."""
+def resume_branch_set_up_by(cluster, early, *options, out="branch", order=None):
+    """The others never get the `branch` command. One path leads each machine to its own disk.
+
+    `order` lists the machines as `resume` gets them.
+    """
     lab = cluster.lab
     for each, folder in enumerate(cluster.folders):
         (lab.path / f"home{each}").mkdir()
         (lab.path / folder).rename(lab.path / f"home{each}/origin")
     cluster.secret = lab.path / "secret"
 
-    def start(machine, *words):
-        return lab.start(*words, *cluster.host_options(machine), through=("env", f"--chdir=home{machine}"))
+    def start(index, machine, *words):
+        return lab.start(*words, *cluster.host_options(index), through=("env", f"--chdir=home{machine}"))
 
-    waiting = start(early, "branch", "/proc/self/cwd/origin", "--out", out, *options)
+    waiting = start(early, early, "branch", "/proc/self/cwd/origin", "--out", out, *options)
     until((lab.path / f"home{early}/{out}/machine-{early}.json").exists)
     kill_all([waiting])
-    return [start(each, "resume", out) for each in cluster.all]
+    return [start(index, machine, "resume", out) for index, machine in enumerate(order or cluster.all)]
 
 
 @pytest.mark.parametrize("early", [0, 2])
@@ -118,6 +122,17 @@ def test_it_is_not_resumed_from_the_step_of_a_backup(lab, out):
     cluster.resume_until(80)
     cluster.folders[0] = "backup"
     runs = resume_branch_set_up_by(cluster, 0, "--duration", 90, out=out)
+    assert are_refused(runs, "saved up to step 800;")
+
+
+@open_bug(1142, "a machine passes for one that had the command if it finds a machine file of its index")
+def test_nor_in_a_shared_folder_with_the_machines_in_another_order(lab):
+    cluster = Cluster(lab, 2).run_until(50)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    cluster.resume_until(80)
+    cluster.folders[0] = "backup"
+    runs = resume_branch_set_up_by(cluster, 0, "--duration", 90, out="../shared", order=[1, 0])
+    demand(ends(runs) != [0, 0] or lab.report("shared")["first_step"] != 500)
     assert are_refused(runs, "saved up to step 800;")
 
 

@@ -102,6 +102,22 @@ def test_so_does_a_folder_that_is_gathered_in_either_of_them(lab, gatherer):
     assert ends([two.resume(each) for each in two.all]) == [0] * 2
 
 
+@open_bug(1140, "folders that are gathered on a disk without a manifest have no say in the options")
+def test_so_does_a_folder_that_is_gathered_on_a_new_disk(lab):
+    cluster = Cluster(lab, 3)
+    try_backup_last(lab, cluster, 60, every=1000)
+    for folder in cluster.folders[:2]:
+        restore(lab, folder)
+    (lab.path / "new").mkdir()
+    shutil.move(lab.path / "disk2", lab.path / "new/disk2")
+    cluster.folders[2] = "new"
+    cluster.renew_secret()
+    runs = [cluster.resume(each) for each in cluster.all]
+    statuses = ends(runs)
+    demand(statuses != [0] * 3 or lab.status()["last_saved_step"] != 600)
+    assert statuses == [2] * 3 and QUESTION in runs[0].log
+
+
 def try_backup_with_another_timeout(lab):
     cluster = Cluster(lab, 3).run_until(50, "--timeout", 77)
     backup = back_up(lab, cluster)
