@@ -35,5 +35,20 @@ TEST_P(BrokenName, OnOneOfTwoDisksStopsNoRun) {
   EXPECT_EQ(error, "");
 }
 
+class BrokenFolder : public StoredRuns {};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, BrokenFolder, testing::Values("slices"), name_of_kind);
+
+TEST_P(BrokenFolder, OfAllSlicesOnOneOfThreeDisksStopsNoRun) {
+  store(3, 3);
+  finish(3, 3, 120);
+  disk.is_broken = [slices = (folder(1) / "checkpoints/slices").string()](const Path& path) {
+    return path.string().starts_with(slices);
+  };
+  const std::string error = run_all(3, 3, 140).at(1).error;
+  SKIP_AS_OPEN_BUG(1141, error, testing::ContainsRegex("cannot reach .*checkpoints/slices"));
+  EXPECT_EQ(error, "");
+}
+
 }  // namespace
 }  // namespace spikemux::test
