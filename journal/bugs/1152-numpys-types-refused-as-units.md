@@ -6,6 +6,6 @@
 
 **Cause.** Any word beside a type counted as a unit, and only some signs parted words.
 
-**Fix.** A point and a hyphen part words too, and `np`, `numpy` and `in` are harmless. Any other word in such a row is still refused by name, since it may be a unit.
+**Fix.** A point and a hyphen part words too, and `np`, `numpy`, `in`, `single`, `half` and `short` are harmless. Any other word in such a row is still refused by name, since it may be a unit.
 
 **Test.** `EdgeGrammar.ChecksARowOfUnitsInACommentBelowTheHeader`.

@@ -321,8 +321,8 @@ TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
                   {tabs + "\n#\t\tnS\tms\n1\t2\t1\t1", "3: the header says 'weight nS'"}});
   for (const char* comment :
        {"# - - [pA] [ms]", "%,,pA,msec", "# - - (float64) (ms)", "# weights are in pA", "# - - - -",
-        "# id,id,weight,delay", "# int,int,np.float64,numpy.float64", "# int,int,float in pA,float64-ms",
-        "# int,int,float (pA),float (ms)", "# int32,int32,f32,f32",
+        "# id,id,weight,delay", "# short,short,single,half", "# int,int,np.float64,numpy.float64",
+        "# int,int,float in pA,float64-ms", "# int,int,float (pA),float (ms)", "# int32,int32,f32,f32",
         "# int,int,double precision,double precision", "# - - [float pA] [float ms]",
         "# cortex data (Potjans 2014) (scaled down)", "# - - [float32 pA] (float64 ms)",
         "# -,-,[float32 pA],double", "# id id float float", "# took 3 s", "#"})

@@ -75,8 +75,9 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
 
 /// Such as `f8`, or a word of `np.float64 in`. Any other word may be a unit.
 bool is_type(std::string_view word) {
-  constexpr std::string_view types[] = {"int",  "uint",   "integer", "long", "float", "double", "precision",
-                                        "real", "number", "numeric", "np",   "numpy", "in"};
+  constexpr std::string_view types[] = {"int",       "uint", "integer", "long",    "float",  "double",
+                                        "precision", "real", "number",  "numeric", "single", "half",
+                                        "short",     "np",   "numpy",   "in"};
   const std::string_view letters = word.substr(0, word.find_last_not_of("0123456789") + 1);
   const bool is_short = letters != word && (letters == "i" || letters == "u" || letters == "f");
   return is_short || std::ranges::count(types, letters) > 0;
