@@ -28,6 +28,15 @@ compile_jobs() {
                                     print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo
 }
 
+# Replaces this shell by the command, in a namespace with more process ids. Returns if it can get no more.
+# The tests use up 32,768 ids every 20 s, and a signal for a dead process then hits another test's. Open MPI sends
+# such signals for 2 s, each to the whole group of the id's new owner.
+restart_with_more_ids() {
+  local apart=(unshare --pid --mount-proc --kill-child) limit=/proc/sys/kernel/pid_max offered
+  offered=$("${apart[@]}" cat "$limit" 2>/dev/null) || return 0
+  if ((offered > $(<"$limit"))); then exec "${apart[@]}" "$@"; fi
+}
+
 # Prints nothing if there is none.
 find_conda() { command -v micromamba || command -v mamba || command -v "${CONDA_EXE:-conda}" || true; }
 

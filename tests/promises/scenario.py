@@ -205,6 +205,9 @@ def main() -> int:
         play(site, scenario, settings)
     except StuckError as error:
         print(f"stuck: {error}")
+        for machine in site.machines:
+            if machine.recorder is not None and not machine.is_up():
+                print(f"the recorder of machine {machine.index} has ended with {machine.recorder.returncode}")
     finally:
         site.close()
     kept = checker.judge_files(sorted(root.glob("*.jsonl")), program, model, settings.long, settings.earlier)
