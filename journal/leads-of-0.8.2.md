@@ -21,8 +21,6 @@ Models that tested 0.8.1 and its fixes saw or read these.
 
 ### Clusters, disks and jobs
 
-- `a_replaced_machine_takes_no_saved_step_back[ab-paused in its start-backup]` failed once: the restored machine was dismissed as outdated, and the replaced one waited on. No step was lost.
-  By reading, `is_overtaken_by` trusts an age that its sender computed before a pause. The test is unchanged, and the cause is not confirmed.
 - A folder that has lost `run.json` and its spare "holds no run", although folders that are gathered in it have the file.
 - On two disks, a machine that has lost its model and `run.json` makes the healthy one exit when it rejoins. So does a disk from a tried backup that comes while the others wait.
 - The guard of bug 861 may miss the case in which the furthest mark is unreadable too. The rewrite of bug 963 may use an old duration in a script's run.

@@ -51,6 +51,8 @@ class Transport {
   virtual void send_datagram(Rank to, ByteView message) { send(to, {&message, 1}); }
   /// The bytes for `to` that the transport still holds.
   virtual std::size_t backlog(Rank to) const = 0;
+  /// If not, a message to `peer` may wait for as long as it takes a link to come up.
+  virtual bool has_link(Rank /*peer*/) const { return true; }
   /// Whether the peer's machine has answered that no process listens for it, and none has since.
   virtual bool is_vacant(Rank /*peer*/) const { return false; }
   /// Closes a link to `peer` that this end has opened, or gives up opening it, and drops what waits for it.

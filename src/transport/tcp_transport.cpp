@@ -87,6 +87,7 @@ class TcpTransport final : public Transport, LinkOwner {
     return peer.link ? peer.link->backlog() : peer.early.size();
   }
 
+  bool has_link(Rank peer) const override { return peers_.at(peer).link != nullptr; }
   bool is_vacant(Rank peer) const override { return connector_.was_refused_by(peer); }
 
   void hang_up(Rank rank) override {

@@ -141,6 +141,8 @@ class Cable:
     `offset` is 0 between the launchers.
     """
 
+    piece = 1 << 16  # the most bytes that it passes on at a time
+
     def __init__(self, cluster, change=lambda offset, position, data: data):
         self.zero_to_one = threading.Event()
         self.zero_to_one.set()
@@ -174,12 +176,11 @@ class Cable:
                 self._in_background(self._carry, near, far, gates[0], change)
                 self._in_background(self._carry, far, near, gates[1], change)
 
-    @staticmethod
-    def _carry(source, sink, gate, change):
+    def _carry(self, source, sink, gate, change):
         position = 0
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 16):
+            while data := source.recv(self.piece):
                 gate.wait()
                 sink.sendall(change(position, data))
                 position += len(data)

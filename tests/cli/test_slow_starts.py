@@ -9,6 +9,7 @@ import pytest
 from cluster import Cable, Cluster
 from gates import Gates, needs_gates
 from lab import ENDLESS, MOCKS, MODEL, send, until
+from test_old_disks import reboot
 
 
 def finished_cluster(lab, machines):
@@ -136,6 +137,25 @@ def test_the_model_arrives_over_a_slow_link(lab):
     runs = [cluster.run(0, "--duration", 30, "--timeout", 5, model=model), cluster.resume(1, "--timeout", 5)]
     assert [run.end() for run in runs] == [0, 0]
     lab.check(model=model)
+
+
+def test_a_rebooted_machine_that_comes_late_is_not_dismissed_by_the_others_first_calls(lab):
+    def trickle(offset, position, data):
+        time.sleep(0.002 if offset == 0 else 0)  # so that each call is read by itself
+        return data
+
+    cluster = Cluster(lab, 2).run_until(100)
+    cable = Cable(cluster, trickle)
+    cable.piece = 256
+    cable.zero_to_one.clear()
+    early = cluster.resume(1, "--duration", 300)
+    early.when_logged("waiting for")
+    reboot(lab, cluster, [0])
+    late = cluster.resume(0, "--duration", 300)
+    late.when_logged("waiting for")
+    cable.zero_to_one.set()
+    assert late.end() == 0 and early.end() == 0
+    lab.check()
 
 
 def test_a_resume_that_times_out_has_failed(lab):

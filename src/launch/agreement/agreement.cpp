@@ -210,7 +210,9 @@ void Agreement::on_message(Rank from, ByteView message) {
 }
 
 void Agreement::on_link(Rank peer) {
-  if (is_active() || !own_.objection.empty()) tell(peer, own_.objection.empty());
+  const auto untold = untold_.extract(peer);
+  if (is_active() || !own_.objection.empty()) return tell(peer, own_.objection.empty());
+  if (untold) tell(peer, untold.mapped());
 }
 
 // An evicted machine may have gone on by itself, with another list, which is nothing to this run.
@@ -426,6 +428,7 @@ void Agreement::make_calls() {
       count_up(silence.unanswered_calls);
     } else if (std::exchange(silence.unanswered_calls, 0) > ticks_present) {
       transport_.hang_up(machine);
+      untold_.erase(machine);
     }
     count_up(silence.since_message);
     count_up(silence.since_call);
@@ -449,6 +452,12 @@ void Agreement::enter(const History& history) {
 
 void Agreement::tell(Machine machine, bool wants_answer) {
   if (dismissal_ != Dismissal::none || transport_.backlog(machine) > most_backlog_bytes) return;
+  // A state holds ages, which would be wrong after a wait for the link. An empty message only opens that.
+  if (!transport_.has_link(machine)) {
+    untold_[machine] |= wants_answer;
+    if (transport_.backlog(machine) == 0) transport_.send(machine, {});
+    return;
+  }
   const auto known = states_.find(machine);
   const bool is_known = known != states_.end();
   if (is_known) known->second.wants_answer = false;

@@ -154,7 +154,8 @@ class Agreement final : private Receiver {
   Vouching vouching_;
   std::optional<Eviction> eviction_;  // while this member leads, and calls all
   std::vector<Silence> silences_;
-  MachineSet unread_;  // the machines whose last message is yet to be considered, in any order
+  MachineSet unread_;               // the machines whose last message is yet to be considered, in any order
+  std::map<Machine, bool> untold_;  // those to tell once a link is up, and whether to want an answer
   TimePoint next_tick_;
   Machine search_width_ = 0;        // how many machines the last tick called in search of a leader
   std::size_t vouchers_asked_ = 0;  // likewise, in search of a second disk
