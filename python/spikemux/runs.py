@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, fields
@@ -105,9 +106,10 @@ class Run:
         neurons: Ids | None = None,
     ) -> Iterator[Spikes]:
         """The same in batches, for a record that does not fit in memory."""
-        if batch_size < 1:
+        if not batch_size >= 1:
             raise InputError(f"batch_size must be at least 1, not {batch_size}")
-        return self._read_spikes(_filter(population, from_ms, to_ms, neurons), batch_size)
+        rows = int(min(batch_size, sys.maxsize))
+        return self._read_spikes(_filter(population, from_ms, to_ms, neurons), rows)
 
     def export(
         self,

@@ -31,7 +31,7 @@ def test_no_train_spans_steps_of_which_only_lost_origins_tell_what_was_recorded(
 def test_batches_tile_the_window(network, tmp_path):
     run = spikemux.run(network, tmp_path / "run")
     whole = run.spikes(from_ms=10.1, to_ms=60)
-    for size in 1, 3, 30, len(whole) - 1, len(whole):
+    for size in 1, 3, 30, 30.5, len(whole) - 1, len(whole), float("inf"):
         batches = list(run.iter_spikes(from_ms=10.1, to_ms=60, batch_size=size))
         assert [each for batch in batches for each in batch.ids] == whole.ids.tolist()
         assert [batch.first_step for batch in batches] == [101] + [
