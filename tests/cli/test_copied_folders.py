@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, kill_all
 from lab import ENDLESS, MODEL, send, until
 from trees import snapshot
 
@@ -158,3 +158,15 @@ def test_one_disk_from_a_tried_backup_shortens_no_run(lab, restored, tried):
     shutil.copytree(lab.path / backup.folders[restored], lab.path / cluster.folders[restored])
     go_on()
     cluster.finish()
+
+
+def test_a_refusal_says_that_copies_do_not_stand_for_a_majority(lab):
+    cluster = Cluster(lab, 3)
+    kill_all(cluster.start_endless(3, "--evict-after", 300))
+    for machine in (1, 2):
+        back_up(lab, cluster.folders[machine])
+        cluster.folders[machine] = f"backup-{cluster.folders[machine]}"
+    cluster.renew_secret()
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    assert all(run.end() != 0 and "or copies stand in their place" in run.log for run in runs)
+    cluster.finish("--accept-lost-steps")

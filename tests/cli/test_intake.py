@@ -43,6 +43,16 @@ def test_subfolders_are_taken_in_once_and_stay_as_they_are(lab, stays):
     lab.check()
 
 
+@pytest.mark.parametrize("leaver", [0, 1])
+def test_the_folder_that_takes_a_leaver_in_stays_an_original(lab, leaver):
+    cluster = Cluster(lab, 3)
+    cluster.folders = warm_up(cluster)
+    shutil.copytree(lab.path / cluster.folders[leaver], lab.path / cluster.folders[2] / "left")
+    cluster.only([1 - leaver, 2]).resume_until(70, "--processes", 2)
+    assert lab.report(cluster.folders[2])["first_step"] == 500
+    lab.check(cluster.folders[1 - leaver])
+
+
 @pytest.mark.parametrize(
     "reader", [("weights", "--synapse-type", "learning"), ("branch", "--out", "next", *ALONE)]
 )

@@ -196,7 +196,8 @@ std::string Gathering::unaccepted_loss(const Absence& absence, bool evicts, cons
   const MachineList list(recall_hosts(folder));
   const bool has_names = list.count() == absence.listed;
   return fmt::format(
-      "the folders of {} are missing. With --evict-after, those machines may have gone on by themselves, and "
+      "the folders of {} are missing, or copies stand in their place. With --evict-after, those machines may "
+      "have gone on by themselves, and "
       "saved later steps; {}",
       has_names ? name_machines(absence.machines, list.machines(list.count())) : "several machines", advice);
 }
