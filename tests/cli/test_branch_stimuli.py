@@ -4,9 +4,7 @@ import shutil
 import tomllib
 
 import pytest
-from known_bugs import demand, open_bug
 from lab import ROOT
-from test_identity import ends
 
 
 def write(lab, name, keys):
@@ -19,7 +17,7 @@ def write(lab, name, keys):
 @pytest.mark.parametrize(
     "keys, driven",
     [
-        ("name = 'probe', rate = 9000", 8),
+        ("name = 'probe', rate = 9000, neurons = 8", 8),
         ("name = 'renamed', rate = 8000", 2),
         ("name = 'warm', rate = 9000", 2),
         ("rate = 9000", 2),
@@ -107,6 +105,9 @@ IN1, IN2, IN3 = (f"{DRIVE}, name = 'in{each}'" for each in "123")
         ([IN1], [f"{IN2}, stop = 30", f"{IN3}, start = 30"], "in1.rate", ["in2", "in3"]),
         ([IN1], [f"{IN2}, stop = 30", f"{IN3}, start = 30"], "in1.delay", ["in2", "in3"]),
         ([IN1], [f"{IN2}, delay = 2"], "in1.rate", ["in2"]),
+        ([IN1], [IN2.replace("8000", "9000")], "in1.neurons", ["in2"]),
+        ([IN1], [IN2, f"{IN1}, stop = 30"], "in1.rate", ["in2", "in1"]),
+        ([DRIVE], [f"{IN2}, start = 30", f"{DRIVE}, stop = 30"], "0.rate", ["in2", "1"]),
         ([DRIVE], [DRIVE.replace("E", "I")], "0.rate", ["0"]),
         ([IN1, f"{IN2}, delay = 2"], [IN2, f"{IN3}, delay = 2"], "in1.rate", ["in2", "in3"]),
         ([IN1, f"{IN2}, delay = 2"], [IN2, f"{IN3}, delay = 2"], "in2.rate", ["in2", "in3"]),
@@ -138,11 +139,10 @@ def test_so_does_the_one_that_is_left_of_two_alike(lab):
     [
         ("simulation.seed=2", [""], [", start = 30", ", stop = 30"], [8000, 8000]),
         (FASTER, [""], [", start = 30", ""], [8000, 12000]),
-        (FASTER, [""], [", start = 30, name = 'late'", ", stop = 30"], [8000, 12000]),
         (FASTER, ["", ", delay = 2"], [", delay = 2, stop = 30", ", stop = 30"], [8000, 12000]),
         (FASTER, [", name = 'a'", ", name = 'b'"], [", name = 'b'"], [8000]),
         (FASTER, [", name = 'a'", ", name = 'b'"], [", name = 'b', stop = 30"], [8000]),
-        (FASTER, [", name = 'a'"], [", name = 'b'", ", name = 'a', stop = 30"], [8000, 12000]),
+        (FASTER, [", name = 'a'"], [", name = 'b', start = 30", ", name = 'a', stop = 30"], [8000, 12000]),
         (
             FASTER,
             [", name = 'a'", ", name = 'b'"],
@@ -240,26 +240,25 @@ def test_so_does_that_of_a_branch_whose_release_took_a_renamed_recorder_for_a_ne
     assert lab.report("next")["first_step"] == 300
 
 
-def demand_a_question_or_the_faster_rate(lab, position):
-    run = lab.start(*BRANCH)
-    (status,) = ends([run])
-    assert status == 0 or (status == 2 and "--set stimulus." in run.log)
-    demand(status == 2 or rates(lab)[position] == 12000)
+def ask_for_the_faster_rate(lab, stimulus):
+    lab.call("run", "warm.toml", "--out", "warm", "--set", FASTER)
+    question = lab.call(*BRANCH, expect=2).stderr
+    assert "rate from 8000 to 12000" in question
+    assert question.endswith(f"with --set stimulus.{stimulus}.rate=VALUE\n")
+    lab.call(*BRANCH, "--set", f"stimulus.{stimulus}.rate=12000")
 
 
-@open_bug(1150, "a name that a new stimulus takes over is not doubted")
 def test_renumbering_for_a_new_first_stimulus_drops_no_override_unasked(lab):
     other = "target = 'E', rate = 500"
     write_drives(lab, "warm.toml", f"name = 'in1', {DRIVE}", f"name = 'in2', {other}")
     new = "name = 'in1', target = 'I', rate = 100"
     write_drives(lab, "next.toml", new, f"name = 'in2', {DRIVE}", f"name = 'in3', {other}")
-    lab.call("run", "warm.toml", "--out", "warm", "--set", FASTER)
-    demand_a_question_or_the_faster_rate(lab, 1)
+    ask_for_the_faster_rate(lab, "in2")
+    assert rates(lab) == [100, 12000, 500]
 
 
-@open_bug(1153, "unnamed stimuli of one model and target pass for the same, however unlike")
 def test_nor_does_moving_a_stimulus_to_the_target_of_a_removed_one(lab):
     write_drives(lab, "warm.toml", DRIVE, "target = 'I', rate = 500")
     write_drives(lab, "next.toml", DRIVE.replace("E", "I"))
-    lab.call("run", "warm.toml", "--out", "warm", "--set", FASTER)
-    demand_a_question_or_the_faster_rate(lab, 0)
+    ask_for_the_faster_rate(lab, 0)
+    assert rates(lab) == [12000]

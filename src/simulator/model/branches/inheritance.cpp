@@ -7,6 +7,7 @@
 #include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/streams.hpp"
+#include "simulator/model/branches/unsure_pairs.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/gain_parts.hpp"
@@ -68,6 +69,30 @@ void keep_overrides(const Place& place, toml::table& ran, const toml::table& giv
   }
 }
 
+/// What keep_overrides() would make of a section.
+toml::table with_overrides(toml::table ran, const toml::table& given, toml::table now) {
+  std::vector<Kept> kept;
+  keep_overrides({}, ran, given, now, kept);
+  return now;
+}
+
+/// Visits the values in which two stimuli or recorders differ, but for those that a branch gives without
+/// --set.
+void visit_settings(const toml::table& one, const toml::table& other, const DifferenceVisitor& visit) {
+  visit_differences(one, other,
+                    [&](const std::string& key, const toml::node* ones, const toml::node* others) {
+                      if (key != "stream" && key != "draws") visit(key, ones, others);
+                    });
+}
+
+/// By the keys of the file's values that are in doubt: what the origin's --set did that they may inherit.
+using Causes = std::map<std::string, std::set<std::string>>;
+
+struct Doubt {
+  Place place;
+  std::set<std::string> causes;
+};
+
 /// Where the edge files of the origin's model and of the branch's file are.
 struct Folders {
   Path origins, own;
@@ -112,7 +137,7 @@ class SectionMerge {
     for (std::size_t at = 0; at < now.size(); ++at) {
       const auto& [given, ran, doubts] = counterparts_[at];
       pairs.push_back({ran, at});
-      for (const std::string& key : doubts) doubts_.push_back(place_of(*now[at], at) / key);
+      for (const auto& [key, causes] : doubts) doubts_.push_back({place_of(*now[at], at) / key, causes});
       if (!given || !ran) continue;
       if (kind_ == "projection")
         std::ranges::for_each(std::array{ran_[*ran], given_[*given], now[at]},
@@ -145,13 +170,13 @@ class SectionMerge {
   }
 
   /// The values that depend on which section is taken for which of the origin's.
-  const std::vector<Place>& doubts() const { return doubts_; }
+  const std::vector<Doubt>& doubts() const { return doubts_; }
 
  private:
   /// The positions that one of the document's sections has in the origin's two texts.
   struct Counterparts {
     std::optional<std::size_t> given, ran;
-    std::set<std::string> doubts = {};  ///< The keys that would get other values from counterparts as likely.
+    Causes doubts = {};
   };
 
   Place place_of(const toml::table& section, std::size_t at) const {
@@ -185,37 +210,33 @@ class SectionMerge {
   void find_doubts(const std::vector<SectionPair>& pairs,
                    const std::vector<std::optional<std::size_t>>& as_run,
                    const std::vector<toml::table*>& now) {
-    const auto outcome = [&](std::optional<std::size_t> given, std::size_t at, const std::string& key) {
-      const toml::node* own = now[at]->get(key);
-      const bool inherits = given && as_run[*given] && are_equal(given_[*given]->get(key), own);
-      return inherits ? ran_[*as_run[*given]]->get(key) : own;
-    };
-    const auto is_unedited = [&](const SectionPair& each) {
-      return each.before && each.now && are_equal(given_[*each.before], now[*each.now]);
-    };
-    std::vector<SectionPair> edited = pairs;  // so that thousands of others are not compared with each other
-    std::erase_if(edited, is_unedited);
-    const std::vector<SectionPair> loose = loose_pairs(pairs, given_, now);
-    for (const SectionPair& pair : pairs) {
-      if (!pair.before || !as_run[*pair.before]) continue;
-      const auto note = [&](const std::string& key, const toml::node* /*given*/, const toml::node* /*ran*/) {
-        if (key == "stream" || key == "draws") return;  // A branch gives those without any --set.
-        std::vector<SectionPair> rivals = rival_pairs(is_unedited(pair) ? edited : pairs, given_, now, pair);
-        // A value without a sure heir may belong to any section without a sure past, or to none.
-        if (std::ranges::count(loose, pair.before, &SectionPair::before) > 0) {
-          if (pair.now) rivals.push_back({{}, pair.now});
-          for (const SectionPair& other : loose) {
-            if (other.now && may_stand_for(*given_[*pair.before], *now[*other.now], key))
-              rivals.push_back({pair.before, other.now});
-          }
-        }
-        for (const auto& [given, at] : rivals) {
-          Counterparts& own = counterparts_[*at];
-          if (!are_equal(outcome(own.given, *at, key), outcome(given, *at, key))) own.doubts.insert(key);
-        }
-      };
-      visit_differences(*given_[*pair.before], *ran_[*as_run[*pair.before]], note);
+    std::vector<bool> is_set(given_.size());
+    for (std::size_t old = 0; old < given_.size(); ++old) {
+      if (as_run[old])
+        visit_settings(*given_[old], *ran_[*as_run[old]], [&](auto&&...) { is_set[old] = true; });
     }
+    if (std::ranges::count(is_set, true) == 0) return;
+    const std::vector<SectionPair> unsure = unsure_pairs(pairs, given_, now);
+    for (const SectionPair& from : unsure) {
+      if (!from.before || !is_set[*from.before]) continue;
+      for (const SectionPair& to : unsure) {
+        if (to.now) doubt_what_passes(*from.before, *ran_[*as_run[*from.before]], *to.now, *now[*to.now]);
+      }
+    }
+  }
+
+  /// Notes the values that a section inherits if it is the origin's section `old`, and not if it is new.
+  void doubt_what_passes(std::size_t old, const toml::table& ran, std::size_t at,
+                         const toml::table& section) {
+    const toml::table& given = *given_[old];
+    Counterparts& own = counterparts_[at];
+    const bool may_have_all_keys = own.given == old || are_equal(given.get("model"), section.get("model"));
+    const auto note = [&](const std::string& key, const toml::node* files, const toml::node* /*inherited*/) {
+      if (files == nullptr && !may_have_all_keys) return;
+      own.doubts[key].insert(fmt::format("{} from {} to {}", (place_of(given, old) / key).key,
+                                         describe_value(given.get(key)), describe_value(ran.get(key))));
+    };
+    visit_settings(section, with_overrides(ran, given, section), note);
   }
 
   static std::vector<toml::table*> chosen(const std::vector<toml::table*>& all,
@@ -264,7 +285,7 @@ class SectionMerge {
   ShiftedSections& shifted_;
   std::vector<Counterparts> counterparts_;  // beside the document's sections
   std::vector<std::size_t> missing_;        // in ran_: those that only the origin's --set had
-  std::vector<Place> doubts_;
+  std::vector<Doubt> doubts_;
 };
 
 bool is_confirmed(const Place& place, const toml::table& document) {
@@ -272,16 +293,20 @@ bool is_confirmed(const Place& place, const toml::table& document) {
   return value != nullptr && is_from_option(*value);
 }
 
-void refuse_doubts(const std::vector<Place>& doubts, const toml::table& document) {
+void refuse_doubts(const std::vector<Doubt>& doubts, const toml::table& document) {
   std::vector<std::string> options;
-  for (const Place& place : doubts) {
-    if (!is_confirmed(place, document)) options.push_back(fmt::format("--set {}=VALUE", place.key));
+  std::set<std::string> changes;
+  for (const auto& [place, causes] : doubts) {
+    if (is_confirmed(place, document)) continue;
+    options.push_back(fmt::format("--set {}=VALUE", place.key));
+    changes.insert(causes.begin(), causes.end());
   }
   if (options.empty()) return;
   throw InputError(fmt::format(
-      "the origin's --set has changed a stimulus or recorder, and no name shows which of the file's "
-      "that is; say what you mean with {}",
-      fmt::join(options, " ")));
+      "the origin's --set has changed {}, and the file does not show for certain which of its "
+      "sections that is now; give the second value to keep such a change, or the first to drop it, "
+      "with {}",
+      fmt::join(changes, ", and "), fmt::join(options, " ")));
 }
 
 /// For an origin that has no given.toml: refuses any value that is not the origin's, unless an option
@@ -327,7 +352,7 @@ std::vector<std::string> inherit_and_override(const Path& file, const ModelOverr
                    *given["simulation"].as_table(), *simulation, kept);
   }
   ShiftedSections shifted;
-  std::vector<Place> doubts;
+  std::vector<Doubt> doubts;
   for (const std::string_view kind : section_kinds) {
     SectionMerge merge(kind, ran, given, document, kept, shifted, inheritance.follows_names);
     const bool is_followed = kind == "population" ? inheritance.follows_populations

@@ -39,25 +39,10 @@ bool may_be_one(const toml::table& a, const toml::table& b) {
          (name_of(a).empty() || name_of(b).empty() || count_differences(a, b) == 1);
 }
 
-/// Whether `part` has all of the values of `whole` but its name and times.
-bool may_be_part_of(const toml::table& whole, const toml::table& part) {
-  return std::all_of(whole.begin(), whole.end(), [&](const auto& entry) {
-    return entry.first == "name" || entry.first == "start" || entry.first == "stop" ||
-           agree_in(entry.first, whole, part);
-  });
-}
-
-double start_of(const toml::table& section) { return section["start"].value_or(0.0); }
-
 std::string text_of(const toml::table& section) {
   std::ostringstream text;
   text << toml::json_formatter(section);
   return text.str();
-}
-
-std::string nameless_text_of(toml::table section) {
-  section.erase("name");
-  return text_of(section);
 }
 
 /// Each call pairs some of the sections that are still left.
@@ -198,62 +183,6 @@ std::vector<SectionPair> pair_namesakes(const std::vector<toml::table*>& before,
     }
   }
   return pairing.pairs();
-}
-
-std::vector<SectionPair> rival_pairs(const std::vector<SectionPair>& pairs,
-                                     const std::vector<toml::table*>& before,
-                                     const std::vector<toml::table*>& now, const SectionPair& subject) {
-  const auto could_swap = [&](const SectionPair& own, const SectionPair& other) {
-    if (!own.before || !own.now) return false;
-    const toml::table &old = *before[*own.before], &heir = *now[*own.now];
-    if (!name_of(old).empty() && agree_in("name", old, heir)) return false;
-    // A name does not show that a part is the copy, if that part is the one that goes on first.
-    if (!other.before && may_be_part_of(old, *now[*other.now]) && start_of(heir) > start_of(old) &&
-        start_of(heir) > start_of(*now[*other.now]))
-      return true;
-    if (other.before && !may_be_one(*before[*other.before], heir)) return false;
-    if (other.now && (!may_be_one(old, *now[*other.now]) || are_equal(&heir, now[*other.now]))) return false;
-    const auto edits = [&](const SectionPair& from, const SectionPair& to) -> std::size_t {
-      return from.before && to.now ? count_differences(*before[*from.before], *now[*to.now]) : 0;
-    };
-    if (edits(own, other) + edits(other, own) <= edits(own, own) + edits(other, other)) return true;
-    // Where a stimulus was split in two, the number of edits does not tell which part is the copy.
-    return !other.before && edits(own, own) > 0 && name_of(*now[*other.now]).empty() &&
-           may_be_part_of(old, *now[*other.now]);
-  };
-  std::vector<SectionPair> rivals;
-  for (const SectionPair& other : pairs) {
-    if (!could_swap(subject, other) && !could_swap(other, subject)) continue;
-    if (subject.now) rivals.push_back({other.before, subject.now});
-    if (other.now) rivals.push_back({subject.before, other.now});
-  }
-  return rivals;
-}
-
-std::vector<SectionPair> loose_pairs(const std::vector<SectionPair>& pairs,
-                                     const std::vector<toml::table*>& before,
-                                     const std::vector<toml::table*>& now) {
-  std::vector<SectionPair> loose = pairs;
-  std::erase_if(loose, [&](const SectionPair& each) {
-    return each.before && each.now && are_equal(before[*each.before], now[*each.now]);
-  });
-  std::set<std::string> left_texts;
-  for (const SectionPair& each : loose) {
-    if (each.before) left_texts.insert(nameless_text_of(*before[*each.before]));
-  }
-  std::erase_if(loose, [&](const SectionPair& each) {
-    if (!each.before || !each.now) return false;
-    const toml::table &old = *before[*each.before], &heir = *now[*each.now];
-    return name_of(old).empty() || !agree_in("name", old, heir) ||
-           !left_texts.contains(nameless_text_of(heir));
-  });
-  return loose;
-}
-
-bool may_stand_for(const toml::table& before, const toml::table& now, std::string_view key) {
-  // That both leave a key out is no likeness.
-  return agree_in("model", before, now) && agree_in(key, before, now) &&
-         (before.contains(key) || may_be_part_of(before, now));
 }
 
 void visit_differences(const toml::table& before, const toml::table& now, const DifferenceVisitor& visit) {

@@ -35,17 +35,6 @@ std::vector<SectionPair> pair_overridden(std::string_view kind, const std::vecto
 /// Pairs only sections that have one name, or are equal.
 std::vector<SectionPair> pair_namesakes(const std::vector<toml::table*>& before,
                                         const std::vector<toml::table*>& now);
-/// The pairs that result if `subject` swaps with another of pair_similar(), where that is as likely.
-std::vector<SectionPair> rival_pairs(const std::vector<SectionPair>& pairs,
-                                     const std::vector<toml::table*>& before,
-                                     const std::vector<toml::table*>& now, const SectionPair& subject);
-/// What pair_similar() leaves open: the sections that are new or gone, and those whose name has passed to
-/// what is otherwise exactly another section, as when they are renumbered.
-std::vector<SectionPair> loose_pairs(const std::vector<SectionPair>& pairs,
-                                     const std::vector<toml::table*>& before,
-                                     const std::vector<toml::table*>& now);
-/// Whether `now` resembles `before` enough that its value of `key` may have been meant to stay as it was.
-bool may_stand_for(const toml::table& before, const toml::table& now, std::string_view key);
 
 using DifferenceVisitor =
     std::function<void(const std::string& key, const toml::node* before, const toml::node* now)>;
