@@ -207,6 +207,15 @@ TEST(Inheritance, RenumberedTwinsAreInDoubt) {
   }
 }
 
+TEST(Inheritance, TimesTellPulsesApartButNotTheTwoPartsOfOne) {
+  const Origin origin(file_of({"rate = 5, start = 10", "rate = 5, start = 50"}), "stimulus.0.delay=7");
+  const toml::table branch = origin.branch(file_of({"rate = 6, start = 50", "rate = 6, start = 10"}));
+  EXPECT_TRUE(branch["stimulus"][1]["delay"] == 7);
+  EXPECT_THAT(origin.refusal(file_of(
+                  {"rate = 5, start = 10, stop = 30", "rate = 5, start = 30", "rate = 5, start = 50"})),
+              HasSubstr("--set stimulus.0.delay=VALUE --set stimulus.1.delay=VALUE"));
+}
+
 TEST(Inheritance, APartOfATableIsInDoubtToo) {
   const Origin origin(file_of({"name = 'a', weight = { distribution = 'normal', mean = 1, std = 1 }"}),
                       "stimulus.a.weight.std=7");

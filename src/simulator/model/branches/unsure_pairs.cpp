@@ -13,15 +13,16 @@ using Values = std::vector<std::size_t>;
 
 class Numbering {
  public:
-  std::vector<Values> values_of(const std::vector<toml::table*>& sections) {
+  std::vector<Values> values_of(const std::vector<toml::table*>& sections, bool with_times) {
     std::vector<Values> all;
     for (const toml::table* section : sections) {
       Values& values = all.emplace_back();
       for (const auto& [key, value] : *section) {
-        if (key != "name") values.push_back(number_of(key, value));
+        if (key != "name" && (with_times || (key != "start" && key != "stop")))
+          values.push_back(number_of(key, value));
       }
       // Of the parts of a split stimulus, the one that starts as before has a claim too.
-      if (!section->contains("start")) values.push_back(number_of("start", default_start_));
+      if (with_times && !section->contains("start")) values.push_back(number_of("start", default_start_));
       std::ranges::sort(values);
     }
     return all;
@@ -54,8 +55,9 @@ class Doubts {
   Doubts(const std::vector<toml::table*>& before, const std::vector<toml::table*>& now)
       : before_(before), now_(now) {
     Numbering numbering;
-    old_values_ = numbering.values_of(before);
-    new_values_ = numbering.values_of(now);
+    old_values_ = numbering.values_of(before, true);
+    timeless_ = numbering.values_of(before, false);
+    new_values_ = numbering.values_of(now, true);
   }
 
   std::vector<SectionPair> among(const std::vector<SectionPair>& pairs) const {
@@ -111,15 +113,21 @@ class Doubts {
       const Values rivals = shared_by(a, b);
       return !std::ranges::includes(shared, rivals) || (rivals == shared && (!is_named || a == b));
     };
+    // Times do not tell which part of a split stimulus is the copy.
+    const auto is_other_part = [&, kept = shared_by(timeless_[*own.before], heir)](std::size_t now) {
+      return !is_named && old != heir && std::ranges::includes(new_values_[now], kept);
+    };
     return std::ranges::none_of(open, [&](const SectionPair& other) {
-      return other.now != own.now && ((other.now && is_rival(*own.before, *other.now)) ||
-                                      (other.before && is_rival(*other.before, *own.now)));
+      if (other.now == own.now) return false;
+      return (other.now && is_rival(*own.before, *other.now)) ||
+             (other.before ? is_rival(*other.before, *own.now) : is_other_part(*other.now));
     });
   }
 
   const std::vector<toml::table*>& before_;
   const std::vector<toml::table*>& now_;
   std::vector<Values> old_values_, new_values_;
+  std::vector<Values> timeless_;  // old_values_ without start and stop
 };
 
 }  // namespace
