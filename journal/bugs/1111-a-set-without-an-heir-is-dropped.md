@@ -11,7 +11,7 @@ A name is not sure if it has passed to what is otherwise exactly another section
 
 **Cost.** Whoever replaces such a stimulus with a new one of the same model and the same overruled value is asked once.
 
-**Left as it is.** If neither text has the key, the new section must also have all of the old one's values but its name and times. Otherwise each replacement of a stimulus would be asked for its defaults, which `test_only_the_same_stimulus_keeps_the_origins_overrides` rules out.
-So a stimulus with a new name and a new rate does not inherit a `--set` of `neurons`, and is listed as new.
+**Left at first.** If neither text had the key, the new section also needed all of the old one's values but its name and times. So a stimulus with a new name and a new rate lost a `--set` of `neurons` unasked.
+[The rule that replaced this one](../sure-heirs.md) asks for that too.
 
 **Test.** `test_a_value_without_a_sure_heir_needs_options_for_all_that_could_be_it` in `tests/cli/test_branch_stimuli.py`. `test_but_not_if_nothing_is_in_doubt` adds and removes stimuli unasked.

@@ -1,0 +1,41 @@
+# Which stimulus inherits the origin's `--set`
+
+## The problem
+
+A branch's file is an edited text, and nothing in it says which of the origin's stimuli a section was. `pair_similar` always finds an answer. Bugs 874, 1041 and 1111 each added a list of ways in which that answer might be wrong, and whatever was on no list passed in silence: bugs [1150](bugs/1150-renumbered-stimuli-lose-a-set.md) and [1153](bugs/1153-a-moved-stimulus-passes-for-a-removed-one.md).
+
+## The rule
+
+`unsure_pairs` turns the burden round. Every edited, new or removed section starts in doubt, and a pair is settled only if it has no rival among the others in doubt. That is repeated until nothing changes.
+
+- A rival is another pairing of either section that shares a value which the pair does not share. Values are not counted or weighed.
+- If both share the same values, a kept name decides, unless the rival is the old section unchanged. Without a name, the pair stays in doubt.
+- A change of the name alone is sure, unless another section is as equal.
+- Of a split stimulus without a name, both parts are in doubt, whatever their times.
+- Twins, which differ at most in their names, are in doubt if one of them is, and they may have changed places.
+
+Any old section in doubt may have become any new one in doubt. The real merge is tried on a copy for each such pair, and `branch` asks for every value that it would change. So parts of tables count too, which the old check missed.
+The pairing itself is unchanged. No accepted branch gets other bits, and no format changes. Branches of 0.8.1 and earlier resume without questions, as before.
+
+## What was tried
+
+`tests/model/inheritance_test.cpp` draws up to four stimuli and four edits in a row, and knows the true descent. It answers each question, and compares the result. These numbers are for 20,000 seeds, or 80,000 files; the test runs 400 seeds.
+
+| Rule | Asked | Wrong |
+| --- | --- | --- |
+| Before | 6,713 | 7,940 |
+| Now | 17,279 | 0 |
+
+"Wrong" includes a question that left out a stimulus which needed the value. The draws favour hard edits, so the share of questions is not that of real use. None is allowed for a single plain edit: renaming, moving in the file, adding, removing, copying to a later start, or changing a value.
+
+- *A name holds unless a rival shares more values.* That counts, so a tie went to a new stimulus that had taken the name.
+- *Only written values count.* A copy with a later `start` then beat an original with a new weight, in 136 of the 80,000 files. The default of `start` now counts as a value.
+- *All defaults count.* Not built: ending a stimulus with `stop` and adding any other would always ask.
+- *Ask whenever the file's list of stimuli differs.* Not built: it would refuse the edits that the manual offers.
+- *Store an id in each section.* The user's own file has none. A copy of `model/model.toml` needs none, since it has the values.
+
+## Cost, and what no text can show
+
+Some edits that 0.8.1 accepted now need `--set` once. The most ordinary is to replace a stimulus that `--set` changed with another of its model.
+A replacement that keeps the name, or has no name and keeps the model and target, has the same text as an edit. It inherits, and `branch` prints each such value.
+A stimulus that gets another model and keeps no name is asked only for keys that it has, since its model may know no others.
