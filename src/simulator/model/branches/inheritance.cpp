@@ -216,7 +216,7 @@ class SectionMerge {
         visit_settings(*given_[old], *ran_[*as_run[old]], [&](auto&&...) { is_set[old] = true; });
     }
     if (std::ranges::count(is_set, true) == 0) return;
-    const std::vector<SectionPair> unsure = unsure_pairs(pairs, given_, now);
+    const std::vector<SectionPair> unsure = unsure_pairs(pairs, given_, now, is_set);
     for (const SectionPair& from : unsure) {
       if (!from.before || !is_set[*from.before]) continue;
       for (const SectionPair& to : unsure) {

@@ -1,8 +1,10 @@
 #include "simulator/model/branches/unsure_pairs.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <map>
+#include <set>
 
 namespace spikemux::sim {
 namespace {
@@ -60,16 +62,29 @@ class Doubts {
     new_values_ = numbering.values_of(now, true);
   }
 
-  std::vector<SectionPair> among(const std::vector<SectionPair>& pairs) const {
+  std::vector<SectionPair> among(const std::vector<SectionPair>& pairs,
+                                 const std::vector<bool>& matters) const {
     std::vector<SectionPair> open, unedited;
     for (const SectionPair& each : pairs) {
       const bool is_unedited = each.before && each.now && are_equal(before_[*each.before], now_[*each.now]);
       (is_unedited ? unedited : open).push_back(each);
     }
-    for (std::size_t settled = 1; settled > 0;) {
-      const std::vector<SectionPair> others = open;
-      settled = std::erase_if(open, [&](const SectionPair& each) { return is_sure(each, others); });
+    std::set<Values> wanted;  // by value, to take in their twins
+    for (std::size_t at = 0; at < matters.size(); ++at) {
+      if (matters[at]) wanted.insert(old_values_[at]);
     }
+    const auto is_wanted = [&](const SectionPair& each) {
+      return each.before && wanted.contains(old_values_[*each.before]);
+    };
+    const auto settle = [&](const auto& is_chosen) {
+      const std::vector<SectionPair> others = open;
+      return std::erase_if(
+                 open, [&](const SectionPair& each) { return is_chosen(each) && is_sure(each, others); }) > 0;
+    };
+    // The order changes no result. It spares comparing thousands of others with each other.
+    do {
+      if (std::ranges::none_of(open, is_wanted)) return {};
+    } while (settle(is_wanted) || settle(std::not_fn(is_wanted)));
     std::erase_if(unedited, [&](const SectionPair& each) { return !may_be_a_twin(each, open); });
     open.insert(open.end(), unedited.begin(), unedited.end());
     return open;
@@ -104,14 +119,16 @@ class Doubts {
     if (!is_named && std::ranges::count(old_values_, old) > 1 && (old != heir || own.before != own.now))
       return false;
     const Values shared = shared_by(old, heir);
+    Values rivals;
     const auto is_rival = [&](std::size_t before, std::size_t now) {
       const Values &a = old_values_[before], &b = new_values_[now];
       if (old == heir) return a == b;
-      if (is_named && !have_one_model(before, now) && have_one_model(*own.before, *own.now)) return false;
       // No number of shared values outweighs one that only the rival shares. A name breaks a tie, unless the
       // rival is unchanged.
-      const Values rivals = shared_by(a, b);
-      return !std::ranges::includes(shared, rivals) || (rivals == shared && (!is_named || a == b));
+      rivals.clear();
+      std::ranges::set_intersection(a, b, std::back_inserter(rivals));
+      if (rivals == shared ? is_named && a != b : std::ranges::includes(shared, rivals)) return false;
+      return !is_named || have_one_model(before, now) || !have_one_model(*own.before, *own.now);
     };
     // Times do not tell which part of a split stimulus is the copy.
     const auto is_other_part = [&, kept = shared_by(timeless_[*own.before], heir)](std::size_t now) {
@@ -134,8 +151,9 @@ class Doubts {
 
 std::vector<SectionPair> unsure_pairs(const std::vector<SectionPair>& pairs,
                                       const std::vector<toml::table*>& before,
-                                      const std::vector<toml::table*>& now) {
-  return Doubts(before, now).among(pairs);
+                                      const std::vector<toml::table*>& now,
+                                      const std::vector<bool>& matters) {
+  return Doubts(before, now).among(pairs, matters);
 }
 
 }  // namespace spikemux::sim

@@ -9,9 +9,10 @@
 namespace spikemux::sim {
 
 /// Those of pair_similar()'s pairs that may be wrong, with the sections that are new or gone. Any old section
-/// among them may have become any new one among them, or none.
+/// among them may have become any new one among them, or none. Empty if all old sections are sure that
+/// `matters` marks.
 std::vector<SectionPair> unsure_pairs(const std::vector<SectionPair>& pairs,
                                       const std::vector<toml::table*>& before,
-                                      const std::vector<toml::table*>& now);
+                                      const std::vector<toml::table*>& now, const std::vector<bool>& matters);
 
 }  // namespace spikemux::sim
