@@ -37,5 +37,6 @@ The pairing itself is unchanged. No accepted branch gets other bits, and no form
 ## Cost, and what no text can show
 
 Some edits that 0.8.1 accepted now need `--set` once. The most ordinary is to replace a stimulus that `--set` changed with another of its model.
+With 5,000 stimuli that are all edited, a first version took 66 s of CPU time where `branch` had taken 1 s. Those that `--set` changed are now settled first, so it takes 1 s again, or 10 s if one of them is in doubt.
 A replacement that keeps the name, or has no name and keeps the model and target, has the same text as an edit. It inherits, and `branch` prints each such value.
 A stimulus that gets another model and keeps no name is asked only for keys that it has, since its model may know no others.
