@@ -137,6 +137,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [branching](branching.md) | A branch gets its past from its first recovery, which also searches the origin's folder. |
 | [branch-changes](branch-changes.md) | A branch keeps its origin's values, and rewrites the saved state as it loads it. |
 | [which-text-was-edited](which-text-was-edited.md) | A run's copy of its model has a mark, so a branch knows which text was edited. | |
+| [sure-heirs](sure-heirs.md) | A branch asks unless it is sure which stimulus the origin's `--set` changed. | |
 
 ## Starting, and failing machines
 

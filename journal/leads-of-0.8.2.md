@@ -41,7 +41,7 @@ Models that tested 0.8.1 and its fixes saw or read these.
 
 ### Scripts and models
 
-- A stimulus that gets another name and other values counts as new in a branch, and inherits no `--set` of a key that neither file has.
+- By reading, a branch never asks for a `--set` of `stream` or `draws`. A stimulus that the origin's `--set stimulus=[...]` removed comes back if the file only renames it.
 - On one machine, some seconds of disk errors in the run's folder end a script with status 3.
 - A comment below an edge file's header is prose if it has other words below the ids, and an unknown bare word below a number.
   So is one with more words than the header has columns, such as `# - - nS 0.1 ms`.

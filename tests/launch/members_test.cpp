@@ -5,6 +5,7 @@
 #include <set>
 
 #include "launch/agreement/agreement.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -51,6 +52,7 @@ class Members final : Scheduler {
   }
 
   std::set<Machine> cut_off;
+  std::set<Machine> loses_large_packets;
   Duration turn_period = tick / 5;
 
  private:
@@ -66,6 +68,8 @@ class Members final : Scheduler {
     const Machines& machines() const override { return all.machines_; }
     void send(Rank to, std::span<const ByteView> parts) override {
       if (all.cut_off.contains(self) || all.cut_off.contains(to)) return;
+      const bool is_narrow = all.loses_large_packets.contains(self) || all.loses_large_packets.contains(to);
+      if (is_narrow && parts[0].size() > 1400) return;
       all.ends_[to]->inbox.emplace_back(self, Bytes(parts[0].begin(), parts[0].end()));
     }
     std::size_t backlog(Rank /*to*/) const override { return 0; }
@@ -96,6 +100,20 @@ class Members final : Scheduler {
 
 constexpr RankHealth simulating{.joined = 5, .started = 5};
 constexpr RankHealth held_up{.joined = 5, .started = 5, .are_held_up = true};
+
+TEST(Agreement, AMachineThatLosesLargePacketsGoesAndItsPartnerStays) {
+  Members members(6, 3s);
+  members.start_ranks(held_up);
+  members.loses_large_packets = {1};
+  for (const auto& [end, far] : {std::pair<Machine, Machine>{1, 4}, {4, 1}}) {  // Only copies are large.
+    RankHealth ranks = held_up;
+    ranks.unreachable = far;
+    members.start(end, MemberState(members[end].own()), ranks);
+  }
+  members.run_for(6s);
+  const MachineSet evicted = without(all_machines(6), members[0].own().history.latest().machines);
+  SKIP_AS_OPEN_BUG(1200, evicted, testing::Contains(4));
+}
 
 TEST(Agreement, TheEndOfAnOutageEvictsNobody) {
   Members members(5, 3s);
