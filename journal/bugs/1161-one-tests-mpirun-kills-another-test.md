@@ -23,12 +23,12 @@ In a PID namespace, `ns_last_pid` forces the timing: a shell that gets the id of
 
 | Option | Verdict |
 | --- | --- |
-| Change that test's timeout | Seven more tests make `mpirun` or the harness signal dead ids, and the period depends on the load. |
+| Change that test's timeout | At least eight more tests make `mpirun` or the harness signal dead ids, and the period depends on the load. |
 | A PID namespace for each test | Each `mpirun` would have the same id, from which Open MPI derives the names of its shared memory. |
 | Raise the machine's `pid_max` | A test script should not change the machine. |
 | One PID namespace for all of `scripts/test` | Chosen. Since Linux 6.14, a new one has 4,194,304 ids, which last for 40 minutes. No test lives that long. |
 
 **Fix.** `scripts/test` starts itself again in such a namespace, if that gives it more ids. That takes root, and systemd sets the same limit anyway. With an older kernel and a small limit, or with `ctest` alone,
-the danger stays. A scenario that is stuck now also names each recorder that has ended, with its status.
+the danger stays. A SIGTERM to the script alone, and not to its group, is now ignored, since `unshare` waits through it. A scenario that is stuck now also names each recorder that has ended, with its status.
 
 **Test.** `tests/scripts/test_process_ids.py` runs the script where `pid_max` is 1000. Before, 2,000 threads had 994 distinct ids.

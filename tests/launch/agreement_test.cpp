@@ -1,9 +1,11 @@
-// How many machines a launcher calls at the start. tests/simulation/generations tests what they agree on.
+// How many machines a launcher calls at the start, and how it dates their news. tests/simulation/generations
+// tests what they agree on.
 #include "launch/agreement/agreement.hpp"
 
 #include <gtest/gtest.h>
 
 #include <set>
+#include <utility>
 
 namespace spikemux::launch {
 namespace {
@@ -12,10 +14,36 @@ using namespace std::chrono_literals;
 
 constexpr Machine machine_count = 1000;
 
-/// The network and the clock of one launcher that has just started.
-class Surroundings final : Transport, Scheduler {
+/// A launcher's network and clock.
+class World : protected Transport, protected Scheduler {
+ protected:
+  World(Machine self, Machine count)
+      : self_(self), machines_(Machines::in_blocks(std::vector<std::string>(count), count)) {}
+
+  Rank rank() const override { return self_; }
+  const Machines& machines() const override { return machines_; }
+  void send(Rank to, std::span<const ByteView> /*parts*/) override { called_.insert(to); }
+  std::size_t backlog(Rank /*to*/) const override { return 0; }
+  void wait(Duration /*limit*/, bool /*spin*/) override {}
+  void wake() override {}
+
+  TimePoint now() override { return now_; }
+  void sleep(Duration duration) override { now_ += duration; }
+  std::unique_ptr<Task> spawn(std::function<void()> /*body*/) override { return {}; }
+  std::unique_ptr<Signal> make_signal() override { return {}; }
+  std::uint64_t random() override { return 0; }
+
+  Machine self_;
+  Machines machines_;
+  TimePoint now_;
+  std::set<Machine> called_;
+};
+
+/// Those of one launcher that has just started.
+class Surroundings final : World {
  public:
-  explicit Surroundings(Machine self) : self_(self), agreement_(*this, *this, newcomer(), {}) {}
+  explicit Surroundings(Machine self)
+      : World(self, machine_count), agreement_(*this, *this, newcomer(), {}) {}
 
   /// From now on, `machine` sends its state in every tick.
   void hear_from(Machine machine) { heard_.push_back(machine); }
@@ -29,27 +57,49 @@ class Surroundings final : Transport, Scheduler {
  private:
   static MemberState newcomer() { return {History::blank(machine_count)}; }
 
-  Rank rank() const override { return self_; }
-  const Machines& machines() const override { return machines_; }
-  void send(Rank to, std::span<const ByteView> /*parts*/) override { called_.insert(to); }
-  std::size_t backlog(Rank /*to*/) const override { return 0; }
   void poll(Receiver& receiver) override {
     for (const Machine from : heard_) receiver.on_message(from, newcomer().encode(now_, false));
   }
-  void wait(Duration /*limit*/, bool /*spin*/) override {}
-  void wake() override {}
 
-  TimePoint now() override { return now_; }
-  void sleep(Duration duration) override { now_ += duration; }
-  std::unique_ptr<Task> spawn(std::function<void()> /*body*/) override { return {}; }
-  std::unique_ptr<Signal> make_signal() override { return {}; }
-  std::uint64_t random() override { return 0; }
-
-  Machine self_;
-  Machines machines_ = Machines::in_blocks(std::vector<std::string>(machine_count), machine_count);
-  TimePoint now_;
   std::vector<Machine> heard_;
-  std::set<Machine> called_;
+  Agreement agreement_;
+};
+
+/// One of two launchers, whose command begins at time 0 and changes an option. The other knows of an epoch
+/// that this one has missed, which began at `begun_at`.
+class Latecomer final : World {
+ public:
+  Latecomer(Machine self, bool has_run, Duration begun_at)
+      : World(self, 2),
+        other_{.history = History::blank(2), .run = 1, .begun = 9, .begun_at = now_ + begun_at},
+        agreement_(*this, *this, {.history = History::blank(2), .run = has_run ? 1U : 0U},
+                   {.draft = [](const States&) { return Terms{.run = 1}; },
+                    .age = [this] { return now_ - TimePoint(); },
+                    .changes_nothing = [](const States&) { return false; }}) {}
+
+  using World::sleep;
+
+  void other_writes() { waiting_.push_back(other_.encode(now_, false)); }
+  /// As over TCP, messages are read only in the turns after this one.
+  void turn_with_new_link() {
+    is_linking_ = true;
+    agreement_.turn();
+  }
+  Dismissal turn() {
+    agreement_.turn();
+    return agreement_.dismissal();
+  }
+  bool has_terms() const { return agreement_.own().terms.has_value(); }
+
+ private:
+  void poll(Receiver& receiver) override {
+    if (std::exchange(is_linking_, false)) return receiver.on_link(1 - self_);
+    for (const Bytes& message : std::exchange(waiting_, {})) receiver.on_message(1 - self_, message);
+  }
+
+  MemberState other_;
+  bool is_linking_ = false;
+  std::vector<Bytes> waiting_;
   Agreement agreement_;
 };
 
@@ -69,6 +119,40 @@ TEST(Agreement, ALeaderThatIsCalledCallsAllAtOnce) {
   Surroundings launcher(3);
   launcher.hear_from(700);
   EXPECT_EQ(launcher.called_after(1500ms), machine_count - 1);
+}
+
+TEST(Agreement, APauseAtTheEndOfAHandshakeDismissesOnlyAnOvertakenCommand) {
+  for (const Duration begun_at : {-10ms, 10ms}) {
+    Latecomer launcher(1, true, begun_at);
+    launcher.sleep(1s);
+    launcher.turn();
+    launcher.other_writes();
+    launcher.sleep(100ms);
+    launcher.turn_with_new_link();
+    EXPECT_EQ(launcher.turn(), begun_at > 0s ? Dismissal::outdated : Dismissal::none);
+  }
+}
+
+TEST(Agreement, ALeaderThatReadsLateDraftsTheTermsOfACommandThatIsNotOvertaken) {
+  for (const bool has_run : {false, true}) {
+    Latecomer leader(0, has_run, -10ms);
+    leader.sleep(1s);
+    leader.turn();
+    leader.other_writes();
+    leader.sleep(100ms);
+    EXPECT_EQ(leader.turn(), Dismissal::none);
+    EXPECT_TRUE(leader.has_terms());
+  }
+}
+
+TEST(Agreement, ALongPauseDoesNotHideThatALeadersCommandIsOvertaken) {
+  for (const bool has_run : {false, true}) {
+    Latecomer leader(0, has_run, 10ms);
+    leader.sleep(1s);
+    leader.turn();
+    for (int call = 0; call < 100; ++call, leader.sleep(tick)) leader.other_writes();
+    EXPECT_EQ(leader.turn(), Dismissal::outdated);
+  }
 }
 
 }  // namespace

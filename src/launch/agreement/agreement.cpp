@@ -85,7 +85,8 @@ void Agreement::turn() {
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
-  age_at_last_turn_ = age;
+  // What came with the end of a handshake is read only in the next turn.
+  if (!std::exchange(has_new_link_, false)) age_before_unread_ = age;
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
   if (is_tick) make_calls();
@@ -204,12 +205,16 @@ void Agreement::on_message(Rank from, ByteView message) {
   state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
   // The terms may have been meant for an earlier launcher of this machine, whose disk was another.
   if (state->terms && state->answer != own_.question) state->terms->body.clear();
+  // A message may have lain here, so it can only prove that its epoch is younger than this member's command.
+  state->begun_meanwhile = (known.begun_meanwhile && known.begun == state->begun) ||
+                           (state->begun_at && scheduler_.now() - *state->begun_at < age_before_unread_);
   known = std::move(*state);
   vouching_.note_state(from);
   unread_.push_back(from);
 }
 
 void Agreement::on_link(Rank peer) {
+  has_new_link_ = true;
   const auto untold = untold_.extract(peer);
   if (is_active() || !own_.objection.empty()) return tell(peer, own_.objection.empty());
   if (untold) tell(peer, untold.mapped());
@@ -224,10 +229,10 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
 }
 
 /// Whether the run has simulated without this member since its command began, and others are now starting
-/// anew. A message may have lain here since the last turn.
+/// anew.
 bool Agreement::is_overtaken_by(const MemberState& state) const {
   if (own_.terms || state.terms || (own_.run != 0 && own_.run != state.run)) return false;
-  return state.begun > own_.begun && state.begun_at && scheduler_.now() - *state.begun_at < age_at_last_turn_;
+  return state.begun > own_.begun && state.begun_meanwhile;
 }
 
 /// A member that stops before it has started its ranks just leaves. Ranks that run need all others to save.

@@ -161,7 +161,8 @@ class Agreement final : private Receiver {
   std::size_t vouchers_asked_ = 0;  // likewise, in search of a second disk
   Duration waited_for_silent_{};
   Duration waited_for_slow_{};
-  Duration age_at_last_turn_{};
+  Duration age_before_unread_{};  // the command's, when none of the unread messages had come yet
+  bool has_new_link_ = false;     // in this turn
   Dismissal dismissal_ = Dismissal::none;
 };
 
