@@ -13,8 +13,10 @@ namespace {
 /// A recovery that was killed in a replay has left its epoch only there, and only a later one clears that up.
 Epoch newest_epoch_of_bases(Disk& disk, const Path& folder) {
   Epoch newest = 0;
-  for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, states_in(folder, StateKind::base))))
-    newest = std::max(newest, id.epoch);
+  for (const Path& bases : states_and_copies_in(folder, StateKind::base)) {
+    for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, bases)))
+      newest = std::max(newest, id.epoch);
+  }
   return newest;
 }
 

@@ -106,6 +106,7 @@ class Runner {
 
   StartingPoint recover_or_refuse(Context& context) try {
     find_sites(context, options_.left_out);
+    find_broken_folders(context);
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_other_runs(context, model_);
     remove_unsaved_start(context, model_, origins_step_);

@@ -1,6 +1,5 @@
 // A file whose inode is broken can be neither read nor replaced, so its copy has to go somewhere else.
 #include "checkpoint/stored_runs.hpp"
-#include "support/known_bugs.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -28,26 +27,46 @@ TEST_P(BrokenName, OnOneOfThreeDisksLeavesARunThatOutlastsTheLossOfAnother) {
 
 TEST_P(BrokenName, OnOneOfTwoDisksStopsNoRun) {
   store_and_break(2);
-  const std::string error = run_all(2, 2, 140).at(1).error;
-  if (GetParam() == "slices") {
-    SKIP_AS_OPEN_BUG(1101, error, testing::HasSubstr("cannot reach"));
-  }
-  EXPECT_EQ(error, "");
+  EXPECT_EQ(finish(2, 2, 120).result.first_step, 120U);
+  EXPECT_EQ(finish(2, 2, 140).result.first_step, 120U);
+  std::filesystem::remove_all(folder(0));
+  EXPECT_EQ(finish(2, 2, 160).result.first_step, 140U);
 }
 
-class BrokenFolder : public StoredRuns {};
+class BrokenFolder : public StoredRuns {
+ protected:
+  /// In turn, each of the `names` is broken in the last machine's `checkpoints` from step 120 on.
+  void expect_to_go_on(Machine machines, const std::vector<std::string>& names_of_folders) {
+    store(2 * machines, machines);
+    if (!model.has_slices) policy.base_period = 20;
+    finish(2 * machines, machines, 120);
+    back_up();
+    for (const std::string& name : names_of_folders) {
+      SCOPED_TRACE(name);
+      put_back();
+      disk.is_broken = [broken = (folder(machines - 1) / "checkpoints" / name).string()](const Path& path) {
+        return path.string().starts_with(broken);
+      };
+      EXPECT_EQ(finish(2 * machines, machines, 160).result.first_step, 120U);
+      EXPECT_EQ(finish(3 * machines, machines, 200).result.first_step, 160U);  // which needs scratch files
+      if (machines > 1) std::filesystem::remove_all(folder(0));
+      EXPECT_EQ(finish(2 * machines, machines, 220).result.first_step, 200U);
+    }
+  }
+};
 
-INSTANTIATE_TEST_SUITE_P(Kinds, BrokenFolder, testing::Values("slices"), name_of_kind);
+INSTANTIATE_TEST_SUITE_P(Kinds, BrokenFolder, testing::Values("slices", "anchor"), name_of_kind);
 
-TEST_P(BrokenFolder, OfAllSlicesOnOneOfThreeDisksStopsNoRun) {
-  store(3, 3);
-  finish(3, 3, 120);
-  disk.is_broken = [slices = (folder(1) / "checkpoints/slices").string()](const Path& path) {
-    return path.string().starts_with(slices);
-  };
-  const std::string error = run_all(3, 3, 140).at(1).error;
-  SKIP_AS_OPEN_BUG(1141, error, testing::ContainsRegex("cannot reach .*checkpoints/slices"));
-  EXPECT_EQ(error, "");
+TEST_P(BrokenFolder, OfAllSlicesOrBasesOnOneOfThreeDisksStopsNoRun) {
+  expect_to_go_on(3, {"slices", "bases"});
+}
+
+TEST_P(BrokenFolder, OfAllSlicesOrBasesOnOneOfTwoDisksStopsNoRun) {
+  expect_to_go_on(2, {"slices", "bases", "slices/step0000000120"});
+}
+
+TEST_P(BrokenFolder, OfAllSlicesBasesOrCopiesOnASingleDiskStopsNoRun) {
+  expect_to_go_on(1, {"slices", "bases", "copies", "copied-slices", "spare-bases"});
 }
 
 }  // namespace

@@ -1,9 +1,10 @@
 // Whatever a run has gone through, a lost rack, or any one lost file, costs it no saved step.
 #include <fstream>
+#include <mutex>
+#include <set>
 
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/stored_runs.hpp"
-#include "support/known_bugs.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -261,7 +262,7 @@ TEST_P(SavedSlices, OnOneDiskOutlastAPartWhoseCopyWasMendedInTheSameCall) {
 class SlicesUnderAQuota : public SavedSteps {
  protected:
   void SetUp() override {
-    store(2, 2);
+    store(stored_on, stored_on);
     back_up();
     before_disk = [this](std::string_view operation, const Path& path) { before_change(operation, path); };
     disk.before_removal = [this](const Path& path) { before_change("remove", path); };
@@ -272,12 +273,14 @@ class SlicesUnderAQuota : public SavedSteps {
     put_back();
     allowed_ = allowed_calls;
     until_crash_ = changes_until_crash;
-    outcomes = run_all(4, 4, 80);
+    outcomes = run_all(moved_to, moved_to, 80);
     has_crashed = until_crash_.exchange(never) < 0;
     return allowed_.exchange(never) < 0;
   }
 
   static constexpr int never = 1 << 30;
+  Machine stored_on = 2;
+  Machine moved_to = 4;
   std::vector<Machine> limited = {2, 3};
   std::vector<Outcome> outcomes;
   bool has_crashed = false;
@@ -338,6 +341,28 @@ TEST_P(SlicesUnderAQuota, OutlastACrashAndALostDiskOnTheirWayBack) {
   EXPECT_GT(changes, 20);
 }
 
+/// Three machines have become what is left of four, so some parts only gain a third file, while others move.
+class ThirdFilesUnderAQuota : public SlicesUnderAQuota {
+ protected:
+  ThirdFilesUnderAQuota() { stored_on = moved_to = 3; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, ThirdFilesUnderAQuota, testing::Values("slices"), name_of_kind);
+
+TEST_P(ThirdFilesUnderAQuota, AreNotMissedOnceTheMovesHaveGoneBack) {
+  left_out = {{1, "evicted"}};
+  limited = {0};
+  int calls = 0;
+  for (; move(calls); calls += 3) {
+    for (const Outcome& outcome : outcomes) {
+      EXPECT_EQ(outcome.error, "") << calls;
+      EXPECT_THAT(outcome.notices, testing::Not(testing::HasSubstr("missing"))) << calls;
+    }
+    EXPECT_EQ(outcomes[0].result.recoveries, 0U) << calls;
+  }
+  EXPECT_GT(calls, 20);
+}
+
 /// The list stays as it is, and some disks refuse all slices that a recovery sends them.
 class SlicesBesideFullDisks : public SavedSteps {
  protected:
@@ -348,9 +373,40 @@ class SlicesBesideFullDisks : public SavedSteps {
       };
       const bool is_of_copy = path.native().find("slices/") != std::string::npos &&
                               path.filename().native().find(".epoch") != std::string::npos;
-      if (operation != "remove" && is_of_copy && std::ranges::any_of(full, has_path))
+      const bool is_admitted = has_path(5) && admitted.contains(path.filename().native().substr(0, 5));
+      if (operation != "remove" && is_of_copy && !is_admitted && std::ranges::any_of(full, has_path))
         throw OverQuota("over quota");
+      if (operation == "rename" && is_of_copy) count_substitute(path);
     };
+  }
+
+  /// Of six disks, the first is replaced, and its files go to the second and the last.
+  void store_with_substitutes() {
+    store(6, 6);
+    fs::remove_all(folder(0));
+    full = {0, 2, 4};
+    finish(6, 6, 80);
+  }
+
+  void expect_to_stop_until_there_is_room(Rank processes) {
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      for (const Outcome& outcome : run_all(processes, 6, 100)) ASSERT_EQ(outcome.status, 3) << outcome.error;
+    }
+    full = {};
+    EXPECT_EQ(finish(processes, 6, 80).result.first_step, 80U);
+    expect_to_outlast(racks(6), 6, 80);
+  }
+
+  /// From the backup, with a kill before the `fatal` second substitute gets its name. Counts those.
+  int mend_first_disk(Rank processes, int fatal) {
+    put_back();
+    fs::remove_all(folder(0));
+    named_.clear();
+    seconds_ = 0;
+    fatal_ = fatal;
+    EXPECT_EQ(run_all(processes, 6, 80)[0].status, fatal == 0 ? 0 : 3);
+    fatal_ = 0;
+    return seconds_;
   }
 
   /// Of six. So it is after a kill, if the first disk's files were to go to the second and the last.
@@ -360,6 +416,19 @@ class SlicesBesideFullDisks : public SavedSteps {
   }
 
   std::vector<Machine> full;
+  std::set<std::string> admitted;  ///< The files that the sixth disk takes even if it is full.
+
+ private:
+  void count_substitute(const Path& path) {
+    const std::lock_guard lock(mutex_);
+    if (!named_.insert(path.parent_path().filename() / path.filename()).second && ++seconds_ == fatal_)
+      throw DiskError("killed");
+  }
+
+  std::mutex mutex_;
+  std::set<Path> named_;
+  int seconds_ = 0;
+  int fatal_ = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SlicesBesideFullDisks, testing::Values("slices"), name_of_kind);
@@ -397,11 +466,37 @@ TEST_P(SlicesBesideFullDisks, GetTheSubstituteThatAKillHasLeftOut) {
 
 TEST_P(SlicesBesideFullDisks, StopTheRunIfNoDiskTakesTheSubstituteThatAKillHasLeftOut) {
   store(6, 6);
-  leave_one_of_two_substitutes();
+  back_up();
+  for (const Rank processes : {6, 12}) {
+    SCOPED_TRACE(processes);
+    full = {0, 2, 4};
+    const int all = mend_first_disk(processes, 0);
+    ASSERT_GT(all, 0);
+    ASSERT_EQ(mend_first_disk(processes, all), all);
+    full = {0, 1, 2, 4, 5};
+    expect_to_stop_until_there_is_room(processes);
+  }
+}
+
+TEST_P(SlicesBesideFullDisks, StopTheRunIfNoDiskTakesThePlaceOfALostSubstitute) {
+  store_with_substitutes();
+  fs::remove_all(folder(5));
   full = {0, 2, 4, 5};
-  const Outcome outcome = run_all(6, 6, 80)[0];
-  EXPECT_THAT(outcome.notices, testing::HasSubstr("lack the room"));
-  SKIP_AS_OPEN_BUG(1103, outcome.status, 0);
+  admitted = {"part5", "copy2"};  // The new disk has room for just its usual share.
+  expect_to_stop_until_there_is_room(6);
+}
+
+TEST_P(SlicesBesideFullDisks, StayCloseOnALongerListThoughTheyHaveSubstitutes) {
+  store_with_substitutes();
+  full = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+  EXPECT_THAT(finish(10, 10, 80).notices, testing::HasSubstr("lack the room to move"));
+}
+
+TEST_P(SlicesBesideFullDisks, LeaveNoFileOfTheirSubstitutesOnceTheyAreStoredAnew) {
+  store_with_substitutes();
+  const std::vector<std::string> links = disk.list(folder(1) / "checkpoints/slices");
+  finish(6, 6, 500);
+  for (const std::string& link : links) EXPECT_FALSE(fs::exists(folder(1) / "checkpoints/slices" / link));
 }
 
 TEST_P(SavedSteps, OnOneDiskHaveTheirCopiesAgainAfterAnyFileWasHarmedInTheRun) {

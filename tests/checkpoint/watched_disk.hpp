@@ -47,7 +47,7 @@ class WatchedDisk final : public Disk {
     if (opened && counts_reads) return std::make_unique<WatchedFile>(std::move(opened), file, *this);
     return opened;
   }
-  void make_folder(const Path& folder) override { disk_->make_folder(folder); }
+  void make_folder(const Path& folder) override { disk_->make_folder(reach(folder)); }
   std::vector<std::string> list(const Path& folder) override {
     before_list();
     before_read(folder);
@@ -56,8 +56,8 @@ class WatchedDisk final : public Disk {
     return names;
   }
   std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
-  bool is_folder(const Path& path) override { return disk_->is_folder(path); }
-  bool leads_elsewhere(const Path& path) override { return disk_->leads_elsewhere(path); }
+  bool is_folder(const Path& path) override { return disk_->is_folder(reach(path)); }
+  bool leads_elsewhere(const Path& path) override { return disk_->leads_elsewhere(reach(path)); }
   bool link(const Path& file, const Path& name) override { return can_link && disk_->link(file, name); }
   void remove(const Path& path) override {
     before_removal(path);

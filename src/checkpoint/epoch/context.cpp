@@ -52,8 +52,14 @@ void require_one_unit(Disk& disk, const Path& run_folder) {
   for (const Path& each :
        {checkpoints_in(run_folder), states_in(run_folder, StateKind::base),
         states_in(run_folder, StateKind::slices), copies_in(run_folder, StateKind::checkpoint),
-        copies_in(run_folder, StateKind::slices), record_in(run_folder)}) {
-    if (!disk.leads_elsewhere(each)) continue;
+        copies_in(run_folder, StateKind::base), copies_in(run_folder, StateKind::slices),
+        record_in(run_folder)}) {
+    try {
+      if (!disk.leads_elsewhere(each)) continue;
+    } catch (const BrokenFile&) {
+      if (is_broken_name(disk, each)) continue;  // Nothing can be written through it.
+      throw;
+    }
     throw InputError(fmt::format(
         "{} is a link or a mount, through which a run does not write; put a copy of its files in its place",
         each.string()));
@@ -159,6 +165,22 @@ void find_sites(Context& context, std::span<const LeftOutMachine> left_out) {
                       context.sites.count() > 1 ? agree_on_hosts(communicator) : machines, full_list);
   while (context.keepers.size() <= context.ring.whole().copy_count())
     context.keepers.push_back(next_keeper(context, sightings));
+}
+
+void find_broken_folders(Context& context) {
+  struct Broken {
+    Machine site = 0;
+    StateKind kind{};
+  };
+  std::vector<Broken> found;
+  for (const StateKind kind : {StateKind::base, StateKind::slices}) {
+    if (context.leads() && is_broken_folder(context.disk, states_in(context.folder, kind)))
+      found.push_back({context.site(), kind});
+  }
+  // A site's processes must write into the same folder, since its leader syncs the names for all.
+  for (const auto [site, kind] : concatenate_all(context.communicator, found)) {
+    if (site == context.site()) context.displaced.push_back(kind);
+  }
 }
 
 void remove_probe(const Context& context) {

@@ -28,8 +28,9 @@ struct Context {
   std::uint64_t id = 0;
   std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
   Ring ring = Ring(sites);
-  std::vector<Digest> secrets = {};  ///< For its marks.
-  Step called_for = 0;               ///< RunOptions::last_step.
+  std::vector<Digest> secrets = {};       ///< For its marks.
+  Step called_for = 0;                    ///< RunOptions::last_step.
+  std::vector<StateKind> displaced = {};  ///< The kinds whose usual folder is broken on this site.
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {id, model, origin}; }
@@ -52,8 +53,10 @@ struct Context {
 
   /// The id of the checkpoint or base that this epoch writes at `step`.
   CheckpointId id_at(Step step) const { return {step, communicator.size(), epoch}; }
+  /// Where this epoch writes files of that state.
   Path folder_of(const CheckpointId& id, StateKind kind = StateKind::checkpoint) const {
-    return states_in(folder, kind) / id.name();
+    const bool is_displaced = std::ranges::count(displaced, kind) > 0;
+    return (is_displaced ? copies_in(folder, kind) : states_in(folder, kind)) / id.name();
   }
 };
 
@@ -61,6 +64,9 @@ struct Context {
 /// folder. Also makes that folder, and leaves a probe in it. Throws InputError if the processes of a machine
 /// do not share it, or if a part of it is a link or a mount.
 void find_sites(Context& context, std::span<const LeftOutMachine> left_out = {});
+
+/// Collective, once the sites are known: sets `displaced`.
+void find_broken_folders(Context& context);
 
 void remove_probe(const Context& context);
 

@@ -19,6 +19,15 @@ class Refusals {
     }
   }
 
+  /// Likewise, and a broken file or folder that is in the way refuses too.
+  void attempt_unless_broken(const std::function<void()>& step) {
+    try {
+      attempt(step);
+    } catch (const BrokenFile&) {
+      give_up();
+    }
+  }
+
   /// Counts as a refusal, for a reason of the caller's.
   void give_up() { has_refused_ = true; }
 

@@ -55,6 +55,13 @@ std::optional<PartName> PartName::parse(std::string_view name) {
   return if_named(PartName{narrow(numbers_in<1>(name)[0]), name.starts_with("copy")}, name);
 }
 
+std::string ApartNote::name() const { return fmt::format("part{}-disks{}.apart", part, disks); }
+
+std::optional<ApartNote> ApartNote::parse(std::string_view name) {
+  const auto [part, disks] = numbers_in<2>(name);
+  return if_named(ApartNote{narrow(part), narrow(disks)}, name);
+}
+
 std::optional<Epoch> writer_of_unfinished(std::string_view name, const CheckpointId& id) {
   if (!name.ends_with(unfinished_suffix)) return {};
   name.remove_suffix(unfinished_suffix.size());

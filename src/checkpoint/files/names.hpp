@@ -27,13 +27,13 @@ inline Path states_in(const Path& run_folder, StateKind kind) {
 }
 
 /// On one disk, the copies have folders of their own, so that one damaged folder does not take both files.
+/// On any number of disks, these also take what a broken file or folder keeps from its usual place.
 inline Path copies_in(const Path& run_folder, StateKind kind) {
+  if (kind == StateKind::base) return checkpoints_in(run_folder) / "spare-bases";
   return checkpoints_in(run_folder) / (kind == StateKind::slices ? "copied-slices" : "copies");
 }
 
-/// Both, but bases have no copies.
 inline std::vector<Path> states_and_copies_in(const Path& run_folder, StateKind kind) {
-  if (kind == StateKind::base) return {states_in(run_folder, kind)};
   return {states_in(run_folder, kind), copies_in(run_folder, kind)};
 }
 
@@ -55,6 +55,16 @@ struct PartName {
 
   std::string name() const;
   static std::optional<PartName> parse(std::string_view name);
+};
+
+/// An empty file in a link's folder. On so many disks, no run goes on while one rack has all files of the
+/// part.
+struct ApartNote {
+  Rank part = 0;
+  Machine disks = 0;
+
+  std::string name() const;
+  static std::optional<ApartNote> parse(std::string_view name);
 };
 
 /// For a file that is being written in the folder of `id`: the epoch that writes it. None for any other name.

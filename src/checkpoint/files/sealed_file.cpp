@@ -66,6 +66,20 @@ std::vector<std::string> list_unless_broken(Disk& disk, const Path& folder) try 
   return {};
 }
 
+bool is_broken_name(Disk& disk, const Path& path) {
+  const auto fails = [&] {
+    try {
+      disk.is_folder(path);
+      return false;
+    } catch (const BrokenFile&) {
+      return true;
+    }
+  };
+  return fails() && fails();
+}
+
+bool is_broken_folder(Disk& disk, const Path& folder) { return is_broken_name(disk, folder / "any"); }
+
 void refuse_other_model(const Path& file) {
   throw InputError(
       fmt::format("{} was saved for another model, wiring or version of the numerics", file.string()));

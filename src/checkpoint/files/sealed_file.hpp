@@ -36,6 +36,11 @@ void discard(Disk& disk, const Path& path);
 /// Nothing for a folder that cannot be listed; see noting_disk.hpp.
 std::vector<std::string> list_unless_broken(Disk& disk, const Path& folder);
 
+/// Whether the name cannot be looked up, time and again. Then it can be neither replaced nor removed.
+bool is_broken_name(Disk& disk, const Path& path);
+/// Likewise for the names in a folder. Only a look-up shows a zeroed block, which is listed as empty.
+bool is_broken_folder(Disk& disk, const Path& folder);
+
 /// For a file that was written under another digest from Simulation::connect.
 [[noreturn]] void refuse_other_model(const Path& file);
 

@@ -15,8 +15,10 @@ EpochProgress progress_in_last_epoch(Disk& disk, const Path& run_folder) {
     if (id.epoch >= mark.epoch) stored = std::max(stored, id.range.last);
   }
   for (const StateKind kind : all_state_kinds) {
-    for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, states_in(run_folder, kind)))) {
-      if (id.epoch >= mark.epoch) stored = std::max(stored, id.step);
+    for (const Path& states : states_and_copies_in(run_folder, kind)) {
+      for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, states))) {
+        if (id.epoch >= mark.epoch) stored = std::max(stored, id.step);
+      }
     }
   }
   return {mark.saved, stored, is_copied(disk, file.path, file.content.identity)};

@@ -11,6 +11,7 @@
 #include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/second_sites.hpp"
 #include "checkpoint/epoch/site_pairs.hpp"
+#include "checkpoint/recovery/apart_notes.hpp"
 #include "checkpoint/recovery/part_transfer.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "exchange/group/member.hpp"
@@ -23,6 +24,8 @@ enum class Way { home, elsewhere };
 
 struct CopyPlan {
   std::vector<std::vector<Transfer>> transfers;  ///< By link, at least one for each of its lone parts.
+  /// By link, the parts that get a third file, and of which this site has or gets one.
+  std::vector<std::vector<Rank>> tripled;
   /// Some disk has no room for the copies beside the replay's scratch files.
   bool waits_for_replay = false;
   std::uint64_t held_bytes = 0;  ///< The room that this site keeps from the copies.
@@ -118,7 +121,8 @@ bool place_files(const Context& context, std::span<MissingFile> files, std::span
 CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
                      std::span<const Machine> full, Machine former_sites) {
   const Machine sites = context.sites.count();
-  CopyPlan plan{std::vector<std::vector<Transfer>>(links.size())};
+  CopyPlan plan{std::vector<std::vector<Transfer>>(links.size()),
+                std::vector<std::vector<Rank>>(links.size())};
   std::vector<MissingFile> files;
   std::vector<std::uint64_t> bytes(
       sites);  // each site's free room, the size of each file, and the former sites
@@ -146,10 +150,15 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   const bool needs_scratch = place_files(context, files, room) || has_chosen;
   std::uint64_t arriving = 0;
   for (const MissingFile& file : files) {
+    bool is_here = file.held.contains(context.site());
     for (const Rank to : file.to) {
       plan.transfers[file.link].push_back({file.lone.part, file.lone.supplier, to});
-      if (context.sites.of(to) == context.site()) arriving += file.bytes;
+      if (context.sites.of(to) != context.site()) continue;
+      arriving += file.bytes;
+      is_here = true;
     }
+    if (is_here && file.held.all().size() + file.to.size() > 2)
+      plan.tripled[file.link].push_back(file.lone.part);
   }
   // A replay holds two links at a time. The third allows for uneven shares.
   const Link& most_split =
@@ -235,7 +244,12 @@ class Mending {
       plan_ = plan_copies(context_, chain_, mended_links_, full_, former_sites_);
       if (std::ranges::all_of(plan_.transfers, &std::vector<Transfer>::empty)) return;
       Refusals refusals;
-      if (context_.leads()) refusals.attempt([&] { room_.take(plan_.held_bytes); });
+      if (context_.leads() && !is_on_any(context_, context_.rank(), full_)) {
+        refusals.attempt([&] { room_.take(plan_.held_bytes); });
+        for (std::size_t nth = 0; nth < links_.size(); ++nth)
+          refusals.attempt_unless_broken(
+              [&] { note_as_apart(context_, chain_.links[nth], plan_.tripled[nth]); });
+      }
       const std::vector<Machine> found = refusals.sites(context_, checkpoint_channel);
       if (found.empty()) return;
       full_.insert(full_.end(), found.begin(), found.end());

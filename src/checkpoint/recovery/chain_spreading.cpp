@@ -6,6 +6,7 @@
 #include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/site_pairs.hpp"
 #include "checkpoint/files/sealed_file.hpp"
+#include "checkpoint/recovery/apart_notes.hpp"
 #include "checkpoint/recovery/part_transfer.hpp"
 
 namespace spikemux::checkpoint {
@@ -210,7 +211,9 @@ std::vector<Link> spread_chain(const Context& context, const Chain& chain, std::
   }
   if (!close_links(context, chain, links).empty()) add_copies(context, chain, links);
   std::vector<Link> close = close_links(context, chain, links);
-  if (!close.empty() && is_first_on_machine(context.communicator)) {
+  if (close.empty()) return {};
+  require_noted_parts_apart(context, chain, links);
+  if (is_first_on_machine(context.communicator)) {
     observer.on_notice(
         "the disks lack the room to move the two copies of what was learned apart; until it is stored anew, "
         "losing neighbours in the list can cost the run");

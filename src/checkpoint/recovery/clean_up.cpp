@@ -81,7 +81,8 @@ void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mar
     remove_earlier_checkpoints(
         context_, [&](const CheckpointId& id) { return std::ranges::count(ids, id) > 0; }, kind);
     for (const Path& states : states_and_copies_in(context_.folder, kind)) {
-      if (context_.disk.is_folder(states)) context_.disk.sync_folder(states);
+      if (!is_broken_folder(context_.disk, states) && context_.disk.is_folder(states))
+        context_.disk.sync_folder(states);
     }
   };
   remove(unsaved, StateKind::checkpoint);

@@ -80,7 +80,7 @@ void transfer_round(const Context& context, const Path& folder, const PartSurvey
   });
 }
 
-void send_parts(const Context& context, const Link& link, const PartSurvey& parts,
+void send_parts(const Context& context, const Path& folder, const PartSurvey& parts,
                 std::span<const Transfer> transfers, const Storing& storing) {
   std::vector<std::vector<Transfer>> rounds;  // In each, a process sends at most one file.
   std::map<Rank, std::size_t> sent;
@@ -89,18 +89,16 @@ void send_parts(const Context& context, const Link& link, const PartSurvey& part
     if (round == rounds.size()) rounds.emplace_back();
     rounds[round].push_back(each);
   }
-  const Path folder = context.folder_of(link.id, link.kind());
   for (const std::vector<Transfer>& round : rounds) transfer_round(context, folder, parts, round, storing);
 }
 
-void note_transfers(const Context& context, const Link& link, PartSurvey& parts,
+void note_transfers(const Context& context, const Path& folder, PartSurvey& parts,
                     std::span<const Transfer> transfers) {
   for (const Transfer& each : transfers) {
     parts.places[each.part].sites.add(context.sites.of(each.to));
     parts.places[each.part].supplier = each.to;
     std::erase_if(parts.supplied, [&](const Path& file) { return part_in(file) == each.part; });
-    if (each.to == context.rank())
-      parts.supplied.push_back(context.folder_of(link.id, link.kind()) / name_for(each.part, each.to));
+    if (each.to == context.rank()) parts.supplied.push_back(folder / name_for(each.part, each.to));
   }
 }
 
@@ -112,26 +110,28 @@ std::uint64_t supplied_bytes(Disk& disk, const PartSurvey& parts, Rank part) {
 
 void transfer_parts(const Context& context, const Link& link, PartSurvey& parts,
                     std::span<const Transfer> transfers) {
-  send_parts(context, link, parts, transfers, [](const auto& step) { step(); });
-  note_transfers(context, link, parts, transfers);
+  Path folder = context.folder_of(link.id, link.kind());
+  const auto is_barred = [&](const Transfer& each) {
+    return each.to == context.rank() && is_broken_name(context.disk, folder / name_for(each.part, each.to));
+  };
+  if (std::ranges::any_of(transfers, is_barred))
+    folder = copies_in(context.folder, link.kind()) / link.id.name();
+  send_parts(context, folder, parts, transfers, [](const auto& step) { step(); });
+  note_transfers(context, folder, parts, transfers);
 }
 
 std::vector<Machine> offer_parts(const Context& context, const Link& link, PartSurvey& parts,
                                  std::vector<Transfer> transfers) {
   if (transfers.empty()) return {};
+  const Path folder = context.folder_of(link.id, link.kind());
   Refusals refusals;
-  send_parts(context, link, parts, transfers, [&](const auto& step) {
-    try {
-      refusals.attempt(step);
-    } catch (const BrokenFile&) {
-      refusals.give_up();
-    }
-  });
+  send_parts(context, folder, parts, transfers,
+             [&](const auto& step) { refusals.attempt_unless_broken(step); });
   std::vector<Machine> full = refusals.sites(context, checkpoint_channel);
   std::erase_if(transfers, [&](const Transfer& each) {
     return std::ranges::count(full, context.sites.of(each.to)) > 0;
   });
-  note_transfers(context, link, parts, transfers);
+  note_transfers(context, folder, parts, transfers);
   return full;
 }
 

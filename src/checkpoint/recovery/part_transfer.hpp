@@ -15,7 +15,8 @@ struct Transfer {
 std::uint64_t supplied_bytes(Disk& disk, const PartSurvey& parts, Rank part);
 
 /// Collective, on checkpoint_channel. Returns when this process has checked and synced the files that it
-/// gets. `parts` then has the new places, and the receivers as the suppliers. Throws Damage.
+/// gets. `parts` then has the new places, and the receivers as the suppliers. Files whose name is broken go
+/// into the folder of copies. Throws Damage.
 void transfer_parts(const Context& context, const Link& link, PartSurvey& parts,
                     std::span<const Transfer> transfers);
 

@@ -43,7 +43,7 @@ void link_or_copy(const Context& context, const Path& from, const Path& to) {
 
 bool is_broken(Disk& disk, const Path& folder) try {
   disk.list(folder);
-  return false;
+  return is_broken_folder(disk, folder);
 } catch (const BrokenFile&) {
   return true;
 }
@@ -52,7 +52,7 @@ bool is_broken(Disk& disk, const Path& folder) try {
 
 void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number, StateKind kind) {
   if (context.sites.count() > 1) return;
-  const Path own = context.folder_of(anchor, kind);
+  const Path own = states_in(context.folder, kind) / anchor.name();
   const Path twin = copies_in(context.folder, kind) / anchor.name();
   const std::string part = PartName{number}.name();
   const std::string copy = PartName{number, true}.name();
@@ -75,7 +75,7 @@ void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank 
 void move_copies_apart(const Context& context, const CheckpointId& id, StateKind kind) {
   if (context.sites.count() > 1 || !context.leads()) return;
   Disk& disk = context.disk;
-  const Path own = context.folder_of(id, kind);
+  const Path own = states_in(context.folder, kind) / id.name();
   const Path twin = copies_in(context.folder, kind) / id.name();
   const std::vector<std::string> names = list_unless_broken(disk, own);
   for (const PartName& copy : parse_all<PartName>(names)) {

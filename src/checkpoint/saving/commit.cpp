@@ -166,7 +166,8 @@ void remove_earlier_checkpoints(const Context& context,
     if (!outdated(id)) continue;
     discard(context.disk, folder);  // If it is a link, what that leads to may be another run's.
     for (const std::string& name : list_unless_broken(context.disk, folder)) {
-      if (PartName::parse(name) || writer_of_unfinished(name, id)) discard(context.disk, folder / name);
+      if (PartName::parse(name) || ApartNote::parse(name) || writer_of_unfinished(name, id))
+        discard(context.disk, folder / name);
     }
     discard(context.disk, folder);
   }
