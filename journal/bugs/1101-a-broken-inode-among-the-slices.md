@@ -8,6 +8,6 @@
 
 **Fix.** A broken entry counts as a refusal too, so the file goes to other disks that are as safe.
 
-**What is open.** On two disks there is no other, and the run still stops. The file would need another name or folder there, as it has on a single disk. That was not built.
+If there are none, as on two disks, the file goes into the link's second folder on the same disk, below `copied-slices`. Every search already looked there. The broken entry stays, and recoveries name it until the link is stored anew.
 
-**Test.** `BrokenName`, for slices. Its case with two disks is the expected failure.
+**Tests.** `BrokenName`, for slices, and `BrokenFolder` on two disks.
