@@ -70,7 +70,13 @@ void Faults::take_out(Process& process, bool dies, Duration duration) {
 Outage Faults::slow_outage(Process& victim, Duration duration) {
   timeline_.trace(Detail::events, "FAULT {} is slow for {:.3f} s", victim.name, to_seconds(duration));
   victim.next_compute_delay = duration;
-  cluster_.expect_timeouts(timeline_.now() + progress_timeout, timeline_.now() + duration);
+  // A peer that is already done with this interval has been waiting for the victim since then.
+  Duration awaited_since = timeline_.now();
+  for (const Process* peer : cluster_.processes()) {
+    if (peer->epoch == victim.epoch && peer->computes_up_to == victim.computes_up_to && peer->computed_at)
+      awaited_since = std::min(awaited_since, *peer->computed_at);
+  }
+  cluster_.expect_timeouts(awaited_since + progress_timeout, timeline_.now() + duration);
   Outage outage = outage_of(cluster_.machines(), {victim.rank}, duration);
   outage.timeout = progress_timeout;
   return outage;

@@ -144,6 +144,7 @@ void Process::on_connect() {
   mark = marks.empty() ? std::nullopt : std::optional(std::ranges::max(marks));
   resume_floor = around_.checker.resume_floor();
   received_ = 0;
+  computed_at.reset();
   intervals_since_request_ = 0;
   timeline_.trace(Detail::events, "joined epoch {:x}", epoch);
   reach(Stage::connect);
@@ -154,8 +155,11 @@ void Process::on_compute(Interval interval) {
   around_.checker.check_all_received(epoch, received_before_last_, "a process is two intervals past");
   if (is_asked_to_stop && ++intervals_since_request_ > 1)
     timeline_.fail("stop: a request to stop is ignored");
+  computes_up_to = interval.last;
+  computed_at.reset();
   reach(Stage::compute);
   timeline_.sleep(std::exchange(next_compute_delay, {}) + timeline_.chance().up_to(plan_.longest_compute));
+  computed_at = timeline_.now();
   reach(Stage::exchange);
 }
 

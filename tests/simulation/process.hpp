@@ -88,7 +88,9 @@ class Process final : public Actor, HostWitness, RunObserver {
 
   Epoch started_in = 0;  ///< The last epoch whose recovery it completed.
   Step started_after = 0;
-  Step saved_step = 0;  ///< The last that it reported.
+  Step saved_step = 0;                  ///< The last that it reported.
+  Step computes_up_to = 0;              ///< In its latest interval of this epoch.
+  std::optional<Duration> computed_at;  ///< When it was done with that.
   std::string notices;
   bool has_seen_disk_error = false;
   bool has_saved_since_start = false;
