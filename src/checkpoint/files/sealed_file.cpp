@@ -67,15 +67,14 @@ std::vector<std::string> list_unless_broken(Disk& disk, const Path& folder) try 
 }
 
 bool is_broken_name(Disk& disk, const Path& path) {
-  const auto fails = [&] {
+  for (int attempt = 0; attempt < 2; ++attempt) {
     try {
       disk.is_folder(path);
       return false;
-    } catch (const BrokenFile&) {
-      return true;
+    } catch (const BrokenFile&) {  // The error may pass.
     }
-  };
-  return fails() && fails();
+  }
+  return true;
 }
 
 bool is_broken_folder(Disk& disk, const Path& folder) { return is_broken_name(disk, folder / "any"); }
