@@ -95,16 +95,34 @@ def test_a_snapshot_takes_no_step_back_after_a_new_secret_that_was_not_asked_for
     demand(statuses[0] == 2, f"it went on from step {lab.report()['first_step']}")
 
 
-@open_bug(1132, "a folder that was copied to a new disk has no meetings to which a bar could apply")
-def test_replaced_machines_take_no_step_back_with_one_whose_folder_was_copied(lab):
+@pytest.mark.parametrize("fate", ["lost", "old disk"])
+def test_replaced_machines_take_no_step_back_with_one_whose_folder_was_copied(lab, fate):
     old = Cluster(lab, 3).run_until(50)
     (lab.path / "run").rename(lab.path / "old-disk")
     shutil.copytree(lab.path / "old-disk", lab.path / "run")
     shutil.copytree(lab.path / "disk1", lab.path / "successor1")
-    with_successors(old, 0).resume_until(70)
+    new = with_successors(old, 0)
+    new.resume_until(70)
     shutil.rmtree(lab.path / "run")
+    if fate == "old disk":
+        (lab.path / "old-disk").rename(lab.path / "run")
     runs = [old.resume(each, "--duration", 90) for each in old.all]
-    demand(runs[0].end() == 2, runs[0].log)
+    expect_refusal(runs[0], REFUSAL)
+    kill_all(runs)
+    new.resume_until(90)
+    assert lab.report()["first_step"] == 700
+
+
+def test_a_trial_under_the_path_of_the_run_costs_only_a_new_secret(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    (lab.path / "run").rename(lab.path / "kept")
+    shutil.copytree(lab.path / "kept", lab.path / "run")
+    shutil.copytree(lab.path / "disk1", lab.path / "successor1")
+    with_successors(cluster, 0).resume_until(60)
+    shutil.rmtree(lab.path / "run")
+    (lab.path / "kept").rename(lab.path / "run")
+    cluster.renew_secret().resume_until(70)
+    assert lab.report()["first_step"] == 500
 
 
 def test_replaced_machines_that_still_wait_take_no_step_back(lab):

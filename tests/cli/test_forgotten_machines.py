@@ -7,7 +7,6 @@ import pytest
 import test_identity
 from cluster import Cluster, kill_all
 from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
 from lab import ENDLESS, until
 from sweep import arm
 from test_identity import ends
@@ -87,7 +86,7 @@ def crash_run_that_evicts(lab, cluster):
 
 
 def resume_branch_set_up_by(cluster, early, *options, out="branch", order=None):
-    """The others never get the `branch` command. One path leads each machine to its own disk.
+    """The others than `early` never get the `branch` command. One path leads each machine to its own disk.
 
     `order` lists the machines as `resume` gets them.
     """
@@ -97,20 +96,25 @@ def resume_branch_set_up_by(cluster, early, *options, out="branch", order=None):
         (lab.path / folder).rename(lab.path / f"home{each}/origin")
     cluster.secret = lab.path / "secret"
 
-    def start(index, machine, *words):
-        return lab.start(*words, *cluster.host_options(index), through=("env", f"--chdir=home{machine}"))
+    def start(machine, place, *words):
+        return lab.start(*words, *place, through=("env", f"--chdir=home{machine}"))
 
-    waiting = start(early, early, "branch", "/proc/self/cwd/origin", "--out", out, *options)
-    until((lab.path / f"home{early}/{out}/machine-{early}.json").exists)
-    kill_all([waiting])
-    return [start(index, machine, "resume", out) for index, machine in enumerate(order or cluster.all)]
+    waiting = []
+    for each in early:
+        words = ("branch", "/proc/self/cwd/origin", "--out", out, *options)
+        waiting.append(start(each, cluster.host_options(each), *words))
+        until((lab.path / f"home{each}/{out}/machine-{each}.json").exists)
+    kill_all(waiting)
+    order = order or cluster.all
+    listed = cluster.only(range(len(order)))
+    return [start(each, listed.host_options(index), "resume", out) for index, each in enumerate(order)]
 
 
 @pytest.mark.parametrize("early", [0, 2])
 def test_a_branch_that_one_machine_has_set_up_is_resumed_with_the_others(lab, early):
     cluster = Cluster(lab, 3)
     saved = crash_run_that_evicts(lab, cluster)
-    assert ends(resume_branch_set_up_by(cluster, early, *lab.soon())) == [0] * 3
+    assert ends(resume_branch_set_up_by(cluster, [early], *lab.soon())) == [0] * 3
     assert lab.report("home0/branch")["first_step"] == saved
     lab.check("home0/branch")
 
@@ -121,24 +125,36 @@ def test_it_is_not_resumed_from_the_step_of_a_backup(lab, out):
     shutil.copytree(lab.path / "run", lab.path / "backup")
     cluster.resume_until(80)
     cluster.folders[0] = "backup"
-    runs = resume_branch_set_up_by(cluster, 0, "--duration", 90, out=out)
+    runs = resume_branch_set_up_by(cluster, [0], "--duration", 90, out=out)
     assert are_refused(runs, "saved up to step 800;")
 
 
-@open_bug(1142, "a machine passes for one that had the command if it finds a machine file of its index")
-def test_nor_in_a_shared_folder_with_the_machines_in_another_order(lab):
-    cluster = Cluster(lab, 2).run_until(50)
+@pytest.mark.parametrize(("machines", "order"), [(2, [1, 0]), (3, [1, 0])])
+def test_nor_in_a_shared_folder_with_the_machines_in_another_order(lab, machines, order):
+    cluster = Cluster(lab, machines).run_until(50)
     shutil.copytree(lab.path / "run", lab.path / "backup")
     cluster.resume_until(80)
     cluster.folders[0] = "backup"
-    runs = resume_branch_set_up_by(cluster, 0, "--duration", 90, out="../shared", order=[1, 0])
-    demand(ends(runs) != [0, 0] or lab.report("shared")["first_step"] != 500)
+    runs = resume_branch_set_up_by(cluster, [0], "--duration", 90, out="../shared", order=order)
     assert are_refused(runs, "saved up to step 800;")
 
 
-def test_it_is_resumed_in_a_shared_folder_from_the_last_step(lab):
+def test_nor_if_all_have_had_the_command_but_never_met(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    cluster.resume_until(80)
+    cluster.folders[0] = "backup"
+    runs = resume_branch_set_up_by(cluster, [0, 1], "--duration", 90, out="../shared", order=[0, 1])
+    assert are_refused(runs, "saved up to step 800;")
+
+
+@pytest.mark.parametrize("order", [[0, 1], [1, 0]])
+def test_it_is_resumed_in_a_shared_folder_from_the_last_step(lab, order):
     cluster = Cluster(lab, 2).run_until(50)
-    assert ends(resume_branch_set_up_by(cluster, 0, "--duration", 90, out="../shared")) == [0, 0]
+    assert ends(resume_branch_set_up_by(cluster, [0], "--duration", 90, out="../shared", order=order)) == [
+        0,
+        0,
+    ]
     assert lab.report("shared")["first_step"] == 500
 
 

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from cluster import Cluster, kill_all
 from known_bugs import demand, open_bug
-from lab import ENDLESS
+from lab import ENDLESS, MODEL
 from test_forgotten_machines import branch
 from test_identity import ends
 from test_replaced_machines import expect_own_options, restore, try_backup_last
@@ -97,25 +97,58 @@ def test_so_does_a_folder_that_is_gathered_in_either_of_them(lab, gatherer):
     for _ in range(2):  # The first has taken the files in.
         runs = [two.resume(each) for each in two.all]
         assert ends(runs) == [2] * 2 and QUESTION in runs[0].log
-    two.resume_until(90, "--routing", "auto", "--checkpoint-every", "auto")
+    answers = ("--duration", 90, "--routing", "auto", "--checkpoint-every", "auto")
+    runs = [two.resume(each, *answers) for each in two.all]
+    assert ends(runs) == [0] * 2
+    loss = "has come to step 800, but its state cannot be loaded; recomputing from step 600"
+    assert loss in runs[two.folders.index(gatherer)].log
     lab.check()
     assert ends([two.resume(each) for each in two.all]) == [0] * 2
 
 
-@open_bug(1140, "folders that are gathered on a disk without a manifest have no say in the options")
-def test_so_does_a_folder_that_is_gathered_on_a_new_disk(lab):
+def gather_on_new_disk(lab, cluster, folder):
+    (lab.path / "new").mkdir()
+    shutil.move(lab.path / folder, lab.path / "new/gathered")
+    cluster.folders[cluster.folders.index(folder)] = "new"
+
+
+@pytest.mark.parametrize("intact", ["run", "disk2"])
+def test_so_does_a_folder_that_is_gathered_on_a_new_disk(lab, intact):
     cluster = Cluster(lab, 3)
     try_backup_last(lab, cluster, 60, every=1000)
-    for folder in cluster.folders[:2]:
+    for folder in {*cluster.folders} - {intact}:
         restore(lab, folder)
-    (lab.path / "new").mkdir()
-    shutil.move(lab.path / "disk2", lab.path / "new/disk2")
-    cluster.folders[2] = "new"
+    gather_on_new_disk(lab, cluster, intact)
+    cluster.renew_secret()
+    for _ in range(2):
+        runs = [cluster.resume(each) for each in cluster.all]
+        assert ends(runs) == [2] * 3 and "--duration is 60 in it and 80 in another" in runs[0].log
+    cluster.resume_until(90, "--routing", "auto", "--checkpoint-every", "auto")
+    lab.check(cluster.folders[0])
+    assert ends([cluster.resume(each) for each in cluster.all]) == [0] * 3
+
+
+def test_so_does_it_beside_a_backup_that_was_never_tried(lab):
+    cluster = Cluster(lab, 2).run_until(50)
+    back_up(lab, cluster)
+    cluster.resume_until(80)
+    restore(lab, "run")
+    gather_on_new_disk(lab, cluster, "disk1")
     cluster.renew_secret()
     runs = [cluster.resume(each) for each in cluster.all]
-    statuses = ends(runs)
-    demand(statuses != [0] * 3 or lab.status()["last_saved_step"] != 600)
-    assert statuses == [2] * 3 and QUESTION in runs[0].log
+    assert ends(runs) == [2] * 2 and "--duration is 50 in it and 80 in another" in runs[0].log
+    cluster.resume_until(90)
+    assert lab.report()["first_step"] == 800
+
+
+def test_a_trial_and_another_run_on_a_new_disk_raise_no_question(lab):
+    cluster = Cluster(lab, 3)
+    try_backup_last(lab, cluster, 60)
+    restore(lab, "disk2")
+    gather_on_new_disk(lab, cluster, "disk2")
+    lab.call("run", MODEL, "--out", "new/another", "--duration", 100, "--routing", "routed")
+    cluster.resume_until(90)
+    expect_own_options(lab, cluster)
 
 
 def try_backup_with_another_timeout(lab):

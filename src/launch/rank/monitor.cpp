@@ -81,6 +81,11 @@ void Monitor::on_start(Step step) {
     if (speaks_for_folder()) remove_drafts_of_report(job_.folder);
     if (!notes_.has_reported) remove_report(job_.folder, *make_guarded_disk(job_.folder, job_.check_folder));
   }
+  if (!started_ && speaks && step < job_.gathered_step) {
+    on_notice(fmt::format(
+        "a folder inside {} has come to step {}, but its state cannot be loaded; recomputing from step {}",
+        job_.folder.string(), job_.gathered_step, step));
+  }
   first_step_ = step;
   on_saved(step);
   state_start(step);

@@ -39,7 +39,8 @@ struct NotedMeeting {
   std::uint64_t run = 0;
 };
 
-/// The ids of the last meetings that the machine has joined in one folder, newest first. The rest are 0.
+/// The ids of the last meetings that the machine has joined in one folder, or under one path, newest first.
+/// The rest are 0.
 using Past = std::array<std::uint64_t, 64>;
 
 struct NotedSave {
@@ -177,6 +178,7 @@ MachineNote::MachineNote(Path folder, const HostOptions& host_options, std::uint
       has_list_(!host_options.hosts.empty()),
       identity_(identity_of(folder_, run)),
       place_(digest_of_place(folder_, identity_)),
+      path_(digest_of_path(folder_, mix(run))),
       name_of_votes_(name_for(mix(identity_) + index_)),
       name_of_meeting_(name_for(digest_of_path(folder_, index_))) {
   const std::string& list = host_options.hosts;
@@ -216,11 +218,13 @@ void MachineNote::write_meeting(const Meeting& meeting) const {
   write_note(name_of_meeting_, 0, bytes_of(noted));
   if (!has_list_) return;
   write_note(token_of(noted, index_), 0, bytes_of(noted.id));
-  Past past = past_in(place_);
-  if (past.front() == meeting.id) return;  // Another machine on this host shares the folder.
-  std::shift_right(past.begin(), past.end(), 1);
-  past.front() = meeting.id;
-  write_note(name_for(place_), 0, bytes_of(past));
+  for (const Digest place : {place_, path_}) {
+    Past past = past_in(place);
+    if (past.front() == meeting.id) continue;  // Another machine on this host shares the folder.
+    std::shift_right(past.begin(), past.end(), 1);
+    past.front() = meeting.id;
+    write_note(name_for(place), 0, bytes_of(past));
+  }
 }
 
 void MachineNote::write_save(Step step) const {
@@ -248,9 +252,12 @@ Recollection MachineNote::recall_meeting() const {
 
 void MachineNote::bar(const SecretTraces& secrets) const {
   for (const Digest trace : secrets) {
-    const std::string name = fmt::format("{}{:016x}-", bars_of(run_, trace), place_);
-    // The first one has the meetings that replaced machines know.
-    if (!read_note<Past>(name)) write_note(name, 0, bytes_of(past_in(place_)));
+    // A folder that was moved keeps its place, and one that was copied to a new disk only its path.
+    for (const Digest place : {place_, path_}) {
+      const std::string name = fmt::format("{}{:016x}-{:016x}-", bars_of(run_, trace), place_, place);
+      // The first one has the meetings that replaced machines know.
+      if (!read_note<Past>(name)) write_note(name, 0, bytes_of(past_in(place)));
+    }
   }
 }
 

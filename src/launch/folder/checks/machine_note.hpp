@@ -37,8 +37,8 @@ class MachineNote {
 
   /// Further notes, of Manifest::barred_secrets. A folder that is lost or put back forgets those.
   void bar(const SecretTraces& secrets) const;
-  /// Whether a folder in which this machine joined that meeting has barred `secret` since. Paths do not
-  /// matter, and a backup that was tried bars nothing for the run itself, whose meetings it has not joined.
+  /// Whether a folder in which this machine joined that meeting, or a later one under the same path, has
+  /// barred `secret` since. A backup that was tried elsewhere bars nothing for the run itself.
   bool has_barred(const SecretTraces& secret, std::uint64_t meeting) const;
 
   /// A further note, for VoteNote. A write that fails removes it.
@@ -56,6 +56,7 @@ class MachineNote {
   bool has_list_;
   Digest identity_;  // of the folder
   Digest place_;     // names its past
+  Digest path_;      // names the past of all the run's folders that had its path
   std::string name_of_votes_;
   std::string name_of_meeting_;  // by the path, since an empty folder does not know its run
   // The note is kept twice: a folder can change its list of machines, and a machine its folder.

@@ -46,7 +46,8 @@ bool may_be_manifest(const Path& file) {
   return reader->text(end_bytes).find("\n  \"checksum\": \"") != std::string::npos;
 }
 
-void add_subfolders(const Path& root, std::uint64_t run, const Path& parent, std::vector<Subfolder>& found) {
+void add_subfolders(const Path& root, std::optional<std::uint64_t> run, const Path& parent,
+                    std::vector<Subfolder>& found) {
   for (const auto& [path, type] : entries_of(parent)) try {
       if (type == std::filesystem::file_type::regular || is_own_folder(path.filename().native()) ||
           !is_a_folder(path) || Inode(path).is(Inode(root)))
@@ -54,7 +55,7 @@ void add_subfolders(const Path& root, std::uint64_t run, const Path& parent, std
       std::optional<Manifest> manifest;
       if (may_be_manifest(manifest_file(path))) manifest = readable_manifest(path);
       if (!manifest && may_be_manifest(spare_manifest_file(path))) manifest = spare_manifest(path);
-      if (manifest && manifest->run != run) continue;
+      if (manifest && run && manifest->run != run) continue;
       if (manifest || has_stored_files(path)) found.push_back({path, std::move(manifest)});
       if (parent == root) add_subfolders(root, run, path, found);
     } catch (const ReadFailure& failure) {
@@ -254,14 +255,24 @@ std::optional<Path> later_subfolder(const Path& folder, const std::vector<Subfol
   return later;
 }
 
-}  // namespace
-
-std::vector<Path> copied_folders_in(const Path& folder) {
+std::vector<Path> those_with_a_manifest(const std::vector<Subfolder>& subfolders) {
   std::vector<Path> paths;
-  for (const auto& [path, manifest] : subfolders_of(folder)) {
+  for (const auto& [path, manifest] : subfolders) {
     if (manifest) paths.push_back(path);
   }
   return paths;
+}
+
+}  // namespace
+
+std::vector<Path> copied_folders_in(const Path& folder) {
+  return those_with_a_manifest(subfolders_of(folder));
+}
+
+std::vector<Path> folders_of_runs_in(const Path& folder) {
+  std::vector<Subfolder> found;
+  add_subfolders(folder, {}, folder, found);
+  return those_with_a_manifest(found);
 }
 
 Step take_in_subfolders(const Path& folder, Disk& disk, bool accepts_lost_steps) {

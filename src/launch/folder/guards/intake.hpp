@@ -11,6 +11,8 @@ namespace spikemux::launch {
 
 /// Those that are known to hold the folder's run.
 std::vector<Path> copied_folders_in(const Path& folder);
+/// Those that are known to hold any run, for a folder that has yet to learn its own.
+std::vector<Path> folders_of_runs_in(const Path& folder);
 
 /// For a command that holds the folder's lock, and is alone in it. Takes in each subfolder once, with its
 /// options if they are later and it has come as far, and leaves the subfolder as it is. If the folder was

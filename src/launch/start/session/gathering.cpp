@@ -85,20 +85,20 @@ OriginState survey_origin(const Path& origin, Rank members) {
   return state;
 }
 
-std::optional<Manifest> manifest_that_came_further(const Path& folder, const Manifest& own,
-                                                   const Standing& standing) {
+std::vector<GatheredFolder> furthest_gathered(const Path& folder, const Manifest* own, Epoch epoch) {
   const auto disk = make_system_disk();
-  std::optional<Manifest> further;
-  Step saved = standing.saved;
-  for (const Path& copy : copied_folders_in(folder)) {
-    std::optional<Manifest> theirs = readable_manifest(copy);
-    if (!theirs || common_part(theirs->options) == common_part(own.options)) continue;
-    const StoredSteps steps = stored_steps(*disk, copy);
-    if (steps.epoch == standing.epoch || steps.saved <= saved) continue;
-    saved = steps.saved;
-    further = std::move(theirs);
+  std::vector<GatheredFolder> furthest;
+  for (const Path& copy : own != nullptr ? copied_folders_in(folder) : folders_of_runs_in(folder)) {
+    const std::optional<Manifest> theirs = readable_manifest(copy);
+    if (!theirs || (own != nullptr && common_part(theirs->options) == common_part(own->options))) continue;
+    const StoredSteps steps = unless_denied([&] { return stored_steps(*disk, copy); });
+    if (own != nullptr && steps.epoch == epoch) continue;
+    auto same = std::ranges::find(furthest, theirs->run, &GatheredFolder::run);
+    if (same == furthest.end()) same = furthest.emplace(same);
+    if (steps.saved >= same->saved)
+      *same = {theirs->run, steps.epoch, steps.saved, common_part(completed(theirs->options))};
   }
-  return further;
+  return furthest;
 }
 
 Gathering::Gathering(std::vector<FolderState> folders, const Machines* machines, const Manifest& run)
@@ -165,10 +165,15 @@ std::string Gathering::refusal_to_begin(const Manifest& branch, const Path& orig
   if (const std::string loss = unaccepted_loss(find_absence(standings), evicts, origin); !loss.empty())
     return fmt::format("step {} may not be the origin's last: {}", first, loss);
   // The missing folders may have come only after the step was chosen. A member that never had the branch
-  // command has had no say in that.
+  // command has had no say in that. Any that is resumed may be such a one, since a shared folder keeps only
+  // one choice, and cannot tell whose. But an origin that has gone on since has done so on every disk.
+  const bool may_be_from_a_backup = std::ranges::any_of(origins, [&](const FolderState& each) {
+    return each.origin.lacks_command ||
+           (!each.standings.empty() && has_mark(each.standings[0]) && each.standings[0].saved <= first);
+  });
   Step saved = 0;
   for (const FolderState& each : origins) {
-    if (!evicts && !each.origin.lacks_command) continue;
+    if (!evicts && !each.origin.lacks_command && !(each.origin.is_resumed && may_be_from_a_backup)) continue;
     for (const Standing& standing : each.standings) saved = std::max(saved, standing.saved);
   }
   if (saved <= first || accepts_lost_steps()) return {};

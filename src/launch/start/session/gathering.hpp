@@ -10,9 +10,9 @@ namespace spikemux::launch {
 std::vector<Standing> standings_in(const Path& folder, bool evicts, bool has_secret);
 /// A folder that cannot be read counts as absent, if other `members` may make up for it.
 OriginState survey_origin(const Path& origin, Rank members);
-/// The manifest of a gathered folder that has other options than `own`, and has saved more in another epoch.
-std::optional<Manifest> manifest_that_came_further(const Path& folder, const Manifest& own,
-                                                   const Standing& standing);
+/// For each run, the gathered folder that has saved most, of those that differ from `folder` in their options
+/// and their epoch. Without its `own` manifest, the folder may turn out to be of any run.
+std::vector<GatheredFolder> furthest_gathered(const Path& folder, const Manifest* own, Epoch epoch);
 
 class Gathering {
  public:

@@ -132,12 +132,17 @@ void Session::enter(FolderLock& lock) {
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
-    saved_here_ = take_in_subfolders(folder, *disk_, request_.accepts_lost_steps);
+    take_in_gathered();
   }
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
   if (!held || (group_.member == 0 && !other_identity(*wanted_, *held).empty())) create_run();
   remember_command(wanted_->options);  // in case the others do not come
+}
+
+void Session::take_in_gathered() {
+  job_.gathered_step = take_in_subfolders(job_.folder, *disk_, request_.accepts_lost_steps);
+  saved_here_ = std::max(saved_here_, job_.gathered_step);
 }
 
 void Session::remember_command(const Options& options) {

@@ -69,6 +69,7 @@ class Session {
   std::optional<std::string> check_request(const Manifest& held);
   void refuse_if_taken(bool alone) const;
   void enter(FolderLock& lock);
+  void take_in_gathered();
   void create_run();
   void inspect_folder();
   bool holds_a_run() const;

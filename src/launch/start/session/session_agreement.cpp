@@ -134,9 +134,16 @@ FolderState Session::survey_folder() {
   if (const Path path = origin_to_judge(); !path.empty()) {
     origin = survey_origin(path, group_.members);
     // In a shared folder it finds another's run.json, but `branch` would have left it a machine file too.
-    origin.lacks_command = !request_.origin && group_.role == Role::launcher && group_.members > 1 &&
+    origin.is_resumed = !request_.origin;
+    origin.lacks_command = origin.is_resumed && group_.role == Role::launcher && group_.members > 1 &&
                            !contains(standing_.places, group_.member);
   }
+  // A folder that gets its run from the others takes in what is gathered in it only after the terms.
+  const bool knows_run = damage_.empty() && stored_->run != 0;
+  const bool may_get_run = !knows_run && group_.members > 1 && (!wanted_ || request_.resume_if_started);
+  std::vector<GatheredFolder> further;
+  if (may_get_run || (knows_run && standing_.is_copy))
+    further = furthest_gathered(job_.folder, knows_run ? &*stored_ : nullptr, standing_.epoch);
   return {.manifest = damage_.empty() ? stored_ : std::nullopt,
           .saved = saved_here_,
           .doubt = doubt_,
@@ -146,9 +153,7 @@ FolderState Session::survey_folder() {
           .secret = group_.secret,
           .standings = standings,
           .origin = origin,
-          .further = damage_.empty() && standing_.is_copy
-                         ? manifest_that_came_further(job_.folder, *stored_, standing_)
-                         : std::nullopt};
+          .further = further};
 }
 
 /// Empty unless this is a branch that has not begun. A plain `resume` may begin one that was only set up.
@@ -360,9 +365,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     draft->install(*disk_);
     write_manifest(job_.folder, manifest, *disk_);
     // Only now can they be told from other runs.
-    if (lock_->alone())
-      saved_here_ =
-          std::max(saved_here_, take_in_subfolders(job_.folder, *disk_, request_.accepts_lost_steps));
+    if (lock_->alone()) take_in_gathered();
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;

@@ -29,6 +29,30 @@ std::vector<Standing> get_standings(ByteReader& reader) {
   return standings;
 }
 
+void put_gathered(ByteWriter& writer, const std::vector<GatheredFolder>& folders) {
+  writer.varint(folders.size());
+  for (const GatheredFolder& folder : folders) {
+    writer.put(folder.run);
+    writer.put(folder.epoch);
+    writer.put(folder.saved);
+    writer.varint(folder.options.size());
+    for (const auto& [name, value] : folder.options) {
+      writer.array(name);
+      writer.array(value);
+    }
+  }
+}
+
+std::vector<GatheredFolder> get_gathered(ByteReader& reader) {
+  std::vector<GatheredFolder> folders(reader.count());
+  for (GatheredFolder& folder : folders) {
+    folder = {reader.get<std::uint64_t>(), reader.get<Epoch>(), reader.get<Step>()};
+    for (auto left = reader.count(); left > 0; --left)
+      folder.options.insert(Options::value_type{reader.text(), reader.text()});
+  }
+  return folders;
+}
+
 /// By revision of the options, the newest epoch of any folder that has them.
 using LastUses = std::map<std::uint64_t, Epoch>;
 
@@ -68,9 +92,14 @@ Options common_options(const FolderState& folder) {
   return common_part(completed(folder.manifest.value().options));
 }
 
-bool are_equal_copies(const FolderState& one, const FolderState& other) {
-  return is_copy(one) && is_copy(other) && one.standings[0].epoch == other.standings[0].epoch &&
-         common_options(one) == common_options(other);
+/// Whether it has saved more than the members that have the options of `newest`, and not in their epoch.
+bool has_come_further(const GatheredFolder& gathered, const FolderState& newest,
+                      const std::vector<const FolderState*>& holders) {
+  if (gathered.run != newest.manifest.value().run) return false;
+  return std::ranges::none_of(holders, [&](const FolderState* each) {
+    if (each->standings.empty() || common_options(*each) != common_options(newest)) return false;
+    return each->standings[0].epoch == gathered.epoch || each->standings[0].saved >= gathered.saved;
+  });
 }
 
 /// The folder that ran last may be a backup that was tried, unless most disks have its options, and not only
@@ -130,7 +159,8 @@ Bytes FolderState::encode() const {
   writer.array(origin.folder);
   writer.array(origin.error);
   writer.varint(origin.lacks_command ? 1 : 0);
-  put_manifest(writer, further);
+  writer.varint(origin.is_resumed ? 1 : 0);
+  put_gathered(writer, further);
   return bytes;
 }
 
@@ -143,9 +173,9 @@ FolderState FolderState::decode(ByteView bytes) {
                      reader.get<Digest>(), reader.varint() != 0,
                      Course::get(reader),  get_traces(reader)};
   folder.standings = get_standings(reader);
-  folder.origin = {reader.varint(), reader.varint() != 0, get_standings(reader),
-                   reader.text(),   reader.text(),        reader.varint() != 0};
-  folder.further = get_manifest(reader);
+  folder.origin = {reader.varint(), reader.varint() != 0, get_standings(reader), reader.text(),
+                   reader.text(),   reader.varint() != 0, reader.varint() != 0};
+  folder.further = get_gathered(reader);
   return folder;
 }
 
@@ -208,9 +238,10 @@ std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& 
   if (manifest.has_changes()) open.erase("duration");  // Its log tells that.
   std::vector<Options> others;
   for (const FolderState* other : those_against(newest, holders)) others.push_back(common_options(*other));
-  for (const FolderState* each : holders) {
-    if (each->further && (each == &newest || are_equal_copies(*each, newest)))
-      others.push_back(common_part(completed(each->further->options)));
+  for (const FolderState& folder : folders) {
+    for (const GatheredFolder& each : folder.further) {
+      if (has_come_further(each, newest, holders)) others.push_back(each.options);
+    }
   }
   for (const Options& other : others) {
     const std::string difference = disagreement(open, other, "in it", "in another");

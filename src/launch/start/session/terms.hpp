@@ -22,6 +22,15 @@ struct OriginState {
   std::string folder = {};               ///< Where the member has looked, once it has.
   std::string error = {};                ///< Why it could not read that.
   bool lacks_command = false;            ///< It never had `branch`, so it looks where another has.
+  bool is_resumed = false;               ///< It has chosen no step in this command.
+};
+
+/// A folder that the user has put into a member's.
+struct GatheredFolder {
+  std::uint64_t run = 0;
+  Epoch epoch = 0;
+  Step saved = 0;
+  Options options = {};  ///< Those that all machines must agree on.
 };
 
 struct FolderState {
@@ -37,7 +46,7 @@ struct FolderState {
   SecretTraces secret = {};              ///< Of the member's command.
   std::vector<Standing> standings = {};  ///< Its own, and those of the leavers' folders in it.
   OriginState origin = {};
-  std::optional<Manifest> further = {};  ///< See manifest_that_came_further().
+  std::vector<GatheredFolder> further = {};  ///< See furthest_gathered().
 
   Bytes encode() const;
   static FolderState decode(ByteView bytes);
