@@ -98,7 +98,7 @@ After a reboot, a machine with an empty disk has nothing that a successor lacks,
 They were caught only if the old machines still ran, or if the folder was lost on a machine other than the first. So two more facts are now kept in `/dev/shm`.
 
 Both need to tell the run from a trial of its backup, which has the same id. We first used the folder's path. That was wrong both ways: a drill on spares has the same path ([bug 1082](bugs/1082-drill-bars-the-real-secret.md)), and a lost disk's successor has another ([bug 1080](bugs/1080-another-path-forgets-the-barred-secret.md)).
-Now a machine lists the last 64 meetings that it has joined in each folder, by the folder's inode, time of birth and device. Each fact carries a copy of that list, and counts only if the newest mark is of one of those meetings. A machine that joins a running command judges its bars by [that command's last meeting](bugs/1133-a-late-machine-passes-its-own-bar.md).
+Now a machine lists the last 64 meetings that it has joined in each folder, by the folder's inode, time of birth and device. Each fact carries a copy of that list, and counts only if the newest mark is of one of those meetings. A bar also applies to the run's meetings [under the folder's path](bugs/1132-a-copied-folder-leaves-no-bar.md). A machine that joins a running command judges its bars by [that command's last meeting](bugs/1133-a-late-machine-passes-its-own-bar.md).
 
 | Fact | Use | Why not more |
 | --- | --- | --- |

@@ -85,11 +85,8 @@ def crash_run_that_evicts(lab, cluster):
     return saved
 
 
-def resume_branch_set_up_by(cluster, early, *options, out="branch", order=None):
-    """The others than `early` never get the `branch` command. One path leads each machine to its own disk.
-
-    `order` lists the machines as `resume` gets them.
-    """
+def give_each_a_home(cluster):
+    """One path leads each machine to its own disk. Gives a function that starts a command on a machine."""
     lab = cluster.lab
     for each, folder in enumerate(cluster.folders):
         (lab.path / f"home{each}").mkdir()
@@ -99,9 +96,15 @@ def resume_branch_set_up_by(cluster, early, *options, out="branch", order=None):
     def start(machine, place, *words):
         return lab.start(*words, *place, through=("env", f"--chdir=home{machine}"))
 
+    return start
+
+
+def resume_branch_set_up_by(cluster, early, *options, out="branch", order=None):
+    """Only the `early` machines get the `branch` command. `order` lists them all as `resume` gets them."""
+    lab, start = cluster.lab, give_each_a_home(cluster)
+    words = ("branch", "/proc/self/cwd/origin", "--out", out, *options)
     waiting = []
     for each in early:
-        words = ("branch", "/proc/self/cwd/origin", "--out", out, *options)
         waiting.append(start(each, cluster.host_options(each), *words))
         until((lab.path / f"home{each}/{out}/machine-{each}.json").exists)
     kill_all(waiting)
@@ -146,6 +149,21 @@ def test_nor_if_all_have_had_the_command_but_never_met(lab):
     cluster.folders[0] = "backup"
     runs = resume_branch_set_up_by(cluster, [0, 1], "--duration", 90, out="../shared", order=[0, 1])
     assert are_refused(runs, "saved up to step 800;")
+
+
+def test_nor_by_the_same_command_with_resume(lab):
+    cluster = Cluster(lab, 2).run_until(50)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    cluster.resume_until(80)
+    cluster.folders[0] = "backup"
+    start = give_each_a_home(cluster)
+    words = ("branch", "/proc/self/cwd/origin", "--out", "../shared", "--duration", 90, "--resume")
+    killed = start(0, cluster.host_options(0), *words)
+    cluster.when_listening([0])
+    kill_all([killed])
+    intact = start(1, cluster.host_options(1), *words)
+    cluster.when_listening([1])
+    assert are_refused([start(0, cluster.host_options(0), *words), intact], "saved up to step 800;")
 
 
 @pytest.mark.parametrize("order", [[0, 1], [1, 0]])

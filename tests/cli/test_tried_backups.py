@@ -128,17 +128,32 @@ def test_so_does_a_folder_that_is_gathered_on_a_new_disk(lab, intact):
     assert ends([cluster.resume(each) for each in cluster.all]) == [0] * 3
 
 
-def test_so_does_it_beside_a_backup_that_was_never_tried(lab):
+def restore_one_and_gather_the_other(lab):
+    """The backup was never tried, and the run has been lengthened twice since."""
     cluster = Cluster(lab, 2).run_until(50)
     back_up(lab, cluster)
-    cluster.resume_until(80)
+    for duration in (70, 80):
+        cluster.resume_until(duration)
     restore(lab, "run")
     gather_on_new_disk(lab, cluster, "disk1")
-    cluster.renew_secret()
+    return cluster.renew_secret()
+
+
+def test_so_does_it_beside_a_backup_that_was_never_tried(lab):
+    cluster = restore_one_and_gather_the_other(lab)
     runs = [cluster.resume(each) for each in cluster.all]
     assert ends(runs) == [2] * 2 and "--duration is 50 in it and 80 in another" in runs[0].log
-    cluster.resume_until(90)
+
+
+@pytest.mark.parametrize("command", ["resume", "run"])
+def test_a_new_disk_takes_the_steps_of_a_gathered_folder_but_the_options_of_the_command(lab, command):
+    cluster = restore_one_and_gather_the_other(lab)
+    cluster.resume_until(90) if command == "resume" else cluster.run_until(90, "--resume")
     assert lab.report()["first_step"] == 800
+    lab.check()
+    for name in ("run.json", "run.json.spare"):
+        assert json.loads((lab.path / "new" / name).read_text())["options"]["duration"] == "90"
+    assert (lab.path / "new/machine-1.json").exists()
 
 
 def test_a_trial_and_another_run_on_a_new_disk_raise_no_question(lab):

@@ -95,8 +95,10 @@ std::vector<GatheredFolder> furthest_gathered(const Path& folder, const Manifest
     if (own != nullptr && steps.epoch == epoch) continue;
     auto same = std::ranges::find(furthest, theirs->run, &GatheredFolder::run);
     if (same == furthest.end()) same = furthest.emplace(same);
+    same->revision = std::max(same->revision, theirs->revision);
     if (steps.saved >= same->saved)
-      *same = {theirs->run, steps.epoch, steps.saved, common_part(completed(theirs->options))};
+      *same = {theirs->run, steps.epoch, steps.saved, common_part(completed(theirs->options)),
+               same->revision};
   }
   return furthest;
 }

@@ -88,6 +88,8 @@ class Session {
   bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
+  void take_in_after_terms();
+  void take_in_for_new_run(Startup& startup, Manifest agreed);
   bool has_gone_on(const Manifest& agreed) const;
   void adopt(Manifest agreed, Step saved_elsewhere, Step logged);
   void remember_command(const Options& options);

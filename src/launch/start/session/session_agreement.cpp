@@ -133,9 +133,9 @@ FolderState Session::survey_folder() {
   OriginState origin{.lacks_command = !stored_};
   if (const Path path = origin_to_judge(); !path.empty()) {
     origin = survey_origin(path, group_.members);
+    origin.is_resumed = !wanted_ || !found_no_run_;
     // In a shared folder it finds another's run.json, but `branch` would have left it a machine file too.
-    origin.is_resumed = !request_.origin;
-    origin.lacks_command = origin.is_resumed && group_.role == Role::launcher && group_.members > 1 &&
+    origin.lacks_command = !request_.origin && group_.role == Role::launcher && group_.members > 1 &&
                            !contains(standing_.places, group_.member);
   }
   // A folder that gets its run from the others takes in what is gathered in it only after the terms.
@@ -267,6 +267,7 @@ void Session::take_terms(Startup& startup) {
   if (stored_ && !has_come_late_ && standing_.is_copy && standing_.epoch > terms.marked_epoch)
     stored_->options = terms.manifest->options;
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
+  if (stored_->run == 0) take_in_for_new_run(startup, *terms.manifest);
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.logged); });
   if (terms.rests_on_one_disk && speaks() && !has_come_late_) mention_single_witness();
   startup.start_together();
@@ -365,11 +366,31 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     draft->install(*disk_);
     write_manifest(job_.folder, manifest, *disk_);
     // Only now can they be told from other runs.
-    if (lock_->alone()) take_in_gathered();
+    if (lock_->alone()) take_in_after_terms();
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
   startup.hold(manifest);
+}
+
+/// A mark that comes with the files is no sign that others have gone on.
+void Session::take_in_after_terms() {
+  const bool was_at_terms = epoch_at_terms_ && own_epoch(job_.folder) <= *epoch_at_terms_;
+  take_in_gathered();
+  if (was_at_terms) epoch_at_terms_ = std::max(*epoch_at_terms_, own_epoch(job_.folder));
+}
+
+/// With --resume, a new disk has set up a run of its own, to which nothing that is gathered in it belonged.
+void Session::take_in_for_new_run(Startup& startup, Manifest agreed) {
+  if (std::ranges::count(FolderState::of(startup.state()).further, agreed.run, &GatheredFolder::run) == 0)
+    return;
+  agreed.files = stored_->files;
+  const auto take_in = [&] {
+    if (!lock_->alone() || has_gone_on(agreed)) return;
+    write_manifest(job_.folder, agreed, *disk_);
+    take_in_after_terms();
+  };
+  startup.while_busy([&] { lock_->exclusively(take_in); });
 }
 
 /// Whether others that share the folder have gone on without this member, which may have slept since the

@@ -40,6 +40,7 @@ void put_gathered(ByteWriter& writer, const std::vector<GatheredFolder>& folders
       writer.array(name);
       writer.array(value);
     }
+    writer.put(folder.revision);
   }
 }
 
@@ -49,6 +50,7 @@ std::vector<GatheredFolder> get_gathered(ByteReader& reader) {
     folder = {reader.get<std::uint64_t>(), reader.get<Epoch>(), reader.get<Step>()};
     for (auto left = reader.count(); left > 0; --left)
       folder.options.insert(Options::value_type{reader.text(), reader.text()});
+    folder.revision = reader.get<std::uint64_t>();
   }
   return folders;
 }
@@ -291,9 +293,15 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
   if (newest == nullptr) return terms;
   if (!terms.refusal.empty()) return terms;
   terms.doubt = doubt_of(*newest, folders, given);
-  // A member would take terms below its own revision for an earlier command's.
-  if (const std::uint64_t highest = uses.rbegin()->first; highest > manifest.revision)
-    manifest.revision = highest + 1;
+  // A member would take terms below its own revision for an earlier command's, and a gathered folder's
+  // options for later ones.
+  std::uint64_t highest = uses.rbegin()->first;
+  for (const FolderState& folder : folders) {
+    for (const GatheredFolder& each : folder.further) {
+      if (run != 0 && each.run == run) highest = std::max(highest, each.revision);
+    }
+  }
+  if (highest > manifest.revision) manifest.revision = highest + 1;
   terms.manifest = manifest;
   terms.manifest->files.clear();
   return terms;

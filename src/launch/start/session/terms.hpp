@@ -22,7 +22,7 @@ struct OriginState {
   std::string folder = {};               ///< Where the member has looked, once it has.
   std::string error = {};                ///< Why it could not read that.
   bool lacks_command = false;            ///< It never had `branch`, so it looks where another has.
-  bool is_resumed = false;               ///< It has chosen no step in this command.
+  bool is_resumed = false;               ///< It offers a stored step, and not its own choice.
 };
 
 /// A folder that the user has put into a member's.
@@ -30,7 +30,8 @@ struct GatheredFolder {
   std::uint64_t run = 0;
   Epoch epoch = 0;
   Step saved = 0;
-  Options options = {};  ///< Those that all machines must agree on.
+  Options options = {};        ///< Those that all machines must agree on.
+  std::uint64_t revision = 0;  ///< The highest of that run in any folder beside it, or in itself.
 };
 
 struct FolderState {
