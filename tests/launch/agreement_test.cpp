@@ -77,29 +77,22 @@ class Latecomer final : World {
                     .age = [this] { return now_ - TimePoint(); },
                     .changes_nothing = [](const States&) { return false; }}) {}
 
-  using World::sleep;
-
-  void other_writes() { waiting_.push_back(other_.encode(now_, false)); }
-  /// As over TCP, messages are read only in the turns after this one.
-  void turn_with_new_link() {
-    is_linking_ = true;
+  /// The other reads this one's last question at once. Its answer then takes so long to be read.
+  Dismissal exchange(Duration delay) {
+    waiting_ = other_.encode(now_, false);
+    sleep(delay);
     agreement_.turn();
-  }
-  Dismissal turn() {
-    agreement_.turn();
+    other_.answer = agreement_.own().question;
     return agreement_.dismissal();
   }
+  using World::sleep;
   bool has_terms() const { return agreement_.own().terms.has_value(); }
 
  private:
-  void poll(Receiver& receiver) override {
-    if (std::exchange(is_linking_, false)) return receiver.on_link(1 - self_);
-    for (const Bytes& message : std::exchange(waiting_, {})) receiver.on_message(1 - self_, message);
-  }
+  void poll(Receiver& receiver) override { receiver.on_message(1 - self_, waiting_); }
 
   MemberState other_;
-  bool is_linking_ = false;
-  std::vector<Bytes> waiting_;
+  Bytes waiting_;
   Agreement agreement_;
 };
 
@@ -121,38 +114,42 @@ TEST(Agreement, ALeaderThatIsCalledCallsAllAtOnce) {
   EXPECT_EQ(launcher.called_after(1500ms), machine_count - 1);
 }
 
-TEST(Agreement, APauseAtTheEndOfAHandshakeDismissesOnlyAnOvertakenCommand) {
-  for (const Duration begun_at : {-10ms, 10ms}) {
-    Latecomer launcher(1, true, begun_at);
-    launcher.sleep(1s);
-    launcher.turn();
-    launcher.other_writes();
-    launcher.sleep(100ms);
-    launcher.turn_with_new_link();
-    EXPECT_EQ(launcher.turn(), begun_at > 0s ? Dismissal::outdated : Dismissal::none);
+constexpr Duration delays[] = {1ms, 100ms, 900ms, 60s};
+
+TEST(Agreement, NoDelayOfMessagesDismissesACommandThatIsNotOvertaken) {
+  for (const auto& [self, has_run] : {std::pair(0, false), {0, true}, {1, true}}) {
+    for (const Duration first : delays) {
+      for (const Duration second : delays) {
+        Latecomer launcher(self, has_run, -10ms);
+        launcher.sleep(1s);
+        for (const Duration delay : {first, second, Duration(1ms)})
+          EXPECT_EQ(launcher.exchange(delay), Dismissal::none);
+        EXPECT_EQ(launcher.has_terms(), self == 0);
+      }
+    }
   }
 }
 
-TEST(Agreement, ALeaderThatReadsLateDraftsTheTermsOfACommandThatIsNotOvertaken) {
-  for (const bool has_run : {false, true}) {
-    Latecomer leader(0, has_run, -10ms);
-    leader.sleep(1s);
-    leader.turn();
-    leader.other_writes();
-    leader.sleep(100ms);
-    EXPECT_EQ(leader.turn(), Dismissal::none);
-    EXPECT_TRUE(leader.has_terms());
+TEST(Agreement, NoDelayOfMessagesHidesThatACommandIsOvertaken) {
+  for (const auto& [self, has_run] : {std::pair(0, false), {0, true}, {1, true}}) {
+    for (const Duration delay : delays) {
+      Latecomer launcher(self, has_run, 10ms);
+      launcher.sleep(1s);
+      launcher.exchange(delay);
+      EXPECT_EQ(launcher.exchange(delay), Dismissal::outdated);
+      EXPECT_FALSE(launcher.has_terms());
+    }
   }
 }
 
-TEST(Agreement, ALongPauseDoesNotHideThatALeadersCommandIsOvertaken) {
-  for (const bool has_run : {false, true}) {
-    Latecomer leader(0, has_run, 10ms);
-    leader.sleep(1s);
-    leader.turn();
-    for (int call = 0; call < 100; ++call, leader.sleep(tick)) leader.other_writes();
-    EXPECT_EQ(leader.turn(), Dismissal::outdated);
-  }
+TEST(Agreement, APauseBeforeTheQuestionIsReadDoesNotHideItEither) {
+  Latecomer leader(0, true, 10ms);
+  leader.sleep(1s);
+  leader.exchange(1ms);
+  leader.sleep(60s);
+  leader.exchange(1ms);
+  EXPECT_FALSE(leader.has_terms());
+  EXPECT_EQ(leader.exchange(1ms), Dismissal::outdated);
 }
 
 }  // namespace

@@ -77,7 +77,6 @@ void Agreement::wait() {
 }
 
 void Agreement::turn() {
-  const Duration age = callbacks_.age ? callbacks_.age() : Duration();
   transport_.poll(*this);
   // Only now, since a message may tell of an epoch that the ranks have only just joined.
   if (callbacks_.look_at_ranks) look_at_ranks();
@@ -85,8 +84,7 @@ void Agreement::turn() {
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
-  // What came with the end of a handshake is read only in the next turn.
-  if (!std::exchange(has_new_link_, false)) age_before_unread_ = age;
+  for (const Machine machine : std::exchange(unasked_, {})) call(machine);
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
   if (is_tick) make_calls();
@@ -187,7 +185,8 @@ void Agreement::object(std::string reason) {
 void Agreement::call(Machine machine) { tell(machine, true); }
 
 void Agreement::on_message(Rank from, ByteView message) {
-  std::optional<MemberState> state = MemberState::decode(message, machine_count_, scheduler_.now());
+  const TimePoint now = scheduler_.now();
+  std::optional<MemberState> state = MemberState::decode(message, machine_count_, now);
   if (!state) return callbacks_.on_other_message ? callbacks_.on_other_message(from, message) : void();
   Silence& silence = silences_[from];
   silence.unanswered_calls = 0;
@@ -210,6 +209,7 @@ void Agreement::on_message(Rank from, ByteView message) {
                            (state->begun_at && scheduler_.now() - *state->begun_at < age_before_unread_);
   known = std::move(*state);
   vouching_.note_state(from);
+  if (callbacks_.age && dating_.note(from, known, now, callbacks_.age(), own_)) unasked_.push_back(from);
   unread_.push_back(from);
 }
 
@@ -224,15 +224,16 @@ void Agreement::on_link(Rank peer) {
 Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   if (evicts(state, self_, own_)) return Dismissal::evicted;
   if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
-  if (state.outdates(own_) || (own_.run != 0 && is_overtaken_by(state))) return Dismissal::outdated;
+  if (state.outdates(own_) || (own_.run != 0 && is_overtaken_by(from))) return Dismissal::outdated;
   return Dismissal::none;
 }
 
 /// Whether the run has simulated without this member since its command began, and others are now starting
 /// anew.
-bool Agreement::is_overtaken_by(const MemberState& state) const {
-  if (own_.terms || state.terms || (own_.run != 0 && own_.run != state.run)) return false;
-  return state.begun > own_.begun && state.begun_meanwhile;
+bool Agreement::is_overtaken_by(Machine machine) const { return !own_.terms && dating_.is_younger(machine); }
+
+bool Agreement::may_be_overtaken() const {
+  return !own_.terms && std::ranges::any_of(dating_.asked(), std::bind_front(&Agreement::is_heard, this));
 }
 
 /// A member that stops before it has started its ranks just leaves. Ranks that run need all others to save.
@@ -281,7 +282,7 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (heeds_stop_of(from, state)) request_stop(state.stop);
   const bool is_needed = contains(own_.history.latest().machines, from);
   if (state.gives_up && is_needed && is_present(from) && waits_in_vain()) return give_up();
-  if (!state.terms || !contains(state.history.latest().machines, self_)) return;
+  if (!state.terms || !contains(state.history.latest().machines, self_) || may_be_overtaken()) return;
   if (own_.terms ? !own_.has_command_of(state) : state.terms->body.empty()) return;
   History history = own_.history;
   if (auto inherited = own_.inherited_history(state); inherited && inherited->follow(state.history, self_))
@@ -305,7 +306,7 @@ void Agreement::seek_voucher(bool is_tick) {
     if (dismissal_ != Dismissal::none || !is_present(newcomer) || vouching_.admits(newcomer)) continue;
     is_needed = true;
     if (vouching_.puts_last_question(newcomer)) call(newcomer);
-    if (vouching_.has_failed(newcomer)) dismissal_ = Dismissal::only_witness;
+    if (vouching_.has_failed(newcomer) && !may_be_overtaken()) dismissal_ = Dismissal::only_witness;
   }
   if (!is_needed) vouchers_asked_ = 0;
   if (!is_needed || (vouchers_asked_ > 0 && !is_tick)) return;
@@ -356,8 +357,9 @@ Eviction::Roll Agreement::call_roll() {
 void Agreement::draft_terms(const States& present) {
   const auto is_settled = [](const auto& entry) { return entry.second->terms.has_value(); };
   if (!own_.missing.empty() || std::ranges::any_of(present, is_settled) || !vouching_.admits(self_)) return;
+  if (may_be_overtaken()) return;
   // One without a run may be a new machine that has waited, but its options must not replace later ones.
-  const auto overtakes = [&](const auto& entry) { return is_overtaken_by(*entry.second); };
+  const auto overtakes = [&](const auto& entry) { return is_overtaken_by(entry.first); };
   if (std::ranges::any_of(present, overtakes) && !callbacks_.changes_nothing(present)) {
     dismissal_ = Dismissal::outdated;
     return;

@@ -20,6 +20,7 @@
 #include <functional>
 #include <map>
 
+#include "launch/agreement/dating.hpp"
 #include "launch/agreement/eviction.hpp"
 #include "launch/agreement/vouching.hpp"
 #include "spikemux/scheduler.hpp"
@@ -115,7 +116,8 @@ class Agreement final : private Receiver {
   void look_at_ranks();
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
-  bool is_overtaken_by(const MemberState& state) const;
+  bool is_overtaken_by(Machine machine) const;
+  bool may_be_overtaken() const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
   void pass_on_outdating(const MemberState& later);
   void seek_voucher(bool is_tick);
@@ -152,17 +154,17 @@ class Agreement final : private Receiver {
   RankHealth ranks_;
   std::map<Machine, MemberState> states_;
   Vouching vouching_;
+  Dating dating_;
   std::optional<Eviction> eviction_;  // while this member leads, and calls all
   std::vector<Silence> silences_;
   MachineSet unread_;               // the machines whose last message is yet to be considered, in any order
+  MachineSet unasked_;              // likewise, those that are yet to get a new question of `dating_`
   std::map<Machine, bool> untold_;  // those to tell once a link is up, and whether to want an answer
   TimePoint next_tick_;
   Machine search_width_ = 0;        // how many machines the last tick called in search of a leader
   std::size_t vouchers_asked_ = 0;  // likewise, in search of a second disk
   Duration waited_for_silent_{};
   Duration waited_for_slow_{};
-  Duration age_before_unread_{};  // the command's, when none of the unread messages had come yet
-  bool has_new_link_ = false;     // in this turn
   Dismissal dismissal_ = Dismissal::none;
 };
 
