@@ -37,10 +37,13 @@ Models that tested 0.8.1 and its fixes saw or read these.
 - With two disks from a tried backup and a gathered original, a run once went on from the trial's step without saying that steps were lost. A refusal once named the trial's spares as the missing machines.
 - Bug 1058 may remain if the second machine's origin has another path, or meets a read error. A new secret in the first start after an upgrade from 0.8.1 is not remembered.
 - After a clock is set back, a rank without a core may count as paused. Under `mpirun`, arrays in a model file once took 205 MB a rank, where 169 were planned.
+- If slurmctld is down during a fault, `job.sh` spends its ten attempts without a pause, and then requeues.
 - Not tried: hubs under faults, NFS, `srun` with local folders, and two users on one machine.
 
 ### Scripts and models
 
+- If 0.7.x renamed a script's population and an origin is gone, a branch with `gain=1` changed the weights without a refusal, in 2 of 90 drawn chains. No script shows it.
+- `add_edges` broadcasts a column of shape (N, 1) against one of shape (N,), which makes N × N connections. Two tests fail on Python 3.14 with NumPy 2.5.
 - By reading, a branch never asks for a `--set` of `stream` or `draws`. A stimulus that the origin's `--set stimulus=[...]` removed comes back if the file only renames it.
 - On one machine, some seconds of disk errors in the run's folder end a script with status 3.
 - A comment below an edge file's header is prose if it has other words below the ids, and an unknown bare word below a number.

@@ -1,11 +1,11 @@
-# Bug 1210: a remark below an edge file's header was refused as a row of units
+# Bug 1210: a remark below an edge file's header is refused as a row of units
 
-**Found** in the tests of 0.8.2 by a model that had not written the code. The fixes of bugs 1151 and 1152 caused it, and no release has it.
+**Found** in the tests of 0.8.2 by a model that had not written the code. The fixes of bugs 1151 and 1152 caused it.
 
-**How it showed.** `# single long range projection` and `# see Potjans [Table 5] [page 12]` were refused for their units. 0.8.1 skipped both.
+**How it showed.** `# single long range projection` and `# see Potjans [Table 5] [page 12]` were refused for their units, with no word on what to do about a remark. 0.8.1 skipped both.
 
-**Cause.** `single`, `half`, `short` and `in` had become types, so they passed for the types of ids. And two brackets with blanks had become the cells below weight and delay.
+**Cause.** They have the forms of `# int short pS s` and `# pre post [float32 pS] [in seconds]`, and no list of units is complete. So the input is ambiguous.
 
-**Fix.** Between blanks, those words stand for the ids' types only if both ids have the same. The remark with brackets is still refused, since it has the form of `# pre post [float32 pS] [in seconds]`, and no list of units is complete. The message now says to move a remark above the header, and the changelog has that step. So the finder's script still counts two of its four files as refused.
+**Fix.** The refusal says to move a remark above the header, and the changelog has that step. Taking two unlike everyday words for prose was tried, and undone since it caused bug [1244](1244-unlike-types-hid-a-row-of-units.md). The finder's script demands that the files run as they are, so it still fails.
 
-**Test.** `EdgeGrammar.ChecksARowOfUnitsInACommentBelowTheHeader`.
+**Test.** `EdgeGrammar.SaysWhereToPutARemarkThatLooksLikeARowOfUnits`.

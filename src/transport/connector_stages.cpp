@@ -125,6 +125,8 @@ bool Connector::call_back(const Attempt& attempt, TimePoint now) {
   Identity& identity = identities_[attempt.peer()];
   const std::uint32_t caller = attempt.hellos.theirs.process;
   if (std::exchange(identity.caller, caller) != caller) identity.first_call = now;
+  // Another process has answered at the address, but the caller may have been given its name since.
+  if (identity.found) resolver_.refresh(options_.endpoints[attempt.peer()], now);
   want(attempt.peer(), Duration::zero());
   if (now - identity.first_call < call_back_takes) return false;
   if (identity.found_at > identity.first_call && !owner_.needs_link(attempt.peer(), now))

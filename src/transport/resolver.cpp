@@ -48,6 +48,10 @@ std::vector<Address> Resolver::find_all(const Endpoint& endpoint, TimePoint now)
   return addresses;
 }
 
+void Resolver::refresh(const Endpoint& endpoint, TimePoint now) {
+  addresses_of(endpoint.host, retry_period, now);
+}
+
 const std::vector<Address>& Resolver::addresses_of(const std::string& name, Duration max_age, TimePoint now) {
   const auto [entry, is_new] = names_.try_emplace(name);
   Name& known = entry->second;

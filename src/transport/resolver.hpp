@@ -22,6 +22,8 @@ class Resolver {
   /// All of the name's addresses, for a caller that never learns of a failure. So they are looked up again
   /// once they are old.
   std::vector<Address> find_all(const Endpoint& endpoint, TimePoint now);
+  /// For an address that works, but may no longer be the name's.
+  void refresh(const Endpoint& endpoint, TimePoint now);
 
  private:
   struct Name {

@@ -315,33 +315,27 @@ TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
                   {header + "# int,int,pS,seconds\n1,2,1,1", "1: the comment in line 2"},
                   {header + "# pre post [pA] [0.1 ms]\n1,2,1,1", "1: the comment in line 2"},
                   {header + "# [node id] [node id] [uS] [s]\n1,2,1,1", "1: the comment in line 2"},
-                  {header + "# single single pS seconds\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# int short pS s\n1,2,1,1", "1: the comment in line 2"},
                   {header + "#,,,s\n1,2,1,1", "1: the comment in line 2"},
                   {"# source target weight delay\n# id id pA steps\n1 2 1 1", "1: the comment in line 2"},
                   {"source,target,weight_pA,delay\n#,,mV,\n1,2,1,1", "1: the comment in line 2"},
                   {tabs + "\n#\t\tnS\tms\n1\t2\t1\t1", "3: the header says 'weight nS'"}});
-  for (const char* comment : {"# - - [pA] [ms]",
-                              "%,,pA,msec",
-                              "# - - (float64) (ms)",
-                              "# weights are in pA",
-                              "# - - - -",
-                              "# id,id,weight,delay",
-                              "# short,short,single,half",
-                              "# int,int,np.float64,numpy.float64",
-                              "# int,int,float in pA,float64-ms",
-                              "# int,int,float (pA),float (ms)",
-                              "# int32,int32,f32,f32",
-                              "# int,int,double precision,double precision",
-                              "# - - [float pA] [float ms]",
-                              "# cortex data (Potjans 2014) (scaled down)",
-                              "# - - [float32 pA] (float64 ms)",
-                              "# -,-,[float32 pA],double",
-                              "# id id float float",
-                              "# took 3 s",
-                              "#",
-                              "# single long range projection",
-                              "# --- in degree ---"})
+  for (const char* comment :
+       {"# - - [pA] [ms]", "%,,pA,msec", "# - - (float64) (ms)", "# weights are in pA", "# - - - -",
+        "# id,id,weight,delay", "# short,short,single,half", "# int,int,np.float64,numpy.float64",
+        "# int,int,float in pA,float64-ms", "# int,int,float (pA),float (ms)", "# int32,int32,f32,f32",
+        "# int,int,double precision,double precision", "# - - [float pA] [float ms]",
+        "# cortex data (Potjans 2014) (scaled down)", "# - - [float32 pA] (float64 ms)",
+        "# -,-,[float32 pA],double", "# id id float float", "# took 3 s", "#"})
     EXPECT_EQ(read(header + comment + "\n1,2,1,1"), "1>2 1 10;") << comment;
+}
+
+TEST_F(EdgeGrammar, SaysWhereToPutARemarkThatLooksLikeARowOfUnits) {
+  for (const std::string remark :
+       {"# see Potjans [Table 5] [page 12]\n", "# single long range projection\n"}) {
+    EXPECT_THAT(read(header + remark + "1,2,1,1"), testing::HasSubstr("move it above the header"));
+    EXPECT_EQ(read(remark + header + "1,2,1,1"), "1>2 1 10;");
+  }
 }
 
 TEST_F(EdgeGrammar, TakesAParameterThatAgreesHoweverItsTitleIsSpelt) {

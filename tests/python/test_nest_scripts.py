@@ -2,6 +2,7 @@
 
 import os
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -143,6 +144,23 @@ def test_a_refusal_after_the_scripts_last_line_is_listed(later, tmp_path):
 def test_a_script_may_catch_what_nest_raises_too(call, tmp_path):
     result = run_text(swallowing(call), folder=tmp_path)
     assert (result.returncode, result.stdout, result.stderr) == (0, "caught\n", "")
+
+
+def test_the_functions_can_be_pickled(tmp_path):
+    text = """import pickle, nest
+for function in nest.Create, nest.Simulate, nest.CreateMask, nest.random.uniform, nest.math.exp:
+    assert pickle.loads(pickle.dumps(function)) is function"""
+    result = run_text(text, folder=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_a_script_beside_the_package_is_not_taken_for_a_part_of_it(tmp_path):
+    shutil.copytree(Path(spikemux.__file__).parent, tmp_path / "spikemux")
+    script = tmp_path / "spikemux_study.py"
+    script.write_text(swallowing("nest.Create('hh_psc_alpha')"))
+    result = python("-m", "spikemux.nest", script, folder=tmp_path)
+    assert (result.returncode, result.stdout) == (2, "caught\n")
+    assert "spikemux_study.py:3" in result.stderr
 
 
 @pytest.mark.parametrize("method", ["fork", "spawn"])

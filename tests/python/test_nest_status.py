@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import dataclasses
 import json
 import pickle
 import re
@@ -26,12 +27,11 @@ def drawn(size=3):
     return nest.Create("iaf_psc_exp", size, {"V_m": nest.random.normal(-60, 3)})
 
 
-def test_the_program_is_asked_for_drawn_values_once_and_only_if_they_are_looked_at(monkeypatch):
+def test_the_program_is_asked_for_drawn_values_once(monkeypatch):
     calls, ask = [], neurons.drawn_values
     monkeypatch.setattr(neurons, "drawn_values", lambda *given: calls.append(given) or ask(*given))
     nodes = drawn()
-    assert [each.get()["global_id"] for each in nodes] == [1, 2, 3]
-    assert "V_m" in nodes.get() and not calls
+    assert [each.get("global_id") for each in nodes] == [1, 2, 3] and not calls
     assert tuple(each.get()["V_m"] for each in nodes) == nodes.V_m
     assert len(calls) == 1
 
@@ -52,6 +52,8 @@ def test_the_program_is_asked_for_drawn_values_once_and_only_if_they_are_looked_
         lambda status: pickle.loads(pickle.dumps(status)),
         lambda status: eval(repr(status)),
         copy.deepcopy,
+        lambda status: dict(dict.items(status)),  # as pandas' to_json reads it
+        lambda status: dataclasses.asdict(dataclasses.make_dataclass("Trial", ["params"])(status))["params"],
     ],
 )
 def test_a_status_has_the_values_of_its_time_however_it_is_read(as_dict):
@@ -62,6 +64,17 @@ def test_a_status_has_the_values_of_its_time_however_it_is_read(as_dict):
     status = twins[1].get()
     twins[1].V_m = -1.0
     assert as_dict(status)["V_m"] == expected
+
+
+@open_bug(1215, "yaml.safe_dump takes no subclass of dict")
+def test_a_status_can_be_saved_as_yaml():
+    yaml = pytest.importorskip("yaml")
+    status = drawn(1).get()
+    try:
+        saved = yaml.safe_dump(status)
+    except yaml.representer.RepresenterError as error:
+        demand(False, error)
+    assert yaml.safe_load(saved)["V_m"] == status["V_m"]
 
 
 def test_statuses_are_compared_by_their_values():

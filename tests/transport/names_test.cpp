@@ -1,4 +1,5 @@
 // A machine's name may have several addresses, of which only some lead to it.
+#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <netdb.h>
@@ -13,6 +14,8 @@ namespace spikemux::test {
 namespace {
 
 constexpr const char* name = "two-addresses.test";
+constexpr const char* moving_name = "moving.test";
+std::atomic<const char*> moving_address = nullptr;
 std::atomic<int> lookups = 0;
 std::atomic<bool> lookup_takes_signals = false;
 
@@ -26,6 +29,32 @@ TEST(Names, EveryAddressIsTriedForDatagramsAndLinks) {
   }));
   EXPECT_EQ(pair.links(1), 0);
   EXPECT_TRUE(pair.passes(0));
+}
+
+TEST(Names, ASuccessorThatGetsTheNameIsAdmittedWhileTheOldProcessAnswers) {
+  const auto by_name = [](TcpOptions& options) {
+    options.endpoints[1].host = moving_name;
+    options.calls_back = TcpOptions::CallsBack::all;
+  };
+  moving_address = "127.0.0.1";
+  Pair pair(2);
+  for (const Rank rank : {0, 1}) pair.start(rank, by_name);
+  ASSERT_TRUE(pair.passes(0));
+
+  moving_address = "127.0.0.3";
+  TcpOptions options = pair.loopback.options(1);
+  by_name(options);
+  sockaddr_in address = loopback_address(pair.loopback.port(1).number());
+  address.sin_addr.s_addr = inet_addr(moving_address);
+  options.listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  ASSERT_EQ(bind(options.listener, reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
+  const auto successor = make_tcp_transport(options);
+  Mailbox its_box;
+  send(*successor, 0, pattern(10, 0));
+  EXPECT_TRUE(pair.serve([&] {
+    successor->poll(its_box);
+    return its_box.links[0] > 0;
+  }));
 }
 
 TEST(Names, AreLookedUpAgainForDatagramsOnceTheyAreOld) {
@@ -64,6 +93,8 @@ TEST(Names, LoopbackIsKnownInEverySpelling) {
 /// Stands in for the system's resolver. Of the name's two addresses, the test listens only on the second.
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* req, addrinfo** pai) {
   auto* ask_system = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (std::string_view(name) == spikemux::test::moving_name && (req->ai_flags & AI_NUMERICHOST) == 0)
+    return ask_system(spikemux::test::moving_address, service, req, pai);
   if (std::string_view(name) != spikemux::test::name || (req->ai_flags & AI_NUMERICHOST) != 0) {
     return ask_system(name, service, req, pai);
   }

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from ..errors import InputError, SpikemuxError, UnsupportedError
 
-PACKAGE = str(Path(__file__).parent.parent)
+PACKAGE = f"{Path(__file__).parent.parent}/"  # The paths of its files begin so, and no others.
 
 
 class Mistake(SpikemuxError):

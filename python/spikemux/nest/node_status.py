@@ -2,11 +2,9 @@
 
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from functools import partial
 from typing import Any, NoReturn
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ..errors import InputError
 from ..interrupts import uninterrupted
@@ -22,7 +20,7 @@ from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
 from .parameters import Parameter
-from .status import Later, Status, refusal
+from .status import Status, refusal
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
 EMPTY_HISTORY = {"t_spike": -1.0, "post_trace": 0.0, "archiver_length": 0}
@@ -77,18 +75,7 @@ def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
     def bare(values: list[Any]) -> Any:
         return values[0] if len(values) == 1 else tuple(values)
 
-    def fetch(draws: Callable[[], NDArray[Any]], offsets: Ids) -> Any:
-        return bare(draws()[offsets].tolist())
-
-    def value(key: str) -> Any:
-        own = kernel.nodes.creation_of(int(ids[0]))
-        if isinstance(own, Neurons) and ids[-1] < own.first_node + own.size:
-            draws = own.draws(key, kernel.settings)
-            if draws and not _is_in_run(kernel, own, key):
-                return Later(partial(fetch, draws, ids - own.first_node))
-        return bare(get_values(kernel, ids, key))
-
-    return Status({key: value(key) for key in keys}, _refusal(kernel, ids))
+    return Status({key: bare(get_values(kernel, ids, key)) for key in keys}, _refusal(kernel, ids))
 
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:

@@ -54,7 +54,8 @@ def open_to_scripts(package: ModuleType, *submodules: ModuleType) -> None:
     for module in (package, *submodules):
         for name, member in list(vars(module).items()):
             if isinstance(member, FunctionType) and name in getattr(module, "__all__", ()):
-                vars(module)[name] = entry(member)
+                vars(module)[name] = call = entry(member)
+                call.__module__, call.__qualname__ = module.__name__, name  # Where pickle looks for it.
     sys.meta_path.insert(0, _Finder())
     for module in submodules:
         module.__class__ = _Submodule

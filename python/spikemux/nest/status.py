@@ -3,18 +3,10 @@
 from collections.abc import Callable, Container, Iterator, KeysView, Mapping
 from contextlib import suppress
 from copy import deepcopy
-from dataclasses import dataclass
 from typing import Any, NoReturn
 
 from .boundary import entries
 from .errors import UnknownName, missing_name
-
-
-@dataclass(frozen=True)
-class Later:
-    """A value that is settled, but takes a start of the program to learn. Most scripts never look at it."""
-
-    fetch: Callable[[], Any]
 
 
 def refusal(what: str, in_nest: Container[str]) -> Callable[[str], NoReturn]:
@@ -29,6 +21,10 @@ def refusal(what: str, in_nest: Container[str]) -> Callable[[str], NoReturn]:
 @entries
 class Status(dict[str, Any]):
     """Any question for a key that only NEST has is refused by name, also whether it is there."""
+
+    def __new__(cls, values: Any, refuse: Callable[[str], NoReturn] | None = None) -> Any:
+        """`dataclasses.asdict` and the like copy a dict by calling its type. They get a plain one."""
+        return super().__new__(cls) if refuse else dict(values)
 
     def __init__(self, values: Mapping[str, Any], refuse: Callable[[str], NoReturn]) -> None:
         """`refuse` raises UnknownName for a key that NEST lacks too."""
@@ -48,9 +44,7 @@ class Status(dict[str, Any]):
     def __getitem__(self, key: str) -> Any:
         if not super().__contains__(key):
             self._refuse(key)
-        if isinstance(value := super().__getitem__(key), Later):
-            value = self[key] = value.fetch()
-        return value
+        return super().__getitem__(key)
 
     def get(self, key: str, default: Any = None) -> Any:
         return self[key] if key in self else default  # noqa: SIM401
@@ -82,10 +76,6 @@ class Status(dict[str, Any]):
     def __ror__(self, other: Any) -> Any:
         return self.with_values(other | dict(self))
 
-    def __iter__(self) -> Iterator[str]:
-        """Without a method of its own here, `dict(status)` and `**status` would pass by `__getitem__`."""
-        return super().__iter__()
-
     def __reduce__(self) -> tuple[Any, ...]:
         return dict, (dict(self),)
 
@@ -104,17 +94,3 @@ class _Keys(KeysView[str]):
 
     def __repr__(self) -> str:
         return repr(dict.keys(self._status))
-
-
-def _after_fetching(name: str) -> Callable[..., Any]:
-    def method(self: Status, *arguments: Any) -> Any:
-        for each in (self, *arguments):
-            if isinstance(each, Status):
-                each.update(dict(each))
-        return getattr(dict, name)(self, *arguments)
-
-    return method
-
-
-for _name in ("items", "values", "popitem", "__eq__", "__ne__", "__repr__"):
-    setattr(Status, _name, _after_fetching(_name))

@@ -94,15 +94,6 @@ std::string without_type(std::string_view cell) {
   return rest;
 }
 
-/// Such as `single long`, which begins a remark and gives no types of ids.
-bool is_everyday_phrase(std::string_view first, std::string_view second) {
-  constexpr std::string_view words[] = {"single", "half", "short", "in"};
-  const auto is_everyday = [&](std::string_view cell) {
-    return std::ranges::count(words, plain_name(cell)) > 0;
-  };
-  return first != second && (is_everyday(first) || is_everyday(second));
-}
-
 /// So that each bracket is one cell among blanks too.
 std::string with_closed_up_brackets(std::string_view comment) {
   std::string closed_up;
@@ -186,8 +177,7 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
     split_cells(text, separator, cells);
     if (header.has_row_names) cells.emplace(cells.begin());
     if (!header.has_width(cells)) return false;
-    const bool is_phrase = separator == ' ' && is_everyday_phrase(below(source_column), below(target_column));
-    const bool is_no_prose = is_of_id(source_column) && is_of_id(target_column) && !is_phrase;
+    const bool is_no_prose = is_of_id(source_column) && is_of_id(target_column);
     if (!is_no_prose && !(may_have_any_ids && fits(weight_column) && fits(delay_column))) return false;
     for (const EdgeColumn column : {weight_column, delay_column})
       take_unit(below(column), number, header.titles[header.positions[column]], header.fault);
