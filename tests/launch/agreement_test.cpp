@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 
 #include <set>
-#include <utility>
 
 namespace spikemux::launch {
 namespace {

@@ -204,9 +204,6 @@ void Agreement::on_message(Rank from, ByteView message) {
   state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
   // The terms may have been meant for an earlier launcher of this machine, whose disk was another.
   if (state->terms && state->answer != own_.question) state->terms->body.clear();
-  // A message may have lain here, so it can only prove that its epoch is younger than this member's command.
-  state->begun_meanwhile = (known.begun_meanwhile && known.begun == state->begun) ||
-                           (state->begun_at && scheduler_.now() - *state->begun_at < age_before_unread_);
   known = std::move(*state);
   vouching_.note_state(from);
   if (callbacks_.age && dating_.note(from, known, now, callbacks_.age(), own_)) unasked_.push_back(from);
@@ -214,7 +211,6 @@ void Agreement::on_message(Rank from, ByteView message) {
 }
 
 void Agreement::on_link(Rank peer) {
-  has_new_link_ = true;
   const auto untold = untold_.extract(peer);
   if (is_active() || !own_.objection.empty()) return tell(peer, own_.objection.empty());
   if (untold) tell(peer, untold.mapped());

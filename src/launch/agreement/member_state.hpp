@@ -82,7 +82,6 @@ struct MemberState {
   Epoch attended = 0;          ///< The newest that its ranks have joined, or that came before its terms.
   std::uint64_t meeting = 0;   ///< Its command's last, as in RankHealth. 0 before the first.
   std::optional<TimePoint> begun_at = {};  ///< By this machine's clock. A message has the age.
-  bool begun_meanwhile = false;            ///< Not sent. Whether it began after the receiver's command.
 
   // Whom it waits for.
   MachineSet missing = {};           ///< The machines that the leader misses.
