@@ -38,7 +38,11 @@ TEST(Names, ASuccessorThatGetsTheNameIsAdmittedWhileTheOldProcessAnswers) {
   };
   moving_address = "127.0.0.1";
   Pair pair(2);
-  for (const Rank rank : {0, 1}) pair.start(rank, by_name);
+  pair.start(0, by_name);
+  pair.start(1, [&](TcpOptions& options) {
+    by_name(options);
+    options.listener = pair.loopback.port(1).duplicate();  // or it would listen on every address
+  });
   ASSERT_TRUE(pair.passes(0));
 
   moving_address = "127.0.0.3";
