@@ -19,10 +19,11 @@ The learning run had the same record and weights in all six. The checksum of a k
 - With slices and `--evict-after`, four machines need 5 times a machine's weights in place of 4.3. After an eviction there may be a third copy of slices and brief checkpoints, and the disks beside several evicted neighbours hold more. [The design](where-copies-lie.md) shows why.
 - On several disks with a secret, each epoch of the library has three more syncs and three small collectives. The program writes a small note to `/dev/shm` at each save.
 - A script's rank 0 reads the model once more in each epoch, and the nodes of an MPI job on local disks twice more.
+- Each epoch starts with one more collective. A script's `get()` without keys starts the program once for each random parameter of a `Create`.
 - A lasting disk error ends a script's call 10 s later.
 - A job whose first node does not see its model runs one more short step.
 
 ## Formats and protocol
 
 The format is still 5, with further fields, and `known_mistakes` is 3. `run.json` may have `host_list`, and `saved-with.toml` `follows_names`. `unsent-changes-STEP` begins with a checksum.
-An application's `record/` may have `meeting*.joined`, and a live run's `checkpoints/bases` `roomN.tmp`. The protocol is 9.
+An application's `record/` may have `meeting*.joined`, and a live run's `checkpoints/bases` `roomN.tmp`. A link's folder may have empty `partP-disksN.apart`, and `checkpoints` a folder `spare-bases`. The protocol is 9.

@@ -15,6 +15,8 @@ Models that tested 0.8.1 and its fixes saw or read these.
 | A damaged `unsent-changes-STEP` | Bug 1043 |
 | After a SIGKILL, the advice to remove that file loses changes that `resume` would take in. | Not seen in 10 tries on one machine |
 | A script's machine gets no second wait for its disk. | Bug 1044 |
+| A run goes on from a trial's step without saying that steps were lost. | Bug 1175 |
+| A stimulus gets another name and other values. | `branch` now asks (bug 1150). |
 | `compare` tells runs with other section names apart. | It is meant to, and the manual now says so. |
 
 ## Leads without a test
@@ -34,7 +36,9 @@ Models that tested 0.8.1 and its fixes saw or read these.
 - After a quota has made a run go back, edge files are surveyed without a second check of their digest. No fault reached that.
 - A timeout or EIO in locking `lock` gives status 1 in place of 3.
 - Below the stated room, a branch can choose a whole checkpoint that does not fit, or store its newest anew after a lost disk.
-- With two disks from a tried backup and a gathered original, a run once went on from the trial's step without saying that steps were lost. A refusal once named the trial's spares as the missing machines.
+- With two disks from a tried backup and a gathered original, a refusal once named the trial's spares as the missing machines. Under `mpirun`, bug 1175's notice may be missing.
+- A part to which a save has given three files, as after an eviction, has no note of bug 1103. If it loses one and no disk has room, the run goes on after the notice.
+- Four patches in `tests/simulation/planted` no longer apply: `copies-next-door`, `link-not-mended`, `mended-link-not-synced` and `restarted-launcher-votes`.
 - Bug 1058 may remain if the second machine's origin has another path, or meets a read error. A new secret in the first start after an upgrade from 0.8.1 is not remembered.
 - After a clock is set back, a rank without a core may count as paused. Under `mpirun`, arrays in a model file once took 205 MB a rank, where 169 were planned.
 - If slurmctld is down during a fault, `job.sh` spends its ten attempts without a pause, and then requeues.
