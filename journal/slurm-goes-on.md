@@ -29,4 +29,4 @@ Slurm 22.05, four nodes in network namespaces, a small model, on a busy machine.
 - `srun` waits for a dead node's tasks, so the script kills it. The step then still holds its cores, and the next one needs `--overlap`.
 - A trap that runs during `IFS= read` sees the empty `IFS`, which broke the requeue at the time limit. My first guess, that traps wait for `read`, was wrong.
 
-**Left open.** The script's own node is a single point of failure, which costs a requeue. A network file system's lease was not tried.
+**Left open.** The script's own node is a single point of failure, which costs a requeue, and [other nodes must ask for that](bugs/1222-a-dead-first-node-leaves-the-job-idle.md). A network file system's lease was not tried.

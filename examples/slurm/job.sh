@@ -149,6 +149,37 @@ leave_out_lost_nodes() {
   done
 }
 
+# Runs on another node. Under --no-kill, Slurm only takes a dead node from the job, even the one with this script.
+# One answer decides, so a watcher that has outlived its job does no harm to the requeued one.
+# shellcheck disable=SC2317  # post_watchers has srun call it.
+requeue_once_script_is_lost() {
+  trap '' USR1 # the warning
+  local job state list host
+  while sleep 30; do
+    read -r job state list host < <(own_field '%i %T %N %B')
+    if is_live "$state" && [[ $host ]] && list=$(scontrol show hostnames "$list"); then
+      grep -qxF "$host" <<<"$list" || scontrol requeue "$job"
+    fi
+  done
+}
+
+# The first and the last of the other nodes watch, since neighbours may fail together. Each has a step of its own,
+# which takes nothing from the ranks and ends with the job.
+post_watchers() {
+  local node others=()
+  for node in "${nodes[@]}"; do
+    [[ ${left_out[$node]} || $node == "${SLURMD_NODENAME:-${nodes[0]}}" ]] || others+=("$node")
+  done
+  ((${#others[@]} > 0)) || return
+  for node in "${others[0]}" "${others[-1]}"; do
+    [[ -z ${is_watcher[$node]} ]] || continue
+    is_watcher[$node]=yes
+    srun --job-name=watcher --mpi=none --export=ALL --overlap --mem=0 --gres=none --chdir=/ --nodelist="$node" \
+      --nodes=1 --ntasks=1 --ntasks-per-node=1 --cpus-per-task=1 \
+      bash -c "$(declare -f own_field is_live requeue_once_script_is_lost); requeue_once_script_is_lost" &>/dev/null &
+  done
+}
+
 note_failure_of() {
   if [[ ${failed_in[$1]:-$attempts} != "$attempts" ]]; then leave_out "$1" "has failed twice"; fi
   failed_in[$1]=$attempts
@@ -463,6 +494,7 @@ attempt() {
   has_begun=() end_of=() exit_of=() is_gone=() awaited_by=() ever_awaited_by=() heard_at=() heard_late=() # by rank
   ends=() # ranks as they went, and `lost` for a node
   ((fruitless++))
+  post_watchers
   local messages
   local fact='spikemux-fact ([0-9]+) ([-a-z]+) ?([-a-z0-9 ]*)$'
   local task_failed='^srun: error: [^ :]+: tasks? ([0-9][-0-9,]*): (.*)'
@@ -512,7 +544,7 @@ prepare_next_attempt() {
   choose_nodes && echo "job.sh: going on from step $(saved_step '?') on ${#chosen[@]} of ${#nodes[@]} nodes" >&2
 }
 
-declare -A tasks_on left_out failed_in suspected_in
+declare -A tasks_on left_out failed_in suspected_in is_watcher
 list_nodes
 spares=${SPIKEMUX_SPARE_NODES:-0}
 if [[ ! $spares =~ ^(0|[1-9][0-9]*)$ ]] || ((spares >= ${#nodes[@]})); then

@@ -12,10 +12,10 @@ from pathlib import Path
 import pytest
 from gates import Gates
 from lab import ENDLESS, MOCKS, MODEL, PROGRAM, ROOT, Command, send, until
-from test_job_script import COMMANDS
+from test_job_script import COMMANDS, NOTE_WATCHER
 from test_tasks import OPEN_MPI, needs_mpi
 
-SRUN = f'exec "{sys.executable}" "{Path(__file__).with_name("srun.py")}" "$@"'
+SRUN = NOTE_WATCHER + f'exec "{sys.executable}" "{Path(__file__).with_name("srun.py")}" "$@"'
 PLUGINS = ["none", pytest.param("pmix", marks=needs_mpi)]
 HANG = "kill -STOP $$"
 NO_MODEL = 'set -- "$1" "$2" missing.toml "${@:4}"'

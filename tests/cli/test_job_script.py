@@ -11,15 +11,21 @@ import pytest
 from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
 from test_slurm import start_task
 
+# A watcher's step only leaves its last word, which is its script, in the file watcher-NODE.
+NOTE_WATCHER = (
+    'if [ "$1" = --job-name=watcher ]; then for word; do case $word in --nodelist=*) node=${word#*=};; esac; '
+    'done; printf %s "$word" > "new-$node"; exec mv "new-$node" "watcher-$node"; fi; '
+)
 COMMANDS = {
     # The n-th step only prints the file failure-n, if there is one.
-    "srun": 'case "$*" in *--export=ALL*" bash -c "*) while [ "$1" != bash ]; do shift; done; '
+    "srun": NOTE_WATCHER + 'case "$*" in *--export=ALL*" bash -c "*) while [ "$1" != bash ]; do shift; done; '
     'cd other-node && "$@" | sed "s/^/1: /"; exit;; esac; '
     'echo "$*" >> steps; if [ -e warn ]; then trap "" USR1; kill -USR1 $PPID; sleep 1; fi; '
     'if cat "failure-$(wc -l < steps)" >&2 2>&-; then exit "${FAILURE_STATUS:-137}"; fi; '
     'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; '
     'if [ "$LOST_AT_THE_END" ]; then "$@" --duration 1000; exec sleep 600; fi; exec "$@"',
-    "squeue": 'case "$*" in *%N) exec sed "s/^/7 /" nodes;; *%e) exec sed "s/^/7 /" end;; esac; '
+    "squeue": 'case "$*" in *%N) exec sed "s/^/7 /" nodes;; *%e) exec sed "s/^/7 /" end;; '
+    '*"%i %T %N %B") exec head -1 answers;; esac; '
     '[ "$*" = "--noheader --all --array --states=all --jobs=7 --format=%A %i %T %r" ] && '
     '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
     "scontrol": 'if [ "$1" = show ]; then echo "$3" | tr , "\\n"; else echo "$@" >> requeued; fi',
@@ -110,6 +116,42 @@ def test_a_warned_job_is_requeued_whatever_else_slurm_is_doing_with_it(lab: Lab,
     job.set_state(f"{state} None")
     job.signal_step(signal.SIGUSR1)
     assert job.end() == 3 and job.requeues() == ["requeue 7"]
+
+
+def when_watched_by(lab: Lab, nodes: str) -> None:
+    until(lambda: {file.name[-1] for file in lab.path.glob("watcher-*")} == set(nodes), "the watchers")
+
+
+@pytest.mark.parametrize(
+    "answers, requeues",
+    [
+        (["7_3 RUNNING a,b,c,d a", "", "7_3 RUNNING b,c,d a"], ["requeue 7_3"]),
+        (["7 SIGNALING aa,b a"], ["requeue 7"]),
+        (["7 RUNNING a,b,d a"], []),
+        (["7 COMPLETING b,c,d a"], []),
+        (["7 PENDING  n/a", "7 RUNNING b,c,d,e b"], []),
+        (["", ""], []),
+    ],
+    ids=["first is lost", "similar name", "another is lost", "cancelled", "requeued already", "no answer"],
+)
+def test_another_node_requeues_a_job_that_has_lost_its_scripts_node(
+    lab: Lab, answers: list[str], requeues: list[str]
+) -> None:
+    job = Job(lab)
+    when_watched_by(lab, "bd")
+    # Each sleep brings the warning, and then squeue's next answer.
+    (lab.path / "answers").write_text("".join(f"7 {answer}\n" for answer in ["", *answers]))
+    (lab.path / "sleep").write_text("#!/bin/sh\nkill -USR1 $PPID; sed -i 1d answers; [ -s answers ]\n")
+    (lab.path / "sleep").chmod(0o755)
+    variables = SLURM | {"PATH": f"{lab.path}:{os.environ['PATH']}"}
+    subprocess.run(["bash", "watcher-b"], cwd=lab.path, env=variables, timeout=PATIENCE_S, check=False)
+    assert (lab.path / "answers").read_text() == "" and job.requeues() == requeues
+
+
+def test_a_watcher_whose_node_is_left_out_is_replaced(lab: Lab) -> None:
+    fail_steps(lab, gave_up(B_IS_CUT_OFF))
+    Job(lab)
+    when_watched_by(lab, "bcd")
 
 
 def test_a_job_whose_script_is_told_to_end_saves_and_ends(lab: Lab) -> None:

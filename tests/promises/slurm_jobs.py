@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known_bugs import demand, open_bug
 from processes import send, wait_until
 from slurm import ask, execute, slurm_cluster
 
@@ -86,6 +87,11 @@ def is_rank(pid):
         return False
 
 
+def take_away(node):
+    node.lose_power()
+    execute(f"scontrol update NodeName={node.name} State=DOWN Reason=test")  # as after SlurmdTimeout
+
+
 @pytest.fixture(params=["none", "pmix"])
 def job(request, tmp_path):
     with slurm_cluster(4) as nodes:
@@ -122,6 +128,24 @@ def test_a_node_that_slurm_takes_is_left_out_and_so_is_a_dead_spare(job):
     execute("scontrol update NodeName=node2 State=DOWN Reason=test")
     job.when_gone_on([1, 0, 1, 0], times=2)
     job.warn_and_check()
+
+
+@pytest.mark.parametrize("earlier", [False, True], ids=["alone", "after the second"])
+def test_a_job_whose_first_node_dies_is_requeued(job, earlier):
+    job.submit()
+    if earlier:
+        take_away(job.nodes[1])
+        job.when_gone_on([1, 0, 1, 1])
+    take_away(job.nodes[0])
+    wait_until(lambda: "Restarts=1" in ask("scontrol", "show", "job", job.id), "the requeue")
+
+
+@open_bug(1230, "the job ends before a watcher looks")
+def test_a_job_whose_first_node_is_set_down_while_it_works_is_requeued(job):
+    job.submit()
+    execute("scontrol update NodeName=node1 State=DOWN Reason=test")
+    wait_until(lambda: ask("squeue", "--noheader", "--states=RUNNING,COMPLETING") == "", "the job's end")
+    demand("Restarts=1" in ask("scontrol", "show", "job", job.id))
 
 
 def test_a_node_is_left_out_after_its_second_crash(job):
