@@ -21,7 +21,7 @@ The learning run had the same record and weights in all six. The checksum of a k
 - A script's rank 0 reads the model once more in each epoch, and the nodes of an MPI job on local disks twice more.
 - Each epoch starts with one more collective. A script's `get()` without keys starts the program once for each random parameter of a `Create`.
 - A lasting disk error ends a script's call 10 s later.
-- A job whose first node does not see its model runs one more short step.
+- A job whose first node does not see its model runs one more short step. Each job has up to two idle steps, which call `squeue` every 30 s.
 
 ## Formats and protocol
 
