@@ -6,6 +6,7 @@
 #include <list>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "spikemux/transport.hpp"
 
@@ -37,6 +38,9 @@ class FaultyNetwork {
       network_.for_each_address([](Address&) {});  // waits for the messages that are under way
     }
 
+    /// The main task, which alone spins, does not come back from a wait.
+    void set_stuck(bool stuck) { stuck_ = stuck; }
+
     Rank rank() const override { return rank_; }
     const Machines& machines() const override { return network_.machines_; }
     std::size_t backlog(Rank) const override { return 0; }
@@ -64,7 +68,8 @@ class FaultyNetwork {
       for (const auto& [from, message] : inbox) receiver.on_message(from, message);
     }
 
-    void wait(Duration limit, bool) override {
+    void wait(Duration limit, bool spin) override {
+      while (spin && stuck_) std::this_thread::sleep_for(std::chrono::milliseconds(1));
       std::unique_lock lock(address_.mutex);
       changed_.wait_for(lock, limit, [this] { return woken_ || !inbox_.empty(); });
       woken_ = false;
@@ -84,6 +89,7 @@ class FaultyNetwork {
     std::vector<std::pair<Rank, Bytes>> inbox_;
     bool woken_ = false;
     std::atomic<bool> isolated_ = false;
+    std::atomic<bool> stuck_ = false;
   };
 
   explicit FaultyNetwork(Machines machines)

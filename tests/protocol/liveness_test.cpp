@@ -161,6 +161,21 @@ TEST(Liveness, NamesAPeerThatIsSlowInAnEarlyDelivery) {
   run.finish();
 }
 
+// A machine whose processes all run is evicted only if one of them knows that it holds the others up.
+TEST(Liveness, ARankThatIsStuckInItsWaitIsSlowAndKnowsIt) {
+  LiveRun run({6, 3}, {.routing = Routing::routed});
+  ASSERT_TRUE(run.advances());
+  for (const Rank stuck : {2, 3}) {  // a machine's first rank, and the one behind it
+    run[stuck].port.set_stuck(true);
+    EXPECT_TRUE(eventually([&] { return run[stuck].group.liveness().has_held_up > 1s; }));
+    EXPECT_TRUE(run.agree_on(run.all_but({stuck}), {stuck}));
+    EXPECT_TRUE(eventually([&] { return run[0].group.liveness().are_only_slow; }));
+    run[stuck].port.set_stuck(false);
+    ASSERT_TRUE(run.advances());
+  }
+  run.finish();
+}
+
 TEST(Liveness, GivesUpOnASlowPeerAtTheProgressLimit) {
   LiveRun run({6, 3}, {.progress_timeout = 1500ms});
   ASSERT_TRUE(run.advances());

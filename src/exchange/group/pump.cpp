@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr Duration hasty_nap = 1ms;
 constexpr Duration haste_lasts = 20ms;
 constexpr Duration longest_sleep = 250ms;
+/// Counted in ticks, since a pause of the whole process says nothing of the main task.
+constexpr unsigned ticks_to_oversleep = longest_sleep / Pump::tick + 2;
 /// For telling peers how the run ended.
 constexpr Duration longest_linger = 3s;
 
@@ -107,13 +109,18 @@ TimePoint Pump::next_tick() const {
 }
 
 void Pump::serve_once(Lock& lock) {
-  if (!on_transport_) poll();
+  // A main task that is stuck in its wait must not leave the process deaf: it is slow, and not cut off.
+  if (!on_transport_ || still_ticks_ >= ticks_to_oversleep) poll();
   const TimePoint now = scheduler_.now();
-  if (now >= next_tick()) client_.on_tick(now - std::exchange(last_tick_, now));
+  if (now >= next_tick()) {
+    ++still_ticks_;
+    client_.on_tick(now - std::exchange(last_tick_, now));
+  }
   if (std::exchange(hastened_, false)) hasty_until_ = now + haste_lasts;
 
   const bool main_is_still = std::exchange(visits_seen_, main_visits_) == main_visits_;
   const bool main_is_driving = on_transport_ != nullptr;
+  if (!main_is_still || !main_is_driving) still_ticks_ = 0;
   const Duration until_tick = next_tick() - now;
   if (main_is_still && !main_is_driving) {
     block(service_, State::on_transport, stopping_ ? hasty_nap : until_tick, lock);

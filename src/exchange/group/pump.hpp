@@ -76,6 +76,7 @@ class Pump {
   const Sleeper* on_transport_ = nullptr;
   std::uint64_t main_visits_ = 0;
   std::uint64_t visits_seen_ = 0;
+  std::uint64_t still_ticks_ = 0;  // that the main task has spent in one wait on the transport
   bool hastened_ = false;
   bool stopping_ = false;
   TimePoint hasty_until_;
