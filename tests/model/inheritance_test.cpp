@@ -16,13 +16,16 @@ struct Input {
   std::map<std::string, std::string> values;
   bool is_set = false;  ///< Whether it is the one that the origin's --set has changed.
   bool is_added = true;
+  bool is_part = false;  ///< Of a split one.
+  bool is_wave = false;  ///< Whether its model has a phase.
+  bool was_named = false;
 };
 using Inputs = std::vector<Input>;
 
 std::string text_of(const Inputs& inputs) {
   std::string text = "copy_id = 'given'\n" + two_populations;
   for (const Input& each : inputs) {
-    text += "[[stimulus]]\nmodel = 'poisson_generator'\n";
+    text += fmt::format("[[stimulus]]\nmodel = '{}poisson_generator'\n", each.is_wave ? "sinusoidal_" : "");
     for (const auto& [key, value] : each.values) text += fmt::format("{} = {}\n", key, value);
   }
   return text;
@@ -43,8 +46,8 @@ class Origin {
                           {.assignments = std::move(options), .inheritance = Inheritance{ran_, given_}});
   }
 
-  std::string refusal(const std::string& text) const {
-    return refusal_of([&] { branch(text); });
+  std::string refusal(const std::string& text, const std::vector<std::string>& options = {}) const {
+    return refusal_of([&] { branch(text, options); });
   }
 
  private:
@@ -56,41 +59,50 @@ class Origin {
 /// the edits leave at least the stop: without any trace, an edit could not be told from a replacement.
 class Draw {
  public:
-  explicit Draw(unsigned seed) : random_(seed) {
+  /// A wide draw also has twins, stimuli that are endless or cut in two, tables and two models.
+  Draw(unsigned seed, bool is_wide) : random_(seed), is_wide_(is_wide) {
+    if (is_wide) key = std::array{"rate", "delay", "delay.max", "phase"}[below(4)];
     for (std::size_t left = 1 + below(4); left > 0; --left) inputs.push_back(fresh());
     for (Input& each : inputs) each.is_added = false;
     set = below(inputs.size());
+    if (key == "phase") inputs[set].is_wave = true;
+    if (is_wide && below(3) == 0) add_twin();
+    for (Input& each : inputs) each.was_named = each.values.contains("name");
     inputs[set].is_set = true;
-    key = std::string(below(2) == 0 ? "rate" : "delay");
+    if (!is_wide) key = std::string(below(2) == 0 ? "rate" : "delay");
   }
 
   /// Returns whether the manual offers that edit without a question.
   bool edit() {
     const auto at = static_cast<std::ptrdiff_t>(below(inputs.size()));
     auto& values = inputs[at].values;
-    switch (below(11)) {
+    const std::size_t kind = below(is_wide_ ? 15 : 11);
+    // A part that is edited further is another stimulus, and so may be one that takes its name.
+    if (inputs[at].is_part && kind > 4) return true;
+    switch (kind) {
       case 0:
         values["name"] = fmt::format("'n{}'", ++count_);
-        return true;
+        return !has_twins_;
       case 1:
         values.erase("name");
         return true;
       case 2:
-        std::rotate(inputs.begin(), inputs.begin() + at, inputs.end());
+        // No text shows that twins have changed places.
+        if (!has_twins_) std::rotate(inputs.begin(), inputs.begin() + at, inputs.end());
         return true;
       case 3:
         if (inputs.size() > 1) inputs.erase(inputs.begin() + at);
-        return true;
+        return !has_twins_;
       case 4:
         inputs.insert(inputs.begin() + at, fresh());
         return true;
       case 5:
         if (splits_ && !values.contains("start")) add_later_copy(inputs[at]);
         if (!splits_) values.emplace("start", "5");
-        return true;
+        return !has_twins_;
       case 6:
         values["weight"] = std::to_string(++count_);
-        return true;
+        return !has_twins_;
       case 7:
         values["target"] = std::string(values["target"] == "'E'" ? "'P'" : "'E'");
         return values.contains("name");
@@ -100,9 +112,19 @@ class Draw {
         return false;
       case 9:
         values[key == "rate" ? "neurons" : "rate"] = std::to_string(500 + (500 * below(2)));
-        return true;
-      default:
+        return !has_twins_;
+      case 10:
         swap_names(inputs[at], inputs[below(inputs.size())]);
+        return false;
+      case 11:
+        inputs[at].is_wave = false;
+        return false;
+      case 12:
+        cut(at);
+        return false;
+      default:  // tidies up as well, which leaves a section that a part could be taken for
+        if (inputs.size() > 1 && !inputs[at].is_set) inputs.erase(inputs.begin() + at);
+        cut(static_cast<std::ptrdiff_t>(below(inputs.size())));
         return false;
     }
   }
@@ -111,7 +133,7 @@ class Draw {
 
   Inputs inputs;
   std::size_t set = 0;
-  std::string key;  ///< What the origin's --set gives 7. The file has a rate, and no delay.
+  std::string key;  ///< What the origin's --set gives 7. The file has a rate, and a delay only for its part.
 
  private:
   Input fresh() {
@@ -121,13 +143,36 @@ class Draw {
                     {"weight", own},
                     {"stop", std::to_string(100 + count_)}}};
     if (below(2) < named_) input.values["name"] = fmt::format("'n{}'", own);
+    if (key == "delay.max") input.values["delay"] = "{ distribution = 'uniform', min = 1, max = 2 }";
+    input.is_wave = key == "phase" && below(2) == 0;
+    if (is_wide_ && below(2) == 0) {  // one without an end, and with another trace
+      input.values.erase("stop");
+      input.values["receptor_type"] = own;
+    }
     return input;
+  }
+
+  void add_twin() {
+    has_twins_ = true;
+    inputs[set].values.erase("name");
+    inputs.insert(inputs.begin() + static_cast<std::ptrdiff_t>(set), Input(inputs[set]));
+    set += below(2);
+  }
+
+  /// Both parts descend from it. A name from the origin would say that only one does.
+  void cut(std::ptrdiff_t at) {
+    if (inputs[at].was_named || inputs[at].values.contains("start")) return;
+    inputs[at].values.erase("name");
+    inputs[at].is_part = true;
+    Input later = inputs[at];
+    later.values["start"] = inputs[at].values["stop"] = std::to_string(50 + ++count_);
+    inputs.insert(below(2) == 0 ? inputs.end() : inputs.begin() + at + 1, later);
   }
 
   void add_later_copy(Input input) {
     input.values.emplace("start", std::to_string(100 + ++count_));
     if (input.values.contains("name")) input.values["name"] = fmt::format("'n{}'", count_);
-    inputs.push_back({std::move(input.values)});
+    inputs.push_back({.values = std::move(input.values), .is_wave = input.is_wave});
   }
 
   static void swap_names(Input& one, Input& other) {
@@ -138,44 +183,62 @@ class Draw {
   }
 
   std::mt19937 random_;
+  bool is_wide_, has_twins_ = false;
   std::size_t named_ = below(3);  // in halves
   bool splits_ = below(2) == 0;   // or else puts stimuli off, which would then look like their own copies
   int count_ = 0;
 };
 
-/// The options that a refusal asks for, with the values that the user meant.
+/// For each stimulus that a refusal asks about, an option that gives `key` the value that the user meant.
 std::vector<std::string> answer(const std::string& refusal, const Inputs& inputs, const std::string& key) {
   std::vector<std::string> options;
   for (std::size_t at = 0; at < inputs.size(); ++at) {
-    const auto& [values, is_set, is_added] = inputs[at];
-    const std::string name = values.contains("name") ? values.at("name") : fmt::format("'{}'", at);
-    const std::string place = fmt::format("stimulus.{}.{}=", name.substr(1, name.size() - 2), key);
-    if (refusal.find("--set " + place + "VALUE") != std::string::npos)
-      options.push_back(place + (is_set ? "7" : "1"));
+    const Input& input = inputs[at];
+    const std::string name =
+        input.values.contains("name") ? input.values.at("name") : fmt::format("'{}'", at);
+    const std::string place = fmt::format("stimulus.{}.", name.substr(1, name.size() - 2));
+    if (refusal.find(fmt::format("--set {}{}=VALUE", place, key.substr(0, key.find('.')))) !=
+        std::string::npos)
+      options.push_back(fmt::format("{}{}={}", place, key, input.is_set ? 7 : 1));
   }
   return options;
 }
 
-TEST(Inheritance, DrawnEditsLeaveAnOverrideWithItsStimulusOrAsk) {
-  for (unsigned seed = 0; seed < 400; ++seed) {
-    Draw draw(seed);
-    const std::string before = text_of(draw.inputs);
-    const std::string option = fmt::format("stimulus.{}.{}=7", draw.set, draw.key);
-    const Origin origin(before, option);
-    for (int edits = 1; edits <= 4; ++edits) {
-      const bool is_plain = draw.edit() && edits == 1;
-      const std::string text = text_of(draw.inputs), refusal = origin.refusal(text);
-      SCOPED_TRACE(
-          fmt::format("seed {}, --set {}\n{}\nbecomes\n{}\n{}", seed, option, before, text, refusal));
-      ASSERT_TRUE(!is_plain || refusal == "accepted");
-      const toml::table branch = origin.branch(text, answer(refusal, draw.inputs, draw.key));
-      const bool is_gone = std::ranges::none_of(draw.inputs, &Input::is_set);
-      for (std::size_t at = 0; at < draw.inputs.size(); ++at) {
-        if (is_gone && draw.inputs[at].is_added) continue;  // An edit could give the same text.
-        ASSERT_EQ(branch["stimulus"][at][draw.key] == 7, draw.inputs[at].is_set) << "stimulus " << at;
+void check_drawn_edits(unsigned seed, bool is_wide) {
+  Draw draw(seed, is_wide);
+  const std::string before = text_of(draw.inputs);
+  const std::string option = fmt::format("stimulus.{}.{}=7", draw.set, draw.key);
+  const Origin origin(before, option);
+  for (int edits = 1; edits <= 4; ++edits) {
+    const bool is_plain = draw.edit() && edits == 1;
+    const std::string text = text_of(draw.inputs), refusal = origin.refusal(text);
+    SCOPED_TRACE(fmt::format("seed {}, --set {}\n{}\nbecomes\n{}\n{}", seed, option, before, text, refusal));
+    ASSERT_TRUE(!is_plain || refusal == "accepted");
+    if (draw.key == "delay.max") {
+      ASSERT_EQ(origin.refusal(text, answer(refusal, draw.inputs, "delay.min")), refusal) << "another part";
+    }
+    const toml::table branch = origin.branch(text, answer(refusal, draw.inputs, draw.key));
+    const auto takes_key = [&](const Input& each) { return draw.key != "phase" || each.is_wave; };
+    const bool is_gone =
+        std::ranges::none_of(draw.inputs, [&](const Input& each) { return each.is_set && takes_key(each); });
+    for (std::size_t at = 0; at < draw.inputs.size(); ++at) {
+      const Input& input = draw.inputs[at];
+      const auto value = branch["stimulus"][at].at_path(draw.key);
+      if (!takes_key(input)) {
+        ASSERT_FALSE(value) << "stimulus " << at << " cannot have it";
+      } else if (!is_gone || !input.is_added) {  // Otherwise an edit could give the same text.
+        ASSERT_EQ(value == 7, input.is_set) << "stimulus " << at;
       }
     }
   }
+}
+
+TEST(Inheritance, DrawnEditsLeaveAnOverrideWithItsStimulusOrAsk) {
+  for (unsigned seed = 0; seed < 400 && !HasFailure(); ++seed) check_drawn_edits(seed, false);
+}
+
+TEST(Inheritance, SoDoThoseWithTwinsCutsTablesAndTwoModels) {
+  for (unsigned seed = 0; seed < 500 && !HasFailure(); ++seed) check_drawn_edits(seed, true);
 }
 
 /// Stimuli of E, which are Poisson generators unless they begin with a model.
@@ -238,6 +301,67 @@ TEST(Inheritance, AStimulusThatEndsWhereAnotherBeginsKeepsItsOverride) {
     EXPECT_FALSE(branch["stimulus"][0]["delay"]);
     EXPECT_TRUE(branch["stimulus"][1]["delay"] == 7);
   }
+}
+
+TEST(Inheritance, ARemovedStimulusHidesNoSplit) {
+  for (const std::string kick : {"name = 'kick', rate = 3, stop = 10", "rate = 3, start = 30"}) {
+    const Origin origin(file_of({"rate = 5", kick}), "stimulus.0.rate=7");
+    EXPECT_THAT(origin.refusal(file_of({"rate = 5, stop = 30", "rate = 5, start = 30"})),
+                HasSubstr("--set stimulus.0.rate=VALUE --set stimulus.1.rate=VALUE"));
+  }
+}
+
+TEST(Inheritance, TwinsKeepTheirOrderWithTheirOverridesAndNoise) {
+  const Origin origin(file_of({"rate = 5", "rate = 5", "rate = 5"}), "stimulus.1.rate=7");
+  const toml::table branch = origin.branch(file_of({"rate = 1", "rate = 5", "rate = 5", "rate = 5"}));
+  for (int at = 1; at <= 3; ++at) {
+    EXPECT_EQ(branch["stimulus"][at]["rate"].value_or(0), at == 2 ? 7 : 5);
+    EXPECT_EQ(branch["stimulus"][at]["stream"].value_or(at), at - 1);
+  }
+}
+
+TEST(Inheritance, ATwinIsInDoubtIfItsPlaceAndItsOrderDisagree) {
+  const Origin origin(file_of({"rate = 1", "rate = 5"}), "stimulus.1.rate=7");
+  EXPECT_THAT(origin.refusal(file_of({"rate = 5", "rate = 5"})),
+              HasSubstr("--set stimulus.0.rate=VALUE --set stimulus.1.rate=VALUE"));
+  EXPECT_EQ(origin.refusal(file_of({"rate = 1", "rate = 5", "rate = 5"})), "accepted");
+}
+
+TEST(Inheritance, OnlyThePartInDoubtOrAllOfATableAnswers) {
+  const std::string delay = "delay = { distribution = 'uniform', min = 1, max = 2 }";
+  const Origin origin(file_of({"name = 'a', " + delay}), "stimulus.a.delay.max=7");
+  const std::string text = file_of({"name = 'b', stop = 90, " + delay});
+  EXPECT_THAT(origin.refusal(text, {"stimulus.b.delay.min=0.5"}), HasSubstr("--set stimulus.b.delay=VALUE"));
+  for (const char* option : {"stimulus.b.delay.max=3", "stimulus.b.delay=3",
+                             "stimulus.b.delay={ distribution = 'normal', mean = 3, std = 1 }",
+                             "stimulus=[{ model = 'poisson_generator', target = 'E' }]"})
+    EXPECT_EQ(origin.refusal(text, {option}), "accepted");
+}
+
+TEST(Inheritance, LikewiseIfNothingShowsWhichTextWasEdited) {
+  const std::string text = "copy_id = 'given'\n" + two_populations +
+                           "[[projection]]\nsource = 'E'\ntarget = 'E'\nrule = 'all_to_all'\ngain = 2\n"
+                           "[[stimulus]]\nmodel = 'poisson_generator'\ntarget = 'E'\n"
+                           "delay = { distribution = 'uniform', min = 1, max = 2 }\n";
+  const std::string foreign = "copy_id = 'other'" + text.substr(text.find('\n'));
+  for (const auto& [own, other] : {std::pair("stimulus.0.delay.max=7", "stimulus.0.delay.min=0.5"),
+                                   std::pair("projection.0.gain=7", "projection.0.gain.set=[]")}) {
+    const Origin origin(text, own);
+    EXPECT_THAT(origin.refusal(foreign, {other}), HasSubstr("nothing shows whether"));
+    EXPECT_EQ(origin.refusal(foreign, {own}), "accepted");
+    EXPECT_EQ(origin.refusal(foreign, {other, own}), "accepted");
+  }
+}
+
+TEST(Inheritance, AKeyThatItsModelLacksIsNeitherInheritedNorAskedFor) {
+  const std::string wave = "model = 'sinusoidal_poisson_generator', rate = 5, name = ";
+  const Origin origin(file_of({wave + "'in1'"}), "stimulus.in1.phase=7");
+  const std::string plain = "name = 'in1', rate = 9", text = file_of({plain, wave + "'in2'"});
+  EXPECT_THAT(origin.refusal(text), testing::EndsWith("with --set stimulus.in2.phase=VALUE"));
+  EXPECT_FALSE(origin.branch(text, {"stimulus.in2.phase=7"})["stimulus"][0]["phase"]);
+  EXPECT_FALSE(origin.branch(file_of({plain}))["stimulus"][0]["phase"]);
+  // The user's own mistake is left for the model's reader to refuse.
+  EXPECT_TRUE(origin.branch(file_of({plain}), {"stimulus.in1.phase=3"})["stimulus"][0]["phase"] == 3);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "base/reading.hpp"
 #include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/open_parts.hpp"
 #include "simulator/model/branches/streams.hpp"
 #include "simulator/model/branches/unsure_pairs.hpp"
 #include "simulator/model/document/document.hpp"
@@ -13,6 +14,7 @@
 #include "simulator/model/document/gain_parts.hpp"
 #include "simulator/model/document/overrides.hpp"
 #include "simulator/model/document/population_names.hpp"
+#include "simulator/model/sections/sections.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 
@@ -30,6 +32,14 @@ struct Place {
   Place operator/(std::string_view part) const {
     return {fmt::format("{}.{}", key, part), fmt::format("{}.{}", path, part)};
   }
+
+  std::string_view kind() const { return std::string_view(path).substr(0, path.find('[')); }
+  std::string_view section() const { return std::string_view(path).substr(0, path.find('.')); }
+  /// The section's key that holds the value. Empty for a whole list of sections.
+  std::string_view field() const {
+    const std::string_view rest = std::string_view(path).substr(std::min(section().size() + 1, path.size()));
+    return rest.substr(0, rest.find('.'));
+  }
 };
 
 /// A value of the origin's that has overruled the file's.
@@ -37,14 +47,24 @@ struct Kept {
   Place place;
   std::string origins;
   std::string files;
+  OpenParts parts;
+  bool is_added;  ///< Whether the file has no value there.
 };
+
+Kept kept_at(Place place, const toml::node* origins, const toml::node* files,
+             std::string_view none = "the default") {
+  const auto describe = [&](const toml::node* value) {
+    return value == nullptr ? std::string(none) : describe_value(value);
+  };
+  return {std::move(place), describe(origins), describe(files), {origins, files}, files == nullptr};
+}
 
 /// Moves the values in which `ran` differs from `given` into `now`, where that still has the given ones.
 void keep_overrides(const Place& place, toml::table& ran, const toml::table& given, toml::table& now,
                     std::vector<Kept>& kept) {
   for (const auto& [key, value] : given) {
     if (ran.contains(key) || !are_equal(&value, now.get(key))) continue;
-    if (key != "part") kept.push_back({place / key, describe_value(nullptr), describe_value(&value)});
+    if (key != "part") kept.push_back(kept_at(place / key, nullptr, &value));
     now.erase(key);
   }
   for (auto&& [key, value] : ran) {
@@ -52,7 +72,7 @@ void keep_overrides(const Place& place, toml::table& ran, const toml::table& giv
     // A copy has edge files of its own, and the duration is no part of a branch's past.
     if (key == "file" || key == "part" || key == "duration_ms" || are_equal(&value, before)) continue;
     if (key != "params" && are_equal(before, now.get(key))) {
-      kept.push_back({place / key, describe_value(&value), describe_value(before)});
+      kept.push_back(kept_at(place / key, &value, before));
       move_into(now, key, value);
       continue;
     }
@@ -85,12 +105,11 @@ void visit_settings(const toml::table& one, const toml::table& other, const Diff
                     });
 }
 
-/// By the keys of the file's values that are in doubt: what the origin's --set did that they may inherit.
-using Causes = std::map<std::string, std::set<std::string>>;
-
+/// A value of the file's that is in doubt.
 struct Doubt {
   Place place;
-  std::set<std::string> causes;
+  std::set<std::string> causes;  ///< What the origin's --set did that it may inherit.
+  OpenParts parts;
 };
 
 /// Where the edge files of the origin's model and of the branch's file are.
@@ -137,7 +156,8 @@ class SectionMerge {
     for (std::size_t at = 0; at < now.size(); ++at) {
       const auto& [given, ran, doubts] = counterparts_[at];
       pairs.push_back({ran, at});
-      for (const auto& [key, causes] : doubts) doubts_.push_back({place_of(*now[at], at) / key, causes});
+      for (const auto& [key, each] : doubts)
+        doubts_.push_back({place_of(*now[at], at) / key, each.causes, each.parts});
       if (!given || !ran) continue;
       if (kind_ == "projection")
         std::ranges::for_each(std::array{ran_[*ran], given_[*given], now[at]},
@@ -176,7 +196,7 @@ class SectionMerge {
   /// The positions that one of the document's sections has in the origin's two texts.
   struct Counterparts {
     std::optional<std::size_t> given, ran;
-    Causes doubts = {};
+    std::map<std::string, Doubt> doubts = {};  // by key, and as yet without a place
   };
 
   Place place_of(const toml::table& section, std::size_t at) const {
@@ -194,7 +214,7 @@ class SectionMerge {
     const std::vector<toml::table*> now = sections_of(document_, kind_);
     counterparts_.resize(now.size());
     const std::vector<SectionPair> pairs =
-        goes_by_similarity_ ? pair_similar(given_, now) : pair_sections(kind_, given_, now);
+        goes_by_similarity_ ? pair_heirs(given_, now) : pair_sections(kind_, given_, now);
     for (const auto& [given, at] : pairs) {
       if (given && at) counterparts_[*at] = {given, as_run[*given]};
       if (at && !counterparts_[*at].ran) fresh.push_back(*at);
@@ -231,10 +251,12 @@ class SectionMerge {
     const toml::table& given = *given_[old];
     Counterparts& own = counterparts_[at];
     const bool may_have_all_keys = own.given == old || are_equal(given.get("model"), section.get("model"));
-    const auto note = [&](const std::string& key, const toml::node* files, const toml::node* /*inherited*/) {
+    const auto note = [&](const std::string& key, const toml::node* files, const toml::node* inherited) {
       if (files == nullptr && !may_have_all_keys) return;
-      own.doubts[key].insert(fmt::format("{} from {} to {}", (place_of(given, old) / key).key,
-                                         describe_value(given.get(key)), describe_value(ran.get(key))));
+      own.doubts[key].parts.add(files, inherited);
+      own.doubts[key].causes.insert(fmt::format("{} from {} to {}", (place_of(given, old) / key).key,
+                                                describe_value(given.get(key)),
+                                                describe_value(ran.get(key))));
     };
     visit_settings(section, with_overrides(ran, given, section), note);
   }
@@ -255,7 +277,7 @@ class SectionMerge {
     for (auto at = std::ssize(counterparts_); at-- > 0;) {
       const auto& [given, ran, doubts] = counterparts_[at];
       if (!given || ran || !are_equal(given_[*given], list->get(at))) continue;
-      kept_.push_back({whole, "no such section", describe_value(list->get(at))});
+      kept_.push_back(kept_at(whole, nullptr, list->get(at), "no such section"));
       note_shift(at);
       list->erase(list->cbegin() + at);
       counterparts_.erase(counterparts_.begin() + at);
@@ -264,7 +286,7 @@ class SectionMerge {
     const bool may_move = kind_ == "stimulus" || kind_ == "recorder";
     for (const std::size_t ran : missing_) {
       const auto at = static_cast<std::ptrdiff_t>(may_move ? list->size() : std::min(ran, list->size()));
-      kept_.push_back({whole, describe_value(ran_[ran]), "no such section"});
+      kept_.push_back(kept_at(whole, ran_[ran], nullptr, "no such section"));
       if (at < std::ssize(*list)) note_shift(at);
       ran_[ran] = list->insert(list->cbegin() + at, std::move(*ran_[ran]))->as_table();
       counterparts_.insert(counterparts_.begin() + at, {{}, ran});
@@ -288,16 +310,40 @@ class SectionMerge {
   std::vector<Doubt> doubts_;
 };
 
-bool is_confirmed(const Place& place, const toml::table& document) {
+/// Whether the branch's options have decided a value. Up to 0.8.1, any part of a table did for the others.
+bool is_confirmed(const Place& place, const OpenParts& parts, const toml::table& document, bool is_by_parts) {
   const toml::node* value = document.at_path(place.path).node();
-  return value != nullptr && is_from_option(*value);
+  if (value == nullptr || !is_by_parts) return value != nullptr && is_from_option(*value);
+  // A gain's factor may share its table with a `set`.
+  if (place.path.ends_with("].gain") && value->is_table()) value = value->as_table()->get("to");
+  return value != nullptr && parts.are_set_in(*value);
+}
+
+/// Whether the value is one of a stimulus or recorder whose model, as the branch has it, knows no such key.
+bool is_foreign(const Place& place, const toml::table& document) {
+  if (place.field().empty() || (place.kind() != "stimulus" && place.kind() != "recorder")) return false;
+  const auto model = document.at_path(place.section())["model"].value_or(std::string_view());
+  const Names keys = place.kind() == "stimulus" ? keys_of_stimulus(model) : keys_of_recorder(model);
+  return std::ranges::count(keys, place.field()) == 0;
+}
+
+/// Takes back what a section has inherited and cannot have, since no option could remove it.
+void drop_foreign_values(std::vector<Kept>& kept, toml::table& document) {
+  std::erase_if(kept, [&](const Kept& each) {
+    const toml::node* value = document.at_path(each.place.path).node();
+    if (!each.is_added || value == nullptr || is_from_option(*value) || !is_foreign(each.place, document))
+      return false;
+    document.at_path(each.place.section()).as_table()->erase(each.place.field());
+    return true;
+  });
 }
 
 void refuse_doubts(const std::vector<Doubt>& doubts, const toml::table& document) {
   std::vector<std::string> options;
   std::set<std::string> changes;
-  for (const auto& [place, causes] : doubts) {
-    if (is_confirmed(place, document)) continue;
+  for (const auto& [place, causes, parts] : doubts) {
+    const bool is_list_given = is_wholly_from_option(*document.get(place.kind()));
+    if (is_list_given || is_foreign(place, document) || is_confirmed(place, parts, document, true)) continue;
     options.push_back(fmt::format("--set {}=VALUE", place.key));
     changes.insert(causes.begin(), causes.end());
   }
@@ -325,7 +371,10 @@ void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document) {
             const bool may_change =
                 kind == "stimulus" ? key != "name" : key == "gain" || key.starts_with("params.");
             const bool has_moved = key == "stream" && before == nullptr;
-            if (!may_change || has_moved || (value != nullptr && is_from_option(*value))) return;
+            const Place place = Place{{}, fmt::format("{}[{}]", kind, *pair.now)} / key;
+            const bool is_by_parts = inheritance.follows_names && key != "gain";  // which is not split here
+            if (!may_change || has_moved || is_confirmed(place, {before, value}, document, is_by_parts))
+              return;
             throw InputError(
                 fmt::format("{}: {} differs from the origin's, which does not say whether --set gave its "
                             "value; say which you mean with --set {}.{}.{}=VALUE (the origin's is {})",
@@ -367,12 +416,13 @@ std::vector<std::string> inherit_and_override(const Path& file, const ModelOverr
     std::ranges::copy(merge.doubts(), std::back_inserter(doubts));
   }
   apply_overrides(overrides, document, std::move(shifted));
+  drop_foreign_values(kept, document);
   refuse_doubts(doubts, document);
   if (!inheritance.given && edited != EditedText::ran) refuse_unconfirmed(inheritance, document);
 
   std::vector<std::string> lines;
-  for (const auto& [place, origins, files] : kept) {
-    if (is_confirmed(place, document)) continue;
+  for (const auto& [place, origins, files, parts, is_added] : kept) {
+    if (is_confirmed(place, parts, document, inheritance.follows_names)) continue;
     lines.push_back(fmt::format("{}: the origin has {}, and the file has {}", place.key, origins, files));
     if (edited != EditedText::unknown) continue;
     throw InputError(

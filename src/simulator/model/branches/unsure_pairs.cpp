@@ -65,8 +65,10 @@ class Doubts {
   std::vector<SectionPair> among(const std::vector<SectionPair>& pairs,
                                  const std::vector<bool>& matters) const {
     std::vector<SectionPair> open, unedited;
+    const std::vector<bool> is_passed = passed_by_a_twin(pairs);
     for (const SectionPair& each : pairs) {
-      const bool is_unedited = each.before && each.now && are_equal(before_[*each.before], now_[*each.now]);
+      const bool is_unedited = each.before && each.now && !is_passed[*each.now] &&
+                               are_equal(before_[*each.before], now_[*each.now]);
       (is_unedited ? unedited : open).push_back(each);
     }
     std::set<Values> wanted;  // by value, to take in their twins
@@ -100,6 +102,19 @@ class Doubts {
     return are_equal(before_[before]->get("model"), now_[now]->get("model"));
   }
 
+  /// For each section of the file: whether one before it has the same values and had others, or is new. By
+  /// their order, that would be the old one, and this its copy.
+  std::vector<bool> passed_by_a_twin(const std::vector<SectionPair>& pairs) const {
+    std::vector<bool> is_passed(now_.size());
+    std::set<Values> newcomers;
+    for (const auto& [before, now] : pairs) {
+      if (!now || (before && keeps_name(*before, *now))) continue;
+      is_passed[*now] = newcomers.contains(new_values_[*now]);
+      if (!before || old_values_[*before] != new_values_[*now]) newcomers.insert(new_values_[*now]);
+    }
+    return is_passed;
+  }
+
   /// Whether a section that looks unedited may be another one in doubt, which had the same values.
   bool may_be_a_twin(const SectionPair& own, const std::vector<SectionPair>& open) const {
     return std::ranges::any_of(open, [&](const SectionPair& twin) {
@@ -111,33 +126,49 @@ class Doubts {
     });
   }
 
-  bool is_sure(const SectionPair& own, const std::vector<SectionPair>& open) const {
-    if (!own.before || !own.now) return false;
-    const Values &old = old_values_[*own.before], &heir = new_values_[*own.now];
-    const bool is_named = keeps_name(*own.before, *own.now);
-    // Without a name, only their places tell twins apart.
-    if (!is_named && std::ranges::count(old_values_, old) > 1 && (old != heir || own.before != own.now))
+  /// What speaks for one pair.
+  struct Claim {
+    std::size_t before, now;
+    bool is_named, keeps_values;
+    Values shared;
+  };
+
+  Claim claim_of(std::size_t before, std::size_t now) const {
+    const Values &old = old_values_[before], &heir = new_values_[now];
+    return {before, now, keeps_name(before, now), old == heir, shared_by(old, heir)};
+  }
+
+  /// Whether another pairing of one of the claim's sections may be the true one.
+  bool is_rival(const Claim& own, std::size_t before, std::size_t now) const {
+    const Values &a = old_values_[before], &b = new_values_[now];
+    if (own.keeps_values) return a == b;
+    // No number of shared values outweighs one that only the rival shares. A name breaks a tie, unless the
+    // rival is unchanged.
+    const Values rivals = shared_by(a, b);
+    if (rivals == own.shared ? own.is_named && a != b : std::ranges::includes(own.shared, rivals))
       return false;
-    const Values shared = shared_by(old, heir);
-    Values rivals;
-    const auto is_rival = [&](std::size_t before, std::size_t now) {
-      const Values &a = old_values_[before], &b = new_values_[now];
-      if (old == heir) return a == b;
-      // No number of shared values outweighs one that only the rival shares. A name breaks a tie, unless the
-      // rival is unchanged.
-      rivals.clear();
-      std::ranges::set_intersection(a, b, std::back_inserter(rivals));
-      if (rivals == shared ? is_named && a != b : std::ranges::includes(shared, rivals)) return false;
-      return !is_named || have_one_model(before, now) || !have_one_model(*own.before, *own.now);
-    };
-    // Times do not tell which part of a split stimulus is the copy.
-    const auto is_other_part = [&, kept = shared_by(timeless_[*own.before], heir)](std::size_t now) {
-      return !is_named && old != heir && std::ranges::includes(new_values_[now], kept);
+    return !own.is_named || have_one_model(before, now) || !have_one_model(own.before, own.now);
+  }
+
+  bool is_sure(const SectionPair& pair, const std::vector<SectionPair>& open) const {
+    if (!pair.before || !pair.now) return false;
+    const Claim own = claim_of(*pair.before, *pair.now);
+    // Without a name, only their places tell twins apart.
+    if (!own.is_named && std::ranges::count(old_values_, old_values_[own.before]) > 1 &&
+        (!own.keeps_values || own.before != own.now))
+      return false;
+    // Times do not tell which part of a split stimulus is the copy. A part may have been taken for the heir
+    // of a removed stimulus, so only a better claim to it counts.
+    const Values kept = shared_by(timeless_[own.before], new_values_[own.now]);
+    const auto is_other_part = [&](std::optional<std::size_t> before, std::size_t now) {
+      return !own.is_named && !own.keeps_values && std::ranges::includes(new_values_[now], kept) &&
+             (!before || is_rival(claim_of(*before, now), own.before, now));
     };
     return std::ranges::none_of(open, [&](const SectionPair& other) {
       if (other.now == own.now) return false;
-      return (other.now && is_rival(*own.before, *other.now)) ||
-             (other.before ? is_rival(*other.before, *own.now) : is_other_part(*other.now));
+      return (other.before && is_rival(own, *other.before, own.now)) ||
+             (other.now &&
+              (is_rival(own, own.before, *other.now) || is_other_part(other.before, *other.now)));
     });
   }
 

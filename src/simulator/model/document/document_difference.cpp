@@ -164,6 +164,22 @@ std::vector<SectionPair> pair_similar(const std::vector<toml::table*>& before,
   return pairing.pairs();
 }
 
+std::vector<SectionPair> pair_heirs(const std::vector<toml::table*>& before,
+                                    const std::vector<toml::table*>& now) {
+  std::vector<SectionPair> pairs = pair_similar(before, now);
+  // They come in the order of `now`. Twins have one description, which spares comparing all with all.
+  std::map<std::string, std::vector<std::size_t*>> alike;
+  for (auto& [old, heir] : pairs) {
+    if (!old || !heir) continue;
+    std::vector<std::size_t*>& earlier = alike[describe_value(before[*old])];
+    for (std::size_t* twin : earlier) {
+      if (*twin > *old && are_equal(before[*twin], before[*old])) std::swap(*twin, *old);
+    }
+    earlier.push_back(&*old);
+  }
+  return pairs;
+}
+
 std::vector<SectionPair> pair_overridden(std::string_view kind, const std::vector<toml::table*>& before,
                                          const std::vector<toml::table*>& now) {
   if (before.size() != now.size()) return pair_sections(kind, before, now);
@@ -223,8 +239,10 @@ std::string describe_value(const toml::node* value) {
   return fmt::format("[{}]", fmt::join(parts, ", "));
 }
 
+bool is_wholly_from_option(const toml::node& value) { return origin_of(value.source()).starts_with("--"); }
+
 bool is_from_option(const toml::node& value) {
-  if (origin_of(value.source()).starts_with("--")) return true;
+  if (is_wholly_from_option(value)) return true;
   const toml::table* table = value.as_table();
   return table != nullptr && std::any_of(table->begin(), table->end(),
                                          [](const auto& entry) { return is_from_option(entry.second); });

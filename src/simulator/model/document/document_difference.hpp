@@ -28,6 +28,9 @@ std::vector<SectionPair> pair_sections(std::string_view kind, const std::vector<
 /// As pair_sections() pairs stimuli, so that a section which has only got a new name is still the same.
 std::vector<SectionPair> pair_similar(const std::vector<toml::table*>& before,
                                       const std::vector<toml::table*>& now);
+/// Like pair_similar(), but equal sections keep their order, which is all that tells them apart.
+std::vector<SectionPair> pair_heirs(const std::vector<toml::table*>& before,
+                                    const std::vector<toml::table*>& now);
 /// Like pair_sections(), for a document before and after --set, which moves no section unless it replaces
 /// their whole list.
 std::vector<SectionPair> pair_overridden(std::string_view kind, const std::vector<toml::table*>& before,
@@ -48,5 +51,6 @@ std::string describe_value(const toml::node* value);
 
 /// Whether --set or --seed gave the value, or a part of it.
 bool is_from_option(const toml::node& value);
+bool is_wholly_from_option(const toml::node& value);
 
 }  // namespace spikemux::sim

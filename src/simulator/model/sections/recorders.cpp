@@ -61,9 +61,7 @@ void read_times(const Table& table, Recorder& recorder, double step_ms) {
 Recorder read_recorder(const Table& table, const ModelDraft& draft) {
   Recorder recorder;
   recorder.model = table.get("model").choice("recorder model", named(recorder.model));
-  Names keys = std::visit([](const auto& model) { return keys_of(model); }, recorder.model);
-  keys.insert(keys.end(), {"name", "model", "target", "neurons", "interval", "start", "stop"});
-  table.allow_only(keys);
+  table.allow_only(keys_of_recorder(table.get("model").text()));
 
   recorder.name = table.get("name").text();
   recorder.population = draft.populations.position_of(table.get("target"));
@@ -78,6 +76,19 @@ Recorder read_recorder(const Table& table, const ModelDraft& draft) {
 }
 
 }  // namespace
+
+Names keys_of_recorder(std::string_view model) {
+  Names keys;
+  const std::vector<Named<RecorderModel>> models = named(RecorderModel());
+  const bool is_known = std::ranges::count(models, model, &Named<RecorderModel>::first) > 0;
+  for (const auto& [name, each] : models) {
+    if (is_known && name != model) continue;
+    std::ranges::copy(std::visit([](const auto& own) { return keys_of(own); }, each),
+                      std::back_inserter(keys));
+  }
+  keys.insert(keys.end(), {"name", "model", "target", "neurons", "interval", "start", "stop"});
+  return keys;
+}
 
 void read_recorders(const Table& document, ModelDraft& draft) {
   NameIndex names("recorder");

@@ -70,6 +70,10 @@ void read_recorders(const Table& document, ModelDraft& draft);
 void read_stimuli(const Table& document, ModelDraft& draft);
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
 
+/// The keys that a section of that model may have. For an unknown one, those of all models.
+Names keys_of_stimulus(std::string_view model);
+Names keys_of_recorder(std::string_view model);
+
 /// These two are for a running model's edits. The first reads all of a stimulus but its model and synapses.
 void read_signal(const Table& table, const Model& model, Stimulus& stimulus);
 double read_parameter(const Field& field, const NeuronParameter& parameter, double step_ms);

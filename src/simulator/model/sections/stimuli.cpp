@@ -122,13 +122,7 @@ const StimulusModel* read_model(const Table& table) {
   for (const StimulusModel& model : stimulus_models()) models.emplace_back(model.name, &model);
   const auto field = table.find("model");
   const StimulusModel* chosen = field ? field->choice("stimulus model", models) : nullptr;
-  Names keys = {"name",  "model", "target", "neurons", "weight",       "delay",
-                "start", "stop",  "stream", "draws",   "receptor_type"};
-  for (const StimulusModel& model : chosen != nullptr ? std::span(chosen, 1) : stimulus_models()) {
-    for (const StimulusParameter& parameter : model.parameters) keys.push_back(parameter.name);
-    if (model.name == OuNoiseGenerator::name) keys.emplace_back("earlier");
-  }
-  table.allow_only(keys);
+  table.allow_only(keys_of_stimulus(chosen != nullptr ? chosen->name : ""));
   table.get("model");
   return chosen;
 }
@@ -213,6 +207,18 @@ std::set<Stream> read_passed_streams(const Table& document) {
 }
 
 }  // namespace
+
+Names keys_of_stimulus(std::string_view model) {
+  Names keys = {"name",  "model", "target", "neurons", "weight",       "delay",
+                "start", "stop",  "stream", "draws",   "receptor_type"};
+  const bool is_known = std::ranges::count(stimulus_models(), model, &StimulusModel::name) > 0;
+  for (const StimulusModel& each : stimulus_models()) {
+    if (is_known && each.name != model) continue;
+    for (const StimulusParameter& parameter : each.parameters) keys.push_back(parameter.name);
+    if (each.name == OuNoiseGenerator::name) keys.emplace_back("earlier");
+  }
+  return keys;
+}
 
 void read_signal(const Table& table, const Model& model, Stimulus& stimulus) {
   stimulus.settings = read_parameters(table, *stimulus.model, model.step_ms);
