@@ -154,6 +154,23 @@ for function in nest.Create, nest.Simulate, nest.CreateMask, nest.random.uniform
     assert (result.returncode, result.stderr) == (0, "")
 
 
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_pickled_function_acts_on_the_kernel_that_its_worker_imports_later(method, tmp_path):
+    text = f"""
+import multiprocessing
+def resolution(draw):
+    import nest
+    return nest.resolution, draw is nest.random.uniform
+if __name__ == "__main__":
+    import nest
+    context = multiprocessing.get_context("{method}")
+    with context.Pool(1, nest.SetKernelStatus, [dict(resolution=1.0)]) as pool:
+        print(pool.map(resolution, [nest.random.uniform]))
+"""
+    result = run_text(text, folder=tmp_path)
+    assert (result.returncode, result.stdout) == (0, "[(1.0, True)]\n")
+
+
 def test_a_script_beside_the_package_is_not_taken_for_a_part_of_it(tmp_path):
     shutil.copytree(Path(spikemux.__file__).parent, tmp_path / "spikemux")
     script = tmp_path / "spikemux_study.py"
