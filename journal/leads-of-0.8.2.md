@@ -47,6 +47,7 @@ Models that tested 0.8.1 and its fixes saw or read these.
 ### Scripts and models
 
 - If 0.7.x renamed a script's population and an origin is gone, a branch with `gain=1` changed the weights without a refusal, in 2 of 90 drawn chains. No script shows it.
+- If the origin's `--set` has renamed a stimulus, a branch's question may call it by the file's name. For an origin without `given.toml`, any part of a `gain` confirms the others.
 - `add_edges` broadcasts a column of shape (N, 1) against one of shape (N,), which makes N × N connections. Two tests fail on Python 3.14 with NumPy 2.5.
 - By reading, a branch never asks for a `--set` of `stream` or `draws`. A stimulus that the origin's `--set stimulus=[...]` removed comes back if the file only renames it.
 - On one machine, some seconds of disk errors in the run's folder end a script with status 3.
