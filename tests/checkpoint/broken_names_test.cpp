@@ -1,5 +1,6 @@
 // A file whose inode is broken can be neither read nor replaced, so its copy has to go somewhere else.
 #include "checkpoint/stored_runs.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -31,6 +32,24 @@ TEST_P(BrokenName, OnOneOfTwoDisksStopsNoRun) {
   EXPECT_EQ(finish(2, 2, 140).result.first_step, 120U);
   std::filesystem::remove_all(folder(0));
   EXPECT_EQ(finish(2, 2, 160).result.first_step, 140U);
+}
+
+TEST_P(BrokenName, OnASingleDiskLeavesARunThatOutlastsTheLossOfEitherFolder) {
+  const bool is_branch = GetParam() == "branch";
+  store(2, 1);
+  finish(2, 1, 120);
+  const Path top = folder() / "checkpoints";
+  const Path own = is_branch ? checkpoints(0).front() : top / "slices" / disk.list(top / "slices").back();
+  const Path twin = top / (is_branch ? "copies" : "copied-slices") / own.filename();
+  back_up();
+  for (const auto& [broken, lost] : {std::pair(own / "part1.state", twin), {twin / "copy1.state", own}}) {
+    SCOPED_TRACE(broken);
+    put_back();
+    disk.is_broken = [file = broken](const Path& path) { return path == file; };
+    for (int attempt = 0; attempt < 2; ++attempt) ASSERT_EQ(finish(2, 1, 120).result.first_step, 120U);
+    std::filesystem::remove_all(lost);
+    EXPECT_EQ(finish(2, 1, 140).result.first_step, 120U);
+  }
 }
 
 class BrokenFolder : public StoredRuns {
@@ -67,6 +86,27 @@ TEST_P(BrokenFolder, OfAllSlicesOrBasesOnOneOfTwoDisksStopsNoRun) {
 
 TEST_P(BrokenFolder, OfAllSlicesBasesOrCopiesOnASingleDiskStopsNoRun) {
   expect_to_go_on(1, {"slices", "bases", "copies", "copied-slices", "spare-bases"});
+}
+
+using DamagedFolder = StoredRuns;
+INSTANTIATE_TEST_SUITE_P(Kinds, DamagedFolder, testing::Values("slices"), name_of_kind);
+
+// As on ext4, if a later block of a large folder is zeroed: its names are gone, and only a new one fails.
+TEST_P(DamagedFolder, OfSlicesThatTakesNoNewNameOnOneOfThreeDisksStopsNoRun) {
+  store(3, 3);
+  const Path slices = folder(2) / "checkpoints/slices";
+  const Path link = slices / disk.list(slices).back();
+  std::filesystem::remove_all(link);
+  disk.before_new_folder = [link](const Path& path) {
+    if (path == link) throw DiskError("Structure needs cleaning");
+  };
+  SKIP_AS_OPEN_BUG(1261, run_all(3, 3, 100)[2].error, testing::HasSubstr("Structure needs cleaning"));
+}
+
+TEST_P(DamagedFolder, OfAllCheckpointsOnOneOfThreeDisksStopsNoRun) {
+  store(3, 3);
+  disk.is_broken = [top = folder(2) / "checkpoints"](const Path& path) { return path == top; };
+  SKIP_AS_OPEN_BUG(1262, run_all(3, 3, 100)[2].error, testing::HasSubstr("cannot reach"));
 }
 
 }  // namespace

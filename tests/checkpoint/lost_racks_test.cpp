@@ -486,6 +486,26 @@ TEST_P(SlicesBesideFullDisks, StopTheRunIfNoDiskTakesThePlaceOfALostSubstitute) 
   expect_to_stop_until_there_is_room(6);
 }
 
+TEST_P(SlicesBesideFullDisks, StopTheRunIfOnlyItsSubstitutesNeighbourTakesAPartHome) {
+  store(5, 5);
+  fs::remove_all(folder(1));
+  full = {1};
+  finish(5, 5, 80);  // Part 1 now lies on disks 0 and 3.
+  fs::remove_all(folder(3));
+  before_disk = [&](std::string_view, const Path& path) {
+    if (path.native().find("slices/") != std::string::npos &&
+        path.filename().native().starts_with("copy1.state.epoch"))
+      throw OverQuota("over quota");
+  };
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    for (const Outcome& outcome : run_all(5, 5, 100))
+      ASSERT_THAT(outcome.error, testing::HasSubstr("make room"));
+  }
+  before_disk = [](std::string_view, const Path&) {};
+  EXPECT_EQ(finish(5, 5, 80).result.first_step, 80U);
+  expect_to_outlast(racks(5), 5, 80);
+}
+
 TEST_P(SlicesBesideFullDisks, StayCloseOnALongerListThoughTheyHaveSubstitutes) {
   store_with_substitutes();
   full = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};

@@ -18,6 +18,8 @@ class WatchedDisk final : public Disk {
 
   std::function<void(const Path&)> before_removal = [](const Path&) {};
 
+  std::function<void(const Path&)> before_new_folder = [](const Path&) {};
+
   bool can_link = true;
 
   /// Before each opening and listing, and with `counts_reads` before each read.
@@ -47,7 +49,10 @@ class WatchedDisk final : public Disk {
     if (opened && counts_reads) return std::make_unique<WatchedFile>(std::move(opened), file, *this);
     return opened;
   }
-  void make_folder(const Path& folder) override { disk_->make_folder(reach(folder)); }
+  void make_folder(const Path& folder) override {
+    before_new_folder(folder);
+    disk_->make_folder(reach(folder));
+  }
   std::vector<std::string> list(const Path& folder) override {
     before_list();
     before_read(folder);

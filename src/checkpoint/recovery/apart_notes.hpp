@@ -1,5 +1,6 @@
-// A part that passes a tight disk needs three files, and any two of them may lie in one rack. That looks just
-// like what a changed list leaves, with which a run goes on. These notes tell the two apart.
+// A part that passes a tight disk needs three files, and any two of them may lie in one rack. So may a part's
+// usual place and a substitute. That looks just like what a changed list leaves, with which a run goes on.
+// These notes tell the two apart.
 #pragma once
 
 #include "checkpoint/recovery/part_survey.hpp"

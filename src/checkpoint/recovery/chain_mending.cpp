@@ -24,8 +24,8 @@ enum class Way { home, elsewhere };
 
 struct CopyPlan {
   std::vector<std::vector<Transfer>> transfers;  ///< By link, at least one for each of its lone parts.
-  /// By link, the parts that get a third file, and of which this site has or gets one.
-  std::vector<std::vector<Rank>> tripled;
+  /// By link, the parts that need a note, and of which this site has or gets a file.
+  std::vector<std::vector<Rank>> noted;
   /// Some disk has no room for the copies beside the replay's scratch files.
   bool waits_for_replay = false;
   std::uint64_t held_bytes = 0;  ///< The room that this site keeps from the copies.
@@ -116,6 +116,15 @@ bool place_files(const Context& context, std::span<MissingFile> files, std::span
   return has_placed;
 }
 
+/// Whether it goes into the rack of the part's other file, though one site would be apart from that. So it is
+/// with a usual holder, if the other file has gone to a substitute.
+bool lands_close(const Context& context, const MissingFile& file, std::span<const std::uint64_t> room) {
+  SiteSet sites = file.held;
+  for (const Rank to : file.to) sites.add(context.sites.of(to));
+  return !context.ring.are_apart(sites.all()) &&
+         substitutes_for(context.ring, file.held, room, 0).size() == 1;
+}
+
 /// Collective, on several sites. The parts of today's ranks go where a save would put them, and the others
 /// where there is room. The `full` sites have none, whatever their disks say.
 CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
@@ -145,8 +154,8 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   for (std::size_t nth = 0; nth < files.size(); ++nth) files[nth].bytes = bytes[sites + nth];
   const std::span<std::uint64_t> room = std::span(bytes).first(sites);
   // With another number of sites, spread_chain() pairs the files anew, and these places are only a stopover.
-  const bool has_chosen =
-      bytes.back() == sites && choose_holders_apart(context, files, {room.begin(), room.end()});
+  const bool has_same_sites = bytes.back() == sites;
+  const bool has_chosen = has_same_sites && choose_holders_apart(context, files, {room.begin(), room.end()});
   const bool needs_scratch = place_files(context, files, room) || has_chosen;
   std::uint64_t arriving = 0;
   for (const MissingFile& file : files) {
@@ -157,8 +166,9 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
       arriving += file.bytes;
       is_here = true;
     }
-    if (is_here && file.held.all().size() + file.to.size() > 2)
-      plan.tripled[file.link].push_back(file.lone.part);
+    const bool is_tripled = file.held.all().size() + file.to.size() > 2;
+    if (is_here && (is_tripled || (has_same_sites && lands_close(context, file, room))))
+      plan.noted[file.link].push_back(file.lone.part);
   }
   // A replay holds two links at a time. The third allows for uneven shares.
   const Link& most_split =
@@ -248,7 +258,7 @@ class Mending {
         refusals.attempt([&] { room_.take(plan_.held_bytes); });
         for (std::size_t nth = 0; nth < links_.size(); ++nth)
           refusals.attempt_unless_broken(
-              [&] { note_as_apart(context_, chain_.links[nth], plan_.tripled[nth]); });
+              [&] { note_as_apart(context_, chain_.links[nth], plan_.noted[nth]); });
       }
       const std::vector<Machine> found = refusals.sites(context_, checkpoint_channel);
       if (found.empty()) return;

@@ -1,5 +1,7 @@
 #include "checkpoint/saving/anchor_copy.hpp"
 
+#include <algorithm>
+
 #include "checkpoint/files/part.hpp"
 
 namespace spikemux::checkpoint {
@@ -58,16 +60,21 @@ void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank 
   const std::string copy = PartName{number, true}.name();
   std::vector<Path> intact;
   std::vector<Damage> lacking;
-  // The last two stand in for a folder that is broken. Releases up to 0.7.1 used the third.
+  // The last two stand in for a name or folder that is broken. Releases up to 0.7.1 used the third.
   for (const Path& file : {own / part, twin / copy, own / copy, twin / part}) {
     const std::optional<Damage> damage = damage_of(context.disk, file);
     damage ? lacking.push_back(*damage) : intact.push_back(file);
     if (intact.size() == 2) return;
   }
   if (intact.empty()) throw Damage(lacking.front());
+  // A stand-in goes beside the intact file only as a last resort.
+  std::stable_partition(lacking.begin() + 1, lacking.end(), [&](const Damage& each) {
+    return each.file.parent_path() != intact[0].parent_path();
+  });
   for (const Damage& each : lacking) {
-    if (!each.is_unread || !is_broken(context.disk, each.file.parent_path()))
-      return copy_file(context, intact[0], each.file);
+    const bool is_barred = each.is_unread && (is_broken(context.disk, each.file.parent_path()) ||
+                                              is_broken_name(context.disk, each.file));
+    if (!is_barred) return copy_file(context, intact[0], each.file);
   }
   lacking.front().throw_if_unread();
 }
@@ -83,6 +90,7 @@ void move_copies_apart(const Context& context, const CheckpointId& id, StateKind
     if (!copy.copy || !std::ranges::binary_search(names, part) || is_broken(disk, twin)) continue;
     // Then the mending may have counted on just this file of its folder.
     if (!damage_of(disk, twin / copy.name()) || !damage_of(disk, twin / part)) continue;
+    if (is_broken_name(disk, twin / copy.name())) continue;
     link_or_copy(context, own / copy.name(), twin / copy.name());
     discard(disk, own / copy.name());
   }
