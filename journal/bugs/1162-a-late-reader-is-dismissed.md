@@ -15,7 +15,7 @@ A delay at the sender or on the way was not allowed for at all.
 
 **Fix.** A first fix kept the age from advancing in a turn in which a link came up. That was a second special case, and left the other delays, so the design changed.
 An epoch that looks younger than the command is now only a suspicion. The launcher puts a new question, and neither drafts nor takes terms until the answer has come. The answer was written after the question,
-so an age in it that is below the command's age at the question is proof, whatever the delays. If the answer proves nothing and took over a second, the launcher asks again.
+so an age in it that is below the command's age at the question is proof, whatever the delays. If the answer proves nothing and took over a second, the launcher asks again, twice at most (bug 1253).
 Messages are unchanged. Only a start with such a suspicion costs one more round trip. A command that was overtaken by less than that round trip counts as the later one.
 
 **Tests.** In `tests/launch/agreement_test.cpp`, `NoDelayOfMessagesDismissesACommandThatIsNotOvertaken` failed before. `NoDelayOfMessagesHidesThatACommandIsOvertaken` and

@@ -129,6 +129,12 @@ TEST(Agreement, NoDelayOfMessagesDismissesACommandThatIsNotOvertaken) {
   }
 }
 
+TEST(Agreement, ALinkThatIsAlwaysSlowDoesNotKeepALeaderAsking) {
+  Latecomer leader(0, true, -10ms);
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(leader.exchange(1500ms), Dismissal::none);
+  EXPECT_TRUE(leader.has_terms());
+}
+
 TEST(Agreement, NoDelayOfMessagesHidesThatACommandIsOvertaken) {
   for (const auto& [self, has_run] : {std::pair(0, false), {0, true}, {1, true}}) {
     for (const Duration delay : delays) {

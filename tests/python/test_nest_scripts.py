@@ -171,6 +171,27 @@ if __name__ == "__main__":
     assert (result.returncode, result.stdout) == (0, "[(1.0, True)]\n")
 
 
+def test_a_worker_has_one_kernel_with_the_options_under_both_names(tmp_path):
+    text = """
+import multiprocessing
+import spikemux.nest
+def prepare():
+    spikemux.nest.resolution = 1.0
+def trial(create):
+    import nest
+    create("iaf_psc_exp")
+    nest.Simulate(2)
+    print(nest.resolution, flush=True)
+    nest.ResetKernel()
+if __name__ == "__main__":
+    with multiprocessing.get_context("spawn").Pool(1, prepare) as pool:
+        pool.map(trial, [spikemux.nest.Create])
+"""
+    result = run_text(text, "--out", "kept", folder=tmp_path)
+    assert (result.returncode, result.stdout) == (0, "1.0\n")
+    assert spikemux.Run(tmp_path / "kept/run-1").report()["last_step"] == 2
+
+
 def test_a_script_beside_the_package_is_not_taken_for_a_part_of_it(tmp_path):
     shutil.copytree(Path(spikemux.__file__).parent, tmp_path / "spikemux")
     script = tmp_path / "spikemux_study.py"

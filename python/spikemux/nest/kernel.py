@@ -223,7 +223,7 @@ _current: Kernel | None = None
 
 
 def current() -> Kernel:
-    return _current or start(Options())
+    return _current or start(Options.of_this_process())
 
 
 @contextmanager

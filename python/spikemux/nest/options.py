@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,6 +11,9 @@ from typing import Any
 
 from .crew import Crew
 from .transcript import nameless_file
+from .workers import ON_PATH
+
+VARIABLE = "SPIKEMUX_SCRIPT_OPTIONS"  # Hands them to the script's workers.
 
 FOR_SEVERAL_MACHINES = ("hosts", "host_index", "secret_file", "interface", "evict_after")
 
@@ -68,6 +72,12 @@ class Options:
         tally = self.out and f"/proc/{os.getpid()}/fd/{self._tally}"
         given = {"out": self.out, "progress": self.progress, "run_options": self.run_options, "tally": tally}
         return json.dumps([self.accepts_any_order, self.wiring, given if is_plain else None], default=str)
+
+    @classmethod
+    def of_this_process(cls) -> "Options":
+        """For its first kernel. A script's worker has the command's, by either name of the package."""
+        is_worker = ON_PATH in sys.path or sys.modules.get("nest") is sys.modules[str(__package__)]
+        return cls.of_worker(os.environ[VARIABLE]) if is_worker and VARIABLE in os.environ else cls()
 
     @classmethod
     def of_worker(cls, text: str) -> "Options":

@@ -6,9 +6,9 @@ from pathlib import Path
 from types import FunctionType
 
 from .errors import PACKAGE
-from .kernel import start
+from .kernel import current
 from .namesakes import SCRIPT_FOLDER, forget_namesakes
-from .options import Options
+from .options import VARIABLE, Options
 from .workers import ON_PATH, prepare_workers
 
 SUBMODULES = (
@@ -21,7 +21,6 @@ SUBMODULES = (
     "spatial_distributions",
     "voltage_trace",
 )
-VARIABLE = "SPIKEMUX_SCRIPT_OPTIONS"
 
 
 def provide(options: Options, script: Path) -> None:
@@ -38,7 +37,7 @@ def provide(options: Options, script: Path) -> None:
 
 def provide_in_worker() -> None:
     _take_the_name()
-    start(Options.of_worker(os.environ[VARIABLE]))
+    current()  # The worker may have used it already, under the package's own name.
 
 
 def _take_the_name() -> None:

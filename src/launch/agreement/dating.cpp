@@ -5,6 +5,8 @@ namespace {
 
 /// An answer that has taken longer, as through a pause, does not clear the command.
 constexpr Duration longest_round = 4 * tick;
+/// But on some links every answer takes that long.
+constexpr unsigned most_repeats = 2;
 
 }  // namespace
 
@@ -22,12 +24,13 @@ bool Dating::note(Machine from, const MemberState& state, TimePoint read_at, Dur
     Inquiry& inquiry = found->second;
     const bool is_answer = state.answer >= inquiry.question && state.answer <= own.question;
     if (inquiry.verdict != Verdict::open || !is_answer) return false;
-    if (epochs_age < inquiry.age || age - inquiry.age <= longest_round) {
+    if (epochs_age < inquiry.age || age - inquiry.age <= longest_round || inquiry.repeats == most_repeats) {
       inquiry.verdict = epochs_age < inquiry.age ? Verdict::younger : Verdict::not_younger;
       return false;
     }
   }
-  inquiries_.insert_or_assign(from, Inquiry{state.begun, ++own.question, age});
+  const unsigned repeats = is_known ? found->second.repeats + 1 : 0;
+  inquiries_.insert_or_assign(from, Inquiry{state.begun, ++own.question, age, repeats});
   return true;
 }
 

@@ -28,6 +28,7 @@ class Dating {
     Epoch begun;
     std::uint64_t question;
     Duration age;  ///< The command's, at the question.
+    unsigned repeats = 0;
     Verdict verdict = Verdict::open;
   };
 
