@@ -8,8 +8,10 @@
 
 **Fix.** If the number of disks has not changed, a part also gets the note when its new file is to land in the rack of the old one, though a single disk would be apart. If the moves then find no room, the run stops with status 3 and asks for it.
 
+The third files that follow failed moves brought no note either, so the loss of one of them ended in the notice too. They now get theirs once they are stored. A note before that would stop a run whose changed list finds no room. A kill just between the files and the notes leaves such a part apart, but without a note.
+
 **Not chosen:** sending the file straight to a disk that is apart. The replay waits for files that come home, and the note changes nothing where there is room.
 
 **Cost.** Slices that a changed list has left close may lose a disk before they have moved. If there is still no room to move them, the run now stops, where it gave the notice. So it does if a disk is lost and the list is put in another order at once.
 
-**Test.** `SlicesBesideFullDisks.StopTheRunIfOnlyItsSubstitutesNeighbourTakesAPartHome`. The finder's script passes, also with a third copy that is lost again.
+**Tests.** In `SlicesBesideFullDisks`: `StopTheRunIfOnlyItsSubstitutesNeighbourTakesAPartHome` and `StopTheRunIfNoDiskTakesThePlaceOfALostFileThatWasAddedLater`. The finder's script passes, also with a third copy that is lost again.

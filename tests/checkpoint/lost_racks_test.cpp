@@ -486,6 +486,17 @@ TEST_P(SlicesBesideFullDisks, StopTheRunIfNoDiskTakesThePlaceOfALostSubstitute) 
   expect_to_stop_until_there_is_room(6);
 }
 
+TEST_P(SlicesBesideFullDisks, StopTheRunIfNoDiskTakesThePlaceOfALostFileThatWasAddedLater) {
+  store(6, 6);
+  leave_one_of_two_substitutes();
+  full = {0, 2, 4};
+  finish(6, 6, 80);
+  fs::remove_all(folder(5));
+  full = {0, 2, 4, 5};
+  admitted = {"part5", "copy2"};
+  expect_to_stop_until_there_is_room(6);
+}
+
 TEST_P(SlicesBesideFullDisks, StopTheRunIfOnlyItsSubstitutesNeighbourTakesAPartHome) {
   store(5, 5);
   fs::remove_all(folder(1));

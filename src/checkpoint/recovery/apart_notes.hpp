@@ -7,7 +7,7 @@
 
 namespace spikemux::checkpoint {
 
-/// For a site's leader, before any further file of these parts gets its name. Durable on return.
+/// For a site's leader. Durable on return.
 void note_as_apart(const Context& context, const Link& link, std::span<const Rank> parts);
 
 /// Collective. Throws Fault on all processes if a part is close, though it has a note for this many sites.

@@ -179,6 +179,19 @@ std::vector<Machine> move_chain(const Context& context, const Chain& chain, std:
   return full;
 }
 
+/// Only once the files are there, since a run goes on without them after a changed list. A site that refuses
+/// a note leaves that to the part's other sites.
+void note_additions(const Context& context, const Chain& chain, const Plan& plan) {
+  for (std::size_t nth = 0; context.leads() && nth < plan.after.size(); ++nth) {
+    std::vector<Rank> grown;
+    for (Rank part = 0; part < plan.after[nth].size(); ++part) {
+      const SiteSet& sites = plan.after[nth][part];
+      if (sites != plan.before[nth][part] && sites.contains(context.site())) grown.push_back(part);
+    }
+    Refusals().attempt_unless_broken([&] { note_as_apart(context, chain.links[nth], grown); });
+  }
+}
+
 /// Collective. For the parts that no pair of opposite sites could take. It removes no file that was there.
 void add_copies(const Context& context, const Chain& chain, std::vector<PartSurvey>& links) {
   std::vector<Machine> full;  // A site that has refused the moves may still take these fewer files.
@@ -189,7 +202,7 @@ void add_copies(const Context& context, const Chain& chain, std::vector<PartSurv
     const std::vector<Machine> found = move_chain(context, chain, grown, plan);
     if (found.empty()) {
       links = std::move(grown);
-      return;
+      return note_additions(context, chain, plan);
     }
     for (std::size_t nth = 0; nth < links.size(); ++nth)
       vacate(context, chain.links[nth], plan.after[nth], plan.before[nth]);
