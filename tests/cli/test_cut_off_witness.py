@@ -9,6 +9,7 @@ import time
 import pytest
 from cluster import Cluster, kill_all, signal_all
 from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
 from lab import until
 from test_old_disks import put_back, reboot, take_snapshot
 
@@ -139,6 +140,21 @@ def test_a_pause_in_the_start_needs_no_word_if_a_second_disk_vouches(lab, disks,
     assert first_step_of(runs[0]) >= saved
     cluster.stop(runs)
     cluster.finish()
+
+
+@open_bug(1254, "no disk vouches under a list that its machine has not yet worked with")
+def test_nor_does_a_pause_in_a_start_with_a_longer_list(lab):
+    cluster = Cluster(lab, 4)
+    cluster.only(range(3)).run_until(30)
+    early = [cluster.resume(machine, "--duration", 60) for machine in range(3)]
+    early[1].when_logged("waiting for")
+    signal_all(early[1], signal.SIGSTOP)
+    time.sleep(2 * NOTICED_PAUSE)
+    signal_all(early[1], signal.SIGCONT)
+    cluster.resume(3, "--duration", 60)
+    status = early[1].end()
+    assert status == 0 or "no second disk vouches" in early[1].log
+    demand(status == 0)
 
 
 @pytest.mark.parametrize("fate", ["lost", "rebooted", "lost and rebooted"])

@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 from cluster import Cluster, kill_all
+from gates import Gates, needs_gates
 from known_bugs import demand, open_bug
-from lab import ENDLESS, MODEL
+from lab import ENDLESS, MODEL, until
 from test_forgotten_machines import branch
 from test_identity import ends
 from test_replaced_machines import expect_own_options, restore, try_backup_last
@@ -109,7 +110,7 @@ def test_so_does_a_folder_that_is_gathered_in_either_of_them(lab, gatherer):
 def gather_on_new_disk(lab, cluster, folder):
     (lab.path / "new").mkdir()
     shutil.move(lab.path / folder, lab.path / "new/gathered")
-    cluster.folders[cluster.folders.index(folder)] = "new"
+    cluster.folders = ["new" if each == folder else each for each in cluster.folders]
 
 
 @pytest.mark.parametrize("intact", ["run", "disk2"])
@@ -154,6 +155,100 @@ def test_a_new_disk_takes_the_steps_of_a_gathered_folder_but_the_options_of_the_
     for name in ("run.json", "run.json.spare"):
         assert json.loads((lab.path / "new" / name).read_text())["options"]["duration"] == "90"
     assert (lab.path / "new/machine-1.json").exists()
+
+
+def test_so_does_run_resume_if_that_folder_has_lost_its_run_json(lab):
+    cluster = restore_one_and_gather_the_other(lab)
+    (lab.path / "new/gathered/run.json").unlink()
+    cluster.run_until(90, "--resume")
+    assert lab.report()["first_step"] == 800
+    lab.check()
+
+
+def test_without_the_spare_too_it_says_that_the_folder_is_ignored(lab):
+    cluster = restore_one_and_gather_the_other(lab)
+    for name in ("run.json", "run.json.spare"):
+        (lab.path / "new/gathered" / name).unlink()
+    runs = [cluster.run(each, "--duration", 90, "--resume") for each in cluster.all]
+    assert ends(runs) == [0] * 2 and "new/gathered is ignored" in runs[1].log
+
+
+def restore_one_and_gather_a_shared_one(lab):
+    cluster = Cluster(lab, 3)
+    cluster.folders[2] = "disk1"
+    cluster.run_until(50)
+    shutil.copytree(lab.path / "run", lab.path / "backup-run")
+    cluster.resume_until(80)
+    restore(lab, "run")
+    gather_on_new_disk(lab, cluster, "disk1")
+    return cluster.renew_secret()
+
+
+@pytest.mark.parametrize("command", ["resume", "run"])
+def test_so_does_a_new_disk_that_two_machines_share(lab, command):
+    cluster = restore_one_and_gather_a_shared_one(lab)
+    cluster.resume_until(90) if command == "resume" else cluster.run_until(90, "--resume")
+    assert lab.report()["first_step"] == 800
+    lab.check()
+    assert all((lab.path / f"new/machine-{each}.json").exists() for each in (1, 2))
+
+
+@pytest.mark.parametrize("command", ["resume", "run"])
+@pytest.mark.parametrize("set_up", [restore_one_and_gather_the_other, restore_one_and_gather_a_shared_one])
+def test_a_new_disk_with_a_gathered_folder_keeps_no_refused_duration(lab, command, set_up):
+    """Only the gathered steps forbid that duration, so no machine leaves before all have the model."""
+    cluster = set_up(lab)
+    give = cluster.resume if command == "resume" else lambda *words: cluster.run(*words, "--resume")
+    runs = [give(each, "--duration", 70) for each in cluster.all]
+    assert {*ends(runs)} == {2} and any("saved" in run.log for run in runs)
+    assert not [*lab.path.glob("new/run.json*")]
+    cluster.resume_until(90)
+    assert lab.report()["first_step"] == 800
+    lab.check()
+
+
+@needs_gates
+@open_bug(1177, "a new disk waits for the model of machines that have refused the command")
+def test_a_new_disk_that_is_slow_to_get_the_model_refuses_with_the_others(lab, monkeypatch):
+    cluster = Cluster(lab, 2).run_until(50).renew_secret()
+    cluster.folders[1] = "new"
+    gates = Gates(lab, monkeypatch)
+    holder = cluster.resume(0, "--duration", 10)
+    holder.when_logged("waiting for")
+    with gates.closed("mkdir", "new/model."):
+        new = cluster.resume(1, "--duration", 10, "--timeout", 3)
+        assert holder.end() == 2 and "already saved" in holder.log
+    demand(new.end() == 2)
+
+
+def test_a_new_disk_that_joins_waiting_machines_drops_the_options_of_a_gathered_trial(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    backup = back_up(lab, cluster)
+    for duration in (55, 60):
+        backup.resume_until(duration)
+    runs = [cluster.resume(each, *ENDLESS, "--checkpoint-every", 30) for each in cluster.all]
+    runs[2].when_saved_again()
+    kill_all([runs[2]])
+    restore(lab, "disk2")
+    gather_on_new_disk(lab, cluster, "disk2")
+    cluster.resume(2).when_saved_again()
+    own, new = (json.loads((lab.path / each / "run.json").read_text()) for each in ("run", "new"))
+    assert (new["revision"], new["options"]["duration"]) == (own["revision"], own["options"]["duration"])
+    assert (lab.path / "new/machine-2.json").exists()
+
+
+@open_bug(1255, "a latecomer's trial passes for a later epoch of the run")
+def test_waiting_machines_stay_if_that_trial_is_younger_than_their_start(lab):
+    cluster = Cluster(lab, 3).run_until(50)
+    backup = back_up(lab, cluster)
+    runs = [cluster.resume(each, *ENDLESS, "--checkpoint-every", 30) for each in cluster.all]
+    runs[2].when(lambda status: status["state"] == "running" and status["last_saved_step"] > 1000, "a save")
+    kill_all([runs.pop()])
+    backup.resume_until(55)
+    restore(lab, "disk2")
+    late = cluster.resume(2)
+    until(lambda: "going on" in late.log or any(run.process.poll() for run in runs), "an outcome")
+    demand("going on" in late.log)
 
 
 def test_a_trial_and_another_run_on_a_new_disk_raise_no_question(lab):

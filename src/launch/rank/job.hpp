@@ -22,7 +22,7 @@ struct Job {
   std::function<bool()> is_disk_dispensable = [] { return false; };
   std::vector<LeftOutMachine> evicted = {};
   bool accepts_lost_steps = false;
-  Step gathered_step = 0;   ///< See take_in_subfolders(). No mark tells the recovery of it.
+  Step gathered_step = 0;   ///< See step_of_later_subfolder(). No mark tells the recovery of it.
   std::string misfit = {};  ///< Why the ranks do not fit into this machine without those.
   /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.
   std::function<void()> check_folder = [] {};

@@ -196,7 +196,7 @@ bool can_do_without(const Path& folder, const Unread& unread) try {
   return false;
 }
 
-void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk,
+void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk, Intake intake,
                  std::vector<Unread>& unread) try {
   const Path note = note_of(folder, subfolder);
   const bool is_noted = is_there(note);
@@ -204,7 +204,7 @@ void take_in_one(const Path& folder, const Subfolder& subfolder, Disk& disk,
   refuse_other_history(folder, subfolder);
   const bool was_ahead = subfolder.manifest && progress_in(subfolder.path, *subfolder.manifest) >
                                                    progress_in(folder, read_manifest(folder).value());
-  if (was_ahead) take_options(folder, subfolder, disk);
+  if (was_ahead && !intake.keeps_options) take_options(folder, subfolder, disk);
   if (subfolder.manifest)
     take_log(folder, subfolder.path, is_noted, disk);  // before the steps that rest on it
   TakenIn taken;
@@ -275,17 +275,41 @@ std::vector<Path> folders_of_runs_in(const Path& folder) {
   return those_with_a_manifest(found);
 }
 
-Step take_in_subfolders(const Path& folder, Disk& disk, bool accepts_lost_steps) {
-  const std::vector<Subfolder> subfolders = subfolders_of(folder);
+bool may_have_gathered(const Path& folder, std::uint64_t run) {
+  std::vector<Subfolder> found;
+  add_subfolders(folder, run, folder, found);
+  return !found.empty();
+}
+
+void take_in_subfolders(const Path& folder, Disk& disk, Intake intake) {
   std::vector<Unread> unread;
-  for (const Subfolder& each : subfolders) take_in_one(folder, each, disk, unread);
+  for (const Subfolder& each : subfolders_of(folder)) take_in_one(folder, each, disk, intake, unread);
   for (const Unread& each : unread) {
-    if (!accepts_lost_steps && !can_do_without(folder, each))
+    if (!intake.accepts_lost_steps && !can_do_without(folder, each))
       throw DiskError(cannot_take_in(folder, each.subfolder, each.errors));
     say(each.errors + "; going on without that");
   }
-  const std::optional<Path> later = later_subfolder(folder, subfolders);
+}
+
+bool has_new_subfolder(const Path& folder) {
+  return std::ranges::any_of(subfolders_of(folder), [&](const Subfolder& each) {
+    return each.manifest && !is_there(note_of(folder, each));
+  });
+}
+
+Step step_of_later_subfolder(const Path& folder) {
+  const std::optional<Path> later = later_subfolder(folder, subfolders_of(folder));
   return later ? steps_in(*later).first : 0;
+}
+
+Epoch newest_epoch_of_subfolders(const Path& folder) {
+  Epoch newest = 0;
+  for (const Subfolder& each : subfolders_of(folder)) try {
+      newest = std::max(newest, newest_epoch(*make_system_disk(), each.path));
+    } catch (const Error& error) {  // The intake tells of it.
+      if (is_disk_error(error)) throw;
+    }
+  return newest;
 }
 
 void take_in_for_reading(const Path& folder, Needed needed, const FolderLock::Patience& patience) {

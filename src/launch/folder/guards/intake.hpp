@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "launch/folder/guards/folder_lock.hpp"
-#include "spikemux/types.hpp"
+#include "spikemux/communicator.hpp"
 
 namespace spikemux::launch {
 
@@ -13,13 +13,24 @@ namespace spikemux::launch {
 std::vector<Path> copied_folders_in(const Path& folder);
 /// Those that are known to hold any run, for a folder that has yet to learn its own.
 std::vector<Path> folders_of_runs_in(const Path& folder);
+/// Whether any may hold `run`, if only by files without a run.json.
+bool may_have_gathered(const Path& folder, std::uint64_t run);
 
-/// For a command that holds the folder's lock, and is alone in it. Takes in each subfolder once, with its
-/// options if they are later and it has come as far, and leaves the subfolder as it is. If the folder was
-/// resumed without one that has come further, only a recovery can catch up; this then gives that one's last
-/// step, and else 0. Unless the loss is accepted, it throws DiskError for a file that cannot be read, and
-/// that no other makes up for.
-Step take_in_subfolders(const Path& folder, Disk& disk, bool accepts_lost_steps = false);
+struct Intake {
+  bool accepts_lost_steps = false;  ///< Or else a file that cannot be read, and is needed, is a DiskError.
+  bool keeps_options = false;       ///< As when the machines have agreed on them.
+};
+
+/// For a command that holds the folder's lock, while no rank is at work in it. Takes in each subfolder once,
+/// with its options if they are later and it has come as far, and leaves the subfolder as it is.
+void take_in_subfolders(const Path& folder, Disk& disk, Intake intake = {});
+/// Whether one that is known to hold the folder's run has never been taken in as it is now.
+bool has_new_subfolder(const Path& folder);
+/// If the folder was resumed without one that has come further, only a recovery can catch up. This gives that
+/// one's last step, and else 0.
+Step step_of_later_subfolder(const Path& folder);
+/// The newest that a mark can have which was taken in.
+Epoch newest_epoch_of_subfolders(const Path& folder);
 
 enum class Needed { state, state_and_record };
 

@@ -9,6 +9,7 @@
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/files/host_options.hpp"
 #include "launch/folder/files/room.hpp"
+#include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/start/members/machine_list.hpp"
 #include "launch/status/console.hpp"
@@ -89,7 +90,8 @@ std::vector<GatheredFolder> furthest_gathered(const Path& folder, const Manifest
   const auto disk = make_system_disk();
   std::vector<GatheredFolder> furthest;
   for (const Path& copy : own != nullptr ? copied_folders_in(folder) : folders_of_runs_in(folder)) {
-    const std::optional<Manifest> theirs = readable_manifest(copy);
+    std::optional<Manifest> theirs = readable_manifest(copy);
+    if (!theirs) theirs = spare_manifest(copy);
     if (!theirs || (own != nullptr && common_part(theirs->options) == common_part(own->options))) continue;
     const StoredSteps steps = unless_denied([&] { return stored_steps(*disk, copy); });
     if (own != nullptr && steps.epoch == epoch) continue;

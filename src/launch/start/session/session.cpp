@@ -33,6 +33,13 @@ bool holds_unbegun_run(const Path& folder) {
   return readable_manifest(folder).value_or(Manifest{.run = 1}).run == 0;
 }
 
+/// A removal that waits for the file server cannot be called back, so none is sent without need.
+void remove_manifests(const Path& folder, Disk& disk) {
+  for (const Path& file : {manifest_file(folder), spare_manifest_file(folder)}) {
+    if (is_name_taken(file)) disk.remove(file);
+  }
+}
+
 }  // namespace
 
 Session::Session(Request request, Group group, bool reference)
@@ -132,7 +139,8 @@ void Session::enter(FolderLock& lock) {
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
-    take_in_gathered();
+    take_in_subfolders(folder, *disk_, {.accepts_lost_steps = request_.accepts_lost_steps});
+    note_gathered_step();
   }
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
@@ -140,8 +148,8 @@ void Session::enter(FolderLock& lock) {
   remember_command(wanted_->options);  // in case the others do not come
 }
 
-void Session::take_in_gathered() {
-  job_.gathered_step = take_in_subfolders(job_.folder, *disk_, request_.accepts_lost_steps);
+void Session::note_gathered_step() {
+  job_.gathered_step = step_of_later_subfolder(job_.folder);
   saved_here_ = std::max(saved_here_, job_.gathered_step);
 }
 
@@ -154,10 +162,7 @@ void Session::create_run() {
   ModelCopyDraft draft(job_.folder, group_.member);
   Manifest manifest = wanted_.value();
   manifest.files = draft.copy_from(request_.model_file.value(), request_.overrides);
-  // A removal that waits for the file server cannot be called back, so none is sent without need.
-  for (const Path& file : {manifest_file(job_.folder), spare_manifest_file(job_.folder)}) {
-    if (is_name_taken(file)) disk_->remove(file);
-  }
+  remove_manifests(job_.folder, *disk_);
   draft.install(*disk_);
   write_manifest(job_.folder, manifest, *disk_);
 }
@@ -212,17 +217,25 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     const auto values = [](const StoredSteps& each) {
       return std::tie(each.saved, each.recorded, each.ended);
     };
+    const bool has_same_steps = values(steps) == values(steps_taken_in_.value_or(found_steps_));
     if (!found_nothing_) {
-      if (values(steps) != values(found_steps_)) return;
+      if (!has_same_steps) return;
       earlier_.put_back(*disk_);
       if (lock_->alone()) conversion::take_back(folder);
       if (found_probes_ && lock_->alone()) remove_probes(folder, *found_probes_);
-    } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
+    } else if (std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
+      if (!lock_->alone()) return;
       status_->supersede_others();
       status_->remove();
       clear_rendezvous(folder);
       remove_unbegun_run(folder, *disk_);
       if (made_folder_) disk->remove(folder);
+    } else if (steps_taken_in_ && has_same_steps) {
+      // What it has taken in stays, but the next command must give it the options anew.
+      earlier_.put_back(*disk_);
+      if (!lock_->alone()) return;
+      remove_manifests(folder, *disk_);
+      if (found_probes_) remove_probes(folder, *found_probes_);
     }
   });
 } catch (const std::exception& error) {  // which must not hide the refusal

@@ -69,7 +69,7 @@ class Session {
   std::optional<std::string> check_request(const Manifest& held);
   void refuse_if_taken(bool alone) const;
   void enter(FolderLock& lock);
-  void take_in_gathered();
+  void note_gathered_step();
   void create_run();
   void inspect_folder();
   bool holds_a_run() const;
@@ -88,8 +88,8 @@ class Session {
   bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
-  void take_in_after_terms();
-  void take_in_for_new_run(Startup& startup, Manifest agreed);
+  void take_in_after_terms(const Manifest& agreed, bool is_first);
+  void take_in_for_new_run(Startup& startup, const RunTerms& terms);
   bool has_gone_on(const Manifest& agreed) const;
   void adopt(Manifest agreed, Step saved_elsewhere, Step logged);
   void remember_command(const Options& options);
@@ -133,6 +133,7 @@ class Session {
   std::optional<std::string> found_manifest_;
   EarlierFiles earlier_;
   StoredSteps found_steps_;
+  std::optional<StoredSteps> steps_taken_in_;   ///< In their place, after take_in_after_terms().
   std::optional<std::set<Path>> found_probes_;  ///< Once the ranks may start.
 
   std::optional<FolderLock> lock_;

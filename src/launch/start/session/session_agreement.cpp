@@ -254,9 +254,6 @@ void Session::take_terms(Startup& startup) {
     const Epoch known = has_begun ? startup.state().begun : terms.marked_epoch;
     if (!standing_.has_reached(known)) standing_.missed = std::max(standing_.missed, known);
     epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
-    job_.has_gone_on_since = [folder = job_.folder, at_terms = *epoch_at_terms_](Epoch epoch) {
-      return own_epoch(folder) > std::max(epoch, at_terms);
-    };
   }
   if (yields_to(*terms.manifest)) {
     damage_ = "an earlier release began this run";
@@ -267,7 +264,12 @@ void Session::take_terms(Startup& startup) {
   if (stored_ && !has_come_late_ && standing_.is_copy && standing_.epoch > terms.marked_epoch)
     stored_->options = terms.manifest->options;
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
-  if (stored_->run == 0) take_in_for_new_run(startup, *terms.manifest);
+  if (stored_->run == 0) take_in_for_new_run(startup, terms);
+  if (epoch_at_terms_) {
+    job_.has_gone_on_since = [folder = job_.folder, at_terms = *epoch_at_terms_](Epoch epoch) {
+      return own_epoch(folder) > std::max(epoch, at_terms);
+    };
+  }
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.logged); });
   if (terms.rests_on_one_disk && speaks() && !has_come_late_) mention_single_witness();
   startup.start_together();
@@ -359,38 +361,56 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
         other_identity(agreed, *shared).empty() &&
         find_unusable(model_folder(job_.folder), shared->files).empty()) {
       manifest.files = shared->files;
+      if (shared->run == agreed.run) take_in_after_terms(agreed, /*is_first=*/false);
       return;
     }
     conversion::keep_earlier_manifest(job_.folder, earlier_);
     earlier_.keep(manifest_file(job_.folder));
+    earlier_.keep(spare_manifest_file(job_.folder));
     draft->install(*disk_);
     write_manifest(job_.folder, manifest, *disk_);
-    // Only now can they be told from other runs.
-    if (lock_->alone()) take_in_after_terms();
+    take_in_after_terms(agreed, /*is_first=*/true);
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
   startup.hold(manifest);
 }
 
-/// A mark that comes with the files is no sign that others have gone on.
-void Session::take_in_after_terms() {
-  const bool was_at_terms = epoch_at_terms_ && own_epoch(job_.folder) <= *epoch_at_terms_;
-  take_in_gathered();
-  if (was_at_terms) epoch_at_terms_ = std::max(*epoch_at_terms_, own_epoch(job_.folder));
+/// For a folder that has just got its run.json, from this member if it `is_first`, or else from another that
+/// shares it. Only now can gathered folders be told from those of other runs.
+void Session::take_in_after_terms(const Manifest& agreed, bool is_first) {
+  // A mark that comes with the files is no sign that others have gone on.
+  if (epoch_at_terms_) epoch_at_terms_ = std::max(*epoch_at_terms_, newest_epoch_of_subfolders(job_.folder));
+  const bool may_be_in_use = !lock_->alone() && has_come_late_ && found_steps_.epoch != 0;
+  if (may_be_in_use || has_gone_on(agreed)) return;
+  if (is_first || has_new_subfolder(job_.folder)) {
+    take_in_subfolders(job_.folder, *disk_,
+                       {.accepts_lost_steps = request_.accepts_lost_steps, .keeps_options = true});
+  }
+  note_gathered_step();
+  steps_taken_in_ = stored_steps(*disk_, job_.folder);
 }
 
 /// With --resume, a new disk has set up a run of its own, to which nothing that is gathered in it belonged.
-void Session::take_in_for_new_run(Startup& startup, Manifest agreed) {
-  if (std::ranges::count(FolderState::of(startup.state()).further, agreed.run, &GatheredFolder::run) == 0)
-    return;
+void Session::take_in_for_new_run(Startup& startup, const RunTerms& terms) {
+  Manifest agreed = terms.manifest.value();
+  const bool is_named =
+      std::ranges::count(FolderState::of(startup.state()).further, agreed.run, &GatheredFolder::run) > 0;
+  // Files without a run.json can belong only to a run that has begun.
+  if (!is_named && terms.marked_epoch == 0) return;
   agreed.files = stored_->files;
   const auto take_in = [&] {
-    if (!lock_->alone() || has_gone_on(agreed)) return;
-    write_manifest(job_.folder, agreed, *disk_);
-    take_in_after_terms();
+    const bool is_first = readable_manifest(job_.folder).value_or(Manifest()).run != agreed.run;
+    if (is_first) {
+      earlier_.keep(manifest_file(job_.folder));
+      earlier_.keep(spare_manifest_file(job_.folder));
+      write_manifest(job_.folder, agreed, *disk_);
+    }
+    take_in_after_terms(agreed, is_first);
   };
-  startup.while_busy([&] { lock_->exclusively(take_in); });
+  startup.while_busy([&] {
+    if (may_have_gathered(job_.folder, agreed.run)) lock_->exclusively(take_in);
+  });
 }
 
 /// Whether others that share the folder have gone on without this member, which may have slept since the
