@@ -6,6 +6,6 @@
 
 **Cause.** The function was pickled as part of `spikemux.nest`. Only an import of `nest` starts a worker's kernel, so that came after the call.
 
-**Fix.** In a script, the functions name `nest` as their module.
+**Fix.** At first, a script's functions named `nest` as their module. That caused bugs 1280 and 1284, and was undone. The fix of [1280](1280-importing-nest-resets-a-workers-kernel.md) mends this one too.
 
 **Test.** `a_pickled_function_acts_on_the_kernel_that_its_worker_imports_later` in `tests/python/test_nest_scripts.py`.

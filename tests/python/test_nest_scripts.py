@@ -149,9 +149,13 @@ def test_a_script_may_catch_what_nest_raises_too(call, tmp_path):
 def test_the_functions_can_be_pickled(tmp_path):
     text = """import pickle, nest
 for function in nest.Create, nest.Simulate, nest.CreateMask, nest.random.uniform, nest.math.exp:
-    assert pickle.loads(pickle.dumps(function)) is function"""
+    assert pickle.loads(pickle.dumps(function)) is function
+with open("saved", "wb") as file:
+    pickle.dump(nest.Create, file)"""
     result = run_text(text, folder=tmp_path)
     assert (result.returncode, result.stderr) == (0, "")
+    notebook = "import pathlib, pickle; print(pickle.loads(pathlib.Path('saved').read_bytes()).__module__)"
+    assert python("-c", notebook, folder=tmp_path).stdout == "spikemux.nest\n"
 
 
 @pytest.mark.parametrize("method", ["spawn", "forkserver"])

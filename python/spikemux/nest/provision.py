@@ -3,7 +3,6 @@
 import os
 import sys
 from pathlib import Path
-from types import FunctionType
 
 from .errors import PACKAGE
 from .kernel import current
@@ -42,10 +41,4 @@ def provide_in_worker() -> None:
 
 def _take_the_name() -> None:
     package = sys.modules[str(__package__)]
-    modules = {"nest": package} | {f"nest.{name}": getattr(package, name) for name in SUBMODULES}
-    sys.modules |= modules
-    # A worker that unpickles a function then imports `nest` first, which gives its kernel the options.
-    for name, module in modules.items():
-        for member in vars(module).values():
-            if isinstance(member, FunctionType) and member.__module__ == module.__name__:
-                member.__module__ = name
+    sys.modules |= {"nest": package} | {f"nest.{name}": getattr(package, name) for name in SUBMODULES}
