@@ -12,7 +12,7 @@ A branch's file is an edited text, and nothing in it says which of the origin's 
 - If both share the same values, a kept name decides, unless the rival is the old section unchanged. Without a name, the pair stays in doubt.
 - A change of the name alone is sure, unless another section is as equal.
 - Of a split stimulus without a name, both parts are in doubt, whatever their times. That holds even if one was paired with a removed stimulus, unless that has the better claim ([1240](bugs/1240-a-removed-stimulus-hides-a-split.md)).
-- Twins, which differ at most in their names, are in doubt if one of them is, and they may have changed places. Equal ones keep their order, and are in doubt if a new twin stands before them ([1241](bugs/1241-an-inserted-stimulus-swaps-two-twins.md)).
+- Twins, which differ at most in their names, are in doubt if one of them is, and they may have changed places. Equal ones keep their order, and are in doubt if a new twin stands before them ([1241](bugs/1241-an-inserted-stimulus-swaps-two-twins.md)). A `stream` that is a twin's old position goes before the order ([1283](bugs/1283-a-twin-that-pins-its-stream-is-refused.md)).
 
 Any old section in doubt may have become any new one in doubt. The real merge is tried on a copy for each such pair, and `branch` asks for every value that it would change. So parts of tables count too, which the old check missed.
 An option answers only for the parts that it gives ([1242](bugs/1242-one-part-of-a-table-answers-for-another.md)), and no key is asked for or inherited that the section's model lacks ([1243](bugs/1243-a-question-that-no-value-answers.md)).
@@ -42,5 +42,5 @@ Those draws had no twins, no tables, one model, and no stimulus that ends where 
 Some edits that 0.8.1 accepted now need `--set` once. The most ordinary is to replace a stimulus that `--set` changed with another of its model.
 With 5,000 stimuli that are all edited, a first version took 66 s of CPU time where `branch` had taken 1 s. Those that `--set` changed are now settled first, so it takes 1 s again, or 10 s if one of them is in doubt.
 A replacement that keeps the name, or has no name and keeps the model and target, has the same text as an edit. It inherits, and `branch` prints each such value.
-A stimulus that gets another model and keeps no name is asked only for keys that it has.
+A stimulus that gets another model, and also another name or target, is asked only for keys that its text has ([1282](bugs/1282-another-model-drops-a-set.md)).
 A new stimulus that has exactly the old one's values passes for the old one. A later part that also gets another target passes for a new stimulus.

@@ -294,6 +294,20 @@ TEST(Inheritance, AnotherModelIsAskedOnlyForAValueThatItHas) {
   EXPECT_EQ(Origin(file_of({wave}), "stimulus.0.phase=7").refusal(file_of({"rate = 5"})), "accepted");
 }
 
+TEST(Inheritance, AnotherModelWithoutANameIsAskedForAValueThatTheFileLacks) {
+  const std::string wave = "model = 'sinusoidal_poisson_generator', rate = 5", name = ", name = 'a'";
+  for (const auto& [before, now, key] : {std::tuple("rate = 5", wave, "stimulus.0.neurons"),
+                                         std::tuple("rate = 5", wave + name, "stimulus.a.neurons"),
+                                         std::tuple("rate = 5, name = 'a'", wave, "stimulus.0.neurons")}) {
+    const Origin origin(file_of({before}), "stimulus.0.neurons=2");
+    EXPECT_THAT(origin.refusal(file_of({now})), testing::EndsWith(fmt::format("with --set {}=VALUE", key)));
+    EXPECT_EQ(origin.refusal(file_of({now}), {fmt::format("{}=2", key)}), "accepted");
+    EXPECT_EQ(origin.refusal(file_of({before, wave})), "accepted");
+  }
+  const Origin named(file_of({"rate = 5" + name}), "stimulus.0.neurons=2");
+  EXPECT_TRUE(named.branch(file_of({wave + name}))["stimulus"][0]["neurons"] == 2);
+}
+
 TEST(Inheritance, AStimulusThatEndsWhereAnotherBeginsKeepsItsOverride) {
   for (const std::string name : {"", "name = 'a', "}) {
     const Origin origin(file_of({name + "rate = 5"}), "stimulus.0.delay=7");
@@ -317,6 +331,24 @@ TEST(Inheritance, TwinsKeepTheirOrderWithTheirOverridesAndNoise) {
   for (int at = 1; at <= 3; ++at) {
     EXPECT_EQ(branch["stimulus"][at]["rate"].value_or(0), at == 2 ? 7 : 5);
     EXPECT_EQ(branch["stimulus"][at]["stream"].value_or(at), at - 1);
+  }
+}
+
+TEST(Inheritance, ATwinThatGivesItsOldPositionAsItsStreamMayMoveAnywhere) {
+  const std::vector<std::string> before = {"rate = 5", "rate = 1", "rate = 5", "rate = 5"};
+  const Origin origin(file_of(before), "stimulus.1.rate=7");
+  for (const int moved : {0, 2, 3}) {
+    for (int to = 0; to < 4; ++to) {
+      std::vector<int> streams = {0, 1, 2, 3};
+      std::erase(streams, moved);
+      streams.insert(streams.begin() + to, moved);
+      std::vector<std::string> now;
+      for (const int old : streams)
+        now.push_back(before[old] + (old == moved ? fmt::format(", stream = {}", old) : ""));
+      const toml::table branch = origin.branch(file_of(now));
+      for (int at = 0; at < 4; ++at)
+        EXPECT_EQ(branch["stimulus"][at]["stream"].value_or(at), streams[at]) << moved << " to " << to;
+    }
   }
 }
 

@@ -250,7 +250,11 @@ class SectionMerge {
                          const toml::table& section) {
     const toml::table& given = *given_[old];
     Counterparts& own = counterparts_[at];
-    const bool may_have_all_keys = own.given == old || are_equal(given.get("model"), section.get("model"));
+    const auto agree_in = [&](std::string_view key) { return are_equal(given.get(key), section.get(key)); };
+    // Without two names, nothing tells a change of the model from a replacement.
+    const bool may_be_remodelled =
+        agree_in("target") && !(given.contains("name") && section.contains("name"));
+    const bool may_have_all_keys = own.given == old || agree_in("model") || may_be_remodelled;
     const auto note = [&](const std::string& key, const toml::node* files, const toml::node* inherited) {
       if (files == nullptr && !may_have_all_keys) return;
       own.doubts[key].parts.add(files, inherited);

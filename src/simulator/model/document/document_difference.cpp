@@ -167,10 +167,25 @@ std::vector<SectionPair> pair_similar(const std::vector<toml::table*>& before,
 std::vector<SectionPair> pair_heirs(const std::vector<toml::table*>& before,
                                     const std::vector<toml::table*>& now) {
   std::vector<SectionPair> pairs = pair_similar(before, now);
+  // A twin whose `stream` is the old position of one of them has said which it is.
+  std::vector<std::size_t*> holders(before.size());
+  for (auto& [old, heir] : pairs) {
+    if (old && heir) holders[*old] = &*old;
+  }
+  std::vector<bool> is_pinned(now.size());
+  for (auto& [old, heir] : pairs) {
+    if (!old || !heir || before[*old]->contains("stream")) continue;
+    const std::size_t stream = (*now[*heir])["stream"].value_or(before.size());
+    if (stream >= before.size() || holders[stream] == nullptr || !are_equal(before[stream], before[*old]))
+      continue;
+    is_pinned[*heir] = true;
+    std::swap(holders[stream], holders[*old]);
+    std::swap(*holders[*old], *old);
+  }
   // They come in the order of `now`. Twins have one description, which spares comparing all with all.
   std::map<std::string, std::vector<std::size_t*>> alike;
   for (auto& [old, heir] : pairs) {
-    if (!old || !heir) continue;
+    if (!old || !heir || is_pinned[*heir]) continue;
     std::vector<std::size_t*>& earlier = alike[describe_value(before[*old])];
     for (std::size_t* twin : earlier) {
       if (*twin > *old && are_equal(before[*twin], before[*old])) std::swap(*twin, *old);

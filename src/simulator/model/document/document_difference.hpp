@@ -28,7 +28,7 @@ std::vector<SectionPair> pair_sections(std::string_view kind, const std::vector<
 /// As pair_sections() pairs stimuli, so that a section which has only got a new name is still the same.
 std::vector<SectionPair> pair_similar(const std::vector<toml::table*>& before,
                                       const std::vector<toml::table*>& now);
-/// Like pair_similar(), but equal sections keep their order, which is all that tells them apart.
+/// Like pair_similar(), but equal sections keep their order, unless a `stream` gives one's old position.
 std::vector<SectionPair> pair_heirs(const std::vector<toml::table*>& before,
                                     const std::vector<toml::table*>& now);
 /// Like pair_sections(), for a document before and after --set, which moves no section unless it replaces
