@@ -343,6 +343,7 @@ TEST(Inheritance, ATwinThatGivesItsOldPositionAsItsStreamMayMoveAnywhere) {
       std::erase(streams, moved);
       streams.insert(streams.begin() + to, moved);
       std::vector<std::string> now;
+      now.reserve(streams.size());
       for (const int old : streams)
         now.push_back(before[old] + (old == moved ? fmt::format(", stream = {}", old) : ""));
       const toml::table branch = origin.branch(file_of(now));
