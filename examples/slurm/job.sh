@@ -70,12 +70,31 @@ note_progress() {
   if [[ $first_step ]] && (($(saved_step) > first_step)); then has_saved=yes fruitless=0; fi
 }
 
-# The number of an array's last element names the whole array, and SLURM_ARRAY_* may be the submitter's.
-own_row_of_queue() (
+# Takes a format whose first field is the job's number. That of an array's last element names the whole array, and
+# SLURM_ARRAY_* may be the submitter's.
+ask_queue() (
   unset "${!SQUEUE_@}" # the user's default filters
-  for pause in 1 2 4 8 0; do
-    squeue --noheader --all --array --states=all --jobs="$SLURM_JOB_ID" --format='%A %i %T %r' |
-      grep "^$SLURM_JOB_ID " && exit
+  squeue --noheader --all --array --states=all --jobs="$SLURM_JOB_ID" "$1" | grep "^$SLURM_JOB_ID "
+)
+
+# A requeued job keeps its number, and a script on a node that was frozen or cut off can outlive the requeue.
+# Before the first requeue, SLURM_RESTART_COUNT may be the submitter's, so only a higher count proves anything.
+has_successor() {
+  local restarts
+  read -r _ restarts < <(ask_queue --Format=JobID,RestartCnt)
+  [[ $restarts =~ ^[0-9]+$ ]] && ((restarts > ${SLURM_RESTART_COUNT:-0}))
+}
+
+# Prints nothing if squeue does not answer, or if the job is no longer this script's.
+own_row_of_queue() (
+  pauses=(1 2 4 8)
+  # Slurm usually keeps a silent node in the job for five minutes, and the job would end with this script.
+  if [[ -z $terminated ]]; then for _ in {1..20}; do pauses+=(15); done; fi
+  for pause in "${pauses[@]}" 0; do
+    if row=$(ask_queue --format='%A %i %T %r'); then
+      if has_successor; then echo "job.sh: job $SLURM_JOB_ID has been requeued already" >&2; else echo "$row"; fi
+      exit
+    fi
     sleep "$pause"
   done
   echo "job.sh: not going on, since squeue does not tell whether job $SLURM_JOB_ID was cancelled" >&2

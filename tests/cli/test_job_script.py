@@ -25,7 +25,8 @@ COMMANDS = {
     'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; '
     'if [ "$LOST_AT_THE_END" ]; then "$@" --duration 1000; exec sleep 600; fi; exec "$@"',
     "squeue": 'case "$*" in *%N) exec sed "s/^/7 /" nodes;; *%e) exec sed "s/^/7 /" end;; '
-    '*"%i %T %N %B") exec head -1 answers;; esac; '
+    '*"%i %T %N %B") exec head -1 answers;; '
+    "*=JobID,RestartCnt) exec cat restarts 2>/dev/null;; esac; "
     '[ "$*" = "--noheader --all --array --states=all --jobs=7 --format=%A %i %T %r" ] && '
     '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
     "scontrol": 'if [ "$1" = show ]; then echo "$3" | tr , "\\n"; else echo "$@" >> requeued; fi',
@@ -116,6 +117,46 @@ def test_a_warned_job_is_requeued_whatever_else_slurm_is_doing_with_it(lab: Lab,
     job.set_state(f"{state} None")
     job.signal_step(signal.SIGUSR1)
     assert job.end() == 3 and job.requeues() == ["requeue 7"]
+
+
+@pytest.mark.parametrize(
+    "own, restarts, is_own",
+    [("", 1, False), ("9", 10, False), ("", 0, True), ("2", 2, True), ("3", 0, True)],
+    ids=["requeued", "requeued again", "first", "successor", "submitted by a requeued job"],
+)
+def test_a_script_that_has_outlived_a_requeue_leaves_the_job_alone(
+    lab: Lab, own: str, restarts: int, is_own: bool
+) -> None:
+    job = Job(lab, SLURM_RESTART_COUNT=own)
+    (lab.path / "restarts").write_text(f"{78:<20}{99:<20}\n{7:<20}{restarts:<20}\n")
+    fail_steps(lab, "", facts("0 asked-to-stop"))
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 128 + signal.SIGKILL
+    assert (len(job.steps()), job.requeues()) == ((2, ["requeue 7"]) if is_own else (1, []))
+
+
+@pytest.mark.parametrize(
+    "silent_s, state, goes_on",
+    [(300, "RUNNING", True), (300, "CANCELLED", False), (1000, "RUNNING", False)],
+    ids=["cut", "cancelled meanwhile", "for good"],
+)
+def test_the_script_waits_for_squeue_as_long_as_slurm_waits_for_a_node(
+    lab: Lab, silent_s: int, state: str, goes_on: bool
+) -> None:
+    job = Job(lab)
+    job.set_state(f"{state} None")
+    (lab.path / "queue").write_text("")
+    # Only the script's pauses count as time.
+    (lab.path / "slept").write_text("0")
+    (lab.path / "sleep").write_text(
+        "#!/bin/sh\nsum=$(($(cat slept) + $1)); echo $sum > slept\n"
+        f"[ $sum -lt {silent_s} ] || echo 7 7 > queue\n"
+    )
+    (lab.path / "sleep").chmod(0o755)
+    fail_steps(lab, "", facts("0 asked-to-stop"))
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 128 + signal.SIGKILL
+    assert (len(job.steps()), job.requeues()) == ((2, ["requeue 7"]) if goes_on else (1, []))
 
 
 def when_watched_by(lab: Lab, nodes: str) -> None:
