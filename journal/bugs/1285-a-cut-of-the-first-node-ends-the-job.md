@@ -13,3 +13,5 @@ A script that has got SIGTERM keeps the short wait. The script still does nothin
 An endless wait would hold them until the time limit. So where `SlurmdTimeout` is above ten minutes, a cut that lasts between the two still ends the job.
 
 **Test.** `the_script_waits_for_squeue_as_long_as_slurm_waits_for_a_node` in `tests/cli/test_job_script.py`.
+
+**Tried on Slurm 22.05.** With those short timeouts, the run went on in the same job after a cut of 160 s.
