@@ -388,9 +388,13 @@ class SlicesBesideFullDisks : public SavedSteps {
     finish(6, 6, 80);
   }
 
-  void expect_to_stop_until_there_is_room(Rank processes) {
+  void expect_to_stop_until_there_is_room(Rank processes,
+                                          const std::string& reason = "lack the room for the copies") {
     for (int attempt = 0; attempt < 2; ++attempt) {
-      for (const Outcome& outcome : run_all(processes, 6, 100)) ASSERT_EQ(outcome.status, 3) << outcome.error;
+      for (const Outcome& outcome : run_all(processes, 6, 100)) {
+        ASSERT_EQ(outcome.status, 3) << outcome.error;
+        EXPECT_THAT(outcome.error, testing::ContainsRegex(reason));
+      }
     }
     full = {};
     EXPECT_EQ(finish(processes, 6, 80).result.first_step, 80U);
@@ -474,7 +478,8 @@ TEST_P(SlicesBesideFullDisks, StopTheRunIfNoDiskTakesTheSubstituteThatAKillHasLe
     ASSERT_GT(all, 0);
     ASSERT_EQ(mend_first_disk(processes, all), all);
     full = {0, 1, 2, 4, 5};
-    expect_to_stop_until_there_is_room(processes);
+    // Now and then, the kill leaves a state in which a refused copy stops the run first.
+    expect_to_stop_until_there_is_room(processes, "lack the room for the copies|over quota");
   }
 }
 
@@ -515,6 +520,17 @@ TEST_P(SlicesBesideFullDisks, StopTheRunIfOnlyItsSubstitutesNeighbourTakesAPartH
   before_disk = [](std::string_view, const Path&) {};
   EXPECT_EQ(finish(5, 5, 80).result.first_step, 80U);
   expect_to_outlast(racks(5), 5, 80);
+}
+
+// Without a note, they look as if the list had been put in another order.
+TEST_P(SlicesBesideFullDisks, StayCloseWithoutANoteOnlyUntilARecoveryHasRoom) {
+  store(6, 6);
+  leave_one_of_two_substitutes();
+  full = {0, 2, 4, 5};
+  EXPECT_THAT(finish(6, 6, 80).notices, testing::HasSubstr("lack the room to move"));
+  full = {};
+  EXPECT_EQ(finish(6, 6, 80).result.first_step, 80U);
+  expect_to_outlast(racks(6), 6, 80);
 }
 
 TEST_P(SlicesBesideFullDisks, StayCloseOnALongerListThoughTheyHaveSubstitutes) {
