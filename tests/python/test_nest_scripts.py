@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from known_bugs import demand, open_bug
 from spikemux.program import program_path
 
 SCRIPTS = sorted((Path(__file__).parents[1] / "data" / "pynest").glob("*.py"))
@@ -194,6 +195,41 @@ if __name__ == "__main__":
     result = run_text(text, "--out", "kept", folder=tmp_path)
     assert (result.returncode, result.stdout) == (0, "1.0\n")
     assert spikemux.Run(tmp_path / "kept/run-1").report()["last_step"] == 2
+
+
+def test_a_kernel_that_a_fork_server_has_preloaded_has_the_options(tmp_path):
+    (tmp_path / "early.py").write_text("import spikemux.nest\nspikemux.nest.resolution = 1.0")
+    text = """
+import multiprocessing
+def trial():
+    import nest
+    nest.Create("iaf_psc_exp")
+    nest.Simulate(2)
+    nest.ResetKernel()
+if __name__ == "__main__":
+    multiprocessing.set_forkserver_preload(["early"])
+    with multiprocessing.get_context("forkserver").Pool(1) as pool:
+        pool.apply(trial)
+"""
+    assert run_text(text, "--out", "kept", folder=tmp_path).returncode == 0
+    assert spikemux.Run(tmp_path / "kept/run-1").report()["last_step"] == 2
+
+
+@open_bug(1291, "a worker that unpickles a function first takes the script's modules for Python's")
+def test_a_pickled_function_reaches_a_worker_beside_a_namesake_of_pythons_modules(tmp_path):
+    (tmp_path / "numbers.py").write_text("SIZES = [1, 2]")
+    text = """
+import multiprocessing
+if __name__ == "__main__":
+    import nest
+    worker = multiprocessing.get_context("spawn").Process(target=nest.Create, args=["iaf_psc_exp"])
+    worker.start()
+    worker.join()
+    print(worker.exitcode)
+"""
+    result = run_text(text, folder=tmp_path)
+    assert result.stdout == "0\n" or "'numbers'" in result.stderr
+    demand(result.stdout == "0\n")
 
 
 def test_a_script_beside_the_package_is_not_taken_for_a_part_of_it(tmp_path):

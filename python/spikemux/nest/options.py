@@ -3,7 +3,6 @@
 import fcntl
 import json
 import os
-import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,7 +10,7 @@ from typing import Any
 
 from .crew import Crew
 from .transcript import nameless_file
-from .workers import ON_PATH
+from .workers import is_nest_ours
 
 VARIABLE = "SPIKEMUX_SCRIPT_OPTIONS"  # Hands them to the script's workers.
 
@@ -76,8 +75,7 @@ class Options:
     @classmethod
     def of_this_process(cls) -> "Options":
         """For its first kernel. A script's worker has the command's, by either name of the package."""
-        is_worker = ON_PATH in sys.path or sys.modules.get("nest") is sys.modules[str(__package__)]
-        return cls.of_worker(os.environ[VARIABLE]) if is_worker and VARIABLE in os.environ else cls()
+        return cls.of_worker(os.environ[VARIABLE]) if VARIABLE in os.environ and is_nest_ours() else cls()
 
     @classmethod
     def of_worker(cls, text: str) -> "Options":

@@ -6,6 +6,7 @@ Each of them runs this file first, by its path and outside the package, so it ma
 import sys
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, PathFinder
+from importlib.util import find_spec
 from multiprocessing import util
 from pathlib import Path
 from typing import Any
@@ -17,6 +18,12 @@ PRELUDE = f"__import__('runpy').run_path({__file__!a}, run_name='__worker__'); "
 class _Finder:
     def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
         return PathFinder.find_spec(name, [ON_PATH]) if name == "nest" else None
+
+
+def is_nest_ours() -> bool:
+    """Whether `import nest` gives this package, as it does only in a script and its workers."""
+    spec = find_spec("nest")
+    return bool(spec and spec.origin and Path(spec.origin).is_relative_to(Path(__file__).parent))
 
 
 def prepare_workers() -> None:
