@@ -221,7 +221,7 @@ def test_a_new_disk_that_is_slow_to_get_the_model_refuses_with_the_others(lab, m
     demand(new.end() == 2)
 
 
-def test_a_new_disk_that_joins_waiting_machines_drops_the_options_of_a_gathered_trial(lab):
+def gather_a_trial_while_the_others_wait(lab):
     cluster = Cluster(lab, 3).run_until(50)
     backup = back_up(lab, cluster)
     for duration in (55, 60):
@@ -231,10 +231,52 @@ def test_a_new_disk_that_joins_waiting_machines_drops_the_options_of_a_gathered_
     kill_all([runs[2]])
     restore(lab, "disk2")
     gather_on_new_disk(lab, cluster, "disk2")
+    return cluster, runs[:2]
+
+
+def test_a_new_disk_that_joins_waiting_machines_drops_the_options_of_a_gathered_trial(lab):
+    cluster, _ = gather_a_trial_while_the_others_wait(lab)
     cluster.resume(2).when_saved_again()
     own, new = (json.loads((lab.path / each / "run.json").read_text()) for each in ("run", "new"))
     assert (new["revision"], new["options"]["duration"]) == (own["revision"], own["options"]["duration"])
     assert (lab.path / "new/machine-2.json").exists()
+
+
+@needs_gates
+@open_bug(1293, "the second start takes a gathered trial's options for their higher revision")
+def test_it_drops_them_too_if_it_is_killed_after_the_intake_and_resumed(lab, monkeypatch):
+    cluster, waiting = gather_a_trial_while_the_others_wait(lab)
+    with Gates(lab, monkeypatch).closed("sync", "new/*machine-2.json") as wait_until_held:
+        first = cluster.resume(2)
+        wait_until_held()
+        assert "took in" in first.log
+        kill_all([first])
+    late = cluster.resume(2)
+    until(lambda: "going on" in late.log or any(run.process.poll() for run in (late, *waiting)), "an outcome")
+    own, new = (json.loads((lab.path / each / "run.json").read_text()) for each in ("run", "new"))
+    demand(new["options"]["duration"] == own["options"]["duration"] and "going on" in late.log)
+
+
+@needs_gates
+@open_bug(1294, "a machine that is resumed within a start notes that its folder has missed an epoch")
+def test_a_shared_new_disk_keeps_its_gathered_steps_if_a_machine_is_killed_in_the_start(lab, monkeypatch):
+    cluster = restore_one_and_gather_a_shared_one(lab)
+    with Gates(lab, monkeypatch).closed("sync", "new/model.") as wait_until_held:
+        runs = [cluster.resume(each, "--duration", 90) for each in cluster.all]
+        wait_until_held()
+        for run in runs[1:]:
+            run.when_logged("getting the model")
+        kill_all([runs[1]])
+    runs[2].when_logged("took in")
+    runs[1] = cluster.resume(1, "--duration", 90)
+
+    def is_refused():
+        return any("has gone on without the folders" in run.log for run in runs)
+
+    until(lambda: is_refused() or all(run.process.poll() is not None for run in runs), "an outcome")
+    demand(not is_refused())
+    assert ends(runs) == [0] * 3 and lab.report()["first_step"] == 800
+    lab.check()
 
 
 @open_bug(1255, "a latecomer's trial passes for a later epoch of the run")
