@@ -1,8 +1,8 @@
 # Bug 1294: a machine that is killed and resumed within a start bars a gathered folder
 
-**Found** in the tests of 0.8.2 by a model that had not written the code. **Open.**
+**Found** in the tests of 0.8.2 by a model that had not written the code. 0.8.1 has it too. **Open.**
 
-**How it shows.** One machine has an older backup. Two others share a new disk, in which their own, later folder is gathered. One of the two is killed while it stores the model, and is resumed while the others wait.
+**How it shows.** One machine has an older backup. Two others share a new disk, in which their own, later folder is gathered. One of the two is killed while it stores the model, and is resumed while the others wait. A disk error that ends it there does the same.
 All exit with status 3, and say that the run has gone on without the folders that are here. Each later `resume` refuses with the same words.
 With `--accept-lost-steps`, the run goes on from the gathered folder's last step, so none is lost.
 
