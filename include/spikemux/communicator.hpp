@@ -65,6 +65,7 @@ struct Liveness {
   std::optional<Rank> unreachable = {};
   /// While a link is cut: `waiting_for` without the ends of others' links, and with this rank. Ascending.
   std::vector<Rank> own_view = {};
+  Duration unserved{};  ///< For so long, the task that answers the peers has not run.
 };
 
 class StandIns;

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cluster import Cluster, signal_all
@@ -28,8 +29,8 @@ LAYOUT = (*ENDLESS, "--workers", 1, "--checkpoint-every", 30)
 
 
 @contextlib.contextmanager
-def without_a_core(lab, command, rank):
-    """`command` was started WITH_LOOPS, and `rank` is a pid."""
+def without_a_core(lab, command, rank, spared=()):
+    """`command` was started WITH_LOOPS, and `rank` is a pid. The `spared` threads keep their cores."""
 
     def session_of(pid):
         with contextlib.suppress(OSError):
@@ -40,7 +41,7 @@ def without_a_core(lab, command, rank):
         if session_of(pid) == command.pid and pid not in (command.pid, *command.children()):
             with contextlib.suppress(OSError):
                 os.sched_setaffinity(pid, core)
-    for thread in map(int, os.listdir(f"/proc/{rank}/task")):
+    for thread in set(map(int, os.listdir(f"/proc/{rank}/task"))) - set(spared):
         with contextlib.suppress(OSError):
             os.sched_setaffinity(thread, core)
             os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
@@ -85,6 +86,28 @@ def test_a_stop_waits_for_a_rank_that_gets_no_core(lab, start):
         time.sleep(12)
     assert [run.end() for run in runs] == [3] * len(runs)
     assert lab.status()["state"] == "stopped"
+
+
+def threads_in_poll(rank):
+    """The one that gives the signs of life waits for signals there."""
+    found = []
+    for thread in Path(f"/proc/{rank}/task").iterdir():
+        with contextlib.suppress(OSError):
+            wait = (thread / "wchan").read_text()
+            found += [int(thread.name)] * ("poll" in wait and "ep" not in wait)
+    return found
+
+
+def test_so_it_does_if_only_the_signs_of_life_have_a_core(lab):
+    runs, rank = on_one_machine(lab)
+    runs[0].when_saved_again()
+    spared = set()
+    if not happens_within(5, lambda: spared.update(threads_in_poll(rank)) or spared):
+        pytest.skip("the kernel does not tell where threads wait")
+    with without_a_core(lab, runs[0], rank, spared):
+        runs[0].process.send_signal(signal.SIGTERM)
+        time.sleep(12)
+    assert runs[0].end() == 3 and lab.status()["state"] == "stopped"
 
 
 @needs_gates

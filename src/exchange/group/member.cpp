@@ -289,6 +289,7 @@ Liveness Member::liveness() const {
   if (verdict_spreader_.verdict() && verdict_spreader_.verdict()->cause != Verdict::Cause::finished)
     liveness.failed = true;
   liveness.has_held_up = watch_.has_held_up();
+  if (!liveness.failed) liveness.unserved = pump_.unserved();
   liveness.datagrams_blocked = watch_.are_datagrams_blocked();
   if (const auto& stall = watch_.stall()) {
     const Wait& wait = waits_[index_of(stall->channel)];

@@ -40,6 +40,8 @@ class Pump {
   Lock lock() const { return Lock(mutex_); }
 
   void poll();
+  /// The time since the service task's last tick, or 0 if there is no such task.
+  Duration unserved() const { return stopping_ || !task_ ? Duration() : scheduler_.now() - last_tick_; }
   /// Releases the lock until something may have happened for `channel`'s task, or at most a short while.
   void sleep(Channel channel, Lock& lock);
   void notify(Channel channel);

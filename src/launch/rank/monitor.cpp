@@ -17,6 +17,8 @@ constexpr Duration refresh_period = 100ms;
 /// Nothing is lost by stopping during the build, so only a short one is seen through.
 constexpr Duration patience_while_building = 2s;
 constexpr Duration patience_with_disk = 5s;
+/// Its peers name the rank as silent by then.
+constexpr Duration longest_lack_of_service = 1s;
 /// A rank is named about a second after its last sign. One that is named only for a moment costs no save.
 constexpr Duration missing_for_good = patience_with_missing_ranks - 2s;
 
@@ -202,8 +204,11 @@ Liveness Monitor::refresh_status() {
   if (user_wants_stop()) state_request_to_stop();
   if (!status.waiting_for.empty())
     state_wait(liveness.own_view.empty() ? status.waiting_for : liveness.own_view);
-  speaks_for_folder() ? status_.refresh() : status_.refresh_sparingly();
-  notes_.last_sign = Clock::now();
+  // A rank is known to be starved only once its signs cease, and this thread may be the only one with a core.
+  if (liveness.unserved < longest_lack_of_service) {
+    speaks_for_folder() ? status_.refresh() : status_.refresh_sparingly();
+    notes_.last_sign = Clock::now();
+  }
   notes_.done_step = status.done_step;
   if (status.last_saved_step > 0) notes_.saved_step = status.last_saved_step;  // or a predecessor knew more
   notes_.has_held_up = liveness.has_held_up;
