@@ -11,7 +11,7 @@
 | The same with `--out` | 1.69, 1.58, 1.59 | 2.88, 2.84, 2.90 |
 
 By the medians, the suite takes 2% longer, and its worst model is `many_areas`, with 5%. The learning run, its recovery and the loop take 7 to 9% longer, and a kept script's loop 1.8 times as long.
-The learning run had the same record and weights in all six. The checksum of a kept script's changes came after these runs.
+The learning run had the same record and weights in all six. The checksum of a kept script's changes came after these runs, and so did the fixes of bug 1103 and of most bugs from 1132 on.
 
 ## Not timed
 

@@ -40,6 +40,7 @@ Models that tested 0.8.1 and its fixes saw or read these.
 - A part to which a save has given three files, as after an eviction, has no note of bug 1103. If it loses one and no disk has room, the run goes on after the notice.
 - If every machine has only a gathered folder, `run --resume` begins a new run without a word. With a damaged `run.json` in gathered folders, a trial that ran last can set the options.
 - A machine that loses 30 to 60% of its packets can keep a run at a crawl, and was not evicted within 50 s.
+- With five times as many runnable threads as cores, a script on five machines with `--evict-after 3` loses a healthy machine in about one run of twenty, before and after bug 1160's fix. That failed `the_past_is_repeated_with_the_spikes_that_a_longer_tau_plus_needs` once. With 1.5 threads a core, none of 577 runs did.
 - Four patches in `tests/simulation/planted` no longer apply: `copies-next-door`, `link-not-mended`, `mended-link-not-synced` and `restarted-launcher-votes`.
 - Bug 1058 may remain if the second machine's origin has another path, or meets a read error. A new secret in the first start after an upgrade from 0.8.1 is not remembered.
 - After a clock is set back, a rank without a core may count as paused. Under `mpirun`, arrays in a model file once took 205 MB a rank, where 169 were planned.
