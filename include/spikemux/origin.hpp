@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
@@ -35,12 +36,20 @@ inline Digest stored_digest(Digest model, const std::optional<Origin>& origin) {
   return origin->changes == 0 ? digest : mix(digest + mix(origin->changes));
 }
 
+/// Where a run's witness keeps its record.
+struct WitnessName {
+  std::string address;
+  std::uint64_t key = 0;
+  friend bool operator==(const WitnessName&, const WitnessName&) = default;
+};
+
 /// How a stored file names its run.
 struct StoredRun {
   std::uint64_t id = 0;               ///< From RunOptions.
   Digest digest = 0;                  ///< See stored_digest().
   std::optional<Origin> origin = {};  ///< Of a branch: its step, model and changes.
   bool is_named = true;  ///< False before version 5 of the format, which stored the digest alone.
+  std::optional<WitnessName> witness = {};  ///< The one that it had when the file was written.
 };
 
 /// The last saved step of the run in `folder`. Throws InputError if the folder has no intact file of it.

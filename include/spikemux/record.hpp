@@ -68,6 +68,7 @@ struct StoredSteps {
   std::uint32_t disks = 0;    ///< How many the run had in that epoch, or 0 if that is not known.
   bool keeps_record = false;  ///< Then only the newest saved steps may be missing from the folder's record.
   std::vector<Digest> secrets = {};  ///< Each Transport::trace_of_secret() that it has had on several disks.
+  std::optional<WitnessName> witness = {};
 };
 
 StoredSteps stored_steps(Disk& disk, const Path& folder);

@@ -15,6 +15,7 @@
 #include "spikemux/placement.hpp"
 #include "spikemux/replay.hpp"
 #include "spikemux/sample.hpp"
+#include "spikemux/witness.hpp"
 
 namespace spikemux {
 
@@ -72,6 +73,9 @@ class Simulation {
   virtual void close() = 0;
   /// This process's contribution since reset() or load(). Asked after save() and after close().
   virtual Totals totals() const { return {}; }
+  /// For an application that is changed from outside while it runs: a digest of the changes that the state
+  /// after `step` includes. Rank 0 is asked after save(), and for a saved step before load().
+  virtual Digest history(Step /*step*/) const { return 0; }
   /// Roughly the size of all items of save(), if known. A large state postpones the first automatic
   /// checkpoint.
   virtual std::uint64_t state_bytes() const { return 0; }
@@ -145,24 +149,10 @@ class RunObserver {
   /// Something that the user should read, such as what was lost or damaged. What concerns the whole
   /// run comes to the first process of each machine.
   virtual void on_notice(const std::string& /*text*/) {}
+  /// On rank 0, from any thread: why it has been waiting for the witness. An empty text ends that.
+  virtual void on_witness_away(const std::string& /*why*/) {}
   /// Asked every interval. If any process says yes, all save and stop at one boundary.
   virtual bool stop_requested() { return false; }
-};
-
-/// Keeps a machine's last save where no snapshot of a disk takes it back, such as in its memory. Only the
-/// first process of the machine calls it, from any thread.
-class SaveWitness {
- public:
-  struct Save {
-    Epoch epoch = 0;
-    Step step = 0;
-  };
-
-  virtual ~SaveWitness() = default;
-  /// On several disks, once a save is complete and before any of them says so. It must be quick.
-  virtual void note(Save save) = 0;
-  /// Unless RunOptions::may_recompute, this counts as saved whatever the disks say of that epoch or before.
-  virtual Save last_noted() = 0;
 };
 
 /// One that the run goes on without, though the user has listed it.
@@ -187,14 +177,14 @@ struct RunOptions {
   bool may_recompute = true;
   /// Stored as StoredSteps::label, for a reader that cannot compute the digest from connect(). 0 for none.
   Digest label = 0;
-  /// If it is lost because machines have left the list, or because a file cannot be read at the start. Unless
-  /// some process accepts that, the first is an InputError, and the second a Fault.
+  /// If the run has a witness, if machines have left the list, or if a file cannot be read at the start.
+  /// Unless some process accepts that, the loss is then an InputError or a Fault.
   bool accepts_lost_steps = false;
   /// A run that has finished at `last_step` without a checkpoint is simulated again, for the application's
   /// state. If this is false, such a call only completes the record and gives the result, and leaves that
   /// state as it is.
   bool needs_final_state = true;
-  SaveWitness* witness = nullptr;  ///< On all processes or on none.
+  WitnessOptions witness = {};
   /// Tells this run's files from those of another run of the same model, which are then refused. It is the
   /// same in every call. With 0, any run's files of this model and origin will do.
   std::uint64_t id = 0;

@@ -41,7 +41,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"slices at once", static_cast<std::uint64_t>(policy.slices_at_once)},
           {"checkpoints per cycle", static_cast<std::uint64_t>(policy.checkpoints_per_cycle)},
           {"needs for the final state", options.needs_final_state ? 1U : 0U},
-          {"witnesses", options.witness != nullptr ? 1U : 0U},
+          {"memories of their machines", options.witness.memory != nullptr ? 1U : 0U},
           {"demands for a new secret", options.demands_new_secret ? 1U : 0U},
           {"ids", options.id},
           {"origins", stored_digest(0, origin)}};

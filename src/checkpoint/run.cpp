@@ -145,7 +145,7 @@ class Runner {
             communicator_.machines(),
             origin,
             options_.label,
-            options_.witness,
+            options_.witness.memory,
             options_.id};
   }
 

@@ -24,7 +24,7 @@ struct Context {
   Machines sites;
   std::optional<Origin> origin = {};
   Digest label = 0;
-  SaveWitness* witness = nullptr;
+  MachineMemory* memory = nullptr;
   std::uint64_t id = 0;
   std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
   Ring ring = Ring(sites);

@@ -247,7 +247,8 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
           newest.mark.epoch,
           newest.format != 0 ? newest.content.disks : 0,
           file.mark.held > 0 || file.content.awaits_record,
-          newest.content.secrets};
+          newest.content.secrets,
+          newest.content.run.witness};
 }
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }

@@ -73,10 +73,10 @@ std::optional<Mark> mark_beyond(const Context& context, const Mark& newest) {
 
 /// Collective. The newest save that a machine remembers, for a run that must not go back behind it. All disks
 /// that are here may be old ones, while a missing machine has reported it.
-Mark witnessed_mark(const Context& context, const RecoveryOptions& options) {
-  if (context.witness == nullptr) return {};
+Mark remembered_mark(const Context& context, const RecoveryOptions& options) {
+  if (context.memory == nullptr) return {};
   const bool is_asked = !options.may_recompute && is_first_on_machine(context.communicator);
-  const SaveWitness::Save save = is_asked ? context.witness->last_noted() : SaveWitness::Save();
+  const MachineMemory::Save save = is_asked ? context.memory->last_noted() : MachineMemory::Save();
   return agree_on_mark(context, {.epoch = save.epoch, .saved = save.step});
 }
 
@@ -320,7 +320,7 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   context.secrets = settle_secrets(context, file, mark.epoch, options.demands_new_secret);
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
-  const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});
+  const Mark newest = std::max({mark, reported, remembered_mark(context, options)});
   if (context.leads()) {
     reinstate_intact_segments(context);
     sync_names_of_states(context);

@@ -129,8 +129,8 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
   for (SegmentList& list : lists)
     list.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
   if (!context.keeps_record()) mark.held = 0;
-  if (context.witness != nullptr && context.sites.count() > 1) {
-    if (is_first_on_machine(context.communicator)) context.witness->note({mark.epoch, mark.saved});
+  if (context.memory != nullptr && context.sites.count() > 1) {
+    if (is_first_on_machine(context.communicator)) context.memory->note({mark.epoch, mark.saved});
     context.communicator.barrier(checkpoint_channel);  // one disk's mark is enough to report the step
   }
   if (context.leads()) {

@@ -35,7 +35,7 @@ struct Job {
   /// All ranks call it in every epoch, before the recovery.
   std::function<void(Communicator&)> on_join = [](Communicator&) {};
   /// It also tells whether the run has several disks, since only then is a save noted.
-  std::shared_ptr<SaveWitness> witness = {};
+  std::shared_ptr<MachineMemory> memory = {};
   /// Whether others that share the folder have begun a later epoch there, as when this machine has slept.
   std::function<bool(Epoch)> has_gone_on_since = [](Epoch) { return false; };
 };

@@ -73,7 +73,7 @@ void Monitor::on_join() {
 
 void Monitor::on_start(Step step) {
   const Epoch epoch = notes_.started = notes_.joined.load();
-  has_other_disks_ = job_.witness && job_.witness->last_noted().epoch >= epoch;
+  has_other_disks_ = job_.memory && job_.memory->last_noted().epoch >= epoch;
   const bool speaks = speaks_for_machine(communicator_.rank(), communicator_.machines(), {});
   if (speaks) job_.note_epochs(epoch, epoch);
   if (epoch != simulates_in_) check_terms_on_disk();

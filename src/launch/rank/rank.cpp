@@ -80,7 +80,7 @@ class RankRun {
   void sync_terms_or_fetch_them() try {
     sync_terms(*disk_, job_.folder, job_.manifest);
   } catch (const DiskError&) {
-    if (job_.witness && job_.witness->last_noted().epoch != 0) try {
+    if (job_.memory && job_.memory->last_noted().epoch != 0) try {
         job_.check_folder();
         // If the model is the cause, the machine rejoins, and gets it from another disk.
         monitor_.disk_watch().during("read", model_folder(job_.folder), job_.model.on_unreadable_edges);
@@ -102,7 +102,7 @@ class RankRun {
                        label_of(job_.manifest),
                        job_.accepts_lost_steps && context_.notes.started == 0,
                        /*needs_final_state=*/false,
-                       job_.witness.get(),
+                       {.memory = job_.memory.get()},
                        job_.manifest.run,
                        /*demands_new_secret=*/false};  // The launchers do, who also know copied folders.
     options.left_out = job_.evicted;

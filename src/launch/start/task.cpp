@@ -57,7 +57,7 @@ Digest own_binding() {
 }
 
 /// A job restarts no rank, so the rank's own memory will do.
-class RanksMemory final : public SaveWitness {
+class RanksMemory final : public MachineMemory {
  public:
   void note(Save save) override {
     const std::lock_guard lock(mutex_);
@@ -67,10 +67,13 @@ class RanksMemory final : public SaveWitness {
     const std::lock_guard lock(mutex_);
     return save_;
   }
+  void note_claims(const Claims& claims) override { claims_ = claims; }
+  Claims claims() override { return claims_; }
 
  private:
   std::mutex mutex_;
   Save save_;
+  Claims claims_{};
 };
 
 class StartedRank {
@@ -261,7 +264,7 @@ class StartedRank {
   }
 
   Outcome simulate() try {
-    session_->set_witness(std::make_shared<RanksMemory>());
+    session_->set_memory(std::make_shared<RanksMemory>());
     const Job& job = session_->job();
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());

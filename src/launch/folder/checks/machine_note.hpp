@@ -31,7 +31,7 @@ class MachineNote {
   /// A further note, which outlasts the loss of the folder. Call it before any disk has a mark of the
   /// meeting, but after all folders have noted it, so that they can stand in for machines that have not yet.
   void write_meeting(const Meeting& meeting) const;
-  /// Likewise, for SaveWitness.
+  /// Likewise, for MachineMemory.
   void write_save(Step step) const;
   Recollection recollect() const;
 

@@ -8,7 +8,7 @@ namespace {
 
 void judge_newcomers(const Fence& fence, Communicator& communicator) {
   const Job& job = fence.job;
-  const bool has_simulated = job.witness->last_noted().epoch != 0;
+  const bool has_simulated = job.memory->last_noted().epoch != 0;
   const unsigned asks = fence.is_unjudged && !has_simulated ? 1 : 0;
   if (all_reduce(communicator, Channel::main, {asks}, Reduction::max)[0] == 0) return;
   const bool evicts = job.settings.evict_after.has_value();

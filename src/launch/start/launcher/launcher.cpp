@@ -198,7 +198,7 @@ class Launcher {
     Job job = job_in(generation, group_of(members, machine));
     // A script's own machine would lose the latest changes. A fault lets the script begin a new run instead.
     if (may_rejoin_ && !alone() && !(job.is_served && machine_ == 0)) rejoin_if_damaged(job.model);
-    if (!alone()) job.witness = memory_;
+    if (!alone()) job.memory = memory_;
     job.can_evict = job.settings.evict_after && !alone();
     job.is_disk_dispensable = [&] {
       return job.can_evict && members.count() > 2 &&

@@ -12,7 +12,7 @@
 
 namespace spikemux::launch {
 
-class LauncherMemory final : public SaveWitness {
+class LauncherMemory final : public MachineMemory {
  public:
   explicit LauncherMemory(Machine machine_count) : machine_count_(machine_count) {}
 
@@ -26,6 +26,10 @@ class LauncherMemory final : public SaveWitness {
     if (machine_note_ && is_further) machine_note_->write_save(save.step);
   }
   Save last_noted() override { return save_.front().value(); }
+  void note_claims(const Claims& claims) override {
+    claims_.front().change([&](Claims& next) { next = claims; });
+  }
+  Claims claims() override { return claims_.front().value(); }
 
   void note_meeting(std::uint64_t id) { meetings_.front().joined = id; }
   /// Only now have all machines noted the meeting.
@@ -66,6 +70,7 @@ class LauncherMemory final : public SaveWitness {
   Machine machine_count_;
   std::optional<MachineNote> machine_note_;
   SharedArray<Alternating<Save>> save_{1};
+  SharedArray<Alternating<Claims>> claims_{1};
   SharedArray<Alternating<Encoded>> history_{1};
   SharedArray<Meetings> meetings_{1};
 };

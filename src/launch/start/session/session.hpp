@@ -28,7 +28,7 @@ class Session {
 
   const Job& job() const { return job_; }
   /// In place, since a copy of the job would hold the model's arrays again.
-  void set_witness(std::shared_ptr<SaveWitness> witness) { job_.witness = std::move(witness); }
+  void set_memory(std::shared_ptr<MachineMemory> memory) { job_.memory = std::move(memory); }
   /// This member's state after agree().
   const MemberState& state() const { return state_; }
   /// Whether the others had settled the job before this member came with a folder that may be new, old or
