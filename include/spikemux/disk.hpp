@@ -25,7 +25,7 @@ struct BrokenFile : DiskError {
   using DiskError::DiskError;
 };
 
-/// The user may store no more, though the disk may have room.
+/// A quota or the run's budget allows no more, though the disk may have room.
 struct OverQuota : DiskError {
   using DiskError::DiskError;
 };
@@ -71,6 +71,18 @@ class Disk {
   virtual std::uint64_t identity(const Path& /*path*/) { return 0; }
   /// What the user may yet write in a folder. The largest number if the disk does not tell.
   virtual std::uint64_t free_bytes(const Path& /*folder*/) { return ~std::uint64_t{0}; }
+  /// What all files in a folder and below it take. Only a run with a budget asks.
+  virtual std::uint64_t used_bytes(const Path& folder) {
+    std::uint64_t sum = 0;
+    for (const std::string& name : list(folder)) {
+      if (is_folder(folder / name)) {
+        sum += used_bytes(folder / name);
+      } else if (const std::unique_ptr<File> file = open(folder / name)) {
+        sum += file->size();
+      }
+    }
+    return sum;
+  }
   /// Gives a file a second name, which must be free. False if the disk cannot do that.
   virtual bool link(const Path& /*file*/, const Path& /*name*/) { return false; }
   /// Atomic, and replaces `to`.

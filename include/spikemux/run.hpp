@@ -194,6 +194,10 @@ struct RunOptions {
   bool demands_new_secret = true;
   /// Ascending, and alike on all processes. The copies then lie so that they outlast a rack of the full list.
   std::vector<LeftOutMachine> left_out = {};
+  /// The most bytes that `folder` may hold on this process's disk, with all other files in it. It counts like
+  /// a disk of that size, and a write beyond it throws OverQuota. Alike for the processes that share the
+  /// folder, and on all processes or on none.
+  std::optional<std::uint64_t> disk_budget = {};
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

@@ -43,6 +43,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"needs for the final state", options.needs_final_state ? 1U : 0U},
           {"memories of their machines", options.witness.memory != nullptr ? 1U : 0U},
           {"demands for a new secret", options.demands_new_secret ? 1U : 0U},
+          {"uses of a disk budget", options.disk_budget ? 1U : 0U},
           {"ids", options.id},
           {"origins", stored_digest(0, origin)}};
 }

@@ -60,12 +60,14 @@ std::size_t spill_samples_of(Rank processes) { return std::max<std::size_t>(480'
 }  // namespace
 
 IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulation& simulation,
-                           const RunOptions& options, RunObserver& observer, RunSoFar& so_far)
+                           const RunOptions& options, RunObserver& observer, RunSoFar& so_far,
+                           BudgetedDisk& budget)
     : context_(context),
       simulation_(simulation),
       options_(options),
       observer_(observer),
       so_far_(so_far),
+      budget_(budget),
       scheduler_(context.communicator.scheduler()),
       start_(start),
       period_steps_(period_steps_of(options)),
@@ -80,9 +82,7 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       log_(std::move(start.log)),
       saver_(std::make_unique<Saver>(context, start)) {
   if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start, so_far.build);
-  if (!forms_ || step_ >= last_step()) return;
-  forms_->agree_on_quota(so_far.has_met_quota);
-  forms_->decide_on_laying(intervals_before_a_save(), brief_bytes_);
+  if (forms_ && step_ < last_step()) forms_->decide_on_laying(intervals_before_a_save(), brief_bytes_);
 }
 
 IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule({}); }
@@ -102,12 +102,6 @@ Counts IntervalLoop::run() {
     error = std::current_exception();
   }
   error = saver_->fail(error);
-  if (saver_->has_met_quota()) {
-    so_far_.has_met_quota = true;
-    observer_.on_notice(
-        fmt::format("the disk quota of {} is used up; going back to the last save, to store less",
-                    context_.folder.string()));
-  }
   report_saved();
   std::rethrow_exception(error);
 }
@@ -268,8 +262,9 @@ std::uint64_t IntervalLoop::intervals_before_a_save() const {
 void IntervalLoop::lay_link() {
   SaveJob job = cut_record();
   forms_->on_estimate(simulation_.replayer()->replay_time());
-  if (!so_far_.has_met_quota) saver_->outlast_quota();
-  add_link(job, forms_->lay(step_));
+  const Chain& chain = forms_->lay(step_);
+  ask_for_room(chain, 0, brief_bytes_ + forms_->chosen_bytes());
+  add_link(job, chain);
   context_.communicator.impl().save_guard.check();
   saver_->submit(std::move(job));
   saver_->await_commit(step_);  // which frees the room for items
@@ -291,6 +286,7 @@ void IntervalLoop::checkpoint() {
 
 void IntervalLoop::write_base() {
   const TimePoint began = scheduler_.now();
+  budget_.grant(context_, simulation_.state_bytes());
   std::unique_ptr<PartWriter> part = begin_part(context_, step_, {}, {}, StateKind::base);
   simulation_.save(*part);
   saver_->submit_base(step_, std::move(part));
@@ -366,19 +362,19 @@ void IntervalLoop::add_state(SaveJob& job) {
     forms_->on_estimate(simulation_.replayer()->replay_time());
     form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base(), brief_bytes_);
     job.base = forms_->base();
-    job.weights = forms_->optional_weights();
-    if (job.weights) saver_->outlast_quota();
   }
   if (form_ != Form::whole && !job.ends_run) tell_of_lack_of_room();
   checkpoint_step_ = step_;
   checkpoint_time_ = scheduler_.now();
   if (form_ == Form::whole) {
+    ask_for_room({}, simulation_.state_bytes(), 0);
     job.part = begin_part(context_, step_);
     simulation_.save(*job.part);
     if (log_) log_.emplace(context_.placement, context_.rank(), step_);
   } else {
-    const std::span<std::byte> room =
-        forms_->chosen_slices() != 0 ? add_link(job, forms_->chain()) : room_for_items();
+    const bool has_link = forms_->chosen_slices() != 0;
+    ask_for_room(forms_->chain(), brief_bytes_, has_link ? brief_bytes_ + forms_->chosen_bytes() : 0);
+    const std::span<std::byte> room = has_link ? add_link(job, forms_->chain()) : room_for_items();
     job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
     job.part->hold_in(room);
     log_->save(*simulation_.replayer(), 0, *job.part);
@@ -387,6 +383,12 @@ void IntervalLoop::add_state(SaveJob& job) {
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
   job.totals = simulation_.totals();
+}
+
+void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, std::uint64_t link_bytes) {
+  if (!options_.disk_budget) return;
+  const std::uint64_t files = 1 + context_.ring.layout_for(chain).copied_to(context_.rank()).size();
+  budget_.grant(context_, files * part_bytes + (context_.sites.count() == 1 ? 2 : files) * link_bytes);
 }
 
 std::span<std::byte> IntervalLoop::add_link(SaveJob& job, const Chain& chain) {
@@ -469,11 +471,10 @@ void IntervalLoop::tell_of_lack_of_room() {
   const std::uint64_t lack = forms_->lacking_bytes();
   if (lack <= 2 * so_far_.told_lack) return;
   so_far_.told_lack = lack;
-  observer_.on_notice(fmt::format(
-      "{} lacks about {} MB of room to store what was learned; until it has that, the replay in "
-      "a recovery grows with the run{}",
-      context_.folder.string(), lack / 1'000'000 + 1,
-      so_far_.has_met_quota ? "; make room in your quota, and then stop and resume the run" : ""));
+  observer_.on_notice(
+      fmt::format("{} lacks about {} MB of room to store what was learned; until it has that, the replay in "
+                  "a recovery grows with the run",
+                  context_.folder.string(), lack / 1'000'000 + 1));
 }
 
 }  // namespace spikemux::checkpoint

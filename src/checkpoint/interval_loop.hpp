@@ -1,6 +1,7 @@
 // Simulates from an epoch's starting point to the end of the run, or of the epoch.
 #pragma once
 
+#include "checkpoint/epoch/budgeted_disk.hpp"
 #include "checkpoint/recovery/recovery.hpp"
 #include "checkpoint/saving/cadence.hpp"
 #include "checkpoint/saving/form_choice.hpp"
@@ -20,7 +21,6 @@ struct RunSoFar {
   std::optional<Step> before_sudden_end;
   /// The application goes on where it had ended a run that has finished without a checkpoint.
   bool passes_early_end = false;
-  bool has_met_quota = false;
   double told_percent = 0;      ///< The cost of saving, as the user has last heard it.
   Duration told_replay{};       ///< Likewise.
   Duration told_lost_disk{};    ///< Likewise.
@@ -31,7 +31,7 @@ class IntervalLoop {
  public:
   /// Takes the log out of `start`, which must outlive it.
   IntervalLoop(const Context& context, StartingPoint& start, Simulation& simulation,
-               const RunOptions& options, RunObserver& observer, RunSoFar& so_far);
+               const RunOptions& options, RunObserver& observer, RunSoFar& so_far, BudgetedDisk& budget);
   ~IntervalLoop();
 
   /// Collective. Returns the whole run's counts once the last step, or that of a stop, is saved.
@@ -65,6 +65,8 @@ class IntervalLoop {
   void verify_files() const;
   SaveJob cut_record();
   void add_state(SaveJob& job);
+  /// Collective. What this process is about to write, with the copies that it stores.
+  void ask_for_room(const Chain& chain, std::uint64_t part_bytes, std::uint64_t link_bytes);
   /// Begins the log anew. Gives what is left of the room for items.
   std::span<std::byte> add_link(SaveJob& job, const Chain& chain);
   std::span<std::byte> room_for_items();
@@ -81,6 +83,7 @@ class IntervalLoop {
   const RunOptions& options_;
   RunObserver& observer_;
   RunSoFar& so_far_;
+  BudgetedDisk& budget_;
   Scheduler& scheduler_;
   const StartingPoint& start_;
   const std::uint64_t period_steps_;

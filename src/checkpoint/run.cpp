@@ -36,7 +36,8 @@ class Runner {
          RunObserver& observer)
       : simulation_(simulation),
         communicator_(communicator),
-        disk_(disk),
+        budget_(disk, options.folder, options.disk_budget),
+        disk_(budget_),
         options_(options),
         observer_(observer),
         called_(communicator.scheduler().now()),
@@ -94,7 +95,7 @@ class Runner {
     recovery_.reported.epoch = context.epoch;
     recovery_.accepts_lost_steps = false;  // The user has not accepted later losses.
     announce(start);
-    Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_).run();
+    Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_, budget_).run();
     call_.end();
     RunResult result = so_far_.result;
     result.recorded_spikes = counts.recorded_spikes;
@@ -106,6 +107,7 @@ class Runner {
 
   StartingPoint recover_or_refuse(Context& context) try {
     find_sites(context, options_.left_out);
+    budget_.share_out(context);
     find_broken_folders(context);
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_other_runs(context, model_);
@@ -179,6 +181,7 @@ class Runner {
 
   Simulation& simulation_;
   Communicator& communicator_;
+  BudgetedDisk budget_;
   NotingDisk disk_;
   const RunOptions& options_;
 

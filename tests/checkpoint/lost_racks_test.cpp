@@ -259,7 +259,7 @@ TEST_P(SavedSlices, OnOneDiskOutlastAPartWhoseCopyWasMendedInTheSameCall) {
 }
 
 /// A run of two machines goes on with four, so that its slices move.
-class SlicesUnderAQuota : public SavedSteps {
+class SlicesMeetingObstacles : public SavedSteps {
  protected:
   void SetUp() override {
     store(stored_on, stored_on);
@@ -268,7 +268,7 @@ class SlicesUnderAQuota : public SavedSteps {
     disk.before_removal = [this](const Path& path) { before_change("remove", path); };
   }
 
-  /// From the stored run. Whether a quota has refused a call.
+  /// From the stored run. Whether a call has been refused.
   bool move(int allowed_calls, int changes_until_crash = never) {
     put_back();
     allowed_ = allowed_calls;
@@ -293,20 +293,19 @@ class SlicesUnderAQuota : public SavedSteps {
     const auto has_path = [&](Machine machine) {
       return path.native().starts_with(folder(machine).native());
     };
-    const bool is_of_move = path.filename().native().find(".epoch") != std::string::npos ||
-                            path.native().find("bases/step0000000001") != std::string::npos;
+    const bool is_of_move = path.filename().native().find(".epoch") != std::string::npos;
     if (operation != "remove" && is_of_move && (allowed_ < 0 || --allowed_ < 0) &&
         std::ranges::any_of(limited, has_path))
-      throw OverQuota("over quota");
+      throw BrokenFile("refused");
   }
 
   std::atomic<int> allowed_ = never;
   std::atomic<int> until_crash_ = never;
 };
 
-INSTANTIATE_TEST_SUITE_P(Kinds, SlicesUnderAQuota, testing::Values("slices"), name_of_kind);
+INSTANTIATE_TEST_SUITE_P(Kinds, SlicesMeetingObstacles, testing::Values("slices"), name_of_kind);
 
-TEST_P(SlicesUnderAQuota, KeepTwoCopiesWhicheverCallIsRefused) {
+TEST_P(SlicesMeetingObstacles, KeepTwoCopiesWhicheverCallIsRefused) {
   // With the last, the way back is refused too.
   for (const std::vector<Machine>& machines : {std::vector<Machine>{3}, {2, 3}, {0, 1, 2, 3}}) {
     limited = machines;
@@ -320,7 +319,7 @@ TEST_P(SlicesUnderAQuota, KeepTwoCopiesWhicheverCallIsRefused) {
   }
 }
 
-TEST_P(SlicesUnderAQuota, GiveItsRoomBack) {
+TEST_P(SlicesMeetingObstacles, GiveTheirRoomBack) {
   ASSERT_TRUE(move(0));
   const std::size_t files = files_below(folder(3)).size();
   for (int calls = 1; move(calls); ++calls) {
@@ -330,7 +329,7 @@ TEST_P(SlicesUnderAQuota, GiveItsRoomBack) {
   EXPECT_GT(files_below(folder(3)).size(), files);
 }
 
-TEST_P(SlicesUnderAQuota, OutlastACrashAndALostDiskOnTheirWayBack) {
+TEST_P(SlicesMeetingObstacles, OutlastACrashAndALostDiskOnTheirWayBack) {
   int calls = 0;
   while (move(calls + 1)) ++calls;
   int changes = 0;
@@ -342,14 +341,14 @@ TEST_P(SlicesUnderAQuota, OutlastACrashAndALostDiskOnTheirWayBack) {
 }
 
 /// Three machines have become what is left of four, so some parts only gain a third file, while others move.
-class ThirdFilesUnderAQuota : public SlicesUnderAQuota {
+class ThirdFilesMeetingObstacles : public SlicesMeetingObstacles {
  protected:
-  ThirdFilesUnderAQuota() { stored_on = moved_to = 3; }
+  ThirdFilesMeetingObstacles() { stored_on = moved_to = 3; }
 };
 
-INSTANTIATE_TEST_SUITE_P(Kinds, ThirdFilesUnderAQuota, testing::Values("slices"), name_of_kind);
+INSTANTIATE_TEST_SUITE_P(Kinds, ThirdFilesMeetingObstacles, testing::Values("slices"), name_of_kind);
 
-TEST_P(ThirdFilesUnderAQuota, AreNotMissedOnceTheMovesHaveGoneBack) {
+TEST_P(ThirdFilesMeetingObstacles, AreNotMissedOnceTheMovesHaveGoneBack) {
   left_out = {{1, "evicted"}};
   limited = {0};
   int calls = 0;
@@ -375,7 +374,7 @@ class SlicesBesideFullDisks : public SavedSteps {
                               path.filename().native().find(".epoch") != std::string::npos;
       const bool is_admitted = has_path(5) && admitted.contains(path.filename().native().substr(0, 5));
       if (operation != "remove" && is_of_copy && !is_admitted && std::ranges::any_of(full, has_path))
-        throw OverQuota("over quota");
+        throw BrokenFile("refused");
       if (operation == "rename" && is_of_copy) count_substitute(path);
     };
   }
@@ -479,7 +478,7 @@ TEST_P(SlicesBesideFullDisks, StopTheRunIfNoDiskTakesTheSubstituteThatAKillHasLe
     ASSERT_EQ(mend_first_disk(processes, all), all);
     full = {0, 1, 2, 4, 5};
     // Now and then, the kill leaves a state in which a refused copy stops the run first.
-    expect_to_stop_until_there_is_room(processes, "lack the room for the copies|over quota");
+    expect_to_stop_until_there_is_room(processes, "lack the room for the copies|refused");
   }
 }
 
@@ -511,7 +510,7 @@ TEST_P(SlicesBesideFullDisks, StopTheRunIfOnlyItsSubstitutesNeighbourTakesAPartH
   before_disk = [&](std::string_view, const Path& path) {
     if (path.native().find("slices/") != std::string::npos &&
         path.filename().native().starts_with("copy1.state.epoch"))
-      throw OverQuota("over quota");
+      throw BrokenFile("refused");
   };
   for (int attempt = 0; attempt < 2; ++attempt) {
     for (const Outcome& outcome : run_all(5, 5, 100))

@@ -90,6 +90,7 @@ class ToyRun : public testing::Test {
   ToyModel model;
   std::vector<std::string> names;  // of the machines, unless any will do
   std::vector<LeftOutMachine> left_out;
+  std::optional<std::uint64_t> disk_budget;
   CheckpointPolicy policy = {When::periodic, 20};
   SkippingScheduler scheduler;
   std::function<unsigned(Machine)> folder_of = [](Machine machine) { return machine; };
@@ -155,6 +156,7 @@ class ToyRun : public testing::Test {
                        nullptr,
                        id};
     options.left_out = left_out;
+    options.disk_budget = disk_budget;
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);

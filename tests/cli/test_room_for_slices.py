@@ -75,27 +75,16 @@ def test_with_a_count_and_no_room_a_run_says_so_and_stores_no_slices(lab, monkey
 
 @needs_gates
 @pytest.mark.parametrize(("call", "passes", "processes"), [("write", 0, 1), ("sync", 9, 3)])
-def test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for(
-    lab, monkeypatch, call, passes, processes
-):
+def test_a_refused_slice_stops_the_run_and_loses_nothing(lab, monkeypatch, call, passes, processes):
     with Gates(lab, monkeypatch).closed(call, "/slices/*.tmp", passes, error=errno.EDQUOT):
-        done = run_layers(lab, "8checkpoints", "--processes", processes)
-    assert "make room in your quota" in done.stderr
+        done = run_layers(lab, "8checkpoints", "--processes", processes, expect=3)
+    assert "--disk-budget" in done.stderr
+    saved = lab.status()["last_saved_step"]
     lab.call("resume", "run", "--duration", 330)
+    assert lab.report()["first_step"] == saved
     assert list(lab.path.glob("run/checkpoints/slices/step0000003300*"))
     lab.call("run", "m.toml", "--out", "whole", "--duration", 330, "--weights-every", "checkpoint")
     assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
-
-
-@needs_gates
-def test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint(lab, monkeypatch):
-    # Of all weights, only those of the first checkpoint fit. Reserving room shows nothing.
-    (lab.path / "large").symlink_to("step0000000150")
-    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libbad_disk.so"))
-    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
-    done = run_layers(lab, "auto", "--duration", 45, indegree=25000, expect=None)
-    assert lab.status()["last_saved_step"] >= 150
-    assert done.returncode == 0, done.stderr
 
 
 @needs_gates

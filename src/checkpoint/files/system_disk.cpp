@@ -66,6 +66,13 @@ std::vector<std::string> names_in(const Path& folder, bool (*wanted)(const Entry
   return names;
 }
 
+/// A folder that is broken, or not the user's, must not stop a run that does not need it.
+std::vector<std::string> list_unless_unread(const Path& folder) try {
+  return names_in(folder, [](const Entry&) { return true; });
+} catch (const DiskError&) {
+  return {};
+}
+
 class SystemFile final : public File {
  public:
   SystemFile(int descriptor, Path path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -193,6 +200,19 @@ class SystemDisk final : public Disk {
     const std::filesystem::space_info room = space(folder, error);
     const std::uint64_t on_disk = error || room.capacity == 0 ? Disk::free_bytes(folder) : room.available;
     return std::min(on_disk, room_in_quotas(folder));
+  }
+
+  // By the sizes, since a file's blocks may show only once it is synced.
+  std::uint64_t used_bytes(const Path& folder) override {
+    constexpr std::uint64_t block = 4096;
+    std::uint64_t sum = 0;
+    for (const std::string& name : list_unless_unread(folder)) {
+      struct stat status {};
+      if (::lstat((folder / name).c_str(), &status) != 0) continue;
+      sum += (status.st_size + block - 1) / block * block;
+      if (S_ISDIR(status.st_mode)) sum += used_bytes(folder / name);
+    }
+    return sum;
   }
 
   bool link(const Path& file, const Path& name) override {

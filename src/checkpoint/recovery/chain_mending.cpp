@@ -7,11 +7,10 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
-#include "checkpoint/epoch/held_room.hpp"
-#include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/second_sites.hpp"
 #include "checkpoint/epoch/site_pairs.hpp"
 #include "checkpoint/recovery/apart_notes.hpp"
+#include "checkpoint/recovery/obstacles.hpp"
 #include "checkpoint/recovery/part_transfer.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "exchange/group/member.hpp"
@@ -28,7 +27,6 @@ struct CopyPlan {
   std::vector<std::vector<Rank>> noted;
   /// Some disk has no room for the copies beside the replay's scratch files.
   bool waits_for_replay = false;
-  std::uint64_t held_bytes = 0;  ///< The room that this site keeps from the copies.
 };
 
 bool has_same_ranks(const Context& context, const Link& link) {
@@ -157,14 +155,11 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   const bool has_same_sites = bytes.back() == sites;
   const bool has_chosen = has_same_sites && choose_holders_apart(context, files, {room.begin(), room.end()});
   const bool needs_scratch = place_files(context, files, room) || has_chosen;
-  std::uint64_t arriving = 0;
   for (const MissingFile& file : files) {
     bool is_here = file.held.contains(context.site());
     for (const Rank to : file.to) {
       plan.transfers[file.link].push_back({file.lone.part, file.lone.supplier, to});
-      if (context.sites.of(to) != context.site()) continue;
-      arriving += file.bytes;
-      is_here = true;
+      is_here = is_here || context.sites.of(to) == context.site();
     }
     const bool is_tripled = file.held.all().size() + file.to.size() > 2;
     if (is_here && (is_tripled || (has_same_sites && lands_close(context, file, room))))
@@ -177,9 +172,6 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
       std::ranges::max(files, {}, &MissingFile::bytes).bytes * most_split.id.parts;
   const std::uint64_t scratch_bytes = 3 * link_bytes / sites;
   plan.waits_for_replay = needs_scratch && SecondSites(room).least_room() < scratch_bytes;
-  // A disk that is known to be tight needs all of its room.
-  const std::uint64_t wanted = working_room(arriving);
-  if (scratch_bytes + 2 * wanted <= room[context.site()]) plan.held_bytes = wanted;
   return plan;
 }
 
@@ -203,7 +195,6 @@ class Mending {
     end_of_replay_->notify();
     tasks = {};
     rethrow_error();
-    room_.end();
     return std::move(mended_links_);
   }
 
@@ -247,27 +238,22 @@ class Mending {
     }
   }
 
-  /// Copies that only just fit into a quota would leave no room to save, so some is held while they arrive.
   void make_plan() {
     for (;;) {
-      if (is_on_any(context_, context_.rank(), full_)) room_.release();
       plan_ = plan_copies(context_, chain_, mended_links_, full_, former_sites_);
       if (std::ranges::all_of(plan_.transfers, &std::vector<Transfer>::empty)) return;
-      Refusals refusals;
+      Obstacles obstacles;
       if (context_.leads() && !is_on_any(context_, context_.rank(), full_)) {
-        refusals.attempt([&] { room_.take(plan_.held_bytes); });
         for (std::size_t nth = 0; nth < links_.size(); ++nth)
-          refusals.attempt_unless_broken(
-              [&] { note_as_apart(context_, chain_.links[nth], plan_.noted[nth]); });
+          obstacles.attempt([&] { note_as_apart(context_, chain_.links[nth], plan_.noted[nth]); });
       }
-      const std::vector<Machine> found = refusals.sites(context_, checkpoint_channel);
+      const std::vector<Machine> found = obstacles.sites(context_);
       if (found.empty()) return;
       full_.insert(full_.end(), found.begin(), found.end());
     }
   }
 
-  /// What a quota refuses goes to other sites. If only those would do that have refused, a refusal stops the
-  /// run.
+  /// A file that meets an obstacle goes to other sites. If only such sites would do, a failure stops the run.
   void copy_where_room_is(std::size_t nth, Way way) {
     const Link& link = chain_.links[nth];
     PartSurvey& parts = mended_links_[nth];
@@ -283,8 +269,6 @@ class Mending {
       if (way == Way::elsewhere && plan_.waits_for_replay) await_replay();
       std::vector<Machine> found;
       if (std::ranges::any_of(transfers, is_to_full_site)) {
-        room_.release();  // The copies come before the next save.
-        context_.communicator.barrier(checkpoint_channel);
         transfer_parts(context_, link, parts, transfers);
       } else {
         found = offer_parts(context_, link, parts, transfers);
@@ -349,7 +333,6 @@ class Mending {
   std::vector<PartSurvey> mended_links_;  // the copying task's
   std::vector<Machine> full_;             // likewise
   CopyPlan plan_;                         // likewise
-  HeldRoom room_{context_};               // likewise
   std::deque<bool> has_come_home_;        // by link, for the first `mended_`
   std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
   std::atomic<std::size_t> mended_ = 0;

@@ -2,11 +2,10 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
-#include "checkpoint/epoch/held_room.hpp"
-#include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/site_pairs.hpp"
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/recovery/apart_notes.hpp"
+#include "checkpoint/recovery/obstacles.hpp"
 #include "checkpoint/recovery/part_transfer.hpp"
 
 namespace spikemux::checkpoint {
@@ -31,7 +30,6 @@ using Places = std::vector<SiteSet>;  // of a link, by part
 struct Plan {
   std::vector<Places> before;
   std::vector<Places> after;
-  std::uint64_t held_bytes = 0;  ///< The room that this site keeps from the moves.
 };
 
 struct Stock {
@@ -72,27 +70,19 @@ Plan plan_moves(const Context& context, const Stock& stock) {
   const auto& [room, placed] = stock;
   const auto pairs = choose_pairs(context.ring, room, placed);
   Plan plan{std::vector<Places>(placed.size()), std::vector<Places>(placed.size())};
-  std::uint64_t total = 0;
-  std::uint64_t arriving = 0;
   for (std::size_t nth = 0; nth < placed.size(); ++nth) {
     for (std::size_t part = 0; part < placed[nth].size(); ++part) {
       const PlacedPart& old = placed[nth][part];
       plan.before[nth].push_back(old.sites);
-      const SiteSet& after = plan.after[nth].emplace_back(pairs[nth][part].value_or(old.sites));
-      total += 2 * old.bytes;
-      if (after.contains(context.site()) && !old.sites.contains(context.site())) arriving += old.bytes;
+      plan.after[nth].push_back(pairs[nth][part].value_or(old.sites));
     }
   }
-  // On a disk that is known to be tight, the choice of pairs has seen to that room.
-  const std::uint64_t wanted = working_room(total / room.size());
-  if (arriving > 0 && arriving + 2 * wanted <= room[context.site()]) plan.held_bytes = wanted;
   return plan;
 }
 
 /// Each part that is close keeps its files, and gets further ones on any sites that make it apart.
 Plan plan_additions(const Context& context, Stock stock) {
   Plan plan;
-  std::uint64_t arriving = 0;
   // Each file takes its share of the room to go on.
   const auto room_for = [](const PlacedPart& part) { return part.bytes + 2 * working_room(part.bytes); };
   for (const std::vector<PlacedPart>& parts : stock.placed) {
@@ -108,11 +98,9 @@ Plan plan_additions(const Context& context, Stock stock) {
       for (const Machine site : added) {
         after.back().add(site);
         stock.room[site] -= room_for(part);
-        if (site == context.site()) arriving += part.bytes;
       }
     }
   }
-  plan.held_bytes = working_room(arriving);
   return plan;
 }
 
@@ -136,7 +124,7 @@ void vacate(const Context& context, const Link& link, const Places& former, cons
   context.communicator.barrier(Channel::main);  // the next link needs that room
 }
 
-/// Collective. If any sites refuse their files, the link stays where it is, and they are returned.
+/// Collective. If the files meet obstacles on any sites, the link stays where it is, and those are returned.
 std::vector<Machine> move_link(const Context& context, const Link& link, PartSurvey& parts, Places wanted) {
   std::vector<Transfer> transfers;
   Places held;
@@ -162,18 +150,14 @@ std::vector<Machine> move_link(const Context& context, const Link& link, PartSur
   return {};
 }
 
-/// Collective. Likewise for all links. Those that have moved have used up the quota, so they go back.
+/// Collective. Likewise for all links. Those that have moved go back, since their places were planned with
+/// the others' gone.
 std::vector<Machine> move_chain(const Context& context, const Chain& chain, std::span<PartSurvey> links,
                                 const Plan& plan) {
-  HeldRoom room(context);  // which a replay or a save needs, even if a crash ends the moves
-  Refusals refusals;
-  if (context.leads()) refusals.attempt([&] { room.take(plan.held_bytes); });
-  std::vector<Machine> full = refusals.sites(context);
+  std::vector<Machine> full;
   std::size_t nth = 0;
   for (; nth < links.size() && full.empty(); ++nth)
     full = move_link(context, chain.links[nth], links[nth], plan.after[nth]);
-  room.end();
-  context.communicator.barrier(Channel::main);
   // In this order, no disk holds more than it did on the way here.
   while (!full.empty() && nth-- > 0) move_link(context, chain.links[nth], links[nth], plan.before[nth]);
   return full;
@@ -188,7 +172,7 @@ void note_additions(const Context& context, const Chain& chain, const Plan& plan
       const SiteSet& sites = plan.after[nth][part];
       if (sites != plan.before[nth][part] && sites.contains(context.site())) grown.push_back(part);
     }
-    Refusals().attempt_unless_broken([&] { note_as_apart(context, chain.links[nth], grown); });
+    Obstacles().attempt([&] { note_as_apart(context, chain.links[nth], grown); });
   }
 }
 

@@ -4,9 +4,9 @@
 #include <map>
 
 #include "checkpoint/epoch/collectives.hpp"
-#include "checkpoint/epoch/refusals.hpp"
 #include "checkpoint/epoch/streaming.hpp"
 #include "checkpoint/files/part.hpp"
+#include "checkpoint/recovery/obstacles.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -124,15 +124,14 @@ std::vector<Machine> offer_parts(const Context& context, const Link& link, PartS
                                  std::vector<Transfer> transfers) {
   if (transfers.empty()) return {};
   const Path folder = context.folder_of(link.id, link.kind());
-  Refusals refusals;
-  send_parts(context, folder, parts, transfers,
-             [&](const auto& step) { refusals.attempt_unless_broken(step); });
-  std::vector<Machine> full = refusals.sites(context, checkpoint_channel);
+  Obstacles obstacles;
+  send_parts(context, folder, parts, transfers, [&](const auto& step) { obstacles.attempt(step); });
+  std::vector<Machine> barred = obstacles.sites(context);
   std::erase_if(transfers, [&](const Transfer& each) {
-    return std::ranges::count(full, context.sites.of(each.to)) > 0;
+    return std::ranges::count(barred, context.sites.of(each.to)) > 0;
   });
   note_transfers(context, folder, parts, transfers);
-  return full;
+  return barred;
 }
 
 }  // namespace spikemux::checkpoint

@@ -20,7 +20,7 @@ std::uint64_t supplied_bytes(Disk& disk, const PartSurvey& parts, Rank part);
 void transfer_parts(const Context& context, const Link& link, PartSurvey& parts,
                     std::span<const Transfer> transfers);
 
-/// Likewise, but a quota may refuse, and so may a broken file or folder that has the name. Returns the sites
+/// Likewise, but a broken file or folder may have the name. Returns the sites
 /// where one has, once all other sites' files are durable. No transfer to those sites counts, though some of
 /// their files may have arrived.
 std::vector<Machine> offer_parts(const Context& context, const Link& link, PartSurvey& parts,

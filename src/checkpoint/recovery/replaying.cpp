@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "checkpoint/epoch/refusals.hpp"
-#include "checkpoint/files/memory_disk.hpp"
 #include "checkpoint/recovery/rewrite.hpp"
 #include "checkpoint/saving/commit.hpp"
 
@@ -16,67 +14,29 @@ struct NoItems final : ItemWriter {
   }
 };
 
-class PassedItems final : public ItemWriter {
- public:
-  explicit PassedItems(std::function<void(SourceId, ByteView)> take) : take_(std::move(take)) {}
-  void add(SourceId id, ByteView item) override { take_(id, item); }
-
- private:
-  std::function<void(SourceId, ByteView)> take_;
-};
-
-/// Enough for the widest link that automatic saves owe, and for a whole checkpoint that counts as cheap.
-std::uint64_t most_scratch_in_memory(const Replayer& host) {
-  return (160 << 20) + host.replayable_bytes() / 5;
-}
-
 /// This process's items of some stored parts. Unless those are at hand, they pass through a file that never
-/// gets its name, or through memory if a quota refuses that.
+/// gets its name.
 class OwnItems {
  public:
   /// Collective. Any two of one recovery differ in their purpose or in `nth`.
-  OwnItems(const Context& context, const Replayer& host, Step step, const PartSurvey& parts,
-           std::string_view purpose, std::size_t nth = 0) {
-    const Path folder = context.folder_of(context.id_at(step), StateKind::base);
-    const std::size_t number = nth * context.communicator.size() + context.rank();
-    const auto begin = [&](Disk& disk) {
-      disk.make_folder(folder);
-      scratch_.emplace(disk, folder / fmt::format("{}{}", purpose, number), context.placement, context.rank(),
-                       parts.anchor);
-    };
-    const auto end = [&](Disk& disk) {
-      scratch_.value().seal(header_of(context, {step, step}), context.run(), {}, {});
-      reader_.emplace(disk, scratch_.value().output().unfinished_path());
-    };
-
+  OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose,
+           std::size_t nth = 0) {
     std::vector<Path> sent = parts.supplied;
-    Refusals refusals;
     if (parts.own) {
       std::erase(sent, *parts.own);
       NoItems none;
       counts_ = gather_own_items(context, sent, none);
       counts_.add(reader_.emplace(context.disk, *parts.own).counts());
-    } else {
-      refusals.attempt([&] { begin(context.disk); });
-      PassedItems to_disk(
-          [&](SourceId id, ByteView item) { refusals.attempt([&] { scratch_.value().add(id, item); }); });
-      counts_ = gather_own_items(context, sent, to_disk);
-      refusals.attempt([&] { end(context.disk); });
-    }
-    const std::optional<OverQuota> refusal = refusals.own();
-    if (refusal) scratch_.reset();
-    if (refusals.sites(context).empty()) return;
-
-    // A file server may also have dropped what it took before it refused, so all is sent again.
-    PassedItems ignored([](SourceId, ByteView) {});
-    if (!refusal) {
-      gather_own_items(context, sent, ignored);
       return;
     }
-    MemoryDisk& memory = memory_.emplace(most_scratch_in_memory(host), *refusal);
-    begin(memory);
-    gather_own_items(context, sent, scratch_.value());
-    end(memory);
+    const Path folder = context.folder_of(context.id_at(step), StateKind::base);
+    const std::size_t number = nth * context.communicator.size() + context.rank();
+    context.disk.make_folder(folder);
+    PartWriter& scratch = scratch_.emplace(context.disk, folder / fmt::format("{}{}", purpose, number),
+                                           context.placement, context.rank(), parts.anchor);
+    counts_ = gather_own_items(context, sent, scratch);
+    scratch.seal(header_of(context, {step, step}), context.run(), {}, {});
+    reader_.emplace(context.disk, scratch.output().unfinished_path());
   }
 
   PartReader& reader() { return *reader_; }
@@ -84,7 +44,6 @@ class OwnItems {
   const Counts& counts() const { return counts_; }
 
  private:
-  std::optional<MemoryDisk> memory_;
   std::optional<PartWriter> scratch_;
   std::optional<PartReader> reader_;
   Counts counts_;
@@ -111,7 +70,7 @@ SpikeLog replay_chain(const Context& context, Replayer& host, PartReader& brief,
   const Step step = brief.header().checkpoint.step;
   const auto open = [&](std::size_t nth) {
     if (chain.links[nth].id.step == 0) return std::unique_ptr<OwnItems>();
-    return std::make_unique<OwnItems>(context, host, step, links(nth), "base", nth);
+    return std::make_unique<OwnItems>(context, step, links(nth), "base", nth);
   };
   std::unique_ptr<OwnItems> base = open(0);
   const auto replay_up_to = [&](std::size_t nth, PartReader& logged) {
@@ -132,14 +91,14 @@ SpikeLog replay_log(const Context& context, Replayer& host, PartReader& brief, c
   if (!chain.empty()) return replay_chain(context, host, brief, chain, links);
   const Step step = brief.header().checkpoint.step;
   std::optional<OwnItems> base;
-  if (start.id) base.emplace(context, host, start.step(), start.parts, "base");
+  if (start.id) base.emplace(context, start.step(), start.parts, "base");
   return replay_stage(context, host, {step, start.step(), nullptr, {}}, base ? &base->reader() : nullptr,
                       brief);
 }
 
 CheckpointId make_checkpoint_whole(const Context& context, Replayer& host, Step step, const PartSurvey& parts,
                                    const ReplayStart& start) {
-  OwnItems brief(context, host, step, parts, "brief");
+  OwnItems brief(context, step, parts, "brief");
   replay_log(context, host, brief.reader(), parts.chain, start,
              [&](std::size_t nth) { return start.links[nth]; });
   std::unique_ptr<PartWriter> whole = begin_part(context, step);

@@ -140,11 +140,6 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
 
-void FormChoice::agree_on_quota(bool& has_met_quota) {
-  if (!heeds_room()) return;
-  has_met_quota_ = has_met_quota = holds_anywhere(context_.communicator, Channel::main, has_met_quota);
-}
-
 bool FormChoice::builds_on_origin() const {
   return context_.origin && stored_.links.front().id.step <= context_.origin_step();
 }
@@ -165,10 +160,7 @@ void FormChoice::decide_on_laying(std::uint64_t intervals, std::uint64_t brief_b
     const double free = static_cast<double>(context_.disk.free_bytes(context_.folder)) / bytes_of_a_slice();
     const int whole = width_of_whole(context_);
     lacks_room_for_chain = free < chain && free >= whole;  // else the chain is the only chance
-    // After a refusal no more slices follow, so all that counts is which of the two is smaller.
-    lacks_room_for_whole = has_met_quota_
-                               ? whole > chain
-                               : free < std::max(whole, slice_count) + chain + 2 * link + spare_margin;
+    lacks_room_for_whole = free < std::max(whole, slice_count) + chain + 2 * link + spare_margin;
   }
   const std::vector<std::uint64_t> lacks =
       all_reduce(context_.communicator, Channel::main,
@@ -194,6 +186,7 @@ bool FormChoice::lays_last_link() const {
 
 const Chain& FormChoice::lay(Step step) {
   stored_.extend(context_.id_at(step), count_to_lay());
+  width_ = sizes_.width_of(stored_.links.back().slices);
   --intervals_to_lay_;
   kept_slices_ = slices_in(stored_, sizes_);
   restart_timing(step);
@@ -218,7 +211,6 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   intervals_to_lay_ = 0;
   width_ = count_ == slice_count ? slice_count : sizes_.width_of(slices_from(stored_.next_slice(), count_));
   kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
-  is_first_whole_ = count_ == slice_count && (kept_wholes_ == 0 || !has_own_anchor);
   kept_wholes_ = count_ == slice_count ? std::min(kept_wholes_ + 1, 2) : 0;
   kept_slices_ = slices_in(stored_, sizes_) + (count_ == slice_count ? 0 : width_);
   if (count_ == slice_count) {
@@ -232,11 +224,6 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   if (count_ > 0) restart_timing(step);
   if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
   return count_ == slice_count ? Form::whole : Form::brief;
-}
-
-std::optional<StoredWeights> FormChoice::optional_weights() const {
-  if (!heeds_room() || count_ == 0 || has_met_quota_) return {};
-  return StoredWeights{replayable_bytes_, is_first_whole_};
 }
 
 void FormChoice::on_link_stored(Duration time) {
@@ -263,8 +250,7 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   if (!heeds_room() || !context_.leads() || replayable_bytes_ == 0) return {};
   const double shares = shares_on_disk(context_);
   const double slice_bytes = bytes_of_a_slice();
-  // A quota that has refused a save is one whose room the system does not tell, or that others use up.
-  const std::uint64_t free_bytes = has_met_quota_ ? 0 : context_.disk.free_bytes(context_.folder);
+  const std::uint64_t free_bytes = context_.disk.free_bytes(context_.folder);
   // One slice is held back, since a link also has spikes, and its slices may be larger than the mean.
   const double free = static_cast<double>(free_bytes) - slice_bytes -
                       (3 - kept_checkpoints_) * shares * static_cast<double>(brief_bytes);

@@ -4,7 +4,6 @@
 
 #include "checkpoint/epoch/context.hpp"
 #include "checkpoint/saving/cadence.hpp"
-#include "checkpoint/saving/room_to_go_on.hpp"
 #include "checkpoint/saving/slice_sizes.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
@@ -30,12 +29,7 @@ class FormChoice {
   FormChoice(const Context& context, const CheckpointPolicy& policy, Replayer& host,
              const StartingPoint& start, Duration build = {});
 
-  /// Collective, before anything is saved. Whether a quota has refused a save becomes known to all.
-  void agree_on_quota(bool& has_met_quota);
-  /// Those of the chosen checkpoint, if it would have chosen less had it known of less room.
-  std::optional<StoredWeights> optional_weights() const;
-
-  /// Collective, after agree_on_quota(). A branch cannot build on its first checkpoint, so its next one is
+  /// Collective, before anything is saved. A branch cannot build on its first checkpoint, so its next one is
   /// whole, and takes room until all slices are stored. Where that room is lacking, the branch *lays* a chain
   /// first: a link without a checkpoint after each interval, until it has all slices. `intervals` end before
   /// a checkpoint is due.
@@ -135,8 +129,6 @@ class FormChoice {
   int kept_wholes_;     // of those, since the last brief one
   double kept_slices_;  // in their links
   std::uint64_t intervals_to_lay_ = 0;
-  bool has_met_quota_ = false;
-  bool is_first_whole_ = false;  // the chosen one
   std::uint64_t lacking_bytes_ = 0;
   int count_ = 0;     // of the chosen slices
   double width_ = 0;  // likewise

@@ -29,14 +29,6 @@ Bytes pack_checked(std::vector<Spike> spikes, StepRange range) {
   return pack(std::move(spikes));
 }
 
-bool is_over_quota(const std::exception_ptr& error) try {
-  std::rethrow_exception(error);
-} catch (const OverQuota&) {
-  return true;
-} catch (...) {
-  return false;
-}
-
 }  // namespace
 
 template <class Ready>
@@ -139,11 +131,7 @@ Counts Saver::finish() {
 }
 
 std::exception_ptr Saver::fail(const std::exception_ptr& cause) {
-  std::exception_ptr error = unless_overtaken(context_, cause);
-  if (outlasts_quota_ && is_over_quota(error)) {
-    has_met_quota_ = true;
-    error = go_back(context_, "the quota has no room for this save");
-  }
+  const std::exception_ptr error = unless_overtaken(context_, cause);
   std::exception_ptr first;
   update([&] { first = error_ = error_ ? error_ : error; });
   spread_failure(context_.communicator, error);
@@ -173,7 +161,7 @@ void Saver::pack_jobs() {
     SaveJob job = pop(jobs_);
     if (job.step > packed_step_) add_to_backlog(job);
     if (!job.part && !job.link && !job.ends_run) continue;
-    Commit commit{std::move(job), packed_counts_, std::exchange(packed_bytes_, 0)};
+    Commit commit{std::move(job), packed_counts_};
     commit.counts.add({.totals = commit.job.totals});
     update([&] { commits_.push_back(std::move(commit)); });
   }
@@ -187,7 +175,6 @@ void Saver::add_to_backlog(SaveJob& job) {
   const std::size_t spike_bytes = spikes.size();
   job.samples.add(std::move(spikes));
   const auto entries = std::make_shared<const PackedEntries>(std::move(job.samples));
-  packed_bytes_ += entries->bytes;
   update([&] {
     backlog_.push_back({job.step, entries});
     backlog_bytes_ += spike_bytes;
@@ -250,7 +237,6 @@ void Saver::commit(Commit commit) {
       return (tail = backlog_through(job.step, max_tail_bytes)).bytes < max_tail_bytes;
     };
     if (!await(committer, has_short_tail)) return;
-    room_.hold(job.weights, job.part->expected_bytes(), is_brief, commit.record_bytes);
     const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : ChunkWindow::with_slices;
     Copying copying{job.ends_run ? ChunkWindow::full_speed : beside};
     if (job.link) {
@@ -293,7 +279,6 @@ void Saver::commit(Commit commit) {
   for (SegmentList& list : lists) list.set({first_step_, collected}, context_.epoch);
 
   const Counts counts = sum_over_processes(context_, commit.counts);
-  room_.on_stored(job.ends_run);
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
   declare_saved(context_, mark, std::move(lists), holders);

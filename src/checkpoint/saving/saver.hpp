@@ -14,7 +14,6 @@
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/record/archive.hpp"
 #include "checkpoint/record/sample_packer.hpp"
-#include "checkpoint/saving/room_to_go_on.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
 namespace spikemux::checkpoint {
@@ -29,8 +28,7 @@ struct SaveJob {
       {};              ///< Likewise, for a new one. A branch may lay it without a checkpoint.
   Chain chain = {};    ///< That which ends with the `link`.
   Totals totals = {};  ///< Since the epoch began.
-  std::optional<CheckpointId> base = {};      ///< The newest that all processes have stored.
-  std::optional<StoredWeights> weights = {};  ///< If it stores any, and the run could do without.
+  std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
   bool ends_run = false;
   bool yields_to_end = false;  ///< Its checkpoint is given up if the run ends while it is being copied.
 };
@@ -63,10 +61,6 @@ class Saver {
   void verify_record(Step through) const { archive_.verify(through); }
   /// After finish().
   std::vector<NeededState> needed_states() const { return retention_.needed_states(); }
-  /// From now on, a full quota ends only the epoch, and not the run.
-  void outlast_quota() { outlasts_quota_ = true; }
-  /// After fail(): whether it has done so.
-  bool has_met_quota() const { return has_met_quota_; }
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
   std::exception_ptr fail(const std::exception_ptr& cause);
 
@@ -89,7 +83,6 @@ class Saver {
   struct Commit {
     SaveJob job;
     Counts counts;
-    std::uint64_t record_bytes = 0;  ///< Packed since the commit before.
   };
 
   std::unique_ptr<Task> spawn(void (Saver::*loop)());
@@ -122,18 +115,14 @@ class Saver {
   const SegmentLists lists_at_start_;
   std::atomic<Step> saved_step_;
   std::atomic<Duration> link_time_{};
-  std::atomic<bool> outlasts_quota_ = false;
-  std::atomic<bool> has_met_quota_ = false;
   std::array<std::unique_ptr<Signal>, task_count> signals_;
 
-  Step submitted_step_;             // the simulation's
-  Counts packed_counts_;            // the packer's; without this epoch's totals
-  Step packed_step_;                // the packer's
-  std::uint64_t packed_bytes_ = 0;  // the packer's; since the last commit
-  Archive archive_;                 // the collector's
-  std::uint64_t part_bytes_ = 0;    // the committer's
-  Retention retention_;             // the committer's
-  RoomToGoOn room_{context_};       // the committer's
+  Step submitted_step_;           // the simulation's
+  Counts packed_counts_;          // the packer's; without this epoch's totals
+  Step packed_step_;              // the packer's
+  Archive archive_;               // the collector's
+  std::uint64_t part_bytes_ = 0;  // the committer's
+  Retention retention_;           // the committer's
 
   std::mutex mutex_;  // for the fields below
   std::deque<SaveJob> jobs_;

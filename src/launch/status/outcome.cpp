@@ -25,8 +25,12 @@ void publish(const Outcome& outcome, StatusFile& status) {
 
 Outcome outcome_of(const std::exception& error) {
   const bool out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
-  const std::string message =
+  std::string message =
       out_of_memory ? "out of memory; `spikemux plan` tells what a layout needs" : error.what();
+  if (dynamic_cast<const OverQuota*>(&error) != nullptr)
+    message +=
+        "; make room, and give all that the folder may hold as --disk-budget (`spikemux plan` tells what it "
+        "needs)";
   const int exit_status = exit_status_of(error);
   // Of another process's error, only the words arrive.
   const bool on_request = exit_status == exit_resumable && message.find(interrupted) != std::string::npos;

@@ -3,7 +3,6 @@
 //   open-INODE, read-INODE   the errno with which that call fails on that file
 //   quota                    how many files of checkpoints a folder may hold
 //   free                     the bytes that every disk says are free
-//   large                    the only checkpoint whose files a quota lets grow beyond a megabyte
 #include <fcntl.h>
 #include <glob.h>
 #include <sys/stat.h>
@@ -72,14 +71,6 @@ extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
   static const auto real = systems<ssize_t(int, void*, size_t, off_t)>("pread");
   const int error = error_of("read", fd);
   return error != 0 ? fail_with(error) : real(fd, buf, nbytes, offset);
-}
-
-extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
-  static const auto real = systems<ssize_t(int, const void*, size_t, off_t)>("pwrite");
-  const std::string large = offset + n > 1 << 20 ? setting("large") : "";
-  if (!large.empty() && path_of(fd).find("checkpoints/" + large) == std::string::npos)
-    return fail_with(EDQUOT);
-  return real(fd, buf, n, offset);
 }
 
 extern "C" int statvfs(const char* file, struct statvfs* buf) noexcept {

@@ -58,6 +58,7 @@ class WatchedDisk final : public Disk {
   bool leads_elsewhere(const Path& path) override { return call("examine", &Disk::leads_elsewhere, path); }
   std::uint64_t identity(const Path& path) override { return call("examine", &Disk::identity, path); }
   std::uint64_t free_bytes(const Path& folder) override { return call("examine", &Disk::free_bytes, folder); }
+  std::uint64_t used_bytes(const Path& folder) override { return call("examine", &Disk::used_bytes, folder); }
   bool link(const Path& file, const Path& name) override { return call("link", &Disk::link, file, name); }
   void rename(const Path& from, const Path& to) override { call("rename", &Disk::rename, from, to); }
   void remove(const Path& path) override { call("remove", &Disk::remove, path); }

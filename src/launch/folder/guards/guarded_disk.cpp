@@ -48,6 +48,7 @@ class GuardedDisk final : public Disk {
   bool leads_elsewhere(const Path& path) override { return disk_->leads_elsewhere(path); }
   std::uint64_t identity(const Path& path) override { return disk_->identity(path); }
   std::uint64_t free_bytes(const Path& folder) override { return disk_->free_bytes(folder); }
+  std::uint64_t used_bytes(const Path& folder) override { return disk_->used_bytes(folder); }
   void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }
 
  private:

@@ -1,0 +1,132 @@
+#include "checkpoint/epoch/budgeted_disk.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+#include "checkpoint/epoch/collectives.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// Kept back for each process's new folders and last blocks, and for the application's small files.
+constexpr std::uint64_t small_files_bytes = 64 << 10;
+
+std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) { return bytes - std::min(bytes, taken); }
+
+std::uint64_t size_unless_unread(Disk& disk, const Path& path) try {
+  const std::unique_ptr<File> file = disk.is_folder(path) ? nullptr : disk.open(path);
+  return file ? file->size() : 0;
+} catch (const DiskError&) {  // The next measurement shows its room.
+  return 0;
+}
+
+}  // namespace
+
+class BudgetedDisk::BudgetedFile final : public File {
+ public:
+  BudgetedFile(BudgetedDisk& disk, Path path, std::unique_ptr<File> file)
+      : disk_(disk), path_(std::move(path)), file_(std::move(file)) {}
+
+  void write(std::uint64_t offset, ByteView bytes) override {
+    disk_.spend(bytes.size(), path_, [&] { file_->write(offset, bytes); });
+  }
+  std::uint64_t size() override { return file_->size(); }
+  std::size_t read(std::uint64_t offset, std::span<std::byte> into) override {
+    return file_->read(offset, into);
+  }
+  void begin_sync() override { file_->begin_sync(); }
+  void sync() override { file_->sync(); }
+
+ private:
+  BudgetedDisk& disk_;
+  Path path_;
+  std::unique_ptr<File> file_;
+};
+
+BudgetedDisk::BudgetedDisk(Disk& disk, Path folder, std::optional<std::uint64_t> budget)
+    : disk_(disk), folder_(std::move(folder)), budget_(budget), ceiling_(budget.value_or(0)) {}
+
+std::uint64_t BudgetedDisk::measure_left() {
+  const std::uint64_t unseen = being_written_;
+  return less(budget_.value(), disk_.used_bytes(folder_) + unseen + sharers_ * small_files_bytes);
+}
+
+BudgetedDisk::Survey BudgetedDisk::survey(const Context& context, std::uint64_t wanted) {
+  sharers_ = context.sites.ranks_on(context.site()).size();
+  const std::size_t at = 2 * std::size_t{context.site()};
+  std::vector<std::uint64_t> sums(2 * std::size_t{context.sites.count()});
+  sums[at] = context.leads() ? measure_left() : 0;
+  sums[at + 1] = wanted;
+  sums = all_reduce(context.communicator, Channel::main, sums, Reduction::sum);
+  return {sums[at], sums[at + 1]};
+}
+
+void BudgetedDisk::share_out(const Context& context) {
+  if (!budget_) return;
+  const std::uint64_t left = survey(context, 0).left;
+  const std::lock_guard lock(mutex_);
+  allowance_ = left / (2 * sharers_);
+  ceiling_ = *budget_;
+}
+
+void BudgetedDisk::grant(const Context& context, std::uint64_t bytes) {
+  if (!budget_) return;
+  const std::uint64_t own = bytes + bytes / 4 + small_files_bytes;
+  const auto [left, wanted] = survey(context, own);
+  // Some is granted to nobody, for the record and for a process that has underrated its save.
+  const std::uint64_t granted = std::min(wanted, left - left / 8);
+  const double share = static_cast<double>(own) / static_cast<double>(wanted);
+  const std::lock_guard lock(mutex_);
+  allowance_ = static_cast<std::uint64_t>(share * static_cast<double>(granted));
+  ceiling_ = sharers_ == 1 ? *budget_ : left - less(granted, allowance_);
+}
+
+void BudgetedDisk::spend(std::uint64_t bytes, const Path& file, const std::function<void()>& write) {
+  std::unique_lock lock(mutex_);
+  if (bytes > allowance_) {
+    lock.unlock();  // A simulated disk may switch to another task.
+    const std::uint64_t measured = measure_left();
+    lock.lock();
+    const std::uint64_t left = std::min(measured, ceiling_);
+    if (bytes > left) {
+      throw OverQuota(fmt::format("cannot write {}: {}, by the run's budget of {:.6g} MB", file.string(),
+                                  std::generic_category().message(EDQUOT),
+                                  static_cast<double>(budget_.value()) / 1e6));
+    }
+    allowance_ = bytes + (left - bytes) / (4 * sharers_);
+  }
+  allowance_ -= bytes;
+  ceiling_ = less(ceiling_, bytes);
+  being_written_ += bytes;
+  lock.unlock();
+  try {
+    write();
+  } catch (...) {
+    being_written_ -= bytes;
+    throw;
+  }
+  being_written_ -= bytes;
+}
+
+std::unique_ptr<File> BudgetedDisk::create(const Path& file) {
+  std::unique_ptr<File> created = disk_.create(file);
+  return budget_ ? std::make_unique<BudgetedFile>(*this, file, std::move(created)) : std::move(created);
+}
+
+void BudgetedDisk::remove(const Path& path) {
+  const std::uint64_t bytes = budget_ ? size_unless_unread(disk_, path) : 0;
+  disk_.remove(path);
+  const std::lock_guard lock(mutex_);
+  ceiling_ += bytes;
+}
+
+std::uint64_t BudgetedDisk::free_bytes(const Path& folder) {
+  const std::uint64_t told = disk_.free_bytes(folder);
+  return budget_ ? std::min(told, measure_left()) : told;
+}
+
+}  // namespace spikemux::checkpoint

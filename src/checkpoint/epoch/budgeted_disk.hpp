@@ -1,0 +1,65 @@
+// Keeps a run's folder within RunOptions::disk_budget. See journal/disk-budget.md.
+//
+// Many processes may write into one folder, and measuring it takes a request for each file. So its leader
+// measures it before each save, and each process gets a grant. Only one that outgrows that measures again.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "checkpoint/epoch/context.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Without a budget, it only passes the calls on. With one, a write that does not fit throws OverQuota.
+class BudgetedDisk final : public Disk {
+ public:
+  BudgetedDisk(Disk& disk, Path folder, std::optional<std::uint64_t> budget);
+
+  /// Collective, before a recovery, which cannot tell what each process will write or remove.
+  void share_out(const Context& context);
+  /// Collective, before a save in which this process writes about so many bytes.
+  void grant(const Context& context, std::uint64_t bytes);
+
+  std::unique_ptr<File> create(const Path& file) override;
+  void remove(const Path& path) override;
+  std::uint64_t free_bytes(const Path& folder) override;
+
+  std::unique_ptr<File> open(const Path& file) override { return disk_.open(file); }
+  void make_folder(const Path& folder) override { disk_.make_folder(folder); }
+  std::vector<std::string> list(const Path& folder) override { return disk_.list(folder); }
+  std::vector<std::string> list_folders(const Path& folder) override { return disk_.list_folders(folder); }
+  bool is_folder(const Path& path) override { return disk_.is_folder(path); }
+  bool leads_elsewhere(const Path& path) override { return disk_.leads_elsewhere(path); }
+  std::uint64_t identity(const Path& path) override { return disk_.identity(path); }
+  std::uint64_t used_bytes(const Path& folder) override { return disk_.used_bytes(folder); }
+  bool link(const Path& file, const Path& name) override { return disk_.link(file, name); }
+  void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }
+  void sync_folder(const Path& folder) override { disk_.sync_folder(folder); }
+
+ private:
+  class BudgetedFile;
+
+  struct Survey {
+    std::uint64_t left = 0;
+    std::uint64_t wanted = 0;  ///< By all processes of the site.
+  };
+
+  /// Collective.
+  Survey survey(const Context& context, std::uint64_t wanted);
+  std::uint64_t measure_left();
+  /// Calls `write` if the folder may grow by so many bytes.
+  void spend(std::uint64_t bytes, const Path& file, const std::function<void()>& write);
+
+  Disk& disk_;
+  const Path folder_;
+  const std::optional<std::uint64_t> budget_;
+  std::atomic<std::uint64_t> sharers_ = 1;  // the processes that write into the folder
+  std::atomic<std::uint64_t> being_written_ = 0;
+
+  std::mutex mutex_;             // for the fields below
+  std::uint64_t allowance_ = 0;  // what this process may write without measuring
+  std::uint64_t ceiling_ = 0;    // the most that it may write beside the others' grants
+};
+
+}  // namespace spikemux::checkpoint
