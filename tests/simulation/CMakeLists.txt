@@ -8,6 +8,7 @@ add_library(simulated_world STATIC ${world})
 spikemux_set_flags(simulated_world)
 target_include_directories(simulated_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulated_world PUBLIC spikemux::checkpoint spikemux::exchange fmt::fmt)
+add_subdirectory(folder_witness)
 add_subdirectory(generations)
 if(NOT SPIKEMUX_SANITIZE)  # which would take minutes
   add_subdirectory(large)

@@ -1,0 +1,53 @@
+#include "checkpoint/witness/folder_calls.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+
+namespace spikemux {
+namespace {
+
+int error_of(int result) { return result == 0 ? 0 : errno; }
+
+class SystemFolderCalls final : public FolderCalls {
+ public:
+  int make_folder(const Path& folder) override { return error_of(::mkdir(folder.c_str(), 0777)); }
+  int remove_folder(const Path& folder) override { return error_of(::rmdir(folder.c_str())); }
+  int rename(const Path& from, const Path& to) override {
+    return error_of(::rename(from.c_str(), to.c_str()));
+  }
+
+  std::vector<std::string> list(const Path& folder) override { return disk_->list(folder); }
+
+  Bytes read(const Path& file) override {
+    // An NFS mount with `nocto` would go by the size that a listing saw while the file was written.
+    struct statx status {};
+    ::statx(AT_FDCWD, file.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+    const auto opened = disk_->open(file);
+    if (!opened) return {};
+    Bytes content(opened->size());
+    content.resize(opened->read(0, content));
+    return content;
+  }
+
+  void write(const Path& file, ByteView content) override {
+    const auto created = disk_->create(file);
+    created->write(0, content);
+    created->sync();
+  }
+
+  void remove_file(const Path& file) override { disk_->remove(file); }
+  void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }
+
+ private:
+  std::unique_ptr<Disk> disk_ = make_system_disk();
+};
+
+}  // namespace
+
+std::unique_ptr<FolderCalls> make_system_folder_calls() { return std::make_unique<SystemFolderCalls>(); }
+
+}  // namespace spikemux

@@ -1,0 +1,1 @@
+spikemux_add_test(folder_witness simulated_world)
