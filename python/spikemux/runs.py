@@ -32,6 +32,8 @@ class Status:
     waiting_for: list[int]
     pids: list[int]
     earlier_results: str = ""  # Why an earlier release's results in the run may be wrong.
+    witness: str = ""  # Its address, if the run has one.
+    witness_away: str = ""  # Why the run waits for it.
 
 
 # True shows the program's own lines. A function is given the status twice a second.

@@ -140,6 +140,7 @@ class CommandLine {
       throw InputError("a run keeps its model; to go on with changes, give --set to `spikemux branch`");
     })->group("");
     resume.add_option("--script-run", request_.script_run)->group("");
+    resume.add_flag("--temporary", request_.is_temporary)->group("");
 
     CLI::App& branch = add_command(
         "branch", "Start a new run from another's last saved step, with other stimuli or parameters",
@@ -170,8 +171,8 @@ class CommandLine {
     for (CLI::App* each : {&run, &resume, &branch}) {
       each->add_flag(launch::accept_earlier_flag, request_.accepts_earlier_results,
                      "Build on an earlier release's results although they may be wrong");
-      each->add_flag("--accept-lost-steps", request_.accepts_lost_steps,
-                     "Recompute saved steps whose files cannot be read, or are on machines that have left");
+      for (const launch::ConsentFlag& flag : launch::consent_flags)
+        each->add_flag(flag.name, request_.consent.*flag.is_given, flag.help);
     }
 
     CLI::App& reference =
@@ -193,6 +194,7 @@ class CommandLine {
     add_options(serve);
     add_hosts(serve);
     serve.add_option("--script-run", request_.script_run);
+    serve.add_flag("--temporary", request_.is_temporary, "The script does not keep the run");
     serve.add_option("--slice", request_.slice_steps, "The script's min_delay, in steps")
         ->required()
         ->check(CLI::Range(Step{1}, sim::max_delay_steps));

@@ -271,3 +271,23 @@ def test_a_users_large_run_json_in_a_subfolder_is_not_read(lab):
     command = lab.start("status", "run")
     _, status, usage = os.wait4(command.pid, 0)
     assert status == 0 and usage.ru_maxrss * 1024 < size / 2
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_run_resume_begins_no_run_beside_gathered_folders(lab, machines):
+    left = gather(lab, machines=2)
+    (lab.path / "new").mkdir()
+    (left / "warm1").rename(lab.path / "new/second")
+    (lab.path / "run").rename(lab.path / "new/first")
+    before = snapshot(lab.path / "new")
+    cluster = Cluster(lab, machines)
+    cluster.folders = ["empty", "new"][-machines:]
+    for run in [cluster.run(each, "--resume", "--duration", 70) for each in cluster.all]:
+        assert run.end() == 2
+        assert "saved steps in new/first, new/second; put the other folders" in run.log
+    assert snapshot(lab.path / "new") == before
+    assert not (lab.path / "empty").exists()
+    (lab.path / "new/second").rename(lab.path / "new/first/second")
+    lab.call("resume", "new/first", "--duration", 70, *ALONE)
+    assert lab.report("new/first")["first_step"] == 500
+    lab.check("new/first")

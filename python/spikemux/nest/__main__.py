@@ -33,6 +33,7 @@ RUN_OPTIONS = (
     "interface",
     "timeout",
     "evict-after",
+    "witness",
     "checkpoint-every",
 )
 TASK_COUNTS = ("OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS")
@@ -86,6 +87,8 @@ def parse_arguments() -> tuple[Options, list[str]]:
                 "a script on several machines needs --secret-file, with the same random text on each"
             )
     paths = {key: given[key] and Path(given[key]).absolute() for key in ("out", "write_model", "secret_file")}
+    if given["witness"] not in (None, "", "auto") and "://" not in given["witness"]:
+        paths["witness"] = Path(given["witness"]).absolute()
     given |= paths  # The script may change the working folder.
     out, model, progress, any_order, wiring = map(
         given.pop, ("out", "write_model", "progress", "any_connection_order", "wiring")

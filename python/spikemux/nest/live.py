@@ -299,6 +299,7 @@ class LiveRun:
             )
             self._was_lost = False
         options = self._options.run_options | {"slice": self._slice_steps, "out": self._folder}
+        options["temporary"] = kept is None
         if crew := self._options.crew:
             options |= crew.begin_run(number)
         with self._options.holding_kept_runs() as held, uninterrupted():

@@ -41,6 +41,7 @@ ServedRun::ServedRun(const Request& request, const CrewOptions& options, const M
   given["script-run"] = std::to_string(order.run);
   words_ = {std::filesystem::read_symlink("/proc/self/exe"), "resume", folder_};
   for (const auto& [name, value] : given) words_.insert(words_.end(), {"--" + name, value});
+  if (!options.keeps_runs) words_.emplace_back("--temporary");
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // to wait for the ranks of a killed launcher
   std::signal(SIGCHLD, SIG_DFL);
   start();

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "launch/folder/files/consent.hpp"
 #include "launch/folder/files/manifest.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/run.hpp"
@@ -21,9 +22,10 @@ struct Job {
   /// Whether the others may be able to evict this machine, and to do without its disk.
   std::function<bool()> is_disk_dispensable = [] { return false; };
   std::vector<LeftOutMachine> evicted = {};
-  bool accepts_lost_steps = false;
-  Step gathered_step = 0;   ///< See step_of_later_subfolder(). No mark tells the recovery of it.
-  std::string misfit = {};  ///< Why the ranks do not fit into this machine without those.
+  Consent consent = {};
+  WitnessOptions witness = {};  ///< Without `consent` and `memory`.
+  Step gathered_step = 0;       ///< See step_of_later_subfolder(). No mark tells the recovery of it.
+  std::string misfit = {};      ///< Why the ranks do not fit into this machine without those.
   /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.
   std::function<void()> check_folder = [] {};
   /// See MachineNote::write. One rank of the machine calls it before it simulates in an epoch.

@@ -92,6 +92,7 @@ class RankRun {
   /// False after a stop for a move, or if a process was replaced during the last steps. Its successor starts
   /// with run(), so all must.
   bool simulate_and_leave() try {
+    const Consent consent = context_.notes.started == 0 ? job_.consent : Consent();
     RunOptions options{job_.folder,
                        job_.settings.engine.placement(job_.model, communicator_.size()),
                        job_.model.interval_steps,
@@ -100,12 +101,15 @@ class RankRun {
                        origin_to_load(job_.manifest),
                        job_.evicted.empty(),
                        label_of(job_.manifest),
-                       job_.accepts_lost_steps && context_.notes.started == 0,
+                       consent.lost_steps,
                        /*needs_final_state=*/false,
-                       {.memory = job_.memory.get()},
+                       job_.witness,
                        job_.manifest.run,
                        /*demands_new_secret=*/false};  // The launchers do, who also know copied folders.
     options.left_out = job_.evicted;
+    options.witness.accepts_missing_disks = consent.missing_disks;
+    options.witness.accepts_new_witness = consent.new_witness;
+    options.witness.memory = job_.memory.get();
     if (steered_) steered_->adjust(options);
     Simulation& simulation = steered_ ? static_cast<Simulation&>(*steered_) : *engine_;
     RunResult result = spikemux::run(simulation, communicator_, *disk_, options, monitor_);

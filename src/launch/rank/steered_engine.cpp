@@ -91,6 +91,7 @@ void SteeredEngine::adjust(RunOptions& options) const {
 
 Digest SteeredEngine::connect() {
   job_.check_folder();
+  saved_history_.reset();
   mend_scripts_model(communicator_, job_, monitor_.disk_watch());
   const sim::FoundLog log = log_copies_.settle(job_.manifest, job_.is_served);
   if (communicator_.rank() == 0 && !director_)
@@ -337,6 +338,14 @@ void SteeredEngine::save(ItemWriter& items) {
   send_events();
   secure_log(false);
   balanced_.save(items);
+  if (director_) saved_history_ = {passed_, director_->changes_so_far()};
+}
+
+Digest SteeredEngine::history(Step step) const {
+  if (saved_history_ && saved_history_->first == step) return saved_history_->second;
+  const sim::LogPlace& end = director_.value().log().end();
+  require_changes_until(step, job_.folder, job_.manifest, end, job_.is_served);
+  return digest_of_changes_in(job_.folder, step).value_or(0);
 }
 
 void SteeredEngine::close() {

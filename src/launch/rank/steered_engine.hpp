@@ -35,6 +35,7 @@ class SteeredEngine final : public Simulation {
   void take_samples(std::vector<Sample>& samples) override;
   void close() override;
   Totals totals() const override;
+  Digest history(Step step) const override;
   std::uint64_t state_bytes() const override { return balanced_.state_bytes(); }
   Step last_step() const override { return final_step_; }
 
@@ -85,10 +86,11 @@ class SteeredEngine final : public Simulation {
   sim::Advance goal_;
   Step events_after_ = max_step;
   Step final_step_ = max_step;
-  std::vector<Sample> samples_;  // for the record
-  Totals earlier_totals_;        // of the engines that edits have replaced
-  Totals loaded_totals_;         // this rank's share
-  std::uint64_t builds_ = 0;     // the model's edits that needed one
+  std::vector<Sample> samples_;                           // for the record
+  Totals earlier_totals_;                                 // of the engines that edits have replaced
+  Totals loaded_totals_;                                  // this rank's share
+  std::uint64_t builds_ = 0;                              // the model's edits that needed one
+  std::optional<std::pair<Step, Digest>> saved_history_;  // of this epoch's last save
   bool has_widest_sums_ = false;
   bool has_begun_ = false;
   TimePoint next_look_;

@@ -30,6 +30,7 @@ class Director {
 
   bool is_deserted() const { return client_ && client_->is_gone(); }
   ChangeFile& log() { return file_; }
+  const ChangeFile& log() const { return file_; }
 
  private:
   sim::Advance advance_to(Step last) const { return {last, (last - 1) / slice_steps_ * slice_steps_}; }

@@ -55,6 +55,8 @@ void forget_missing_names(const Path& folder) {
   if (DIR* opened = opendir(folder.empty() ? "." : folder.c_str())) closedir(opened);
 }
 
+Path plain_absolute(const Path& folder) { return (absolute(folder) / "").lexically_normal().parent_path(); }
+
 std::string shell_word(const Path& path) {
   // A program would take the name for an option.
   std::string text = path.native().starts_with('-') ? "./" + path.native() : path.native();

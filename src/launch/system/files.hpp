@@ -32,6 +32,9 @@ void sync_file(const Path& file);
 /// a name was missing.
 void forget_missing_names(const Path& folder);
 
+/// One spelling for a folder, without following links, which may differ between machines.
+Path plain_absolute(const Path& folder);
+
 /// For a message: the path as a shell needs it.
 std::string shell_word(const Path& path);
 

@@ -7,7 +7,9 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <sstream>
+
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -15,7 +17,7 @@ namespace {
 
 constexpr std::uint32_t most_traced_intervals = 10'000;
 
-constexpr std::array<OptionSpec, 15> specs{{
+constexpr std::array<OptionSpec, 16> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
@@ -33,6 +35,8 @@ constexpr std::array<OptionSpec, 15> specs{{
     {"shares", "auto|equal|A,B,...", "auto",
      "Each process's share of the neurons; auto follows the machines' speeds"},
     {"evict-after", "SECONDS|never", "never", "Go on without a machine that has been silent for so long"},
+    {"witness", "DIR|etcd://...|auto", "auto",
+     "Where to note what is saved, outside the machines; auto takes a folder that all of them share"},
     {"workers", "N|auto", "auto", "Operating-system threads in each process", true},
     {"timeout", "SECONDS", "300", "How long to wait for a silent peer", true},
     {"progress-timeout", "SECONDS", "3600", "How long to wait for a peer that answers but is slow", true},
@@ -51,6 +55,17 @@ class Value {
   Value(const Options& options, const char* name) : name_(name), text_(options.at(name)) {}
 
   bool is(std::string_view word) const { return text_ == word; }
+
+  /// run.json can hold only Unicode.
+  const std::string& text(std::string_view expected) const {
+    if (text_.empty()) refuse(expected);
+    try {
+      nlohmann::json(text_).dump();
+    } catch (const nlohmann::json::type_error&) {
+      refuse("valid UTF-8");
+    }
+    return text_;
+  }
 
   std::uint32_t count(std::uint32_t most) const {
     const auto number = as_number(text_);
@@ -153,6 +168,7 @@ Settings settings_from(const Options& options) {
   if (!value("workers").is("auto")) settings.workers = value("workers").count(max_threads);
   settings.timeout = value("timeout").seconds();
   settings.progress_timeout = value("progress-timeout").seconds();
+  if (!value("witness").is("auto")) settings.witness = value("witness").text("auto, a folder or an address");
   if (!value("evict-after").is("never")) {
     settings.evict_after = value("evict-after").seconds();
     // The clock that gives up runs until a leader is found, and a minority must outwait the others' eviction.
@@ -175,7 +191,11 @@ std::string words_for(const Options& options) {
 }
 
 Options normalised(Options options) {
-  settings_from(options);
+  if (const std::string witness = settings_from(options).witness;
+      !witness.empty() && witness.find("://") == std::string::npos) {
+    options["witness"] = plain_absolute(witness);
+    settings_from(options);  // with the name of the working folder
+  }
   for (auto& [name, text] : options) {
     if (const auto number = as_number(text)) text = number_text(*number);
   }

@@ -39,6 +39,7 @@ struct Settings {
   int checkpoints_per_cycle = 0;
   Worker workers = 0;  ///< 0 if the user left it open.
   std::optional<Duration> evict_after;
+  std::string witness;  ///< Empty unless the user has named one.
   Duration timeout{};
   Duration progress_timeout{};
 };
@@ -46,7 +47,7 @@ struct Settings {
 /// Throws an InputError that names the option.
 Settings settings_from(const Options& options);
 
-/// With one spelling for each number, so that equal options compare equal. Also checks them.
+/// With one spelling for each number and folder, so that equal options compare equal. Also checks them.
 Options normalised(Options options);
 
 /// `base`, with `changes` in place of its values.

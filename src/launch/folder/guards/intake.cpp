@@ -275,6 +275,19 @@ std::vector<Path> folders_of_runs_in(const Path& folder) {
   return those_with_a_manifest(found);
 }
 
+std::vector<Path> folders_with_steps_in(const Path& folder, const Path& origin) {
+  std::vector<Subfolder> found;
+  add_subfolders(folder, {}, folder, found);
+  const auto is_origin = [&](const Path& path) { return is_there(origin) && Inode(path).is(Inode(origin)); };
+  std::vector<Path> paths;
+  for (const auto& [path, manifest] : found) {
+    if (is_origin(path) || is_origin(path.parent_path()) || (manifest && manifest->reference)) continue;
+    if (unless_denied([&each = path] { return steps_in(each).first; }) > 0) paths.push_back(path);
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
 bool may_have_gathered(const Path& folder, std::uint64_t run) {
   std::vector<Subfolder> found;
   add_subfolders(folder, run, folder, found);

@@ -13,6 +13,8 @@ namespace spikemux::launch {
 std::vector<Path> copied_folders_in(const Path& folder);
 /// Those that are known to hold any run, for a folder that has yet to learn its own.
 std::vector<Path> folders_of_runs_in(const Path& folder);
+/// Those that have saved or recorded a step of any run, but for a branch's `origin` and what lies in that.
+std::vector<Path> folders_with_steps_in(const Path& folder, const Path& origin);
 /// Whether any may hold `run`, if only by files without a run.json.
 bool may_have_gathered(const Path& folder, std::uint64_t run);
 

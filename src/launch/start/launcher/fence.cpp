@@ -14,7 +14,7 @@ void judge_newcomers(const Fence& fence, Communicator& communicator) {
   const bool evicts = job.settings.evict_after.has_value();
   FolderState own{.manifest = {}};
   if (fence.disk != nullptr) {
-    own.accepts_lost_steps = job.accepts_lost_steps && !has_simulated;
+    own.accepts_lost_steps = job.consent.lost_steps && !has_simulated;
     own.secret = fence.secret;
     own.standings = standings_in(job.folder, evicts, /*has_secret=*/true);
     if (!has_simulated) own.standings.front().of_machine = fence.recollection;

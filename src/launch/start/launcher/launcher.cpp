@@ -74,14 +74,19 @@ void rejoin_if_damaged(sim::Model& model) {
 
 class Launcher {
  public:
-  Launcher(const Request& request, bool may_rejoin)
+  /// `claims` are its predecessor's, if it rejoins.
+  Launcher(const Request& request, bool may_rejoin, const MachineMemory::Claims& claims)
       : may_rejoin_(may_rejoin),
         request_(request),
         list_(request.host_options.hosts),
         machine_(request.host_options.index.value_or(0)),
         secret_(alone() ? random_secret() : read_secret(request.host_options.secret_file)),
         doorman_([this] { return connect_at_start(); }),
-        session_(request, group(request)) {}
+        session_(request, group(request)) {
+    memory_->note_claims(claims);
+  }
+
+  MachineMemory::Claims claims() const { return memory_->claims(); }
 
   int run() {
     if (!alone()) mention(fmt::format("machine {} of {}, over TCP", machine_, list_.count()));
@@ -128,7 +133,9 @@ class Launcher {
       shorter.options.erase(shares);  // Numbers are for the longer list.
     if (const std::size_t processes = session_.ranks_of_members()(rest).size())
       shorter.options["processes"] = std::to_string(processes);
-    return fmt::format("to leave out {}, if the run has not gone further there: {}{}", name(lost),
+    // Both sides of a cut print such a command, so it must not give the user's word by itself.
+    return fmt::format("to leave out {}, {}if the run has not gone further there: {}{}", name(lost),
+                       session_.lacks_witness() ? "add --accept-missing-disks to this, " : "",
                        resume_command(shorter, shorter.options), remark_on_other_machines(shorter));
   }
 
@@ -198,7 +205,7 @@ class Launcher {
     Job job = job_in(generation, group_of(members, machine));
     // A script's own machine would lose the latest changes. A fault lets the script begin a new run instead.
     if (may_rejoin_ && !alone() && !(job.is_served && machine_ == 0)) rejoin_if_damaged(job.model);
-    if (!alone()) job.memory = memory_;
+    job.memory = memory_;
     job.can_evict = job.settings.evict_after && !alone();
     job.is_disk_dispensable = [&] {
       return job.can_evict && members.count() > 2 &&
@@ -319,13 +326,17 @@ class Launcher {
 int run_as_launcher(Request request) {
   request.host_options = checked_host_options(request);
   constexpr int most_rejoins = 3;  // for a disk that keeps spoiling files
+  MachineMemory::Claims claims{};
   for (int rejoins = 0;; ++rejoins) {
-    const int exit_status = Launcher(request, rejoins < most_rejoins).run();
-    if (exit_status != exit_to_rejoin) return exit_status;
+    {
+      Launcher launcher(request, rejoins < most_rejoins, claims);
+      if (const int exit_status = launcher.run(); exit_status != exit_to_rejoin) return exit_status;
+      claims = launcher.claims();
+    }
     request.model_file.reset();
     request.origin.reset();
     request.options = own_part(request.options);
-    request.accepts_lost_steps = false;
+    request.consent = {};
   }
 }
 

@@ -1,6 +1,7 @@
 // The run that a command asks for.
 #pragma once
 
+#include "launch/folder/files/consent.hpp"
 #include "launch/folder/files/host_options.hpp"
 #include "launch/folder/files/options.hpp"
 #include "simulator/model/document/model_file.hpp"
@@ -19,10 +20,11 @@ struct Request {
   Step slice_steps = 0;            ///< Only for `serve`: its script's min_delay.
   std::uint64_t script_run = 0;    ///< The id that a script on several machines has given its run.
   std::optional<Path> changes;     ///< Only for `reference`: a script's log.
+  bool is_temporary = false;       ///< A script's run that is not kept.
   bool resume_if_started = false;
   bool allows_no_effect = false;  ///< Of a branch's changes.
   bool accepts_earlier_results = false;
-  bool accepts_lost_steps = false;
+  Consent consent;
   Options options;
   HostOptions host_options;
   TransportChoice transport = TransportChoice::automatic;

@@ -45,7 +45,7 @@ void remove_manifests(const Path& folder, Disk& disk) {
 Session::Session(Request request, Group group, bool reference)
     : request_(std::move(request)), group_(std::move(group)), reference_(reference) {
   job_.folder = request_.folder;
-  job_.accepts_lost_steps = request_.accepts_lost_steps;
+  job_.consent = request_.consent;
   if (job_.folder.empty()) throw InputError("the run's folder needs a name");
   request_.options = normalised(request_.options);
   appoint_deputy();
@@ -139,7 +139,7 @@ void Session::enter(FolderLock& lock) {
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
-    take_in_subfolders(folder, *disk_, {.accepts_lost_steps = request_.accepts_lost_steps});
+    take_in_subfolders(folder, *disk_, {.accepts_lost_steps = request_.consent.lost_steps});
     note_gathered_step();
   }
   if (!wanted_ || !found_no_run_) return;
@@ -268,9 +268,9 @@ std::string Session::describe_saved() const try {
 }
 
 std::string Session::command_to_go_on(const Request& request, const Options& options) const {
-  const bool accepts_loss = request.accepts_lost_steps && !has_recovered_;
   return fmt::format("{}{}{}{}", group_.resume_command, words_for(options),
-                     accepts_loss ? " --accept-lost-steps" : "", remark_on_other_machines(request));
+                     words_for(has_recovered_ ? Consent() : request.consent),
+                     remark_on_other_machines(request));
 }
 
 void Session::tell(const Outcome& outcome, const std::string& further_advice) const {

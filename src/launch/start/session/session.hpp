@@ -53,12 +53,16 @@ class Session {
   void tell(const Outcome& outcome, const std::string& further_advice = {}) const;
   /// The request's options, for as long as a plain `resume` would not have them.
   Options unstored_options() const { return has_stored_options_ ? Options() : given_options_; }
-  /// The ranks have loaded their state, so --accept-lost-steps must not carry over to later losses.
+  /// The ranks have loaded their state, so the user's word must not carry over to later losses.
   void note_recovery() {
     has_recovered_ = true;
-    job_.accepts_lost_steps = false;
+    job_.consent = {};
   }
   Startup::RanksOf ranks_of_members() const;
+  /// Whether this command has found a run on several disks without a witness, and has not started it.
+  bool lacks_witness() const {
+    return !has_recovered_ && found_steps_.epoch != 0 && found_steps_.disks != 1 && !found_steps_.witness;
+  }
 
  private:
   void appoint_deputy();
@@ -79,6 +83,7 @@ class Session {
   std::optional<Ending> own_finish() const;
   std::optional<Ending> start_with_others(Transport& transport, MemberState first);
   FolderState survey_folder();
+  std::string refusal_beside_gathered() const;
   Path origin_to_judge() const;
   MemberState first_state();
   Agreement::Callbacks callbacks(const Machines& machines) const;

@@ -1,5 +1,6 @@
 // Session::agree(): settles the run's manifest with the other members, and makes the job from it.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
@@ -16,6 +17,7 @@
 #include "launch/start/session/gathering.hpp"
 #include "launch/start/session/session.hpp"
 #include "launch/start/session/terms.hpp"
+#include "launch/start/session/witness_choice.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 #include "spikemux/record.hpp"
@@ -43,6 +45,7 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
     throw InputError(damage_ + "; a run goes on only with the model that it started with" +
                      how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
+  if (const std::string refusal = refusal_beside_gathered(); !refusal.empty()) throw InputError(refusal);
   const FolderState own = survey_folder();
   const Gathering gathering({own}, nullptr, *stored_);
   Manifest agreed = decide(*stored_, gathering);
@@ -148,12 +151,24 @@ FolderState Session::survey_folder() {
           .saved = saved_here_,
           .doubt = doubt_,
           .cannot_begin = cannot_begin_,
-          .accepts_lost_steps = request_.accepts_lost_steps,
+          .accepts_lost_steps = request_.consent.lost_steps,
           .course = course_,
           .secret = group_.secret,
           .standings = standings,
           .origin = origin,
           .further = further};
+}
+
+/// A command that may go on with a run must not begin one beside saved steps that the user has gathered.
+std::string Session::refusal_beside_gathered() const {
+  if (!damage_.empty() || stored_->run != 0 || (wanted_ && !request_.resume_if_started)) return {};
+  std::vector<std::string> names;
+  for (const Path& each : folders_with_steps_in(job_.folder, origin_to_judge())) names.push_back(each);
+  if (names.empty()) return {};
+  return fmt::format(
+      "{0} holds no run, but there are saved steps in {1}; put the other folders of that run inside one of "
+      "them, and resume that one. To begin a new run, move them out of {0}",
+      job_.folder.string(), fmt::join(names, ", "));
 }
 
 /// Empty unless this is a branch that has not begun. A plain `resume` may begin one that was only set up.
@@ -164,6 +179,7 @@ Path Session::origin_to_judge() const {
 
 MemberState Session::first_state() {
   const std::uint64_t run = stored_ ? stored_->run : 0;
+  if (const std::string refusal = refusal_beside_gathered(); !refusal.empty()) cannot_begin_ = {refusal};
   FolderState folder_state = survey_folder();
   folder_state.newest_epoch = own_epoch(job_.folder);
   folder_state.launcher = std::max<std::uint64_t>(calendar_time().count(), folder_state.newest_epoch + 1);
@@ -385,7 +401,7 @@ void Session::take_in_after_terms(const Manifest& agreed, bool is_first) {
   if (may_be_in_use || has_gone_on(agreed)) return;
   if (is_first || has_new_subfolder(job_.folder)) {
     take_in_subfolders(job_.folder, *disk_,
-                       {.accepts_lost_steps = request_.accepts_lost_steps, .keeps_options = true});
+                       {.accepts_lost_steps = request_.consent.lost_steps, .keeps_options = true});
   }
   note_gathered_step();
   steps_taken_in_ = stored_steps(*disk_, job_.folder);
@@ -462,6 +478,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
     job_.model = load_model_copy(job_.folder, job_.manifest);
   }
   job_.is_served = request_.is_served();
+  job_.witness = witness_options(request_, job_.settings);
   job_.note_epochs =
       std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);

@@ -1,0 +1,12 @@
+// Where a command lets run() look for the run's witness.
+#pragma once
+
+#include "launch/start/session/request.hpp"
+#include "spikemux/witness.hpp"
+
+namespace spikemux::launch {
+
+/// Without the user's word and the machine's memory, which change while the command goes on.
+WitnessOptions witness_options(const Request& request, const Settings& settings);
+
+}  // namespace spikemux::launch
