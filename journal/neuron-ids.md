@@ -13,6 +13,6 @@ have given spikes near a border to the wrong population, without an error.
 The one exception is the `first_id` of `draws`, which is a place: it keys random numbers, and these must not depend on ids.
 
 The ids belong to a run's identity, like the names of its sections, and a branch must keep them. `compare` leaves them out, since the record is the same. A script's own runs
-skip no ids, and only the writer maps them, so nothing is mapped twice. `from_nest` still has `nest_ids`, now the identity, so that `nest_ids[spikes.ids - 1]` stays right.
+first skipped no ids, which was [bug 1300](bugs/1300-kept-run-has-other-ids.md). Now the text of every model and edit is mapped as it is written, so nothing is mapped twice. `from_nest` still has `nest_ids`, now the identity, so that `nest_ids[spikes.ids - 1]` stays right.
 
 **Test.** `tests/python/test_ids.py`.

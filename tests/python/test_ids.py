@@ -149,3 +149,29 @@ def test_a_written_model_has_the_ids_of_its_script(tmp_path):
     assert set(
         run.traces(spikemux.Model.load(tmp_path / "m-2.toml").document["recorder"][0]["name"])["id"]
     ) == {8}
+
+
+CHANGES = """
+later = nest.Create("spike_generator", params={"spike_times": [12.0]})
+nest.Connect(later, second[1], syn_spec=strong)
+nest.Connect(nest.Create("voltmeter"), second[2])
+nest.GetConnections(first[2], second[2]).weight = 0.5
+nest.Connect(later, first[2], syn_spec=strong)
+second.tau_m = 11.0
+nest.Simulate(10)
+print(*recorder.events["senders"])
+"""
+
+
+def test_a_kept_run_and_its_branch_have_the_ids_of_the_script(tmp_path):
+    senders = run_text(SCRIPT + CHANGES, "--out", "kept", folder=tmp_path).stdout.splitlines()[1]
+    assert senders == "4 9 2 4 8"
+    run = spikemux.Run(tmp_path / "kept/run-1")
+    branch = spikemux.branch(run, tmp_path / "branch", duration=30, progress=False)
+    for each in run, branch:
+        assert each.spikes().ids.tolist() == [4, 9, 2, 4, 8]
+        assert each.spikes(neurons=[9]).ids.tolist() == [9]
+        weights = each.weights("static_synapse")[["source", "target", "weight"]]
+        assert sorted(weights.tolist()) == [(3, 9, 20), (4, 9, 0.5), (7, 9, 20), (9, 2, 20)]
+    recorders = spikemux.Model.load(tmp_path / "branch/model/model.toml").document["recorder"]
+    assert [set(branch.traces(each["name"])["id"]) for each in recorders] == [{8}, {9}]

@@ -90,7 +90,7 @@ def test_the_listed_connections_are_those_that_are_simulated(tmp_path):
     listed = sorted(zip(connections.source, connections.target, np.round(connections.delay, 1), strict=True))
     nest.Simulate(1)
     rows = spikemux.Run(tmp_path / "run-1").weights("static_synapse")
-    assert sorted(zip(rows["source"] + 1, rows["target"] + 1, rows["delay"], strict=True)) == listed
+    assert sorted(zip(rows["source"], rows["target"], rows["delay"], strict=True)) == listed
 
 
 def test_a_new_rate_begins_in_the_next_step_and_spares_the_spikes_under_way():

@@ -183,6 +183,7 @@ def _population(neurons: Neurons, recorded: int) -> Table:
         COMMENT: ", ".join(neurons.lines),
         "name": neurons.name,
         "size": neurons.size,
+        "first_id": neurons.first_node if neurons.first_node != neurons.first_id else None,
         "model": neurons.model.original,
         "record": {0: False, neurons.size: True}.get(recorded, recorded),
         "positions": neurons.layer and neurons.layer.keys,

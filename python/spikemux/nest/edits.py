@@ -11,14 +11,18 @@ from ..nest_rules.nodes import node_rules
 from ..toml_text import COMMENT, format_document
 from .model_files import content
 from .neurons import STATE
+from .nodes import Nodes
 from .settings import Settings
 from .stimuli import Section, signals
 from .windows import Window
+from .written_ids import with_nest_ids
 
 NEW = -1
 
 
-def edit_between(old: Table, new: Table, state: Table, settings: Settings, is_brief: bool) -> str:
+def edit_between(
+    old: Table, new: Table, state: Table, settings: Settings, nodes: Nodes, is_brief: bool
+) -> str:
     """Empty if nothing has changed. `state` has the edit's `restart` and `state`.
 
     A brief one is far quicker to write and to read, but its refusal does not name the script's lines.
@@ -39,7 +43,7 @@ def edit_between(old: Table, new: Table, state: Table, settings: Settings, is_br
         orders["stimulus"] = _order_of_stimuli(old["stimulus"], new["stimulus"], edit, settings, is_brief)
     edit["projection"] = [{COMMENT: each[COMMENT], "gain": _gain(each)} for each in edit["projection"]]
     edit["order"] = {kind: order for kind, order in orders.items() if order != list(range(len(old[kind])))}
-    return format_document(edit) if any(edit.values()) else ""
+    return format_document(with_nest_ids(edit, nodes)) if any(edit.values()) else ""
 
 
 def _patched(old: Table, new: Table, edit: Table) -> Table:

@@ -31,6 +31,7 @@ from .edits import edit_between
 from .errors import Mistake, say, unsupported
 from .messages import EDIT, Request, advance, read_state
 from .model_files import ModelFiles, refusals_at_script_lines
+from .nodes import Nodes
 from .options import Options
 from .parting_edit import PartingEdit
 from .pending import on_trial
@@ -40,6 +41,7 @@ from .settings import Settings
 from .stimuli import with_stimulus_tables
 from .transcript import Transcript
 from .windows import MOST_STEPS
+from .written_ids import with_nest_ids
 
 MOST_RETRIES = 2  # Of one call, on the same machines.
 RETRY_PAUSE_S = 10  # Before each but the first, since a disk's or a port's fault may last for a while.
@@ -57,6 +59,8 @@ def is_disks_fault(error: BaseException, is_restart: bool) -> bool:
 
 class Script(Protocol):
     """What it has set so far, also since its last Simulate."""
+
+    nodes: Nodes
 
     def present_model(self, pending: ExitStack) -> tuple[Table, Table]:
         """With the new state of its neurons."""
@@ -113,7 +117,7 @@ class LiveRun:
             requests = [Request(EDIT, text.encode()), *then] if text else then
             return requests, self._send(requests) if requests else []
 
-        edit = partial(edit_between, self._latest, document, state, self._settings)
+        edit = partial(edit_between, self._latest, document, state, self._settings, self._script.nodes)
         try:
             return send(edit(is_brief=True))
         except InputError:
@@ -171,7 +175,9 @@ class LiveRun:
         """As an edit. None for a faulty model, which the next change may mend."""
         with suppress(InputError, Mistake), on_trial() as pending:
             document, state = self._script.present_model(pending)
-            text = edit_between(self._latest, document, state, self._settings, is_brief=True)
+            text = edit_between(
+                self._latest, document, state, self._settings, self._script.nodes, is_brief=True
+            )
             self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
             return text
         return None
@@ -288,8 +294,9 @@ class LiveRun:
         self._dismiss()
         scratch = self._scratch = Scratch()
         model = Model()
-        model.document = with_stimulus_tables(self._first, self._settings)
-        self._model_file: Path = ModelFiles().save_temporary(model, scratch.path)
+        nodes = self._script.nodes
+        model.document = with_nest_ids(with_stimulus_tables(self._first, self._settings), nodes)
+        self._model_file: Path = ModelFiles(nodes).save_temporary(model, scratch.path)
         number, kept = (1, None) if is_child else (self._options.next_run_number(), self._options.out)
         self._folder: Path = (kept or scratch.path) / f"run-{number}"
         if self._was_lost:

@@ -3,7 +3,7 @@
 import hashlib
 import json
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -11,6 +11,8 @@ from typing import Any
 from ..errors import InputError, UnsupportedError
 from ..model import EdgeArrays, Model, Table, save_edges, save_temporary
 from ..toml_text import COMMENT
+from .nodes import Nodes
+from .written_ids import edges_with_nest_ids
 
 SYNAPSES = ("synapse_type", "projection")
 NETWORK = ("population", *SYNAPSES)
@@ -20,8 +22,8 @@ MOST_EDGE_FILES = 32  # Each run copies and syncs every one, so more lists share
 class ModelFiles:
     """Writes each list of edges once, however many models have it."""
 
-    def __init__(self, as_saved: Callable[[EdgeArrays], EdgeArrays] = lambda edges: edges) -> None:
-        self._as_saved = as_saved
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes = nodes
         self._saved: dict[int, tuple[EdgeArrays, Table]] = {}  # With the keys that name it.
         self._files = 0
 
@@ -43,7 +45,8 @@ class ModelFiles:
         return saved
 
     def _save_edges(self, lists: list[EdgeArrays], beside: Path, is_durable: bool) -> None:
-        file, parts = save_edges(map(self._as_saved, lists), beside, self._files, is_durable)
+        written = (edges_with_nest_ids(edges, self._nodes) for edges in lists)
+        file, parts = save_edges(written, beside, self._files, is_durable)
         self._files += 1
         file = file.resolve()
         for edges, part in zip(lists, parts, strict=True):

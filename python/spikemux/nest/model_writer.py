@@ -11,7 +11,7 @@ from .model_files import NETWORK, ModelFiles, refusals_at_script_lines
 from .nodes import Nodes
 from .settings import Settings
 from .stages import Stage, carried_back, differ, keeping_spikes_like, keeps_other_spikes
-from .written_ids import edges_with_nest_ids, with_nest_ids
+from .written_ids import with_nest_ids
 
 NEURONS_PER_PROCESS = 15_000  # For the check alone: some limits hold for each process.
 
@@ -23,7 +23,7 @@ class ModelWriter:
         self._first_file = file
         self._settings = settings
         self._nodes = nodes
-        self._files = ModelFiles(lambda edges: edges_with_nest_ids(edges, nodes))
+        self._files = ModelFiles(nodes)
         self._stages: list[Stage] = []
 
     def first_open_step(self, passed_step: int) -> int:
@@ -55,9 +55,12 @@ class ModelWriter:
         model = Model()
         duration = {"duration_ms": self._settings.file_ms(stage.last_step)}
         document = with_nest_ids(stage.document, self._nodes)
-        for keys, population in zip(document["population"], self._nodes.populations, strict=False):
-            keys["positions"] = population.layer and population.layer.written_keys()
-        model.document = document | {"simulation": stage.document["simulation"] | duration}
+        populations = [
+            keys | {"positions": each.layer and each.layer.written_keys()}
+            for keys, each in zip(document["population"], self._nodes.populations, strict=False)
+        ]
+        simulation = document["simulation"] | duration
+        model.document = document | {"simulation": simulation, "population": populations}
         file = self._files.save(model, self._file(number).absolute())
         if number > 0:
             mark_as_written(file)

@@ -1,4 +1,7 @@
-"""Gives a written model NEST's ids, which also count devices. The models that a script runs skip no ids."""
+"""Gives the text of a model or an edit NEST's ids, which also count devices.
+
+Until it is written, and in binary messages, a script numbers its neurons without gaps.
+"""
 
 from typing import Any
 
@@ -7,34 +10,36 @@ import numpy as np
 from ..model import EdgeArrays, Table
 from .nodes import Nodes
 
+ENDS = ("source", "target")
+
 
 def with_nest_ids(document: Table, nodes: Nodes) -> Table:
     """But for its edges, which take too much memory to be kept twice."""
+    if not nodes.populations or (last := nodes.populations[-1]).first_node == last.first_id:
+        return document
 
     def members(given: Any) -> Any:
         if isinstance(given, list):
             return list(map(members, given))
         if isinstance(given, dict):
             return given | {end: members(given[end]) for end in ("first", "last")}
-        return given if isinstance(given, str) else int(nodes.nest_ids(np.array(given)))
+        return given if isinstance(given, str) else nodes.nest_ids(np.asarray(given))[()]
+
+    def ends(keys: Table) -> Table:
+        return keys | {key: members(keys[key]) for key in ENDS if key in keys}
 
     def projection(keys: Table) -> Table:
-        return keys | {key: members(keys[key]) for key in ("source", "target") if key in keys}
+        gain = keys.get("gain")
+        if isinstance(gain, dict) and "set" in gain:
+            keys = keys | {"gain": gain | {"set": list(map(ends, gain["set"]))}}
+        return ends(keys)
 
     def device(keys: Table) -> Table:
         is_listed = np.ndim(keys.get("neurons", 0)) > 0
         return keys | {"neurons": nodes.nest_ids(np.asarray(keys["neurons"]))} if is_listed else keys
 
-    populations, next_id = [], 1
-    for keys, neurons in zip(document["population"], nodes.populations, strict=False):
-        populations.append(keys | {"first_id": neurons.first_node if neurons.first_node != next_id else None})
-        next_id = neurons.first_node + neurons.size
-    return document | {
-        "population": populations,
-        "projection": list(map(projection, document["projection"])),
-        "stimulus": list(map(device, document["stimulus"])),
-        "recorder": list(map(device, document["recorder"])),
-    }
+    kinds = {"projection": projection, "stimulus": device, "recorder": device}
+    return document | {kind: list(map(kinds[kind], document[kind])) for kind in kinds if kind in document}
 
 
 def edges_with_nest_ids(edges: EdgeArrays, nodes: Nodes) -> EdgeArrays:
