@@ -64,4 +64,4 @@ def _drawn_axes(axes: list[Parameter], size: int, settings: Settings) -> Table:
 
     draws = settings.draws("value", 1)
     keys = dict(zip(AXES, map(file_value, axes), strict=False))
-    return keys | {"draws": {"seed": draws.seed, "stream": draws.stream}}
+    return keys | {"draws": draws.table() | {"first_id": None}}

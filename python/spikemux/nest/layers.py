@@ -35,9 +35,10 @@ class Layer:
     def written_keys(self) -> Table:
         """A written model lists what was worked out from drawn positions, so `--seed` must not move those."""
         draws = self.keys.get("draws")
-        if not (self.is_read and draws and draws["seed"] is None):
+        if not (self.is_read and draws):
             return self.keys
-        return self.keys | {"draws": draws | {"seed": self._seed}}
+        seed = self._seed if draws["later_seed"] is None else draws["later_seed"]
+        return self.keys | {"draws": {"seed": seed, "stream": draws["stream"]}}
 
     @cached_property
     @patient

@@ -54,9 +54,18 @@ class Seeding:
 class Draws:
     """Names the random numbers that the program is to use."""
 
-    seed: int | None  # None is the model's.
+    reseeding: tuple[int, int] | None  # The model's seed, and the later one that these follow.
     stream: int
     first_id: int  # Draws go by a neuron's place, so that the same seed gives twins.
 
+    @property
+    def first_seed(self) -> int | None:
+        return self.reseeding and self.reseeding[0]
+
+    @property
+    def later_seed(self) -> int | None:
+        return self.reseeding and self.reseeding[1]
+
     def table(self) -> Table:
-        return {"seed": self.seed, "stream": self.stream, "first_id": self.first_id}
+        seeds = {"first_seed": self.first_seed, "later_seed": self.later_seed}
+        return seeds | {"stream": self.stream, "first_id": self.first_id}

@@ -187,7 +187,7 @@ class Settings:
         return steps * self.step_us / 1000
 
     def model_seed(self) -> int:
-        """The one that `--seed` replaces in a written model: the first that the program draws with."""
+        """The first that the program draws with. In a model file, all later ones change with it."""
         if self._model_seed is None:
             self._model_seed = self.seeding.seed
         return self._model_seed
@@ -197,7 +197,8 @@ class Settings:
         return self.draws_of(self.seeding.take_streams(kind, streams), first_id)
 
     def draws_of(self, stream: int, first_id: int) -> Draws:
-        return Draws(None if self.seeding.seed == self.model_seed() else self.seeding.seed, stream, first_id)
+        first, last = self.model_seed(), self.seeding.seed
+        return Draws(None if last == first else (first, last), stream, first_id)
 
     def train(self, owner: Hashable) -> Train:
         return self.seeding.train(owner, self.step)

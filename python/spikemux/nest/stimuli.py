@@ -217,7 +217,7 @@ class Stimuli:
                 own.append(section)
         of_all = settings.draws("noise", 1, len(own))
         for stream, section in enumerate(own, of_all.stream):
-            section.draws = Draws(of_all.seed, stream, section.reach.first_id)
+            section.draws = Draws(of_all.reseeding, stream, section.reach.first_id)
 
     def _first_draw(self, table: Table, window: Window) -> int | None:
         """When a section begins to send something random; for Poisson spikes, as the `start` that does it.

@@ -6,6 +6,8 @@
 #include <memory>
 #include <optional>
 
+#include "spikemux/digest.hpp"
+
 namespace spikemux::sim {
 
 inline constexpr double infinity = std::numeric_limits<double>::infinity();
@@ -16,6 +18,19 @@ struct Draws {
   std::uint32_t stream = 0;
   std::uint32_t first_neuron = 0;  ///< Targets count from this one ...
   std::uint32_t first_step = 0;    ///< ... and a stimulus's steps from this one.
+
+  /// A script's later seed. It counts as it is under the script's first, and changes with that.
+  struct Reseeding {
+    std::uint64_t first = 0;
+    std::uint64_t later = 0;
+  };
+  std::optional<Reseeding> reseeding = {};
+
+  std::uint64_t seed_in_run(std::uint64_t runs_seed) const {
+    if (seed || !reseeding) return seed.value_or(runs_seed);
+    // Once more than for a stream's or a term's seed, which must not be met.
+    return runs_seed == reseeding->first ? reseeding->later : mix(mix(mix(runs_seed)) + reseeding->later);
+  }
 };
 
 struct ValueRange {

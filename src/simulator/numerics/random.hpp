@@ -43,7 +43,7 @@ struct RandomKey {
   RandomKey with_attempt(std::uint32_t number) const { return {seed, purpose, index, number, first_neuron}; }
   RandomKey with_draws(const std::optional<Draws>& draws) const {
     if (!draws) return *this;
-    return {draws->seed.value_or(seed), purpose, draws->stream, attempt, draws->first_neuron};
+    return {draws->seed_in_run(seed), purpose, draws->stream, attempt, draws->first_neuron};
   }
 
   /// Philox's key and the last word of its counter, which is (counter, neuron, index, tag).

@@ -30,7 +30,7 @@ std::map<Family, Twins> families_of(const Model& model, const std::function<bool
   std::set<std::tuple<Family, SourceId, SourceId, std::uint32_t, std::vector<SourceId>, Digest>> seen;
   for (const auto& [turn, twin] : turns) {
     const Draws draws = draws_of(*twin);
-    const Family family = {draws.seed.value_or(model.seed), draws.stream};
+    const Family family = {draws.seed_in_run(model.seed), draws.stream};
     const auto& [range, listed] = twin->targets;
     if (seen.emplace(family, draws.first_neuron, range.first, range.size, listed, std::get<Digest>(turn))
             .second)

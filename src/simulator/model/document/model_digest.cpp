@@ -65,6 +65,7 @@ class Digester {
     if (d)
       (*this)(std::string_view("draws"), d->seed.has_value(), d->seed.value_or(0), d->stream, d->first_neuron,
               d->first_step);
+    if (d && d->reseeding) (*this)(std::string_view("later_seed"), d->reseeding->first, d->reseeding->later);
   }
   void add(const Gain& gain) {
     add(gain.to);

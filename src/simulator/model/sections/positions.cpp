@@ -43,14 +43,14 @@ std::optional<Point> read_extent(const Table& table, std::size_t axes) {
 Points read_points(const Table& table, const Population& population, std::uint64_t seed) {
   const Draws draws = read_draws(table).value_or(Draws{.stream = population.stream});
   if (const auto field = table.find("draws"))
-    field->table().allow_only({"seed", "stream"}, "key of positions' draws");
+    field->table().allow_only({"seed", "stream", "first_seed", "later_seed"}, "key of positions' draws");
   const std::size_t axes = table.find("z") ? 3 : 2;
   std::vector<double> coordinates(axes * population.neurons.size);
   for (std::uint32_t axis = 0; axis < axes; ++axis) {
     const Field field = table.get(axis_names[axis]);
     if (field.node().is_table() && field.table().find("draws"))
       field.refuse("an axis takes no draws of its own; give them beside x and y");
-    const RandomKey key = {seed_of_stream(draws.seed.value_or(seed), draws.stream), Purpose::position, axis};
+    const RandomKey key = {seed_of_stream(draws.seed_in_run(seed), draws.stream), Purpose::position, axis};
     const std::vector<double> values = read_axis(field, population.neurons.size, key);
     for (std::size_t place = 0; place < values.size(); ++place)
       coordinates[place * axes + axis] = values[place];

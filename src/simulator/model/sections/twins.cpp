@@ -34,7 +34,7 @@ StreamUse use_of(const Model& model, std::size_t position, Stream own, const std
                  NeuronRange neurons, unsigned purposes) {
   const Draws draws = given.value_or(Draws{.stream = own});
   const std::int64_t first = std::int64_t{neurons.first} - draws.first_neuron;
-  return {{draws.seed.value_or(model.seed), draws.stream},
+  return {{draws.seed_in_run(model.seed), draws.stream},
           first,
           first + neurons.size,
           purposes,

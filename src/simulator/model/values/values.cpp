@@ -241,11 +241,15 @@ Rescaling read_rescaling(const Field& field, double step_ms) {
 std::optional<Draws> read_draws(const Table& owner, std::optional<double> step_ms) {
   if (!owner.find("draws")) return {};
   const Table table = owner.get("draws").table();
-  Names keys = {"seed", "stream", "first_id"};
+  Names keys = {"seed", "stream", "first_id", "first_seed", "later_seed"};
   if (step_ms) keys.emplace_back("start");
   table.allow_only(keys);
   Draws draws = {.stream = static_cast<Stream>(table.get("stream").whole_number(0, UINT32_MAX))};
   if (const auto seed = table.find("seed")) draws.seed = seed->whole_number(0, INT64_MAX);
+  if (table.find("first_seed") || table.find("later_seed")) {
+    draws.reseeding = {table.get("first_seed").whole_number(0, INT64_MAX),
+                       table.get("later_seed").whole_number(0, INT64_MAX)};
+  }
   if (const auto id = table.find("first_id"))
     draws.first_neuron = static_cast<SourceId>(id->whole_number(1, max_sources) - 1);
   if (const auto start = table.find("start"); start && step_ms)

@@ -1,0 +1,64 @@
+"""Another seed for a script's model changes what follows each of the script's seeds."""
+
+import subprocess
+
+import pytest
+import spikemux
+from spikemux.program import program_path
+from test_nest_scripts import run_text
+
+SCRIPT = """
+import nest
+nest.rng_seed = 7
+nest.Create("iaf_psc_exp", 5000, params={"V_m": nest.random.uniform(-70, -60)})
+recorder = nest.Create("spike_recorder")
+parrot = nest.Create("parrot_neuron")
+nest.Connect(parrot, recorder)
+nest.rng_seed = 42
+sheet = nest.spatial.free(nest.random.uniform(), num_dimensions=2)
+placed = nest.Create("iaf_psc_exp", 5000, positions=sheet)
+placed.V_m = nest.random.uniform(-70, -60)
+nest.Connect(placed, placed, {"rule": "fixed_indegree", "indegree": 20})
+nest.Connect(nest.Create("multimeter", params={"record_from": ["V_m"], "stop": 1.0}), placed[:9])
+nest.Connect(nest.Create("poisson_generator", params={"rate": 500.0}), parrot)
+for seed in 43, 42, 43, 42:
+    nest.rng_seed = seed
+    nest.Simulate(50)
+print(*recorder.events["times"].round(1))
+"""
+
+
+def drawn(model, folder, **options):
+    run = spikemux.run(model, folder, progress=False, **options)
+    stored = spikemux.Model.load(folder / "model/model.toml")
+    return {
+        "spikes": run.spikes().times_ms.round(1).tolist(),
+        "potentials": run.traces(stored.document["recorder"][0]["name"])["V_m"].tolist(),
+        "pairs": run.weights("static_synapse").tolist(),
+        "positions": subprocess.check_output([program_path(), "positions", folder / "model/model.toml"]),
+    }
+
+
+@pytest.fixture
+def model(tmp_path):
+    run_text(SCRIPT, "--write-model", "m.toml", folder=tmp_path)
+    return spikemux.Model.load(tmp_path / "m.toml")
+
+
+def test_each_seed_changes_every_draw(model, tmp_path):
+    own, one, other = (drawn(model, tmp_path / str(seed), seed=seed) for seed in (None, 1, 42))
+    assert own["spikes"] == list(map(float, run_text(SCRIPT, folder=tmp_path).stdout.split()))
+    for key in own:
+        assert own[key] != one[key] != other[key] != own[key], key
+    for each in own, one:  # Trials with one seed still repeat each other.
+        trials = [
+            [round(ms - at, 1) for ms in each["spikes"] if at + 5 < ms < at + 45] for at in (50, 100, 150)
+        ]
+        assert trials[0] == trials[2] != trials[1]
+
+
+def test_a_seed_that_the_user_gives_to_draws_stays(model, tmp_path):
+    for stimulus in model.document["stimulus"]:
+        stimulus["draws"]["seed"] = 5
+    one, other = (drawn(model, tmp_path / str(seed), seed=seed) for seed in (1, 2))
+    assert one["spikes"] == other["spikes"] != []
