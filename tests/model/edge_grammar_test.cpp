@@ -24,7 +24,8 @@ class EdgeGrammar : public testing::Test {
 
   /// The rows, or why they are refused. Neurons 1 to 10 take currents, 11 to 15 are parrots, 16 takes
   /// conductances and 17 jumps.
-  std::string read(const std::string& content, const std::string& type = "tired") {
+  std::string read(const std::string& content, const std::string& type = "tired",
+                   const std::string& ignored = "'kind', 'f', 'g', 'path', 'length', 'synaptic'") {
     write_file(folder_.path() / "e.csv", content);
     std::string rows;
     const std::string refusal = refusal_of([&] {
@@ -35,7 +36,7 @@ class EdgeGrammar : public testing::Test {
                           "[[synapse_type]]\nname = 'tired'\nmodel = 'tsodyks2_synapse'\nparams = { U = "
                           "0.25, tau_fac = inf }\n"
                           "[[projection]]\nrule = 'from_file'\nfile = 'e.csv'\nsynapse_type = '" +
-                          type + "'",
+                          type + "'\nignore_columns = [" + ignored + "]",
                       folder_.path() / "m.toml");
       read_edges(model, model.projections[0], [&](std::span<const Edge> edges) {
         for (const Edge& edge : edges)
@@ -86,7 +87,7 @@ TEST_F(EdgeGrammar, TakesWhatPeopleAndProgramsSave) {
            "source,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
            "# source to target, weight, delay (axonal "
            "delay)\nsource,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
-           "# source,target,weight,delay\n# weight and delay by source and target\n1,12,-2.5,1.45\n"
+           "# weight and delay by source and target\n# source,target,weight,delay\n1,12,-2.5,1.45\n"
            "# source target weight(pA) delay(ms)\n3,4,1e3,.3",
        }) {
     EXPECT_EQ(read(saved), "1>12 -2.5 15;3>4 1000 3;") << saved;
@@ -164,7 +165,9 @@ TEST_F(EdgeGrammar, RefusesACommentThatListsTheColumnsInAnotherOrder) {
 TEST_F(EdgeGrammar, SkipsCommentsAndRowsThatWereCommentedOut) {
   for (const char* comment : {"#3,4,1,1", "## 3,4,1,1", "%3.0,4,1,1", "#\"3\",4,1,1", "#", "####",
                               "\t# indented", "#inhibitory,,,", "#one, two, and, 3", "# a \"quote"})
-    EXPECT_EQ(read(fmt::format("{1}\n{0}{1}\n1,2,1,1\n{1}\n", header, comment)), "1>2 1 10;") << comment;
+    EXPECT_EQ(read(fmt::format("{1}\n{0}1,2,1,1\n{1}\n", header, comment)), "1>2 1 10;") << comment;
+  for (const char* comment : {"#3,4,1,1", "## 3,4,1,1", "%3.0,4,1,1", "#\"3\",4,1,1", "#", "####"})
+    EXPECT_EQ(read(fmt::format("{}{}\n1,2,1,1\n", header, comment)), "1>2 1 10;") << comment;
 }
 
 TEST_F(EdgeGrammar, RefusesACommentThatMayBeAnotherHeader) {
@@ -200,7 +203,7 @@ TEST_F(EdgeGrammar, ShiftsNoColumnBesideRowNames) {
        {"\"source\",\"target\",\"weight\",\"delay\"\n\"1\",\"3\",\"4\",\"5\",\"2\"", width},
        {"source target weight delay path length\n1 3 4 5 2 7\n1 3 6 5 2 7", "1: 'path' may be a column"},
        {"# source target weight delay path length\n1 3 4 5 2 7", "1: 'path' may be a column"},
-       {"source target synaptic weight delay\n2 3 4 5 2", "1: 'synaptic' may be a column"},
+       {"source target synaptic weight delay\n2 3 4  5 2", "1: 'synaptic' may be a column"},
        {"\"source\" \"target\" \"note\" \"weight\" \"delay\"\n\"1\" 3 4  5 2", "1: 'note' may be a column"}});
   const std::string titles = "source target weight delay f g\n";
   EXPECT_EQ(read(titles + "1 3 4 5 2 7\n" + titles + "2 4 4.5 5 2 7"), "1>3 4 50;2>4 4.5 50;");
@@ -209,6 +212,13 @@ TEST_F(EdgeGrammar, ShiftsNoColumnBesideRowNames) {
         std::string("# source target weight delay f\n1 3 4 5 2"),
         std::string("source target weight delay \"f\" \"g\"\n1 3 4 5 2 7")})
     EXPECT_EQ(read(settled), "1>3 4 50;") << settled;
+}
+
+TEST_F(EdgeGrammar, SingleBlanksHideNoEmptyCell) {
+  EXPECT_EQ(read("source target edge_type_id weight delay\n1 2 12 2.5 1.5"), "1>2 2.5 15;");
+  EXPECT_EQ(read("source kind target weight delay\n1 12 2 2.5 1.5"), "1>2 2.5 15;");
+  expect_refused({{"source target kind weight delay\n1 2 12 \t2.5 1.5", "1: 'kind' may be a column"},
+                  {"source target kind weight delay note\n1 2 12 2 1 7", "1: 'kind' may be a column"}});
 }
 
 TEST(Cells, HoldTheNearestDoubleOfAnySpelling) {
@@ -268,33 +278,61 @@ TEST_F(EdgeGrammar, IgnoresNoParameterOfAnySynapseModel) {
   }
 }
 
-TEST_F(EdgeGrammar, FindsAParameterAmongTheWordsOfATitle) {
-  for (const char* title : {"params.U", "synapse.U", "U_x", "U.x", "U...5", "syn_U", "synU", "U_pre",
-                            "params.tau_rec.y", "syn.receptor_type", "synapse_model_x", "n", "a", "P",
-                            "params.tau_m_readout", "drift_factor", "a_causal", "lookuptable_1"})
-    expect_refused({{with_column(title, "7"), "2: the column"}});
+TEST_F(EdgeGrammar, AnUnknownColumnIsRefusedUnlessItIsEmptyOrIgnoredByName) {
+  for (const std::string title : {"params.U",
+                                  "synapse.U",
+                                  "U_x",
+                                  "U.x",
+                                  "U...5",
+                                  "syn_U",
+                                  "synU",
+                                  "U_pre",
+                                  "n",
+                                  "a",
+                                  "P",
+                                  "drift_factor",
+                                  "a_causal",
+                                  "lookuptable_1",
+                                  "n_synapses",
+                                  "p value",
+                                  "nSyn",
+                                  "tau (ms)",
+                                  "receptor_id",
+                                  "syn_type",
+                                  "synapse_model_x",
+                                  "syn_weight",
+                                  "source_x",
+                                  "\u0394x",
+                                  "x (mm)",
+                                  "sign",
+                                  "enabled",
+                                  "dynamics_params",
+                                  "weight (nA)",
+                                  "delay (s)",
+                                  "weight_function"}) {
+    for (const char* type : {"static_synapse", "tired"}) {
+      EXPECT_THAT(read(with_column(title, "7"), type, ""),
+                  HasSubstr("2: the column '" + title + "' says '7'"));
+      EXPECT_EQ(read(with_column(title, "NaN"), type, ""), "1>2 1 10;") << title;
+      EXPECT_EQ(read(with_column(title, "7"), type, "'" + title + "'"), "1>2 1 10;") << title;
+    }
+  }
 }
 
-TEST_F(EdgeGrammar, ALetterAmongOtherWordsIsAParameterOnlyIfTheModelHasIt) {
-  for (const char* type : {"static_synapse", "tired"}) {
-    for (const char* title : {"n_synapses", "p value", "P.value", "layer_b", "is a gap", "nSyn",
-                              "n (contacts)", "tau_recorded", "alpha_power"})
-      EXPECT_EQ(read(with_column(title, "7"), type), "1>2 1 10;") << title;
-    for (const char* title :
-         {"params.U", "U_x", "a_U", "syn_tau_rec", "params.lambda", "n.1", "tau (ms)", "receptor_id"})
-      EXPECT_THAT(read(with_column(title, "7"), type), HasSubstr("2: the column")) << title;
-  }
-  for (const char* title : {"syn_u", "x_y", "a_x"})
-    expect_refused({{with_column(title, "7"), "2: the column"}});
+TEST_F(EdgeGrammar, TheRefusalOfAColumnNamesAllThatMustBeIgnored) {
+  EXPECT_THAT(read(with_column("old,U,sign,note,\"a \\b\"", "1,0.25,1,x,"), "tired", "'old'"),
+              testing::EndsWith(R"(ignore_columns = ["old", "sign", "a \\b"])"));
 }
 
-TEST_F(EdgeGrammar, AColumnOfKindsOfSynapsesMayNameNoOtherType) {
-  for (const char* title : {"syn_type", "synModel"}) {
-    for (const char* cell : {"tired", "stdp_synapse"})
-      EXPECT_THAT(read(with_column(title, cell), "static_synapse"), HasSubstr("2: the column")) << cell;
-    for (const char* cell : {"tired", "tsodyks2_synapse", "chemical", "113"})
-      EXPECT_EQ(read(with_column(title, cell)), "1>2 1 10;") << cell;
-  }
+TEST_F(EdgeGrammar, TakesColumnsThatOnlyNumberOrDescribeARow) {
+  for (const char* title : {"Unnamed: 0", "#", "ID", "Note", "distance", "target_thread", "edge_type_id"})
+    EXPECT_EQ(read(with_column(title, "7"), "tired", ""), "1>2 1 10;") << title;
+}
+
+TEST_F(EdgeGrammar, ChecksSonatasColumns) {
+  expect_refused({{with_column("model_template", "stdp_synapse"), "2: the column 'model_template'"},
+                  {with_column("nsyns", "1\n1,2,1,1,6"), "3: the column 'nsyns' says '6'"}});
+  EXPECT_EQ(read(with_column("model_template,nsyns", "tsodyks2_synapse,1")), "1>2 1 10;");
 }
 
 TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
@@ -316,23 +354,29 @@ TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
                   {header + "# pre post [pA] [0.1 ms]\n1,2,1,1", "1: the comment in line 2"},
                   {header + "# [node id] [node id] [uS] [s]\n1,2,1,1", "1: the comment in line 2"},
                   {header + "# int short pS s\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "#      [nA]   [s]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# pre id post id [nA] [ms]\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# - - nA 0.1 ms\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# - - mS -\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# - - ms ms\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "# - - 1e-9 1e-3\n1,2,1,1", "1: the comment in line 2"},
+                  {header + "#\n# weights are in \u043d\u0410\n1,2,1,1", "1: the comment in line 3"},
                   {header + "#,,,s\n1,2,1,1", "1: the comment in line 2"},
                   {"# source target weight delay\n# id id pA steps\n1 2 1 1", "1: the comment in line 2"},
                   {"source,target,weight_pA,delay\n#,,mV,\n1,2,1,1", "1: the comment in line 2"},
                   {tabs + "\n#\t\tnS\tms\n1\t2\t1\t1", "3: the header says 'weight nS'"}});
   for (const char* comment :
-       {"# - - [pA] [ms]", "%,,pA,msec", "# - - (float64) (ms)", "# weights are in pA", "# - - - -",
+       {"# - - [pA] [ms]", "%,,pA,msec", "# - - (float64) (ms)", "#    [pA] [ms]", "# - - - -",
         "# id,id,weight,delay", "# short,short,single,half", "# int,int,np.float64,numpy.float64",
         "# int,int,float in pA,float64-ms", "# int,int,float (pA),float (ms)", "# int32,int32,f32,f32",
         "# int,int,double precision,double precision", "# - - [float pA] [float ms]",
-        "# cortex data (Potjans 2014) (scaled down)", "# - - [float32 pA] (float64 ms)",
-        "# -,-,[float32 pA],double", "# id id float float", "# took 3 s", "#"})
+        "# - - [float32 pA] (float64 ms)", "# -,-,[float32 pA],double", "# id id float float", "#"})
     EXPECT_EQ(read(header + comment + "\n1,2,1,1"), "1>2 1 10;") << comment;
 }
 
-TEST_F(EdgeGrammar, SaysWhereToPutARemarkThatLooksLikeARowOfUnits) {
+TEST_F(EdgeGrammar, SaysWhereToPutARemarkThatStandsInPlaceOfTheUnits) {
   for (const std::string remark :
-       {"# see Potjans [Table 5] [page 12]\n", "# single long range projection\n"}) {
+       {"# see Potjans [Table 5] [page 12]\n", "# single long range projection\n", "# took 3 s\n"}) {
     EXPECT_THAT(read(header + remark + "1,2,1,1"), testing::HasSubstr("move it above the header"));
     EXPECT_EQ(read(remark + header + "1,2,1,1"), "1>2 1 10;");
   }
@@ -353,17 +397,8 @@ TEST_F(EdgeGrammar, TakesAParameterThatAgreesHoweverItsTitleIsSpelt) {
                                          {"synapse_type", "\u03b2"},
                                          {"Synapse Model", "static_synapse"}})
     expect_refused({{with_column(title, cell), "2: the column"}});
-  for (const auto& [title, cell] : Cases{{"U", "0.25"},
-                                         {"u", "0.5"},
-                                         {"tau_fac", "inf"},
-                                         {"x (mm)", "3"},
-                                         {"\u0394x", "3"},
-                                         {"taurine", "3"},
-                                         {"source_x", "3"},
-                                         {"posY", "3"},
-                                         {"params.U", "0.25"},
-                                         {"params.tau_rec (ms)", "800"},
-                                         {"TAU_REC", "\u2014"}})
+  for (const auto& [title, cell] :
+       Cases{{"U", "0.25"}, {"u", "0.5"}, {"tau_fac", "inf"}, {"TAU_REC", "\u2014"}})
     EXPECT_EQ(read(with_column(title, cell)), "1>2 1 10;") << title;
 }
 
@@ -430,7 +465,8 @@ class DrawnTable {
     for (const std::string& line : lines) {
       is_below_header = is_below_header || line == header_;
       text += line + ending +
-              pick({"", "", ending, "# a remark" + ending, is_below_header ? header_ + ending : ""});
+              pick({"", "", ending, (line == header_ ? "#" : "# a remark") + ending,
+                    is_below_header ? header_ + ending : ""});
     }
     return text;
   }

@@ -141,20 +141,23 @@ bool replaced_a_gain(const sim::Model& model, const Positions& of_script) {
   return undid_a_scripts_weights(model, of_script) || divided_by_an_idle_gain(model, of_script);
 }
 
+constexpr std::string_view of_edges = "releases up to 0.5.1 may have misread its edge file";
+
 /// Releases up to 0.5.1 kept the text of their edge files, and model.toml names it even after a conversion.
-bool has_misread_edges(const StoredRun& run) try {
-  const toml::table document = sim::load_document(run.text.copy / launch::model_name, {});
+/// Later ones kept only the rows, which show neither a column nor a unit that was skipped.
+bool has_misread_edges(const StoredText& text, const std::function<sim::Model()>& model_as_stored) try {
+  const toml::table document = sim::load_document(text.copy / launch::model_name, {});
   const toml::array* projections = document["projection"].as_array();
   const auto has_text = [&](const toml::node& projection) {
     const auto name = projection.at_path("file").value_or(std::string_view());
-    return name.ends_with(".csv") && is_there(run.text.copy / name);
+    return name.ends_with(".csv") && is_there(text.copy / name);
   };
-  if (!run.manifest.earlier_results.empty() || projections == nullptr ||
-      std::none_of(projections->begin(), projections->end(), has_text))
+  if (projections == nullptr || std::none_of(projections->begin(), projections->end(), has_text))
     return false;
   const auto rows_of = [](const sim::Projection& each) { return each.file.digest; };
-  const sim::Model today = StoredText{document, run.text.copy}.model(run.model.quirks);
-  return !std::ranges::equal(today.projections, run.model.projections, {}, rows_of, rows_of);
+  const sim::Model stored = model_as_stored();
+  const sim::Model today = StoredText{document, text.copy}.model(stored.quirks);
+  return !std::ranges::equal(today.projections, stored.projections, {}, rows_of, rows_of);
 } catch (const InputError&) {
   return true;
 }
@@ -234,7 +237,10 @@ struct Mistake {
 };
 
 constexpr Mistake mistakes[] = {
-    {"releases up to 0.5.1 may have misread its edge file", has_misread_edges},
+    {of_edges,
+     [](const StoredRun& run) {
+       return run.manifest.earlier_results.empty() && has_misread_edges(run.text, [&] { return run.model; });
+     }},
     {"release 0.7.0 may have given this branch the model that its origin's script had at another step",
      may_have_model_of_another_step},
     {"in releases up to 0.7.1, a branch's gain undid the weights that its origin's script had set",
@@ -404,6 +410,21 @@ void add_mistakes_of_0_8_1(const Path& folder, const StoredText& text, Manifest&
     add_reason(reason, true, manifest);
 }
 
+/// Releases 0.8.0 to 0.8.2 judged the text of an old edge file with a reader that skipped columns and units.
+void add_skipped_edge_text(const Path& folder, const StoredText& text, Manifest& manifest) {
+  const Manifest stored = manifest;
+  const auto has_rows = [](const launch::StoredFile& file) {
+    return file.name.find("edges") != std::string::npos;
+  };
+  if (std::ranges::none_of(stored.files, has_rows) ||
+      stored.earlier_results.find("edge file") != std::string::npos)
+    return;
+  const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
+  if ((origin && origin->earlier_results.find(of_edges) != std::string::npos) ||
+      has_misread_edges(text, [&] { return text.model(stored.quirks); }))
+    add_reason(of_edges, true, manifest);
+}
+
 }  // namespace
 
 void add_reasons_of(const Manifest& other, Manifest& manifest) {
@@ -428,7 +449,8 @@ bool needs_judgement(const Manifest& manifest) {
 void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest) {
   if (manifest.judged_for == 0) add_mistakes_up_to_0_7_1(folder, text, manifest);
   if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, manifest);
-  if (manifest.judged_for > 0) add_mistakes_of_0_8_1(folder, text, manifest);
+  if (manifest.judged_for == 1 || manifest.judged_for == 2) add_mistakes_of_0_8_1(folder, text, manifest);
+  if (manifest.judged_for > 0) add_skipped_edge_text(folder, text, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

@@ -94,6 +94,7 @@ struct Hub {
 struct EdgeFile {
   std::filesystem::path path;
   std::optional<ByteRange> part;  ///< If the file holds several tables.
+  std::vector<std::string> ignored_columns;
   std::uint64_t rows = 0;
   Digest digest = 0;  ///< Of the rows' values in their order, however the file spells them.
   Step min_delay = 0;

@@ -1,6 +1,7 @@
 #include "simulator/model/edges/edge_checks.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "simulator/model/values/names.hpp"
 
@@ -26,10 +27,16 @@ bool names_type(std::string_view cell, const SynapseTypeSpec& type) {
          (cell.starts_with(model) && std::ranges::count(variant_endings, cell.substr(model.size())) > 0);
 }
 
-bool names_any_type(std::string_view cell, const Model& model) {
-  return std::ranges::count(model.synapse_types, cell, &SynapseTypeSpec::name) > 0 ||
-         std::ranges::any_of(synapse_models,
-                             [&](const SynapseModel& each) { return cell.starts_with(name_of(each)); });
+bool is_checked(const EdgeTitle& title, const SynapseTypeSpec& type) {
+  return title.name == "synapse_model" || title.name == "receptor_type" || title.name == "nsyns" ||
+         synapse_parameter(type.model, title.name);
+}
+
+/// Between blanks, an empty cell before the last leaves two of them side by side.
+bool has_double_blank(std::span<const Cell> cells) {
+  const std::string_view row(cells.front().text.begin(), cells.back().text.end());
+  const auto is_blank = [](char sign) { return sign == ' ' || sign == '\t'; };
+  return std::ranges::adjacent_find(row, std::logical_and(), is_blank) != row.end();
 }
 
 std::string_view unit_onto(const NeuronModel& neuron) {
@@ -73,8 +80,9 @@ void EdgeChecks::read_header() {
   header_ = header;
   columns_.clear();
   for (std::size_t at = 0; at < header.titles.size(); ++at) {
-    EdgeTitle title = title_from(header.titles[at].text, type_.model);
-    if (title.is_further() && !title.name.empty()) columns_.push_back({at, std::move(title)});
+    const EdgeTitle& title = header.titles[at];
+    if (title.is_further() && !title.is_harmless() && std::ranges::count(ignored_, title.text) == 0)
+      columns_.push_back({at, is_checked(title, type_)});
   }
   has_checks_ =
       doubted_ != 0 || !columns_.empty() || !header.titles[header.positions[weight_column]].unit.empty();
@@ -95,50 +103,59 @@ void EdgeChecks::check_cells(SourceId target) {
   for (Column& column : columns_) {
     const std::string_view cell = text_.cells()[column.position].text;
     if (cell == column.accepted) continue;
-    const EdgeTitle& title = column.title;
-    if (const std::string objection = objection_to(title, cell); !objection.empty())
-      text_.lines().refuse(
-          fmt::format("the column {} says {}, but {}", in_quotes(title.text), in_quotes(cell), objection));
+    if (std::ranges::count(absent_values, plain_name(cell)) == 0) {
+      if (!column.is_checked) refuse_cell(column, "spikemux would not use it");
+      const std::string objection = objection_to(header_.titles[column.position], cell);
+      if (!objection.empty()) refuse_cell(column, objection);
+    }
     column.accepted = cell;
   }
 }
 
+/// The advice names all unknown columns, so that one edit of the model is enough.
+void EdgeChecks::refuse_cell(const Column& column, std::string_view objection) const {
+  std::vector<std::string> titles = ignored_;
+  for (const Column& each : columns_) {
+    if (!each.is_checked || &each == &column) titles.push_back(header_.titles[each.position].text);
+  }
+  text_.lines().refuse(fmt::format(
+      "the column {} says {}, but {}. If the network is right without {}, give the projection "
+      "ignore_columns = {}",
+      in_quotes(header_.titles[column.position].text), in_quotes(text_.cells()[column.position].text),
+      objection, titles.size() == 1 ? "this column" : "these columns", titles));
+}
+
 /// Empty if there is none.
 std::string EdgeChecks::objection_to(const EdgeTitle& title, std::string_view cell) const {
-  if (std::ranges::count(absent_values, plain_name(cell)) > 0) return {};
+  if (title.name == "nsyns")
+    return means(cell, 1) ? "" : "a row is one synapse; multiply its weight by that number, as BMTK does";
   if (title.name == "receptor_type") {
     if (means(cell, receptor_)) return {};
     return fmt::format("the projection's receptor_type is {}; give each a file and a projection of its own",
                        receptor_);
   }
   const std::string type = in_quotes(type_.name);
-  // Tables of anatomy have such a column too, with cells such as chemical.
-  if (title.name == "syn_type" && !names_any_type(cell, model_)) return {};
-  if (title.name == "synapse_model" || title.name == "syn_type") {
+  if (title.name == "synapse_model") {
     if (names_type(cell, type_)) return {};
     return fmt::format(
         "the projection's synapse_type is {}; give each synapse type a file and a projection of its own",
         type);
   }
-  const std::optional<double> value = synapse_parameter(type_.model, title.name);
-  if (!value) {
-    return fmt::format(
-        "the projection's synapse type {} has no parameter {}; choose another synapse_type, or rename the "
-        "column if it means something else",
-        type, title.name);
-  }
+  const double value = synapse_parameter(type_.model, title.name).value();
   const bool is_time = title.name.starts_with("tau");
   if (!title.unit.empty() && !(is_time && (title.unit == "ms" || title.unit == "msec")))
     return fmt::format("{} must be given {}", title.name, is_time ? "in ms" : "without a unit");
-  if (means(cell, *value)) return {};
+  if (means(cell, value)) return {};
   return fmt::format("the synapse type {} has {} = {}; give each set of parameters a type and a projection",
-                     type, title.name, *value);
+                     type, title.name, value);
 }
 
 /// Whether the latest row is a connection too if the titles before the doubted one belong to the next cells.
 bool EdgeChecks::fits_with_row_name() const {
   const std::span<const Cell> cells = text_.cells();
   if (header_.separator != ' ' && cells.size() <= header_.titles.size() + header_.padding) return false;
+  if (header_.separator == ' ' && !header_.titles.back().is_further() && !has_double_blank(cells))
+    return false;
   if (header_.has_quotes && !cells.front().is_quoted) return false;  // Who quotes titles quotes names too.
   const double last_id = model_.populations.back().last_id();
   for (std::size_t column = 0; column < edge_columns.size(); ++column) {

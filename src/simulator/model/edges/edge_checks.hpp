@@ -12,9 +12,10 @@ class EdgeChecks {
       : model_(model),
         type_(model.synapse_types[projection.type]),
         receptor_(projection.receptor),
+        ignored_(projection.file.ignored_columns),
         text_(text) {}
 
-  /// Refuses the latest row if it contradicts the synapse type, or the unit of a weight onto `target`.
+  /// Refuses the latest row if it says anything that the connection onto `target` will not have.
   void check_row(SourceId target) {
     if (header_.line != text_.header().line) read_header();
     if (has_checks_) check_cells(target);
@@ -25,22 +26,24 @@ class EdgeChecks {
  private:
   struct Column {
     std::size_t position;
-    EdgeTitle title;            ///< As it reads for this synapse model.
+    bool is_checked;            ///< Otherwise nothing is known of it, and it must be empty.
     std::string accepted = {};  ///< The latest cell. Most rows repeat it.
   };
 
   void read_header();
   void check_cells(SourceId target);
+  [[noreturn]] void refuse_cell(const Column& column, std::string_view objection) const;
   std::string objection_to(const EdgeTitle& title, std::string_view cell) const;
   bool fits_with_row_name() const;
 
   const Model& model_;
   const SynapseTypeSpec& type_;
   Receptor receptor_;
+  const std::vector<std::string>& ignored_;
   const EdgeText& text_;
   EdgeHeader header_;
   bool has_checks_ = false;
-  std::vector<Column> columns_;
+  std::vector<Column> columns_;  ///< The further ones that are neither harmless nor ignored.
   /// A title that may have no cell, while each row begins with a name that has no title. 0 if there is none.
   std::size_t doubted_ = 0;
 };

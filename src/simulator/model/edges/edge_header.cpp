@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cctype>
 
 #include "simulator/model/values/names.hpp"
 
@@ -73,50 +74,35 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
   return header;
 }
 
-/// Such as `f8`, or a word of `np.float64 in`. Any other word may be a unit.
-bool is_type(std::string_view word) {
-  constexpr std::string_view types[] = {"int",       "uint", "integer", "long",    "float",  "double",
+/// Runs of letters and digits. Any sign beyond ASCII counts as a letter.
+std::vector<std::string_view> words_of(std::string_view text) {
+  const auto is_of_word = [](unsigned char sign) { return sign >= 0x80 || std::isalnum(sign) != 0; };
+  std::vector<std::string_view> words;
+  for (auto end = text.begin(); end != text.end();) {
+    const auto first = std::find_if(end, text.end(), is_of_word);
+    end = std::find_if_not(first, text.end(), is_of_word);
+    if (const std::string_view word = without_blanks({first, end}); !word.empty()) words.push_back(word);
+  }
+  return words;
+}
+
+/// Whether the word names a column, an id or a type of number, such as `f8` or the words of `np.float64 in`.
+bool is_no_unit(std::string_view word) {
+  constexpr std::string_view known[] = {"int",       "uint", "integer", "long",    "float",  "double",
                                         "precision", "real", "number",  "numeric", "single", "half",
-                                        "short",     "np",   "numpy",   "in"};
-  const std::string_view letters = word.substr(0, word.find_last_not_of("0123456789") + 1);
-  const bool is_short = letters != word && (letters == "i" || letters == "u" || letters == "f");
-  return is_short || std::ranges::count(types, letters) > 0;
+                                        "short",     "np",   "numpy",   "in",      "id",     "node",
+                                        "neuron",    "pre",  "post",    "unit",    "units"};
+  const std::string plain = plain_name(word);
+  const std::string letters = plain.substr(0, plain.find_last_not_of("0123456789") + 1);
+  const bool is_short = letters != plain && (letters == "i" || letters == "u" || letters == "f");
+  return is_short || std::ranges::count(known, letters) > 0 || std::ranges::count(edge_columns, plain) > 0;
 }
 
-/// Its plain name, without the words that are types.
-std::string without_type(std::string_view cell) {
-  std::string rest;
-  while (!cell.empty()) {
-    const std::size_t end = std::min(cell.find_first_of(" _[(/:,.-"), cell.size());
-    if (const std::string word = plain_name(cell.substr(0, end)); !is_type(word)) rest += word;
-    cell.remove_prefix(std::min(end + 1, cell.size()));
-  }
-  return rest;
-}
-
-/// So that each bracket is one cell among blanks too.
-std::string with_closed_up_brackets(std::string_view comment) {
-  std::string closed_up;
-  bool is_inside = false;
-  for (const char sign : comment) {
-    is_inside = sign == '[' || sign == '(' || (is_inside && sign != ']' && sign != ')');
-    closed_up += is_inside && sign == ' ' ? '_' : sign;
-  }
-  return closed_up;
-}
-
-void take_unit(std::string_view cell, std::uint64_t line, EdgeTitle& title, std::string& fault) {
-  const std::string word = without_type(cell);
-  const std::string unit = word == "msec" || word.starts_with("millisec") ? "ms" : word;
-  if (unit.empty() || unit == title.unit || unit == title.name) return;
-  const EdgeTitle joined = {fmt::format("{} {}", title.text, cell), title.name, unit};
-  if (!title.unit.empty() || !has_its_unit(joined)) {
-    fault = fmt::format(
-        "the comment in line {} gives {} the unit {}; nothing is converted, so give weights in one of pA, mV "
-        "and nS, and delays in ms. If it is only a remark, move it above the header",
-        line, in_quotes(title.text), in_quotes(cell));
-  }
-  title = joined;
+/// The column that can have this unit, and the unit's plain name. The letter case counts: mS is not ms.
+std::optional<std::pair<EdgeColumn, std::string>> unit_in(std::string_view word) {
+  if (word == "pA" || word == "mV" || word == "nS") return {{weight_column, plain_name(word)}};
+  if (word == "ms" || word == "msec" || word.starts_with("millisec")) return {{delay_column, "ms"}};
+  return {};
 }
 
 }  // namespace
@@ -158,33 +144,24 @@ EdgeHeader read_edge_header(std::string_view line, std::uint64_t number) {
 }
 
 void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& header) {
-  comment.remove_prefix(
-      std::min(comment.find_first_not_of("#%", comment.find_first_of("#%")), comment.size()));
-  const std::string closed_up = with_closed_up_brackets(comment);
-  std::vector<Cell> cells;
-  const auto below = [&](EdgeColumn column) { return cells[header.positions[column]].text; };
-  const auto fits = [&](EdgeColumn column) {
-    const std::string_view cell = cells[header.positions[column]].text;
-    const bool is_in_brackets =
-        (cell.starts_with('[') && cell.ends_with(']')) || (cell.starts_with('(') && cell.ends_with(')'));
-    return is_in_brackets || is_unit(cell) || plain_name(cell).empty();
-  };
-  const auto is_of_id = [&](EdgeColumn column) {
-    const std::string word = without_type(below(column));
-    return word.empty() || word == "id";
-  };
-  const auto take = [&](std::string_view text, char separator, bool may_have_any_ids) {
-    split_cells(text, separator, cells);
-    if (header.has_row_names) cells.emplace(cells.begin());
-    if (!header.has_width(cells)) return false;
-    const bool is_no_prose = is_of_id(source_column) && is_of_id(target_column);
-    if (!is_no_prose && !(may_have_any_ids && fits(weight_column) && fits(delay_column))) return false;
-    for (const EdgeColumn column : {weight_column, delay_column})
-      take_unit(below(column), number, header.titles[header.positions[column]], header.fault);
-    return true;
-  };
-  if (std::ranges::none_of(cell_separators, [&](char separator) { return take(comment, separator, true); }))
-    take(closed_up, ' ', comment.find('(') == std::string_view::npos);  // Prose has round brackets.
+  std::size_t first_free = 0;  // Units come in the order of their columns.
+  for (const std::string_view word : words_of(comment)) {
+    if (is_no_unit(word)) continue;
+    if (const auto found = unit_in(word); found && header.positions[found->first] >= first_free) {
+      const auto& [column, unit] = *found;
+      EdgeTitle& title = header.titles[header.positions[column]];
+      first_free = header.positions[column] + 1;
+      if (title.unit.empty()) title = {fmt::format("{} {}", title.text, word), title.name, unit};
+      if (title.unit == unit) continue;
+    }
+    header.fault = fmt::format(
+        "the comment in line {} stands where the units do, and {} is not the unit of its column; nothing is "
+        "converted, so give weights in one of pA, mV and nS, and delays in ms. If it is only a remark, move "
+        "it "
+        "above the header",
+        number, in_quotes(word));
+    return;
+  }
 }
 
 ColumnOrder EdgeHeader::order() const {

@@ -36,8 +36,8 @@ struct EdgeHeader {
 /// The nearest that the line comes to a header.
 EdgeHeader read_edge_header(std::string_view line, std::uint64_t number);
 
-/// Gives the titles their units, if the comment is a row of units: it has a cell for each title, and no other
-/// word below the weight and the delay.
+/// For a comment between the header and its first row. Gives the titles their units, and the header a fault
+/// if any word is neither such a unit nor known to be none.
 void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& header);
 
 /// Empty unless the four names follow each other somewhere in `text`.

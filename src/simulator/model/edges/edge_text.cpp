@@ -80,7 +80,10 @@ bool EdgeText::may_hold_row(std::string_view line) {
     const auto fits = [&](const EdgeHeader& header) { return may_be_row(line, header); };
     if ((has_header() && fits(header_)) || std::ranges::any_of(offers_, fits)) lines_.refuse(comment_or_row);
     if (const auto order = listed_columns(line)) listed_orders_.emplace(*order, lines_.line_number());
-    for (EdgeHeader& above : offers_) take_units(line, lines_.line_number(), above);
+    const std::string_view unmarked = line.substr(std::min(line.find_first_not_of("#% \t"), line.size()));
+    for (EdgeHeader& above : offers_) {
+      if (!read_numbers(unmarked, above)) take_units(unmarked, lines_.line_number(), above);
+    }
   } else if (std::ranges::any_of(offers_, [&](const EdgeHeader& each) { return read_numbers(line, each); })) {
     return true;
   }

@@ -5,8 +5,6 @@
 #include <string>
 #include <string_view>
 
-#include "simulator/synapses/list.hpp"
-
 namespace spikemux::sim {
 
 /// The columns that every edge file has, in the order of EdgeRow.
@@ -14,15 +12,17 @@ inline constexpr std::array<std::string_view, 4> edge_columns = {"source", "targ
 
 struct EdgeTitle {
   std::string text;
-  /// One of edge_columns, synapse_model, syn_type, receptor_type or a synapse's parameter. Otherwise empty.
+  /// One of edge_columns, synapse_model, receptor_type, nsyns or a synapse's parameter. Otherwise empty.
   std::string_view name = {};
   std::string unit = {};  ///< As a plain_name().
 
   bool is_further() const;  ///< Than the edge_columns.
+  /// Whether it is known that such a column cannot change the network.
+  bool is_harmless() const;
 };
 
-/// A letter among other words, as in n_contacts, names a parameter only if `model` has that.
-EdgeTitle title_from(const std::string& text, const SynapseModel& model = StaticSynapse());
+/// A unit stands in brackets or after a slash, or else it is a known one at the end.
+EdgeTitle title_from(const std::string& text);
 
 /// The EdgeTitle::name that the whole text spells, if any.
 std::string_view known_name(std::string_view text);

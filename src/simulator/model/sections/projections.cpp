@@ -44,6 +44,7 @@ constexpr Named<unsigned> rule_keys[] = {{"indegree", set_of(Rule::fixed_indegre
                                          {"allow_oversized_mask", rules_with_mask},
                                          {"use_on_source", set_of(Rule::pairwise_bernoulli)},
                                          {"file", set_of(Rule::from_file)},
+                                         {"ignore_columns", set_of(Rule::from_file)},
                                          {"part", set_of(Rule::from_file)}};
 constexpr std::string_view keys_of_drawn_rules[] = {"source", "target", "weight", "delay", "draws"};
 
@@ -227,6 +228,9 @@ Projection read_projection(const Table& table, const ModelDraft& draft, SharedPo
   if (projection.rule == Rule::from_file) {
     projection.file.path = find_edge_file(table.get("file"), draft.folder);
     if (const auto part = table.find("part")) projection.file.part = read_part(part->table());
+    if (const auto ignored = table.find("ignore_columns")) {
+      for (const Field& title : ignored->elements()) projection.file.ignored_columns.push_back(title.text());
+    }
   } else {
     read_drawn(table, draft, pools, projection);
     check_signs(table, draft.model.synapse_types[projection.type], range_of(projection.weight));
@@ -254,6 +258,7 @@ void take_survey(const Projection& equal, Projection& projection) {
   const EdgeFile own = std::exchange(projection.file, equal.file);
   projection.file.path = own.path;
   projection.file.part = own.part;
+  projection.file.ignored_columns = own.ignored_columns;
 }
 
 }  // namespace
