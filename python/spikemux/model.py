@@ -129,13 +129,19 @@ class Model:
     def add_edges(
         self, source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike, **keys: Any
     ) -> Table:
-        """Connections between neuron ids. The arrays are broadcast against each other."""
-        given = [own_copy(values) for values in (source, target, weight, delay)]
+        """Connections between neuron ids. Give one value for all, or arrays of one and the same shape."""
+        given = own_copy({"source": source, "target": target, "weight": weight, "delay": delay})
         try:
-            columns = [column.ravel() for column in np.broadcast_arrays(*given)]
+            arrays = {name: np.asarray(values) for name, values in given.items()}
         except ValueError as error:
             raise InputError(f"source, target, weight and delay do not fit together: {error}") from None
-        return self._add("projection", {"rule": "from_file", "file": EdgeArrays(columns), **keys})
+        # NumPy would pair each row of a column with each entry of a flat array.
+        shapes = {name: array.shape for name, array in arrays.items() if array.size != 1}
+        if len(set(shapes.values())) > 1:
+            found = ", ".join(f"{name} has the shape {shape}" for name, shape in shapes.items())
+            raise InputError(f"the arrays do not fit together: {found}; give each one entry for each connection")
+        columns = np.broadcast_arrays(*(array.ravel() for array in arrays.values()))
+        return self._add("projection", {"rule": "from_file", "file": EdgeArrays(list(columns)), **keys})
 
     def add_stimulus(self, model: str, target: str, **keys: Any) -> Table:
         return self._add("stimulus", {"model": model, "target": target, **keys})

@@ -1,5 +1,6 @@
 """A model has the values that its calls gave, in whatever container they came and wherever it is saved."""
 
+import re
 import resource
 import signal
 from types import SimpleNamespace
@@ -216,3 +217,15 @@ def test_a_relative_name_in_the_document_must_mean_one_file(tmp_path, monkeypatc
         model.save("../rat/new.toml")
     monkeypatch.chdir(tmp_path)
     assert edges_in(model.save("new.toml"))[0, 2] == 0
+
+
+@pytest.mark.parametrize("shape", [(2, 1), (1, 2), (2, 2), (3,), (0,)])
+def test_edges_of_unlike_shapes_are_refused(shape):
+    with pytest.raises(spikemux.InputError, match=re.escape(f"weight has the shape {shape}")):
+        pair(np.ones(shape))
+
+
+def test_edges_of_one_shape_are_paired_entry_by_entry(tmp_path):
+    model = spikemux.Model(1)
+    model.add_edges([[1], [2]], [[2], [3]], np.array([[5.0], [6.0]]), [1.5])
+    assert edges_in(model.save(tmp_path / "m.toml")).tolist() == [[1, 2, 5, 1.5], [2, 3, 6, 1.5]]
