@@ -60,6 +60,7 @@ _HARMLESS = {
     "spike_buffer_shrink_spare": 0.1,
     "use_compressed_spikes": True,
     "keep_source_table": True,
+    "update_time_limit": float("inf"),
     "use_wfr": True,
     "wfr_comm_interval": 1.0,
     "wfr_tol": 0.0001,
@@ -70,7 +71,7 @@ _HARMLESS = {
     "eprop_learning_window": 1000.0,
     "eprop_reset_neurons_on_update": True,
 }
-_FIXED = {"tics_per_ms": 1000.0, "dict_miss_is_error": True, "update_time_limit": float("inf")}
+_FIXED = {"tics_per_ms": 1000.0, "dict_miss_is_error": True}
 RNG_TYPES = ("Philox_32", "Philox_64", "Threefry_32", "Threefry_64", "mt19937", "mt19937_64")
 _ALL = _USED | _HARMLESS | _FIXED
 # NEST's ResetKernel leaves these as they are ...
@@ -91,6 +92,7 @@ class Settings:
         self.step = 0  # The last one that was simulated.
         self.seeding = Seeding(_USED["rng_seed"])
         self._model_seed: int | None = None
+        self._delay_limits: tuple[int, int] | None = None
         given = {key: os.environ[name] for key, name in _VARIABLES.items() if name in os.environ}
         self.set(given, is_begun=False)
 
@@ -107,9 +109,12 @@ class Settings:
             raise NESTError("min_delay and max_delay must be set together")
         trial = copy(self)
         trial.values = self.values | checked
-        least, most = trial.delay_limits()
-        if least is not None and not 1 <= least <= (least if most is None else most):
-            raise NESTError("min_delay must be at least the resolution, and at most max_delay")
+        limits = self._delay_limits
+        if limits and "resolution" in checked:  # NEST rounds anew what it had rounded to the old step.
+            limits = trial._rounded_outwards(*map(self.nest_ms, limits))
+        if "min_delay" in checked:
+            limits = trial._rounded_outwards(checked["min_delay"], checked["max_delay"])
+        self._delay_limits = limits
         self.values |= checked
         if checked.keys() & {"rng_seed", "rng_type"}:
             self.seeding = Seeding(self.values["rng_seed"])
@@ -137,6 +142,8 @@ class Settings:
             value = round(tics) * MS_PER_TIC
         elif key in ("rng_seed", "local_num_threads") and not 0 < value < 1 << 32:
             raise NESTError(f"{key} must be a whole number from 1 to 2^32 - 1, not {value}")
+        elif key == "update_time_limit" and value <= 0:
+            raise NESTError(f"update_time_limit must be above 0, not {value}")
         elif key == "rng_type" and value not in RNG_TYPES:
             raise NESTError(f"rng_type must be one of {', '.join(RNG_TYPES)}, not {value!r}")
         elif (key == "data_path" and value != self.values[key] and not os.path.isdir(value)) or (
@@ -169,14 +176,20 @@ class Settings:
         return steps * self.file_ms(1)
 
     def steps_reaching(self, time_ms: float) -> int:
+        """With the operations of NEST, whose last bits decide for a time on the grid."""
         steps = int(time_ms * 1000) // self.step_us
-        return steps + int(self.delay_ms(steps) < time_ms)
+        return steps + int(self.delay_ms(steps * self.step_us * (1 / self.step_us)) < time_ms)
 
     def delay_limits(self) -> tuple[int | None, int | None]:
-        """The script's min_delay and max_delay in steps, which NEST rounds outwards."""
-        low, high = (self.values[key] for key in ("min_delay", "max_delay"))
-        least, most = (None if limit is None else self.steps_reaching(limit) for limit in (low, high))
-        return None if least is None else least - int(self.nest_ms(least) > low), most
+        """The script's min_delay and max_delay in steps."""
+        return self._delay_limits or (None, None)
+
+    def _rounded_outwards(self, low_ms: float, high_ms: float) -> tuple[int, int]:
+        least, most = self.steps_reaching(low_ms), self.steps_reaching(high_ms)
+        least -= int(self.nest_ms(least) > low_ms)
+        if not 1 <= least <= most:
+            raise NESTError("min_delay must be at least the resolution, and at most max_delay")
+        return least, most
 
     def nest_ms(self, steps: Any) -> Any:
         """With NEST's rounding, so that a time prints as it does there."""
