@@ -64,6 +64,19 @@ install_packages() {
     apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "${missing[@]}" >/dev/null
 }
 
+# Puts Debian's etcd into .tools/etcd, unless there is one. Installing the package would start a service.
+unpack_etcd() (
+  if [[ -x .tools/etcd/usr/bin/etcd ]] || command -v etcd >/dev/null || ! command -v apt-get >/dev/null; then return; fi
+  announce "Unpacking etcd-server in .tools/etcd"
+  mkdir -p .tools/etcd/lists/partial
+  cd .tools/etcd
+  options=(-qq -o APT::Sandbox::User="$(id -un)" -o Dir::State::lists="$PWD/lists" -o Dir::Cache="$PWD/lists")
+  apt-get "${options[@]}" update
+  apt-get "${options[@]}" download etcd-server
+  dpkg-deb --extract etcd-server_*.deb .
+  rm -r lists etcd-server_*.deb
+)
+
 # The Python that sees the packages installed above. The first one on the PATH may be another.
 system_python() { if [[ -x /usr/bin/python3 ]]; then /usr/bin/python3 "$@"; else python3 "$@"; fi; }
 

@@ -58,7 +58,7 @@ TEST_F(FolderWitness, DoesNotBringBackWhatIsMissing) {
   ASSERT_TRUE(remove(scratch_.path()));
   const auto is_away = ThrowsMessage<WitnessAway>(
       testing::AllOf(HasSubstr(scratch_.path().string()), HasSubstr("No such file or directory")));
-  EXPECT_THAT([&] { witness_->read(); }, is_away);
+  EXPECT_FALSE(witness_->read());
   EXPECT_THAT([&] { witness_->swap({}, number(3)); }, is_away);
   EXPECT_FALSE(witness_->swap(version, number(4)));
   EXPECT_FALSE(exists(scratch_.path()));

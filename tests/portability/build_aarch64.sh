@@ -24,7 +24,7 @@ unpack_libraries() (
 
 if ! grep -qsxF "${packages[*]}" "$AARCH64_ROOT/unpacked"; then unpack_libraries; fi
 cmake -S . -B "$folder" -G Ninja --log-level=WARNING --toolchain tests/portability/aarch64.cmake \
-  -DSPIKEMUX_WERROR=ON -DSPIKEMUX_MPI=OFF -DSPIKEMUX_HDF5=OFF -DSPIKEMUX_CAIRO=OFF
+  -DSPIKEMUX_WERROR=ON -DSPIKEMUX_MPI=OFF -DSPIKEMUX_HDF5=OFF -DSPIKEMUX_CAIRO=OFF -DSPIKEMUX_ETCD=OFF
 cmake --build "$folder" --parallel "$(compile_jobs)"
 
 cat >"$folder/spikemux" <<END

@@ -12,6 +12,12 @@ namespace {
 
 int error_of(int result) { return result == 0 ? 0 : errno; }
 
+/// An NFS mount with `nocto` would go by an old listing, or by the size that a file had while it was written.
+void refresh_attributes(const Path& path) {
+  struct statx status {};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status);
+}
+
 class SystemFolderCalls final : public FolderCalls {
  public:
   int make_folder(const Path& folder) override { return error_of(::mkdir(folder.c_str(), 0777)); }
@@ -20,12 +26,13 @@ class SystemFolderCalls final : public FolderCalls {
     return error_of(::rename(from.c_str(), to.c_str()));
   }
 
-  std::vector<std::string> list(const Path& folder) override { return disk_->list(folder); }
+  std::vector<std::string> list(const Path& folder) override {
+    refresh_attributes(folder);
+    return disk_->list(folder);
+  }
 
   Bytes read(const Path& file) override {
-    // An NFS mount with `nocto` would go by the size that a listing saw while the file was written.
-    struct statx status {};
-    ::statx(AT_FDCWD, file.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+    refresh_attributes(file);
     const auto opened = disk_->open(file);
     if (!opened) return {};
     Bytes content(opened->size());

@@ -67,7 +67,7 @@ class FolderWitness final : public Witness {
         draft_prefix_(fmt::format(".{}.", record_.filename().string())) {}
 
   std::optional<Entry> read() override {
-    // A try fails if a swap overtakes it, or by an old cache, which the refused rmdir() then clears.
+    // A try fails if a swap overtakes it, or by an old cache, which that try clears.
     constexpr int tries = 32;
     std::string reason;
     for (int attempt = 0; attempt < tries; ++attempt) {
@@ -119,7 +119,9 @@ class FolderWitness final : public Witness {
 
   /// An empty folder is no record, and does not hinder its creation.
   bool is_surely_missing() {
-    if (const int error = calls_->make_folder(record_); error != EEXIST) require(error, "create", record_);
+    const int making = calls_->make_folder(record_);
+    if (making == ENOENT || making == ENOTDIR) return true;  // and with it the whole folder
+    if (making != EEXIST) require(making, "create", record_);
     const int error = calls_->remove_folder(record_);
     if (error != ENOENT && !shows_filled_folder(error)) require(error, "examine", record_);
     return error == 0;

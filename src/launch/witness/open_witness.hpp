@@ -5,7 +5,7 @@
 
 namespace spikemux::launch {
 
-/// Throws InputError. It judges only the text, and whether this build can reach such a witness.
+/// Throws InputError. It judges only the text, and whether libcurl is there if that is needed.
 void check_witness_address(const std::string& address);
 
 /// For WitnessOptions::open. It does not block, since only the witness's calls reach out.

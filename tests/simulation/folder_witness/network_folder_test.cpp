@@ -54,7 +54,7 @@ class Race {
     bool is_doomed = false;
   };
 
-  std::unique_ptr<Witness> open(NetworkFolder::Rates rates, std::function<void()> pause) {
+  std::unique_ptr<Witness> open(NetworkFolder::Rates rates, const std::function<void()>& pause) {
     return open_folder_witness("/", 7, std::make_unique<NetworkFolder>(root_, rates, random_(), pause));
   }
 

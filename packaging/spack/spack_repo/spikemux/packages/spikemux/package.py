@@ -17,6 +17,7 @@ class Spikemux(CMakePackage):
     variant("mpi", default=True, description="Build the MPI transport")
     variant("hdf5", default=True, when="+simulator", description="Export SONATA files")
     variant("cairo", default=False, when="+simulator", description="Plot to PNG and PDF")
+    variant("etcd", default=True, when="+simulator", description="Keep a witness in etcd")
 
     requires("platform=linux")
     conflicts("%gcc@:11", msg="It needs the C++20 of GCC 12")
@@ -31,6 +32,7 @@ class Spikemux(CMakePackage):
     depends_on("mpi", when="+mpi")
     depends_on("hdf5", when="+hdf5")
     depends_on("cairo +png +pdf", when="+cairo")
+    depends_on("curl", when="+etcd")
     with when("+simulator"):
         depends_on("highway@1.0.3:")
         depends_on("hwloc@2.1:")
@@ -39,5 +41,5 @@ class Spikemux(CMakePackage):
         depends_on("nlohmann-json@3.11:")
 
     def cmake_args(self) -> list[str]:
-        names = ("simulator", "mpi", "hdf5", "cairo")
+        names = ("simulator", "mpi", "hdf5", "cairo", "etcd")
         return [self.define(f"SPIKEMUX_{name.upper()}", self.spec.satisfies(f"+{name}")) for name in names]
