@@ -6,6 +6,7 @@
 #
 # Five minutes before the limit Slurm warns the ranks, which save and stop. The script then puts its own job
 # back into the queue, and the same command goes on from there. DIR must be on a shared file system.
+# A job of one node cannot prove that, so first give `mkdir -p DIR && touch DIR/is-shared`.
 #
 # After a fault the run goes on in the same job, without a node that is down or silent, or that has failed twice.
 # Submit with SPIKEMUX_SPARE_NODES=N to keep N of the job's nodes idle until they are needed.
@@ -58,6 +59,22 @@ find_command() {
       bash -c "$(declare -f command_for); command_for \"\$@\"" bash "$start" "$folder" | grep -o 'branch$' ||
     echo run
 }
+
+# Runs on each node, and prints a line if the folder is marked. Only its own node sees a folder below a mount point.
+# shellcheck disable=SC2317  # mark_folder has srun call it.
+mark_if_shared() {
+  mkdir -p -- "$1" && : >"$1/.seen-by-$SLURMD_NODENAME" || return
+  local seen=("$1"/.seen-by-*)
+  if ((${#seen[@]} > 1)) || [[ $(uname -n) == "$SLURM_SUBMIT_HOST" ]]; then : >>"$1/is-shared"; fi
+  [[ -e $1/is-shared ]] && rm -f -- "$1"/.seen-by-* && echo
+}
+
+# No rank enters a folder that lacks the mark.
+mark_folder() {
+  answer_within 10 ls -- "$folder/is-shared" ||
+    answer_within 60 srun --job-name=marker --mpi=none --export=ALL --overlap --kill-on-bad-exit=0 --output=all \
+      bash -c "$(declare -f mark_if_shared); mark_if_shared \"\$1\"" bash "$folder"
+} >/dev/null
 
 status_of() {
   [[ -z $has_disk_hung ]] && answer_within 10 spikemux status "$folder" --json | grep -Po "\"$1\":\"?\K\w+"
@@ -169,18 +186,23 @@ leave_out_lost_nodes() {
 }
 
 # Runs on another node. Under --no-kill, Slurm only takes a dead node from the job, even the one with this script.
-# One answer decides, so a watcher that has outlived its job does no harm to the requeued one.
+# One answer decides, so a watcher that has outlived its job does no harm to the requeued one. It asks Slurm only while
+# the script is silent: twice a minute for ten minutes, and then ever more rarely.
 # shellcheck disable=SC2317  # post_watchers has srun call it.
 requeue_once_script_is_lost() {
   trap '' USR1 # the warning
-  local job state list host
-  while sleep 30; do
+  local job state list host asked
+  for ((asked = 0; asked < 32; asked++)); do
+    sleep $((asked < 20 ? 15 : 30 << (asked - 20)))
+    while read -r -t 15; do asked=0; done
     read -r job state list host < <(own_field '%i %T %N %B')
     if is_live "$state" && [[ $host ]] && list=$(scontrol show hostnames "$list"); then
       grep -qxF "$host" <<<"$list" || scontrol requeue "$job"
     fi
   done
 }
+
+give_signs_of_life() { while kill -0 $$ && echo; do sleep 5; done 2>/dev/null; }
 
 # The first and the last of the other nodes watch, since neighbours may fail together. Each has a step of its own,
 # which takes nothing from the ranks and ends with the job.
@@ -193,8 +215,8 @@ post_watchers() {
   for node in "${others[0]}" "${others[-1]}"; do
     [[ -z ${is_watcher[$node]} ]] || continue
     is_watcher[$node]=yes
-    srun --job-name=watcher --mpi=none --export=ALL --overlap --mem=0 --gres=none --chdir=/ --nodelist="$node" \
-      --nodes=1 --ntasks=1 --ntasks-per-node=1 --cpus-per-task=1 \
+    give_signs_of_life | srun --job-name=watcher --mpi=none --export=ALL --overlap --mem=0 --gres=none --chdir=/ \
+      --nodelist="$node" --nodes=1 --ntasks=1 --ntasks-per-node=1 --cpus-per-task=1 --input=all \
       bash -c "$(declare -f own_field is_live requeue_once_script_is_lost); requeue_once_script_is_lost" &>/dev/null &
   done
 }
@@ -337,7 +359,7 @@ choose_nodes() {
 become_step() {
   # As in a requeued job, the ranks of a later attempt wait for the last one's locks.
   export SLURM_RESTART_COUNT=$((${SLURM_RESTART_COUNT:-0} + attempts))
-  export SPIKEMUX_FACTS=1
+  export SPIKEMUX_FACTS=1 SPIKEMUX_SHARED_FOLDER=1
   unset SLURM_STDERRMODE SLURM_STDOUTMODE SRUN_ERROR SRUN_OUTPUT # They would send the facts elsewhere.
   local tasks=${#node_of_rank[@]} word previous shares
   for word; do
@@ -576,6 +598,7 @@ first_tasks=${#node_of_rank[@]} attempts=0 fruitless=0
 trap on_sigterm TERM
 trap on_sigusr1 USR1
 command=$(find_command)
+mark_folder
 attempt "$@"
 until has_ended || ! prepare_next_attempt || [[ $terminated$stop_wanted ]]; do attempt "$@"; done
 

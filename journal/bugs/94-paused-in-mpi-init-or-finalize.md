@@ -20,17 +20,18 @@ Three parts have been mended since. Under the job script, each waiting rank [giv
 And once `MPI_Init_thread` has returned, a roll call names a rank that does not answer. Under a plain `mpirun` or `srun`, one that is missing inside MPI's own calls stays
 unnamed.
 
-Third, `status` used to say `stopped` or `failed` while a job that continued the run waited for MPI to start. A rank that has waited for a second now locks one byte of `run.json`, and `status` then says `waiting`.
-`status_shows_a_resume_that_waits_for_mpi_to_start` tests that. These ways to show more were weighed, and not built:
+Third, `status` used to say `stopped`, `failed` or even `finished` while a job that continued the run was starting. From its first moment until it has entered the folder, a process now locks one byte
+of `report.json`, or else of `run.json`, of the job script's mark, or of the folder's parent. `status` then says `building`, or `waiting` once MPI has taken a second. The report comes first because a later
+command replaces it, which voids the lock that a lost node keeps for minutes. A lock on the parent shows only on the same machine of a network file system. These ways were weighed, and not built:
 
 | Way | Why not |
 | --- | --- |
 | Lock a byte of the folder's `lock` | Its ranges have no end, so a member would no longer find itself alone. |
 | Make the folder of a new run early | A refused model must leave no folder, and a `lock` or `status` in one changes whose its files are taken to be. To remove it again before the ranks enter risks stale handles on a network file system. |
-| Show the wait also over `finished` | A lost node keeps its locks for minutes, so the job script would requeue a finished run. |
+| Show a lock on `run.json` also over `finished` | A lost node keeps its locks for minutes, so the job script would requeue a finished run. |
 | Name the ranks that hold no such lock | One that is paused inside MPI may hold it, and one on another disk never does. |
 
-So a new run still shows nothing: `status_shows_a_job_that_waits_for_mpi_to_start` is the expected failure.
+The tests are those of `tests/cli/test_job_starts.py` whose names begin with `status`.
 
 This program shows the cause. Under `mpirun -n 2 ./a.out : -n 1 ./a.out pause`, neither Open MPI nor MPICH ended the job or named the paused rank in 15 s.
 

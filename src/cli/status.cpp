@@ -11,21 +11,31 @@
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
-#include "launch/status/waiting_job.hpp"
+#include "launch/status/starting_job.hpp"
 
 namespace spikemux::cli {
+namespace {
 
-int status(const Arguments& arguments) {
-  launch::RunStatus run = launch::read_run_status(arguments.request.folder);
+launch::RunStatus status_of(const Path& folder) {
+  // The sign first, since a process gives it up once its status is there.
+  const std::optional<launch::State> starting = launch::state_of_starting_job(folder);
+  if (starting && !launch::has_manifest(folder) && launch::read_process_statuses(folder).empty())
+    return {.state = *starting, .waiting_for = {}, .pids = {}, .evicted = {}};
+  launch::RunStatus run = launch::read_run_status(folder);
   if (has_ended(run.state)) {
-    if (const std::optional<Path> later = launch::mention_later_subfolder(arguments.request.folder)) {
+    if (const std::optional<Path> later = launch::mention_later_subfolder(folder)) {
       const launch::RunStatus theirs = launch::read_run_status(*later);
       if (has_ended(theirs.state)) run = theirs;
     }
+    run.state = starting.value_or(run.state);
   }
-  // A lost node keeps its sign for minutes, which must not hide that a later job has finished the run.
-  const bool is_unfinished = run.state == launch::State::stopped || run.state == launch::State::failed;
-  if (is_unfinished && launch::has_waiting_job(arguments.request.folder)) run.state = launch::State::waiting;
+  return run;
+}
+
+}  // namespace
+
+int status(const Arguments& arguments) {
+  const launch::RunStatus run = status_of(arguments.request.folder);
   const std::string doubt = launch::mention_earlier_results(arguments.request.folder);
   if (arguments.json) {
     nlohmann::ordered_json json = {{"state", name_of(run.state)},

@@ -1,6 +1,7 @@
 """Stands in for srun. It starts real tasks with the variables of their "nodes", and tells of their exits.
 
 A task first runs the file `on-NODE`, if there is one, in its shell. For MPI, mpirun starts them.
+All of the script's steps on a node, and not only its ranks, run the file `mount-NODE`.
 If the file `late-NODE` names a fact, the task's exit is told of before that fact and all later lines.
 """
 
@@ -18,6 +19,7 @@ echo $$ > pid-$node
 if [[ $SLURM_LABELIO ]]; then exec 2> >(sed -u "s/^/$SLURM_PROCID: /" | grep --line-buffered '' >&2); fi
 if [[ -e late-$node ]]; then exec 2> held-$node; fi
 if [[ -e on-$node ]]; then source on-$node; fi
+if [[ -e mount-$node ]]; then source mount-$node; fi
 exec "$@"
 """
 
@@ -31,9 +33,17 @@ def tell_of_exit(node, rank, words):
     os.write(2, "".join(lines).encode())
 
 
+def run_on_all_nodes(command):
+    for node in os.environ["SLURM_JOB_NODELIST"].split(","):
+        prelude = f'[[ ! -e mount-{node} ]] || source mount-{node}; SLURMD_NODENAME={node} exec "$@"'
+        subprocess.run(["bash", "-c", prelude, "bash", *command], check=False)
+
+
 def main():
     given = list(takewhile(lambda word: word.startswith("--"), sys.argv[1:]))
     options = {name: value for name, _, value in (word.partition("=") for word in given)}
+    if "--nodelist" not in options:
+        return run_on_all_nodes(sys.argv[1 + len(given) :])
     nodes = options["--nodelist"].split(",")
     with Path("steps").open("a") as steps:
         print(*sys.argv[1:], file=steps)

@@ -22,22 +22,24 @@ NO_MODEL = 'set -- "$1" "$2" missing.toml "${@:4}"'
 
 
 class Job(Command):
-    def __init__(self, lab, *options, start=MODEL, nodes="abc", plugin="none", **variables):
+    def __init__(self, lab, *options, start=MODEL, nodes="abc", plugin="none", cwd=".", **variables):
+        """`cwd` is what the script's own node sees in place of the lab."""
         if not (lab.path / "srun").exists():
             for name, text in (COMMANDS | {"srun": SRUN}).items():
-                (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
+                (lab.path / name).write_text(f'#!/bin/sh\ncd "{lab.path}"\n{text}\n')
                 (lab.path / name).chmod(0o755)
             (lab.path / "queue").write_text("7 7\n")
             (lab.path / "state").write_text("RUNNING None\n")
         slurm = {
             "PATH": f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}",
             "SLURM_JOB_ID": "7",
+            "SLURM_SUBMIT_HOST": "login",
             "SLURM_MPI_TYPE": plugin,
             "SLURM_JOB_NODELIST": ",".join(nodes),
             "SLURM_TASKS_PER_NODE": f"1(x{len(nodes)})",
         }
-        words = ("bash", ROOT / "examples/slurm/job.sh", start, "run", *ENDLESS, "--checkpoint-every", 30)
-        words += ("--timeout", 6, *options)
+        words = ("env", f"--chdir={cwd}", "bash", ROOT / "examples/slurm/job.sh", start, "run", *ENDLESS)
+        words += ("--checkpoint-every", 30, "--timeout", 6, *options)
         super().__init__(lab, [*map(str, words)], "run", env=os.environ | OPEN_MPI | slurm | variables)
         lab.commands.append(self)
         lab.callback(send, [-self.pid], signal.SIGKILL)
@@ -168,6 +170,8 @@ def test_a_warned_job_is_requeued_although_the_script_cannot_read_the_folder(lab
 @pytest.mark.parametrize("nodes", ["a", "abc"])
 def test_a_job_finishes_although_the_script_cannot_read_the_folder(lab, plugin, nodes):
     hide_folder_from_script(lab)
+    (lab.path / "run").mkdir()
+    (lab.path / "run/is-shared").touch()
     for _ in ("new", "finished before"):
         job = Job(lab, "--duration", 60, nodes=nodes, plugin=plugin)
         assert job.end() == 0 and "job.sh:" not in job.log and not (lab.path / "requeued").exists()

@@ -1,20 +1,72 @@
 """A job of examples/slurm/job.sh on nodes that have lost the shared file system."""
 
-from known_bugs import demand, open_bug
+import os
+
+import pytest
+from lab import MODEL
 from test_job_faults import Job
 from test_tasks import MPIEXEC, needs_mpi, variables_for_nodes
 
+SHORT = ("--duration", 60, "--timeout", 3)
+
+
+def unmount(lab, nodes):
+    """Each gets a mount point that it can write to."""
+    for node in nodes:
+        (lab.path / f"below-{node}").mkdir()
+        (lab.path / f"mount-{node}").write_text(f"cd {lab.path}/below-{node}")
+
+
+def stray_runs(lab):
+    return list(lab.path.glob("below-*/run/lock"))
+
 
 @needs_mpi
-@open_bug(1031, "nodes without the mount keep the only copies of the record")
 def test_a_job_that_ends_well_leaves_its_record_in_the_shared_folder(lab):
     starter = lab.path / "mpirun"
     starter.write_text(f'#!/bin/bash\nexec {MPIEXEC} --bind-to none --host "${{NODES// /,}}" "$@"\n')
     starter.chmod(0o755)
-    for node in "ab":
-        (lab.path / f"on-{node}").write_text('cd "$NODE"')  # as a mount point that can be written
+    unmount(lab, "ab")
+    (lab.path / "run").mkdir()
+    (lab.path / "run/is-shared").touch()
     variables = variables_for_nodes(lab) | {"SPIKEMUX_MPIEXEC": str(starter)}
-    status = Job(lab, "--duration", 60, "--timeout", 60, plugin="pmix", **variables).end()
-    assert status == 0
-    export = lab.start("spikes", "run")
-    demand(export.end() == 0, export.log)
+    job = Job(lab, *SHORT, "--timeout", 10, plugin="pmix", **variables)
+    assert job.end() == 0 and sorted(job.left_out()) == ["a", "b"] and not stray_runs(lab)
+    lab.check()
+
+
+def test_a_job_goes_on_without_its_first_node_if_that_lacks_the_mount(lab):
+    unmount(lab, "a")
+    job = Job(lab, *SHORT, cwd="below-a")
+    assert job.end() == 0 and job.left_out() == ["a"]
+    lab.check()
+    assert not list(lab.path.glob("run/.seen-by-*")) and not stray_runs(lab)
+
+
+def test_a_stale_run_below_the_mount_point_is_not_continued(lab):
+    unmount(lab, "a")
+    lab.call("run", MODEL, "--out", "below-a/run", "--duration", 30)
+    assert Job(lab, *SHORT, nodes="ab", cwd="below-a").end() == 2
+    assert lab.report("below-a/run")["last_step"] == 300
+
+
+@pytest.mark.parametrize("nodes", ["a", "ab"])
+def test_no_run_begins_in_a_folder_that_only_one_node_sees(lab, nodes):
+    unmount(lab, "a")
+    job = Job(lab, *SHORT, nodes=nodes, cwd="below-a")
+    assert job.end() == 2 and "touch run/is-shared" in job.log
+    assert not stray_runs(lab) and lab.status() is None
+
+
+def test_a_lone_node_goes_on_in_a_folder_that_an_earlier_job_has_proved(lab):
+    assert Job(lab, *SHORT, "--duration", 30, nodes="ab").end() == 0
+    unmount(lab, "a")
+    job = Job(lab, *SHORT, nodes="ab", cwd="below-a", SLURM_RESTART_COUNT="1")
+    assert job.end() == 0 and job.left_out() == ["a"] and not stray_runs(lab)
+    assert lab.report()["last_step"] == 600
+    lab.check()
+
+
+def test_the_node_that_has_submitted_a_job_sees_the_folder_that_was_meant(lab):
+    assert Job(lab, *SHORT, nodes="a", SLURM_SUBMIT_HOST=os.uname().nodename).end() == 0
+    lab.check()

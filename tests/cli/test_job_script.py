@@ -11,14 +11,16 @@ import pytest
 from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
 from test_slurm import start_task
 
-# A watcher's step only leaves its last word, which is its script, in the file watcher-NODE.
+# A watcher's step only leaves its last word, which is its script, in the file watcher-NODE, and its
+# first line of input in sign-NODE.
 NOTE_WATCHER = (
     'if [ "$1" = --job-name=watcher ]; then for word; do case $word in --nodelist=*) node=${word#*=};; esac; '
-    'done; printf %s "$word" > "new-$node"; exec mv "new-$node" "watcher-$node"; fi; '
+    'done; head -1 > "sign-$node"; printf %s "$word" > "new-$node"; exec mv "new-$node" "watcher-$node"; fi; '
 )
 COMMANDS = {
     # The n-th step only prints the file failure-n, if there is one.
-    "srun": NOTE_WATCHER + 'case "$*" in *--export=ALL*" bash -c "*) while [ "$1" != bash ]; do shift; done; '
+    "srun": NOTE_WATCHER + 'case "$*" in --job-name=marker*) mkdir -p run; : > run/is-shared; exit;; '
+    '*--export=ALL*" bash -c "*) while [ "$1" != bash ]; do shift; done; '
     'cd other-node && "$@" | sed "s/^/1: /"; exit;; esac; '
     'echo "$*" >> steps; if [ -e warn ]; then trap "" USR1; kill -USR1 $PPID; sleep 1; fi; '
     'if cat "failure-$(wc -l < steps)" >&2 2>&-; then exit "${FAILURE_STATUS:-137}"; fi; '
@@ -185,8 +187,29 @@ def test_another_node_requeues_a_job_that_has_lost_its_scripts_node(
     (lab.path / "sleep").write_text("#!/bin/sh\nkill -USR1 $PPID; sed -i 1d answers; [ -s answers ]\n")
     (lab.path / "sleep").chmod(0o755)
     variables = SLURM | {"PATH": f"{lab.path}:{os.environ['PATH']}"}
-    subprocess.run(["bash", "watcher-b"], cwd=lab.path, env=variables, timeout=PATIENCE_S, check=False)
+    subprocess.run(
+        ["bash", "watcher-b"], input=b"", cwd=lab.path, env=variables, timeout=PATIENCE_S, check=False
+    )
     assert (lab.path / "answers").read_text() == "" and job.requeues() == requeues
+
+
+def test_a_watcher_asks_slurm_only_while_the_script_is_silent_and_not_for_ever(lab: Lab) -> None:
+    Job(lab)
+    when_watched_by(lab, "bd")
+    assert (lab.path / "sign-b").read_text() == "\n"
+    (commands := lab.path / "of-watcher").mkdir()
+    for name, text in {"sleep": 'echo "$1" >> slept', "squeue": "echo >> asked"}.items():
+        (commands / name).write_text(f"#!/bin/sh\n{text}\n[ $(wc -l < slept) -lt 100 ]\n")
+        (commands / name).chmod(0o755)
+    variables = SLURM | {"PATH": f"{commands}:{os.environ['PATH']}"}
+    with subprocess.Popen(
+        ["bash", "watcher-b"], stdin=subprocess.PIPE, cwd=lab.path, env=variables
+    ) as watcher:
+        watcher.stdin.write(b"\n" * (1 << 18))  # more than a pipe holds, so it has read some
+        assert not (lab.path / "asked").exists()
+    pauses = [*map(int, (lab.path / "slept").read_text().split())]
+    # Slurm may wait up to 65,533 s before it sets a node down.
+    assert len((lab.path / "asked").read_text()) == len(pauses) < 40 and sum(pauses) > 65_533
 
 
 def test_a_watcher_whose_node_is_left_out_is_replaced(lab: Lab) -> None:

@@ -1,5 +1,6 @@
 """The start and the end of a job: no wait is silent or endless, and a busy rank is not missing."""
 
+import fcntl
 import os
 import re
 import signal
@@ -9,7 +10,6 @@ from pathlib import Path
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, is_gone, send, until
 from test_slurm import RUN, start_task
 from test_tasks import HERE, MPICH, MPIEXEC, OPEN_MPI, container, needs_mpi, needs_mpich
@@ -297,11 +297,36 @@ def test_status_shows_a_resume_that_waits_for_mpi_to_start(lab):
 
 
 @needs_mpi
-@open_bug(94, "status knows of no new run while MPI starts")
 def test_status_shows_a_job_that_waits_for_mpi_to_start(lab):
     job, _ = mpirun_with(lab, 2, "kill -STOP $$", *RUN)
     job.when_logged("waiting for all 3 ranks to start MPI")
-    demand(lab.status() is not None)
+    until(lambda: (lab.status() or {}).get("state") == "waiting", "the wait to show")
+    assert not (lab.path / "run").exists() and lab.status("other") is None
+
+
+@needs_mpi
+def test_status_does_not_call_an_extension_finished_while_mpi_starts(lab):
+    lab.call(*RUN)
+    job, pids = mpirun_with(lab, 2, "kill -STOP $$", "resume", "run", "--duration", 100)
+    job.when_logged("waiting for all 3 ranks to start MPI")
+    assert lab.status()["state"] in ("building", "waiting")
+
+    # Like a lost node, the job keeps its locks while a later command finishes the run.
+    send(pids, signal.SIGSTOP)
+    lab.call("resume", "run", "--duration", 100)
+    assert lab.status()["state"] == "finished"
+
+
+@pytest.mark.parametrize("tasks", [1, 2])
+def test_status_does_not_call_an_extension_finished_before_it_has_entered_the_folder(lab, tasks):
+    lab.call(*RUN)
+    with (lab.path / "run/lock").open("w") as door:
+        fcntl.lockf(door, fcntl.LOCK_EX, 1)
+        runs = [start_task(lab, task, tasks, "resume", "run", "--duration", 100) for task in range(tasks)]
+        runs[0].when_logged("holds the lock")
+        assert lab.status()["state"] == "building"
+    assert [run.end() for run in runs] == [0] * tasks
+    lab.check()
 
 
 def test_the_timeout_at_the_rendezvous_bounds_the_gaps_between_ranks(lab):

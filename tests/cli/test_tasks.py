@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -236,6 +237,32 @@ def container():
     if subprocess.run([*words, "true"]).returncode != 0:
         pytest.skip("needs process ids of its own")
     return words
+
+
+def test_status_names_no_process_ids_of_a_container(lab):
+    run = lab.start("run", MODEL, "--out", "run", *ENDLESS, "--threads", 1, through=container())
+    assert run.when_running(0)["pids"] == []
+
+
+def test_status_names_no_process_id_of_a_dead_rank(lab):
+    run = lab.start_endless(2)
+    living, dead = run.status()["pids"]
+    send([run.pid], signal.SIGSTOP)  # or it would start another
+    send([dead], signal.SIGKILL)
+    until(lambda: run.status()["pids"] == [living], "the dead rank to go from the list")
+
+
+def test_a_stop_aborts_no_job_of_a_starter_in_the_tasks_own_container(lab):
+    """Intel MPI's proxy sets MPICH's variables, but has another command line."""
+    proxy, theirs = map(lab.enter_context, socket.socketpair())
+    names = {"MPI_LOCALNRANKS": 1, "PMI_SIZE": 1, "PMI_RANK": 0, "PMI_FD": theirs.fileno()}
+    variables = os.environ | {name: str(value) for name, value in names.items()}
+    words = ("run", MODEL, "--out", "run", *ENDLESS, "--threads", 1, "--transport", "tcp")
+    task = lab.start(*words, env=variables, pass_fds=[theirs.fileno()])
+    theirs.close()
+    task.when_running()
+    task.stop()
+    assert proxy.recv(100) == b""
 
 
 def test_ranks_with_the_variables_of_srun_and_no_mpi(lab):

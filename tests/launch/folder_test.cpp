@@ -178,7 +178,7 @@ TEST_F(Status, ALiveRankOfTheFirstFormatIsSeen) {
   const auto seen = read();  // within 2 s of that time, or the rank would count as paused
   EXPECT_EQ(seen.state, State::running);
   EXPECT_EQ(seen.done_step, 90);
-  EXPECT_THAT(seen.pids, ElementsAre(77));
+  EXPECT_THAT(seen.pids, IsEmpty());  // It does not say among whose process ids its own counts.
 }
 
 TEST_F(Status, DamagedFilesAreIgnored) {

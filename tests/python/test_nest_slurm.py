@@ -8,14 +8,13 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from spikemux.nest.slurm_step import names_in
 from test_nest_scripts import run_text
 
 PRIVATE = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec")
 SCONTROL = """#!/bin/sh
-case "$*" in
-  "show hostnames cn[1-2]") echo $NAMES;;
-  *"show node cn[1-2]") for n in 2 1; do echo "NodeName=cn$n OS=Linux NodeAddr=127.0.0.$n"; done;;
-esac
+echo "$SLURM_NODEID" >> asked
+for n in 2 1; do echo "NodeName=cn$n OS=Linux NodeAddr=127.0.0.$n"; done
 """
 SCRIPT = """
 import os, pathlib, time, nest
@@ -44,7 +43,7 @@ def step(monkeypatch):
         monkeypatch.setenv(f"SLURM_{name}", str(value))
 
 
-def in_private_network(folder, commands, names="127.0.0.1 127.0.0.2"):
+def in_private_network(folder, commands):
     if subprocess.run([*PRIVATE, "ip link set lo up"]).returncode != 0:
         pytest.skip("needs a private network")
     for name, text in {
@@ -62,7 +61,7 @@ def in_private_network(folder, commands, names="127.0.0.1 127.0.0.2"):
     done = subprocess.run(
         [*PRIVATE, TASK + commands],
         cwd=folder,
-        env=os.environ | variables | {"NAMES": names, "TMPDIR": str(folder)},
+        env=os.environ | variables | {"TMPDIR": str(folder)},
         capture_output=True,
         text=True,
         timeout=240,
@@ -71,8 +70,49 @@ def in_private_network(folder, commands, names="127.0.0.1 127.0.0.2"):
     return done
 
 
-def test_a_nodes_name_need_not_be_a_host_name(tmp_path):
-    assert in_private_network(tmp_path, "task 7 1 & task 7 0; wait $!", "cn1 cn2").stdout == "done\n"
+def test_only_the_first_task_asks_slurm_and_a_nodes_name_need_not_be_a_host_name(tmp_path):
+    assert in_private_network(tmp_path, "task 7 1 & task 7 0; wait $!").stdout == "done\n"
+    assert (tmp_path / "asked").read_text() == "0\n" and not list(tmp_path.glob(".first-*"))
+
+
+def test_without_scontrol_the_nodes_names_are_host_names(tmp_path):
+    commands = """
+    export PATH=$(dirname "$(command -v spikemux)") SLURM_STEP_NODELIST='127.0.0.[1-2]'
+    task 7 1 & task 7 0; wait $!
+    """
+    assert in_private_network(tmp_path, commands).stdout == "done\n"
+
+
+def test_a_task_may_be_later_than_an_eviction_would_allow(tmp_path):
+    commands = """
+    (until ss -ltn | grep -q ':10700 '; do sleep 0.1; done; sleep 3; task 7 1 --evict-after 1) &
+    task 7 0 --evict-after 1; wait $!
+    """
+    assert in_private_network(tmp_path, commands).stdout == "done\n"
+
+
+def test_the_tasks_must_share_the_folder_of_their_runs(tmp_path):
+    commands = """
+    mkdir -p below/out; cp script.py secret below
+    (cd below; task 7 0 --out out --secret-file ../secret || echo $?) &
+    task 7 1 --out out || echo $?; wait $!
+    task 8 1 --out out & task 8 0 --out out; wait $!
+    """
+    done = in_private_network(tmp_path, commands)
+    assert done.stdout == "2\n2\ndone\n" and done.stderr.count("another folder on cn1 than on cn2") == 2
+    assert not list(tmp_path.glob("below/out/*")) and not list(tmp_path.glob("out/.step-*"))
+
+
+@pytest.mark.parametrize(
+    "node_list, names",
+    [
+        ("a", "a"),
+        ("cn[08-10,12],gpu7", "cn08 cn09 cn10 cn12 gpu7"),
+        ("a,n[9-10],r1n[1,3],r2-n[0-1]", "a n9 n10 r1n1 r1n3 r2-n0 r2-n1"),
+    ],
+)
+def test_a_list_of_nodes_is_read_as_slurm_reads_it(node_list, names):
+    assert names_in(node_list) == names.split()
 
 
 def test_two_jobs_on_the_same_nodes_get_ports_of_their_own(tmp_path):

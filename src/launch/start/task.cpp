@@ -15,7 +15,7 @@
 #include "launch/start/session/session.hpp"
 #include "launch/status/facts.hpp"
 #include "launch/status/limited_wait.hpp"
-#include "launch/status/waiting_job.hpp"
+#include "launch/status/starting_job.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"
 #include "launch/system/secret.hpp"
@@ -44,7 +44,7 @@ struct Mpi {
 /// MPI takes seconds to start or to end with no rank missing, so a shorter timeout does not apply to it.
 constexpr Duration time_for_mpi = std::chrono::seconds(10);
 
-/// A shorter wait for MPI to start is usual, and `status` does not show it.
+/// A shorter wait for MPI to start is usual, and `status` calls it building.
 constexpr Duration time_before_sign = std::chrono::seconds(1);
 
 /// mpirun ends the whole job as soon as one rank fails, so those with nothing to say let the others speak.
@@ -98,6 +98,7 @@ class StartedRank {
 
  private:
   void prepare() {
+    std::future<Descriptor> sign = show_starting_job_soon(request_.folder, State::building);
     // A task can start MPI only once, so a single one leaves it alone.
     const bool prefers_mpi =
         task_.offers_mpi && built_with_mpi && request_.interface.empty() && task_.size > 1;
@@ -121,6 +122,7 @@ class StartedRank {
           "on");
     }
     session_.emplace(request_, group());
+    sign = {};
     if (task_.rank == 0 && mpi_ && !mpi_->network_warning().empty()) say(mpi_->network_warning());
     if (mpi_) {
       muster_->wait_for_all(session_->deputy());
@@ -156,7 +158,7 @@ class StartedRank {
                        awaited = fmt::format("all {} ranks to {} MPI", task_.size, verb),
                        sign = std::shared_future<Descriptor>()]() mutable {
       if (!has_met_ && !sign.valid() && wait.waited() >= time_before_sign)
-        sign = show_waiting_job(request_.folder);
+        sign = show_starting_job_soon(request_.folder, State::waiting);
       const std::lock_guard lock(unreached_mutex_);
       unreached_.empty() ? state_wait_for_any_rank() : state_wait(unreached_);
       wait.go_on(unreached_.empty() ? awaited : name_ranks(unreached_) + " to answer through MPI's network");

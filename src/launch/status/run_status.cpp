@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <csignal>
 #include <set>
 #include <thread>
 
@@ -23,11 +24,17 @@ struct ObservedStatus : ProcessStatus {
 };
 using Statuses = std::vector<ObservedStatus>;
 
+/// A container shares its machine's boot, and a dead process's id may be another's by now.
+bool can_signal(const ProcessStatus& rank, Digest boot) {
+  return rank.alive && rank.boot == boot && rank.pid_namespace == this_pid_namespace() &&
+         kill(rank.pid, 0) == 0;
+}
+
 /// A rank writes ten times a second. Another machine's writes arrive later, and by another clock.
 bool is_paused(const ProcessStatus& rank, Digest boot, Duration now) {
   const Duration silence = std::chrono::abs(now - rank.written);
   if (rank.boot != boot) return silence > 15s;
-  return silence > 2s || (silence > 250ms && is_stopped(rank.pid));
+  return silence > 2s || (silence > 250ms && can_signal(rank, boot) && is_stopped(rank.pid));
 }
 
 Statuses look_at_processes(const Path& folder) {
@@ -176,7 +183,7 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
   bool started = false;
   for (const ObservedStatus& status : current) {
     const bool is_rank = status.role == Role::rank;
-    if (is_rank && status.boot == boot) run.pids.push_back(status.pid);
+    if (is_rank && can_signal(status, boot)) run.pids.push_back(status.pid);
     if (has_ended(status.state)) continue;
     if (is_rank && (status.is_absent || is_rebuilding(status, current))) {
       awaited.insert(status.index);

@@ -11,7 +11,7 @@ struct RunStatus {
   Step done_step = 0;
   Step last_saved_step = 0;
   std::vector<Rank> waiting_for;
-  std::vector<int> pids;         ///< Of this machine's ranks, in rank order.
+  std::vector<int> pids;         ///< Of the ranks that the caller can signal, in rank order.
   std::vector<Machine> evicted;  ///< By the latest command, as positions in its --hosts.
 };
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -22,9 +23,15 @@ constexpr int most_pauses_for_proxy = 500;
 int socket_for_abort = -1;
 bool is_first_task = false;
 
-bool is_socket(int descriptor) {
-  struct stat status {};
-  return fstat(descriptor, &status) == 0 && S_ISSOCK(status.st_mode);
+/// The kernel gives 0 for a process that has no id in this one's container.
+bool leads_out_of_container(int socket) {
+  const auto ask = [socket](int option, auto& answer) {
+    socklen_t size = sizeof answer;
+    return getsockopt(socket, SOL_SOCKET, option, &answer, &size) == 0;
+  };
+  int domain = 0;
+  ucred peer{};
+  return ask(SO_DOMAIN, domain) && domain == AF_UNIX && ask(SO_PEERCRED, peer) && peer.pid == 0;
 }
 
 /// The task's own pipe, since it may be a script that reads this process's output to its end.
@@ -58,7 +65,7 @@ Descriptor open_output_of(pid_t task) {
 
 StatusKeeper::StatusKeeper(const TaskEnvironment& task) {
   is_first_task = task.rank == 0;
-  if (task.child_of_proxy == 0 && is_socket(task.socket_to_proxy)) socket_for_abort = task.socket_to_proxy;
+  if (leads_out_of_container(task.socket_to_proxy)) socket_for_abort = task.socket_to_proxy;
   if (!is_first_task || task.child_of_proxy == 0) return;
   const Descriptor output = open_output_of(task.child_of_proxy);
   if (!output) return;

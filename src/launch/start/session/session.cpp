@@ -12,8 +12,10 @@
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/links.hpp"
+#include "launch/folder/guards/shared_folder.hpp"
 #include "launch/start/members/rendezvous.hpp"
 #include "launch/status/run_status.hpp"
+#include "launch/status/starting_job.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 
@@ -50,6 +52,11 @@ Session::Session(Request request, Group group, bool reference)
   request_.options = normalised(request_.options);
   appoint_deputy();
   for (const Path& folder : {job_.folder.parent_path(), job_.folder}) forget_missing_names(folder);
+  require_shared_folder(job_.folder);
+  // A task has given its sign before it joined the others.
+  const Descriptor sign = group_.role == Role::launcher && is_locked_folder(job_.folder)
+                              ? show_starting_job(job_.folder, State::building)
+                              : Descriptor();
   // The search lists every checkpoint, so of the members that share a folder, only the first to enter makes
   // it.
   const bool searches_on_entry = group_.members > 1 && is_locked_folder(job_.folder);

@@ -1,0 +1,26 @@
+# How a job knows that its folder is the shared one
+
+**The problem.** A node that lacks a mount may be able to write below the mount point. Nothing that it sees there tells it so. In 0.8.2 each task created the folder that it
+missed, and a job could end with 0 and its record hidden on one node ([1031](bugs/1031-nodes-without-the-mount-keep-the-record.md), [1297](bugs/1297-one-lost-mount-hides-a-job.md)).
+
+| Option | Verdict |
+| --- | --- |
+| The folder must exist | A stale folder below the mount point passes, and 0.8.2 has left such folders. |
+| The script makes the folder, with a random name in it | The script runs on the first node, which may be the one without the mount. |
+| Make it at submission, and give the job its random name | Complete, but `sbatch` runs none of our code. Every job would need another command than in 0.8.2, and one with the old command would wait in the queue only to be refused. |
+| Ask the kernel whether the folder is on a network file system | A guess: a mount point may lie on any local disk, and a workstation's Slurm has only those. |
+| **Store that two nodes have seen the folder** | Chosen. |
+
+**The rule.** A task enters only a folder that holds `is-shared`. Each node leaves a note in the folder, and then lists the notes. The later of two nodes sees both, and makes the mark, so nobody
+polls. A folder below a mount point is seen by one node, and never gets it, whether it is stale or new. The mark lasts, so a requeued job or a last healthy node needs no second proof, and
+the script skips the step when it sees the mark. The user, or the node that submitted the job, needs no second node either.
+
+A task without the mark refuses the run. The script already knew what to do with that: it leaves out a node that twice refuses what others accept, and ends with 2 if all refuse.
+
+**What it costs.** A job of one node needs the mark from its user. A job of two cannot begin a new run if one lacks the mount or hangs, since nothing tells which is right.
+A node without the mount is left with a folder that holds only its note.
+
+**What it does not cover.** Two nodes may lack an inner mount, and share the writable mount point on an outer one. If the script's node is one of them, they mark that folder.
+An MPI job without the script may have a folder on each node by design, so it insists on the mark only with `SPIKEMUX_SHARED_FOLDER`.
+
+**A script's job** has no later attempt and no requeue, and its tasks meet before they begin. The first leaves a random name in `--out`, and all refuse unless each sees it.
