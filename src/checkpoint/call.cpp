@@ -42,6 +42,8 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"checkpoints per cycle", static_cast<std::uint64_t>(policy.checkpoints_per_cycle)},
           {"needs for the final state", options.needs_final_state ? 1U : 0U},
           {"memories of their machines", options.witness.memory != nullptr ? 1U : 0U},
+          {"needs for a witness", options.witness.is_required ? 1U : 0U},
+          {"trust in the first machine", options.witness.trusts_first_machine ? 1U : 0U},
           {"demands for a new secret", options.demands_new_secret ? 1U : 0U},
           {"uses of a disk budget", options.disk_budget ? 1U : 0U},
           {"ids", options.id},
@@ -88,9 +90,9 @@ Call::Call(Communicator& communicator, Disk& disk, const RunOptions& options)
   }
 }
 
-Epoch Call::join() {
+Epoch Call::join(Epoch floor) {
   for (;;) {
-    const Epoch epoch = join_with_folder();
+    const Epoch epoch = join_with_folder(floor);
     try {
       if (meet(communicator_, Stage::after_join, is_first_, terms_of(options_))) return epoch;
     } catch (const EpochEnded&) {
@@ -98,7 +100,7 @@ Epoch Call::join() {
   }
 }
 
-Epoch Call::join_with_folder() {
+Epoch Call::join_with_folder(Epoch floor) {
   const Path& folder = options_.folder;
   const bool lists = is_first_on_machine(communicator_);
   const StoredEpochs epochs = lists ? newest_epochs_in(disk_, folder) : StoredEpochs();
@@ -107,7 +109,7 @@ Epoch Call::join_with_folder() {
   // A later epoch on the disk shows a successor only if the last join has seen that disk.
   Communicator::Impl& own = communicator_.impl();
   if (own.joins > 0 && own.joined_folder != folder.native()) stored.newest = 0;
-  const Epoch floor = std::max(epochs.named, lists ? newest_epoch_of_bases(disk_, folder) : 0);
+  floor = std::max({floor, epochs.named, lists ? newest_epoch_of_bases(disk_, folder) : 0});
   const Epoch epoch = group::join(communicator_, floor, stored, group::Joiner::run);
   own.joined_folder = folder.native();
   return epoch;

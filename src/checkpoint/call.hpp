@@ -11,8 +11,9 @@ class Call {
   /// all have left what they did in it.
   Call(Communicator& communicator, Disk& disk, const RunOptions& options);
 
-  /// Collective. Begins an epoch that is later than those in the folder. Throws if the options differ.
-  Epoch join();
+  /// Collective. Begins an epoch that is later than `floor` and those in the folder. Throws if the options
+  /// differ.
+  Epoch join(Epoch floor);
   /// Collective. Throws unless all have these.
   void compare(Digest model, const Placement& placement, Step origin_step) const;
   /// Collective, once this process knows how the call ends for all. Afterwards all know it, so the
@@ -22,7 +23,7 @@ class Call {
   void end_with(const StepPassed& passed) const;
 
  private:
-  Epoch join_with_folder();
+  Epoch join_with_folder(Epoch floor);
 
   Communicator& communicator_;
   Disk& disk_;

@@ -383,6 +383,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
   job.totals = simulation_.totals();
+  if (context_.rank() == 0) job.history = simulation_.history(step_);
 }
 
 void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, std::uint64_t link_bytes) {

@@ -10,6 +10,7 @@
 #include "checkpoint/interval_loop.hpp"
 #include "checkpoint/recovery/branch_start.hpp"
 #include "checkpoint/recovery/origin.hpp"
+#include "checkpoint/witness/run_witness.hpp"
 
 namespace spikemux {
 
@@ -33,13 +34,14 @@ void check_options(const RunOptions& options, const Communicator& communicator) 
 class Runner {
  public:
   Runner(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
-         RunObserver& observer)
+         RunObserver& observer, RunWitness& witness)
       : simulation_(simulation),
         communicator_(communicator),
         budget_(disk, options.folder, options.disk_budget),
         disk_(budget_),
         options_(options),
         observer_(observer),
+        witness_(witness),
         called_(communicator.scheduler().now()),
         call_(communicator, disk, options),
         recovery_{disk_} {
@@ -94,6 +96,7 @@ class Runner {
     StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;
     recovery_.accepts_lost_steps = false;  // The user has not accepted later losses.
+    witness_.on_recovered();
     announce(start);
     Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_, budget_).run();
     call_.end();
@@ -111,6 +114,7 @@ class Runner {
     find_broken_folders(context);
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_other_runs(context, model_);
+    witness_.consult(context, recovery_.reported.epoch);
     remove_unsaved_start(context, model_, origins_step_);
     return recover(context, simulation_, recovery_, notices);
   } catch (const Error& error) {
@@ -120,7 +124,7 @@ class Runner {
   }
 
   Context join() {
-    const Epoch epoch = call_.join();
+    const Epoch epoch = call_.join(witness_.newest_epoch());
     // All other files are read anew.
     disk_.forget_all_but([&](const Path& file) { return recovery_.distrusted.contains(file); });
     const TimePoint joined = communicator_.scheduler().now();
@@ -186,6 +190,7 @@ class Runner {
   const RunOptions& options_;
 
   RunObserver& observer_;
+  RunWitness& witness_;
   TimePoint called_;
   Call call_;
   Digest model_ = 0;       // from this epoch's connect()
@@ -200,10 +205,12 @@ class Runner {
 
 RunResult run(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
               RunObserver& observer) {
+  // It waits for a call of the witness that hangs, so the peers must hear of an error first.
+  RunWitness witness(communicator, options, observer);
   std::exception_ptr error;
   try {
     check_options(options, communicator);
-    return Runner(simulation, communicator, disk, options, observer).run();
+    return Runner(simulation, communicator, disk, options, observer, witness).run();
   } catch (const StepPassed&) {
     throw;
   } catch (...) {

@@ -21,7 +21,8 @@ struct Outcome {
   std::vector<Step> starts;
   std::vector<Step> saved;
   std::vector<Interval> intervals;
-  std::string notices;
+  std::string notices;  // but for those of the witness
+  std::string about_witness;
 };
 
 /// The system's scheduler, with a clock for run() that a test can move ahead.
@@ -98,6 +99,8 @@ class ToyRun : public testing::Test {
     return Placement::round_robin(model.sources, processes);
   };
   std::function<std::optional<Origin>(Machine)> origin_on = [](Machine) { return std::nullopt; };
+  WitnessOptions witness = {.candidates = {scratch.path()}};
+  Duration progress_timeout = CommunicatorOptions().progress_timeout;
   bool accepts_lost_steps = false;
   std::uint64_t id = 0;
   bool needs_final_state = false;  // as for the program
@@ -105,6 +108,7 @@ class ToyRun : public testing::Test {
   std::function<void(Communicator&)> before_run = [](Communicator&) {};
   std::function<void(Rank)> before_load = [](Rank) {};
   std::function<bool(Rank, Step)> wants_stop = [](Rank, Step) { return false; };
+  std::function<void(const std::string&)> on_witness_away = [](const std::string&) {};
   WatchedDisk::Hook before_disk = [](std::string_view, const Path&) {};
   mutable WatchedDisk disk{
       [this](std::string_view operation, const Path& path) { before_disk(operation, path); }};
@@ -117,7 +121,11 @@ class ToyRun : public testing::Test {
 
     void on_start(Step step) override { outcome_.starts.push_back(step_ = step); }
     void on_saved(Step step) override { outcome_.saved.push_back(step); }
-    void on_notice(const std::string& text) override { outcome_.notices += text + "\n"; }
+    void on_notice(const std::string& text) override {
+      const bool is_of_witness = text.starts_with("the run's witness is") || text.starts_with("the run has no witness");
+      (is_of_witness ? outcome_.about_witness : outcome_.notices) += text + "\n";
+    }
+    void on_witness_away(const std::string& why) override { test_.on_witness_away(why); }
     bool stop_requested() override { return test_.wants_stop(communicator_.rank(), step_); }
     void on_interval(Interval interval) override {
       outcome_.intervals.push_back(interval);
@@ -141,7 +149,7 @@ class ToyRun : public testing::Test {
   }
 
   void run_rank(Transport& transport, Step last_step, Outcome& outcome) {
-    Communicator communicator(transport, scheduler, {});
+    Communicator communicator(transport, scheduler, {.progress_timeout = progress_timeout});
     const Rank rank = communicator.rank();
     RunOptions options{folder(communicator.machines().of(rank)),
                        placement_for(communicator.size()),
@@ -153,7 +161,7 @@ class ToyRun : public testing::Test {
                        model.seed,
                        accepts_lost_steps,
                        needs_final_state,
-                       nullptr,
+                       witness,
                        id};
     options.left_out = left_out;
     options.disk_budget = disk_budget;

@@ -12,6 +12,8 @@
 
 namespace spikemux::checkpoint {
 
+class RunWitness;
+
 bool is_first_on_machine(const Communicator& communicator);
 
 struct Context {
@@ -28,12 +30,14 @@ struct Context {
   std::uint64_t id = 0;
   std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
   Ring ring = Ring(sites);
-  std::vector<Digest> secrets = {};       ///< For its marks.
-  Step called_for = 0;                    ///< RunOptions::last_step.
-  std::vector<StateKind> displaced = {};  ///< The kinds whose usual folder is broken on this site.
+  std::vector<Digest> secrets = {};              ///< For its marks.
+  Step called_for = 0;                           ///< RunOptions::last_step.
+  std::vector<StateKind> displaced = {};         ///< The kinds whose usual folder is broken on this site.
+  RunWitness* witness = nullptr;                 ///< Once it has been consulted.
+  std::optional<WitnessName> witness_name = {};  ///< Empty if the run has none.
 
   /// What the epoch writes into every file.
-  StoredRun run() const { return {id, model, origin}; }
+  StoredRun run() const { return {.id = id, .digest = model, .origin = origin, .witness = witness_name}; }
 
   Rank rank() const { return communicator.rank(); }
   Machine site() const { return sites.of(rank()); }

@@ -6,7 +6,13 @@ namespace spikemux::checkpoint {
 namespace {
 
 /// A reader refuses an odd tag that it does not know, and skips an even one.
-enum FieldTag : std::uint8_t { run_tag = 1, whereabouts_tag = 2, origin_tag = 3, chain_tag = 5 };
+enum FieldTag : std::uint8_t {
+  run_tag = 1,
+  whereabouts_tag = 2,
+  origin_tag = 3,
+  chain_tag = 5,
+  witness_tag = 7
+};
 
 void put_field(ByteWriter& output, FieldTag tag, const auto&... values) {
   output.varint(tag);
@@ -27,6 +33,13 @@ Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chai
     output.varint(chain_tag);
     output.array(chain.to_bytes());
   }
+  if (run.witness) {
+    Bytes field;
+    ByteWriter(field).put(run.witness->key);
+    ByteWriter(field).array(run.witness->address);
+    output.varint(witness_tag);
+    output.array(field);
+  }
   if (!whereabouts.sites.empty()) {
     output.varint(whereabouts_tag);
     output.array(whereabouts.to_bytes());
@@ -46,6 +59,9 @@ Description decode_description(ByteView bytes, const Path& file) {
       description.run.origin = Origin{{}, field.get<Step>(), field.get<Digest>(), field.get<Digest>()};
     } else if (tag == chain_tag) {
       description.chain = Chain::from_bytes(field.rest());
+    } else if (tag == witness_tag) {
+      const auto key = field.get<std::uint64_t>();
+      description.run.witness = WitnessName{field.text(), key};
     } else if (tag == whereabouts_tag) {
       description.whereabouts = Whereabouts::from_bytes(field.rest());
     } else if (tag % 2 == 1) {

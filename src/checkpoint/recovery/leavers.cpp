@@ -8,6 +8,7 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/witness/run_witness.hpp"
 #include "exchange/group/attendance.hpp"
 
 namespace spikemux::checkpoint {
@@ -78,8 +79,9 @@ void refuse_loss_by_leavers(const Context& context, const CheckpointChoice& choi
   if (choice.step() >= saved || holds_anywhere(communicator, Channel::main, options.accepts_lost_steps))
     return;
   const std::optional<MarkFile> file = own_file_of(context, mark);
-  // A process that has already run in this list knows it as well as a mark does.
-  if (!holds_anywhere(communicator, Channel::main, file || options.reported.epoch != 0) &&
+  // A process that has already run in this list knows it as well as a mark does, and so does a witness.
+  if (!context.witness->vouches() &&
+      !holds_anywhere(communicator, Channel::main, file || options.reported.epoch != 0) &&
       may_have_had_other_disks(context, choice)) {
     throw InputError(fmt::format(
         "the checkpoint of step {} cannot be loaded, and no intact file in {} tells which machines had it; "
@@ -92,8 +94,9 @@ void refuse_loss_by_leavers(const Context& context, const CheckpointChoice& choi
   if (need.empty()) return;
   throw InputError(fmt::format(
       "the checkpoint of step {} needs machines that have left: {}; keep them in the list, or copy their "
-      "folders into one that stays; if they are lost, add --accept-lost-steps to recompute from step {}",
-      mark.saved, need, choice.step()));
+      "folders into one that stays; if they are lost, add --accept-lost-steps to recompute from step {}, "
+      "which gives up {} steps",
+      mark.saved, need, choice.step(), mark.saved - choice.step()));
 }
 
 }  // namespace spikemux::checkpoint

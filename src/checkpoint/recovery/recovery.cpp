@@ -24,6 +24,7 @@
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "checkpoint/saving/form_choice.hpp"
+#include "checkpoint/witness/run_witness.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -252,6 +253,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
     refuse_loss_by_failed_reads(context, found, furthest, held, options);
     if (!summary) refuse_loss_by_leavers(context, choice, furthest, options);
   }
+  context.witness->claim(context, simulation, choice.step(), choice.loss, options.accepts_lost_steps);
   if (choice.step() < furthest.saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, furthest.saved, summary.has_value()));
   }
@@ -320,10 +322,12 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   context.secrets = settle_secrets(context, file, mark.epoch, options.demands_new_secret);
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
-  const Mark newest = std::max({mark, reported, remembered_mark(context, options)});
+  const Mark newest =
+      std::max({mark, reported, remembered_mark(context, options), context.witness->last_saved()});
   if (context.leads()) {
     reinstate_intact_segments(context);
     sync_names_of_states(context);
+    if (context.sites.count() > 1) context.disk.sync_folder(checkpoints_in(context.folder));  // for the probe
   }
   const Machine former_sites = file.format != 0 && stored.epoch == mark.epoch ? file.content.disks : 0;
   auto [start, first, links] =
@@ -340,8 +344,10 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},
-      start.lists, start.checkpoint.value_or(SavedCheckpoint()).holders);
+      start.lists, start.checkpoint.value_or(SavedCheckpoint()).holders,
+      context.rank() == 0 && start.saved > 0 ? simulation.history(start.saved) : 0);
   remove_probe(context);
+  remove_earlier_probes(context);
   if (context.keeps_record()) Archive(context, start.lists).remove_needless(start.held);
   if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);
   const CleanUp clean_up(context, simulation, options, observer);

@@ -6,6 +6,7 @@
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
+#include "checkpoint/witness/run_witness.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -125,14 +126,16 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
   return Counts::from_bytes(context.communicator.all_reduce(checkpoint_channel, own.to_bytes(), add));
 }
 
-void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders) {
+void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders,
+                   std::optional<Digest> history) {
   for (SegmentList& list : lists)
     list.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
   if (!context.keeps_record()) mark.held = 0;
-  if (context.memory != nullptr && context.sites.count() > 1) {
-    if (is_first_on_machine(context.communicator)) context.memory->note({mark.epoch, mark.saved});
-    context.communicator.barrier(checkpoint_channel);  // one disk's mark is enough to report the step
-  }
+  const bool is_noted = context.memory != nullptr && context.sites.count() > 1;
+  if (is_noted && is_first_on_machine(context.communicator)) context.memory->note({mark.epoch, mark.saved});
+  if (context.witness_name) context.witness->name_save(context, mark, history);
+  // One disk's mark is enough to report the step.
+  if (is_noted || context.witness_name) context.communicator.barrier(checkpoint_channel);
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
     Whereabouts where{.parts = std::move(holders)};
@@ -173,14 +176,18 @@ void remove_earlier_checkpoints(const Context& context,
   }
 }
 
-void remove_unfinished_files(const Context& context) {
+void remove_earlier_probes(const Context& context) {
   if (!context.leads()) return;
-  Disk& disk = context.disk;
   // Releases up to 0.5.1 put a second probe into the record.
   for (const Path& folder : {checkpoints_in(context.folder), record_in(context.folder)}) {
     for (const FolderProbe& probe : of_earlier_epochs<FolderProbe>(context, folder))
-      discard(disk, folder / probe.name());
+      discard(context.disk, folder / probe.name());
   }
+}
+
+void remove_unfinished_files(const Context& context) {
+  if (!context.leads()) return;
+  Disk& disk = context.disk;
   for (const StateKind kind : all_state_kinds) {
     for (const auto& each : earlier_folders(context, kind)) {
       const CheckpointId& id = each.first;

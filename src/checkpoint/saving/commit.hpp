@@ -39,7 +39,9 @@ Counts sum_over_processes(const Context& context, const Counts& own);
 
 /// Only after a collective that every process entered with its part stored. Returns when every site has the
 /// mark. `mark.held` is what the keepers of the record hold, and `holders` are those of the saved checkpoint.
-void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders);
+/// The witness hears of it first, with the `history` of a new checkpoint.
+void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders,
+                   std::optional<Digest> history);
 
 /// Removes this process's files of a checkpoint of this epoch. On one site, only an anchor has a copy.
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind,
@@ -52,5 +54,7 @@ void remove_earlier_checkpoints(const Context& context,
 
 /// Removes what earlier epochs began to write and never finished.
 void remove_unfinished_files(const Context& context);
+/// Only once this epoch has its marks. Until then, a probe may be all that shows a disk to be up to date.
+void remove_earlier_probes(const Context& context);
 
 }  // namespace spikemux::checkpoint

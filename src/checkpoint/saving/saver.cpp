@@ -281,14 +281,16 @@ void Saver::commit(Commit commit) {
   const Counts counts = sum_over_processes(context_, commit.counts);
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
-  declare_saved(context_, mark, std::move(lists), holders);
+  declare_saved(context_, mark, std::move(lists), holders,
+                stored ? std::optional(job.history) : std::nullopt);
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;
   });
   if (stored) retention_.keep({*stored, is_brief, anchor, job.base, chain, holders});
-  if (job.ends_run) return remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
-  settle(job.step);
+  if (!job.ends_run) return settle(job.step);
+  remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
+  remove_earlier_probes(context_);
 }
 
 void Saver::lay_link(const SaveJob& job) {

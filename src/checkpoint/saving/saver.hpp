@@ -28,6 +28,7 @@ struct SaveJob {
       {};              ///< Likewise, for a new one. A branch may lay it without a checkpoint.
   Chain chain = {};    ///< That which ends with the `link`.
   Totals totals = {};  ///< Since the epoch began.
+  Digest history = 0;  ///< On rank 0, with a `part`: Simulation::history().
   std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
   bool ends_run = false;
   bool yields_to_end = false;  ///< Its checkpoint is given up if the run ends while it is being copied.

@@ -164,6 +164,8 @@ class Communicator::Impl {
   Bytes attendance;  // of the last join
   std::uint64_t joins = 0;
   std::string joined_folder;  // that the last join has seen, if it was run()'s
+  std::string claimed_folder;
+  std::array<std::uint64_t, 8> claims{};  // to that folder's run, in place of a MachineMemory
   bool has_run = false;
   bool is_awaited_in_run = false;  // since the application's own join has met that of the others' run()
   SaveGuard save_guard;

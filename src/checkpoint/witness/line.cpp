@@ -1,0 +1,192 @@
+#include "checkpoint/witness/line.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "exchange/group/member.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration time_before_telling = seconds(2);
+constexpr Duration longest_pause = seconds(1);
+constexpr Duration longest_glance = seconds(10);
+constexpr Duration between_looks = milliseconds(50);
+
+}  // namespace
+
+Patience::Patience(Communicator& communicator, RunObserver& observer)
+    : communicator_(communicator),
+      observer_(observer),
+      began_(communicator.scheduler().now()),
+      limit_(communicator.impl().member.options().progress_timeout) {
+  limit_ -= std::min<Duration>(limit_ / 5, seconds(5));
+}
+
+Patience::~Patience() {
+  if (!told_.empty()) observer_.on_witness_away({});
+}
+
+void Patience::go_on(const std::string& why) {
+  communicator_.impl().member.check();
+  const Duration waited = communicator_.scheduler().now() - began_;
+  if (waited >= limit_) {
+    throw WitnessAway(fmt::format("the run has waited for its witness for {:.0f} s: {}",
+                                  std::chrono::duration<double>(waited).count(), why));
+  }
+  if (waited >= time_before_telling && told_ != why) observer_.on_witness_away(told_ = why);
+}
+
+void Patience::after_failure(const std::string& why) {
+  go_on(cause_ = why);
+  communicator_.scheduler().sleep(std::exchange(pause_, std::min(2 * pause_, longest_pause)));
+}
+
+WitnessLine::WitnessLine(Scheduler& scheduler, WitnessName name, std::unique_ptr<Witness> witness)
+    : scheduler_(scheduler),
+      name_(std::move(name)),
+      witness_(std::move(witness)),
+      task_(scheduler.spawn([this] { serve(); })) {}
+
+WitnessLine::~WitnessLine() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  wake_->notify();
+  task_.reset();
+}
+
+Testimony WitnessLine::read(Patience& patience, bool must_exist) {
+  const auto seen = std::make_shared<Testimony>();  // The task may outlast this call.
+  const auto body = [this, seen, must_exist] {
+    held_.reset();
+    *seen = read_now(must_exist);
+  };
+  while (!attempt(patience, body)) continue;
+  return *seen;
+}
+
+Testimony WitnessLine::glance(Patience& patience) {
+  const auto seen = std::make_shared<Testimony>();
+  const auto body = [this, seen] {
+    held_.reset();
+    *seen = read_now(false);
+  };
+  return attempt(patience, body, longest_glance) ? *seen : Testimony();
+}
+
+bool WitnessLine::claim(Patience& patience, const Testimony& seen, const WitnessRecord& record) {
+  return attempt(patience, [this, from = seen.version, record] {
+    const std::optional<std::string> version = witness_->swap(from, record.to_bytes());
+    if (!version) throw WitnessAway(fmt::format("the record in {} keeps changing", name_.address));
+    version_ = *version;
+    is_in_doubt_ = false;
+    if (record.moved_to.empty()) held_ = record;
+  });
+}
+
+void WitnessLine::name_save(Patience& patience, Epoch epoch, Step step, std::optional<Digest> history,
+                            bool has_ended) {
+  const auto body = [=, this] {
+    WitnessRecord& held = held_.value();
+    held.saved = {epoch, step, history.value_or(held.saved.history)};
+    held.has_ended = has_ended;
+    write_held();
+  };
+  while (!attempt(patience, body)) continue;
+}
+
+/// False if the witness is away.
+bool WitnessLine::attempt(Patience& patience, std::function<void()> body, Duration limit) {
+  const auto job = std::make_shared<Job>(Job{std::move(body)});
+  {
+    const std::lock_guard lock(mutex_);
+    next_ = job;  // in place of one that was given up before it began
+  }
+  wake_->notify();
+  const auto is_done = [&] {
+    const std::lock_guard lock(mutex_);
+    return job->is_done;
+  };
+  const TimePoint began = scheduler_.now();
+  while (!is_done()) {
+    if (done_->wait(between_looks)) continue;
+    if (scheduler_.now() - began >= limit) return false;
+    patience.go_on(patience.cause().empty() ? name_.address + " does not answer" : patience.cause());
+  }
+  if (!job->error) return true;
+  std::string why;
+  try {
+    std::rethrow_exception(job->error);
+  } catch (const WitnessAway& away) {
+    why = away.what();
+  }
+  patience.after_failure(why);
+  return false;
+}
+
+void WitnessLine::serve() {
+  for (bool renews = true;;) {
+    const bool is_woken = wake_->wait(renewal_period);
+    std::shared_ptr<Job> job;
+    {
+      const std::lock_guard lock(mutex_);
+      if (is_stopping_) return;
+      job = std::exchange(next_, nullptr);
+    }
+    std::exception_ptr error;
+    try {
+      if (job) {
+        renews = true;
+        job->body();
+      } else if (!is_woken && renews && held_ && !held_->has_ended) {
+        write_held();
+      }
+    } catch (const WitnessAway&) {
+      error = std::current_exception();
+    } catch (...) {  // The next save meets it again, and ends the run.
+      error = std::current_exception();
+      renews = false;
+    }
+    if (!job) continue;
+    {
+      const std::lock_guard lock(mutex_);
+      job->error = std::move(error);
+      job->is_done = true;
+    }
+    done_->notify();
+  }
+}
+
+Testimony WitnessLine::read_now(bool must_exist) {
+  const std::optional<Witness::Entry> entry = witness_->read();
+  if (entry) return {entry->version, WitnessRecord::from_bytes(entry->content, name_.key)};
+  if (must_exist) throw WitnessAway(fmt::format("the run's record is missing from {}", name_.address));
+  return {};
+}
+
+/// It never asks whether an earlier swap has taken effect, but swaps again from whatever this claim has left.
+/// That also shuts out a swap that is still on its way.
+void WitnessLine::write_held() {
+  const WitnessRecord& held = held_.value();
+  if (is_in_doubt_) {
+    const Testimony seen = read_now(true);
+    if (seen.version != version_ && !seen.record)
+      throw WitnessAway(fmt::format("the run's record in {} is damaged", name_.address));
+    if (seen.record && seen.record->claim != held.claim) throw Fault(describe_takeover(*seen.record));
+    version_ = seen.version.value();
+  }
+  is_in_doubt_ = true;
+  const std::optional<std::string> version = witness_->swap(version_, held.to_bytes());
+  if (!version) throw WitnessAway(fmt::format("the record in {} keeps changing", name_.address));
+  version_ = *version;
+  is_in_doubt_ = false;
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,100 @@
+// Calls a witness from a task of its own, so that a call which hangs can be told of and given up.
+#pragma once
+
+#include <exception>
+#include <mutex>
+
+#include "checkpoint/witness/witness_record.hpp"
+#include "spikemux/run.hpp"
+
+namespace spikemux::checkpoint {
+
+/// A run that holds its claim renews it so often, which shows others that it is live.
+constexpr Duration renewal_period = std::chrono::seconds(5);
+
+/// The time that one change of the record may take, over all its attempts.
+class Patience {
+ public:
+  /// It ends before the peers would blame this process for the wait.
+  Patience(Communicator& communicator, RunObserver& observer);
+  Patience(const Patience&) = delete;
+  Patience& operator=(const Patience&) = delete;
+  ~Patience();
+
+  /// Throws WitnessAway once it is over, and whatever ends the epoch.
+  void go_on(const std::string& why);
+  /// Likewise, and waits a little before the next attempt.
+  void after_failure(const std::string& why);
+  /// Of the last failure.
+  const std::string& cause() const { return cause_; }
+
+ private:
+  Communicator& communicator_;
+  RunObserver& observer_;
+  TimePoint began_;
+  Duration limit_;
+  Duration pause_ = std::chrono::milliseconds(10);
+  std::string cause_;
+  std::string told_;
+};
+
+/// What a read has shown.
+struct Testimony {
+  std::optional<std::string> version = {};   ///< Empty if there is no record.
+  std::optional<WitnessRecord> record = {};  ///< Also empty if that is damaged.
+
+  bool speaks() const { return record && record->moved_to.empty(); }
+};
+
+/// One task at a time calls it.
+class WitnessLine {
+ public:
+  WitnessLine(Scheduler& scheduler, WitnessName name, std::unique_ptr<Witness> witness);
+  WitnessLine(const WitnessLine&) = delete;
+  WitnessLine& operator=(const WitnessLine&) = delete;
+  /// Waits for a call that is under way.
+  ~WitnessLine();
+
+  const std::string& address() const { return name_.address; }
+
+  /// Tries until the witness answers. If the record `must_exist`, a missing one is taken for a lost mount.
+  Testimony read(Patience& patience, bool must_exist = false);
+  /// Empty if the first attempt fails, or takes some seconds.
+  Testimony glance(Patience& patience);
+  /// One attempt. After a success, the record is renewed until it ends, or until the next read. After a
+  /// failure, its outcome must be read.
+  bool claim(Patience& patience, const Testimony& seen, const WitnessRecord& record);
+  /// After a claim. Without a `history`, the step is the one that is named already. Throws Fault if the claim
+  /// is lost.
+  void name_save(Patience& patience, Epoch epoch, Step step, std::optional<Digest> history, bool has_ended);
+
+ private:
+  struct Job {
+    std::function<void()> body;
+    std::exception_ptr error = {};
+    bool is_done = false;
+  };
+
+  bool attempt(Patience& patience, std::function<void()> body, Duration limit = Duration::max());
+  void serve();
+  Testimony read_now(bool must_exist);
+  void write_held();
+
+  Scheduler& scheduler_;
+  WitnessName name_;
+
+  // The task's own.
+  std::unique_ptr<Witness> witness_;
+  std::optional<WitnessRecord> held_;
+  std::string version_;
+  bool is_in_doubt_ = false;  // of the version
+
+  std::mutex mutex_;
+  std::shared_ptr<Job> next_;
+  bool is_stopping_ = false;
+  std::unique_ptr<Signal> wake_ = scheduler_.make_signal();
+  std::unique_ptr<Signal> done_ = scheduler_.make_signal();
+  std::unique_ptr<Task> task_;
+};
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,119 @@
+#include "checkpoint/witness/roll_of_disks.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/files/sealed_file.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// One disk's word, or the newest of several.
+struct Word {
+  Epoch epoch = 0;
+  Machine disks = 0;
+  Step saved = 0;
+  Epoch named_in = 0;
+  WitnessName witness = {};
+
+  Bytes to_bytes() const {
+    Bytes bytes;
+    ByteWriter output(bytes);
+    output.put(epoch);
+    output.put(disks);
+    output.put(saved);
+    output.put(named_in);
+    output.array(witness.address);
+    output.put(witness.key);
+    return bytes;
+  }
+
+  static Word from_bytes(ByteView bytes) {
+    ByteReader input(bytes);
+    return {input.get<Epoch>(),
+            input.get<Machine>(),
+            input.get<Step>(),
+            input.get<Epoch>(),
+            {input.text(), input.get<std::uint64_t>()}};
+  }
+
+  void add(const Word& other) {
+    if (other.epoch > epoch) std::tie(epoch, disks, saved) = std::tie(other.epoch, other.disks, other.saved);
+    if (other.epoch == epoch) {
+      disks = std::max(disks, other.disks);
+      saved = std::max(saved, other.saved);
+    }
+    if (std::tie(other.named_in, other.witness.address, other.witness.key) >
+        std::tie(named_in, witness.address, witness.key))
+      std::tie(named_in, witness) = std::tie(other.named_in, other.witness);
+  }
+};
+
+std::vector<CheckpointId> checkpoints_of(const Context& context) {
+  auto ids = parse_all<CheckpointId>(list_unless_broken(context.disk, checkpoints_in(context.folder)));
+  sort_newest_first(ids);
+  return ids;
+}
+
+Word word_of_site(const Context& context, const MarkFile& file) {
+  Word word{file.mark.epoch, file.format != 0 ? file.content.disks : 0, file.mark.saved};
+  const auto take_name = [&](const StoredRun& run, Epoch epoch) {
+    if (run.witness) word.add({.named_in = epoch, .witness = *run.witness});
+  };
+  take_name(file.content.run, file.mark.epoch);
+  if (file.format != 0) return word;
+  for (const CheckpointId& id : checkpoints_of(context)) {
+    if (const std::optional<StoredRun> run = run_of_checkpoint(context.disk, context.folder_of(id))) {
+      take_name(*run, id.epoch);
+      break;
+    }
+  }
+  return word;
+}
+
+/// Every disk has its probe of an epoch, and its part of a checkpoint, before any disk marks them. So a crash
+/// between two marks makes no disk look old.
+bool has_come_so_far(const Context& context, const Mark& own, const Mark& newest) {
+  const std::vector<CheckpointId> ids = checkpoints_of(context);
+  const auto probes =
+      parse_all<FolderProbe>(list_unless_broken(context.disk, checkpoints_in(context.folder)));
+  const bool has_epoch = own.epoch == newest.epoch ||
+                         std::ranges::count(probes, newest.epoch, &FolderProbe::epoch) > 0 ||
+                         std::ranges::count(ids, newest.epoch, &CheckpointId::epoch) > 0;
+  return has_epoch && std::max(own.saved, ids.empty() ? 0 : ids.front().step) >= newest.saved;
+}
+
+}  // namespace
+
+RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
+  Communicator& communicator = context.communicator;
+  MarkFile file;
+  if (context.leads()) {
+    file = newest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder))
+               .value_or(MarkFile());
+  }
+  const auto add = [](Bytes& total, ByteView other) {
+    Word sum = Word::from_bytes(total);
+    sum.add(Word::from_bytes(other));
+    total = sum.to_bytes();
+  };
+  const Word own = context.leads() ? word_of_site(context, file) : Word();
+  const Word all = Word::from_bytes(communicator.all_reduce(Channel::main, own.to_bytes(), add));
+
+  RollOfDisks roll{{.epoch = all.epoch, .saved = all.saved}};
+  if (!all.witness.address.empty()) roll.witness = all.witness;
+  // A damaged mark, or an early release's, does not count its disks.
+  const Machine disks = all.disks != 0 ? all.disks : context.sites.count();
+  if (all.epoch == 0 || disks == 1) return roll;
+  const bool counts =
+      context.leads() && (remembered >= all.epoch || has_come_so_far(context, file.mark, roll.newest));
+  roll.wanted = disks;
+  roll.present =
+      static_cast<Machine>(all_reduce(communicator, Channel::main, {counts ? 1U : 0U}, Reduction::sum)[0]);
+  return roll;
+}
+
+}  // namespace spikemux::checkpoint

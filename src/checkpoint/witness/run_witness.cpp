@@ -1,0 +1,273 @@
+#include "checkpoint/witness/run_witness.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/witness/shared_folder.hpp"
+#include "exchange/group/member.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+using Claims = MachineMemory::Claims;
+
+/// Collective. Ascending, and without repeats.
+std::vector<std::uint64_t> union_of_all(Communicator& communicator, std::vector<std::uint64_t> own) {
+  const auto merge = [](std::vector<std::uint64_t>& total, const std::vector<std::uint64_t>& part) {
+    total.insert(total.end(), part.begin(), part.end());
+    std::ranges::sort(total);
+    total.erase(std::ranges::unique(total).begin(), total.end());
+  };
+  merge(own, {});
+  return reduce_lists(communicator, Channel::main, own, merge);
+}
+
+std::string folder_text(const Context& context) {
+  return (std::filesystem::absolute(context.folder) / "").lexically_normal().parent_path().string();
+}
+
+std::vector<Digest> members_of(const Context& context) {
+  const Machines& machines = context.communicator.machines();
+  const Digest own = checksum(text_bytes(machines.name(machines.of(context.rank()))),
+                              checksum(text_bytes(folder_text(context))));
+  return union_of_all(context.communicator, {own});
+}
+
+std::string place_of(const Context& context) {
+  const Machines& machines = context.communicator.machines();
+  const Machine others = machines.count() - 1;
+  return fmt::format("{} on {}{}", folder_text(context), machines.name(machines.of(0)),
+                     others == 0 ? "" : fmt::format(" and {} more machine{}", others, others > 1 ? "s" : ""));
+}
+
+/// A branch that has saved no step of its own may yet begin from another one.
+Digest digest_of_history(const Context& context, Step step, Digest history) {
+  return step > context.origin_step() ? mix(context.model + mix(history)) | 1 : 0;
+}
+
+}  // namespace
+
+RunWitness::RunWitness(Communicator& communicator, const RunOptions& options, RunObserver& observer)
+    : communicator_(communicator),
+      options_(options),
+      observer_(observer),
+      custody_(communicator, options, observer) {}
+
+void RunWitness::consult(Context& context, Epoch remembered) {
+  const WitnessOptions& own = options_.witness;
+  if (own.memory != nullptr && is_first_on_machine(communicator_))
+    remembered = std::max(remembered, own.memory->last_noted().epoch);
+  roll_ = call_roll_of_disks(context, remembered);
+  members_ = members_of(context);
+  const std::vector<std::uint64_t> claims = gather_claims();
+  is_start_ = claims.empty();
+  const auto word = [&](bool is_given) { return is_given && !has_recovered_ ? 1U : 0U; };
+  const std::vector<std::uint64_t> words =
+      all_reduce(communicator_, Channel::main,
+                 {word(own.accepts_missing_disks), word(own.accepts_new_witness)}, Reduction::max);
+  accepts_missing_disks_ = words[0] != 0 || own.trusts_first_machine;
+
+  std::string refusal;
+  NamedSave saved;
+  std::uint64_t vouches = 0;
+  Epoch newest = 0;
+  if (context.rank() == 0) {
+    refusal = custody_.inquire(
+        {roll_.witness, context.sites.count() > 1 || roll_.wanted > 1, words[1] != 0, claims, members_});
+    if (custody_.is_lost()) refusal = describe_lost_witness();
+    for (const WitnessRecord& record : custody_.records()) {
+      newest = std::max(newest, record.epoch);
+      if (std::tie(record.saved.epoch, record.saved.step) > std::tie(saved.epoch, saved.step))
+        saved = record.saved;
+      // One that is behind the disks has been put back itself.
+      vouches = std::tie(saved.epoch, saved.step) >= std::tie(roll_.newest.epoch, roll_.newest.saved) ? 1 : 0;
+    }
+  }
+  refuse_if(refusal);
+  const std::vector<std::uint64_t> told =
+      all_reduce(communicator_, Channel::main, {newest, saved.epoch, saved.step, vouches}, Reduction::max);
+  newest_epoch_ = std::max(newest_epoch_, told[0]);
+  // Files are named by their epoch, so the run's holder must have the latest.
+  if (told[0] >= context.epoch) std::rethrow_exception(go_back(context, "the witness knows a later epoch"));
+  last_saved_ = {.epoch = told[1], .saved = static_cast<Step>(told[2])};
+  vouches_ = told[3] != 0;
+  find_a_place(context);
+  context.witness = this;
+}
+
+/// Sets the context's witness. A folder gets a record only once all machines have seen it.
+void RunWitness::find_a_place(Context& context) {
+  Bytes own;
+  if (ByteWriter output(own); context.rank() == 0) {
+    const std::string address = custody_.name().address;
+    const bool is_new = !address.empty() && !custody_.has_record() && is_folder_address(address);
+    output.array(address);
+    output.varint(is_new ? 1 : 0);
+    if (address.empty() && context.sites.count() > 1) {
+      for (const std::string& folder : custody_.candidates()) output.array(folder);
+    }
+  }
+  const Bytes told = any_of_all(communicator_, std::move(own));
+  ByteReader input(told);
+  std::string address = input.empty() ? "" : input.text();  // A stand-in for rank 0 says nothing.
+  if (!input.empty() && input.varint() != 0) {
+    if (const std::string obstacle = obstacle_to_witness(context, address); !obstacle.empty())
+      refuse_if(fmt::format("{} cannot be the run's witness: {}", address, obstacle));
+  }
+  while (address.empty() && !input.empty()) {
+    const std::string folder = input.text();
+    if (!obstacle_to_witness(context, folder).empty()) continue;
+    address = folder;
+    if (context.rank() == 0) custody_.choose(address);
+  }
+  if (!address.empty()) {
+    const std::uint64_t key = context.rank() == 0 ? custody_.name().key : 0;
+    context.witness_name = {address, all_reduce(communicator_, Channel::main, {key}, Reduction::max)[0]};
+  } else if (options_.witness.is_required && !options_.witness.trusts_first_machine &&
+             context.sites.count() > 1) {
+    refuse_if(
+        "--evict-after needs a witness, and the machines share no folder that could be one; give --witness a "
+        "folder that they share, or an etcd:// address");
+  }
+}
+
+void RunWitness::claim(const Context& context, const Simulation& simulation, Step step,
+                       const std::string& loss, bool accepts_lost_steps) {
+  const bool accepts_loss = holds_anywhere(communicator_, Channel::main, accepts_lost_steps);
+  const auto objection = [&](const NamedSave& saved) -> std::string {
+    if (accepts_loss) return {};
+    const std::string& address = context.witness_name.value().address;
+    if (step < saved.step) {
+      return fmt::format(
+          "the run was saved up to step {}, as its witness {} says, but that checkpoint cannot be loaded "
+          "here: "
+          "{}; resume on the machines that have it, or add --accept-lost-steps to recompute from step {}, "
+          "which gives up {} steps",
+          saved.step, address, loss, step, saved.step - step);
+    }
+    if (saved.history == 0 ||
+        saved.history == digest_of_history(context, saved.step, simulation.history(saved.step)))
+      return {};
+    return fmt::format(
+        "the run was saved up to step {} with other changes than these folders have, as its witness {} says; "
+        "resume on the machines that saved it, or add --accept-lost-steps to go on with these folders, which "
+        "gives up those {} steps",
+        saved.step, address, saved.step);
+  };
+
+  std::string refusal;
+  std::vector<std::uint64_t> claims;
+  if (context.rank() == 0) {
+    claims.push_back(communicator_.scheduler().random() | 1);
+    for (const WitnessRecord& record : custody_.records()) {
+      claims.push_back(record.claim);
+      if (refusal.empty()) refusal = objection(record.saved);
+    }
+    if (refusal.empty() && !vouches_ && !roll_.is_whole() && !accepts_missing_disks_ && !accepts_loss)
+      refusal = describe_missing_disks(context);
+  }
+  refuse_if(refusal);
+  // The swap may take effect after rank 0 has died. Its successor must know the claim for its own.
+  claims = concatenate_all(communicator_, claims);
+  remember(claims);
+  if (context.witness_name) {
+    communicator_.barrier(Channel::main);
+    if (context.rank() == 0) {
+      // A new record begins with what the disks have reported.
+      NamedSave saved;
+      if (const Step first = std::min(step, roll_.newest.saved); custody_.records().empty() && first > 0)
+        saved = {roll_.newest.epoch, first, digest_of_history(context, first, simulation.history(first))};
+      refusal = custody_.claim({.claim = claims.front(),
+                                .epoch = context.epoch,
+                                .members = members_,
+                                .place = place_of(context),
+                                .saved = saved},
+                               objection);
+    }
+    if (const std::string reason = any_text_of_all(communicator_, refusal); !reason.empty())
+      throw Fault(reason);
+  }
+  tell(context);
+}
+
+void RunWitness::name_save(const Context& context, const Mark& mark, std::optional<Digest> history) {
+  if (context.rank() != 0) return;
+  if (history) history = digest_of_history(context, mark.saved, *history);
+  custody_.name_save(mark.epoch, mark.saved, history, mark.ended);
+}
+
+std::vector<std::uint64_t> RunWitness::gather_claims() const {
+  const Communicator::Impl& process = communicator_.impl();
+  MachineMemory* const memory = options_.witness.memory;
+  Claims own{};
+  if (memory != nullptr && is_first_on_machine(communicator_)) own = memory->claims();
+  if (memory == nullptr && process.claimed_folder == options_.folder.native()) own = process.claims;
+  std::vector<std::uint64_t> claims(own.begin(), own.end());
+  std::erase(claims, 0);
+  return union_of_all(communicator_, claims);
+}
+
+void RunWitness::remember(std::span<const std::uint64_t> claims) {
+  Communicator::Impl& process = communicator_.impl();
+  MachineMemory* const memory = options_.witness.memory;
+  if (memory != nullptr && !is_first_on_machine(communicator_)) return;
+  if (std::exchange(process.claimed_folder, options_.folder) != options_.folder.native()) process.claims = {};
+  std::vector<std::uint64_t> all(claims.begin(), claims.end());
+  for (const std::uint64_t earlier : memory != nullptr ? memory->claims() : process.claims) {
+    if (std::ranges::count(all, earlier) == 0) all.push_back(earlier);
+  }
+  all.resize(process.claims.size());
+  std::ranges::copy(all, process.claims.begin());
+  if (memory != nullptr) memory->note_claims(process.claims);
+}
+
+/// Collective.
+void RunWitness::refuse_if(const std::string& own_reason) const {
+  const std::string reason = any_text_of_all(communicator_, own_reason);
+  if (reason.empty()) return;
+  if (is_start_) throw InputError(reason);
+  throw Fault(reason);
+}
+
+std::string RunWitness::describe_lost_witness() const {
+  const std::string address = roll_.witness.value_or(custody_.name()).address;
+  const std::string further = roll_.is_whole() || accepts_missing_disks_
+                                  ? ""
+                                  : "; if the run has not gone further on the disks that are missing, also "
+                                    "add --accept-missing-disks";
+  return fmt::format(
+      "the run's witness {} has no intact record of it. Mount that again, or name its new place with "
+      "--witness. If the record is lost for good, end the run's processes on all other machines, and add "
+      "--new-witness{}",
+      address, further);
+}
+
+std::string RunWitness::describe_missing_disks(const Context& context) const {
+  return fmt::format(
+      "only {} of the run's {} disks {} here and up to date, and {} tell whether the others have saved "
+      "beyond "
+      "step {}; resume with all of them, or if the run has not gone further there, end its processes there "
+      "and add --accept-missing-disks",
+      roll_.present, roll_.wanted, roll_.present == 1 ? "is" : "are",
+      context.witness_name ? "its witness is too new or too old to" : "it has no witness to",
+      roll_.newest.saved);
+}
+
+void RunWitness::tell(const Context& context) const {
+  if (!is_start_ || !is_first_on_machine(communicator_)) return;
+  if (context.witness_name && context.witness_name != roll_.witness) {
+    observer_.on_notice(fmt::format("the run's witness is {}; keep its record there for as long as the run",
+                                    context.witness_name->address));
+  } else if (!context.witness_name && context.sites.count() > 1 && !options_.witness.trusts_first_machine) {
+    observer_.on_notice(
+        "the run has no witness, since its machines share no folder. So it cannot use --evict-after, and a "
+        "start that lacks any disk needs --accept-missing-disks; --witness gives it one");
+  }
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,38 @@
+// What a witness holds for a run.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "spikemux/communicator.hpp"
+#include "spikemux/digest.hpp"
+
+namespace spikemux::checkpoint {
+
+/// The last checkpoint that may have been reported as saved.
+struct NamedSave {
+  Epoch epoch = 0;
+  Step step = 0;
+  Digest history = 0;  ///< 0 up to the run's first step, which any history may follow.
+};
+
+struct WitnessRecord {
+  std::uint64_t key = 0;
+  std::uint64_t claim = 0;  ///< A random number, since two sides of a cut can count the same epochs.
+  Epoch epoch = 0;
+  std::vector<Digest> members = {};  ///< Of each machine's name and folder, ascending.
+  std::string place = {};            ///< The same, for the user.
+  bool has_ended = false;
+  NamedSave saved = {};
+  std::string moved_to = {};  ///< Unless it is empty, only the witness at that address speaks for the run.
+
+  Bytes to_bytes() const;
+  /// Empty if the bytes are damaged, or another run's. Throws InputError for a later format.
+  static std::optional<WitnessRecord> from_bytes(ByteView bytes, std::uint64_t key);
+};
+
+/// For a process whose claim this record has replaced.
+std::string describe_takeover(const WitnessRecord& record);
+
+}  // namespace spikemux::checkpoint
