@@ -37,6 +37,7 @@ MOST_COMMAND_BYTES = 100_000  # Linux takes 128 kB in one argument.
 SWITCHES = {
     "compression": {False: "off", True: "on"},
     "checkpoint_every": {False: "never"},
+    "disk_budget": {False: "none"},
     "evict_after": {False: "never"},
     "trace": {False: "off"},
 }

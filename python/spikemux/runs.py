@@ -244,7 +244,7 @@ def plan(
     set: Mapping[str, object] | str | None = None,
     **options: object,
 ) -> dict[str, Any]:
-    """Checks the model, and predicts its memory and traffic."""
+    """Checks the model, and predicts its memory, disk space and traffic."""
     return _forecast("plan", model, set, {"processes": processes, "threads": threads, **options})
 
 

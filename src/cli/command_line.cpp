@@ -292,11 +292,15 @@ class CommandLine {
 
   void add_plan() {
     CLI::App& planning =
-        add_command("plan", "Predict memory and traffic, without building the network", plan);
+        add_command("plan", "Predict memory, disk space and traffic, without building the network", plan);
     add_model(planning);
-    add_options(planning, {"processes", "threads", "compression", "sharing", "shares", "workers"});
+    add_options(planning, {"processes", "threads", "compression", "sharing", "shares", "workers", "duration",
+                           "checkpoint-every", "weights-every", "evict-after"});
     planning.get_option("--threads")->description("Thread partitions in each process (default: 1)");
     add_machines(planning);
+    add_text(planning, "--disks", "D", "How many disks hold the run (default: 1, a folder that all share)",
+             [this](const std::string& text) { arguments_.disks = whole_number<Machine>("--disks", text); });
+    planning.add_flag("--branch", arguments_.plans_branch, "Give the disk space of a branch of such a run");
     add_rate(planning, "Mean firing rate (default: 5)");
     planning.add_flag("--json", arguments_.json, "For programs");
   }

@@ -29,6 +29,8 @@ struct Arguments {
   Path among;
   std::optional<Rank> rank;
   std::optional<Machine> machines;
+  Machine disks = 1;
+  bool plans_branch = false;
   bool json = false;
   bool binary = false;
   bool outline = false;

@@ -9,6 +9,7 @@
 #include "cli/commands.hpp"
 #include "cli/printing.hpp"
 #include "launch/rehearsal/assumed_layout.hpp"
+#include "launch/rehearsal/disk_need.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -18,13 +19,13 @@ namespace spikemux::cli {
 namespace {
 
 void print_json(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
-                double rate_hz) {
+                const launch::DiskUse& use, double disk_bytes) {
   const auto whole = [](double value) { return std::llround(std::min(value, 9e18)); };
   nlohmann::ordered_json json = {
       {"neurons", model.neurons()},
       {"synapses", whole(plan.synapses)},
       {"interval_steps", model.interval_steps},
-      {"rate_hz", rate_hz},
+      {"rate_hz", use.rate_hz},
       {"layout",
        {{"hosts", layout.machines.count()},
         {"processes", layout.machines.processes()},
@@ -39,6 +40,7 @@ void print_json(const sim::Model& model, const launch::AssumedLayout& layout, co
       {"burst_buffer_bytes", whole(plan.burst_buffer_bytes)},
       {"checkpoint_bytes", whole(plan.checkpoint_bytes)},
       {"weight_bytes", whole(plan.weight_bytes)},
+      {"disk_bytes", whole(disk_bytes)},
       {"entries_per_interval", plan.entries},
       {"bytes_per_interval", plan.entry_bytes},
   };
@@ -48,7 +50,7 @@ void print_json(const sim::Model& model, const launch::AssumedLayout& layout, co
 }
 
 void print_text(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
-                double rate_hz) {
+                const launch::DiskUse& use, double disk_bytes) {
   const auto row = [](std::string_view name, double bytes) {
     fmt::print(answers(), "  {:<24}{:>10}\n", name, launch::size_text(bytes));
   };
@@ -64,8 +66,12 @@ void print_text(const sim::Model& model, const launch::AssumedLayout& layout, co
   row(plan.weight_bytes > 0 ? "whole checkpoint" : "checkpoint", plan.checkpoint_bytes);
   if (plan.weight_bytes > 0) row("brief checkpoint", plan.checkpoint_bytes - plan.weight_bytes);
   fmt::print(answers(), "\nAll processes, in one interval of {:.10g} ms at {} Hz:\n  {:<24}{:>10.4g}\n",
-             model.interval_steps * model.step_ms, rate_hz, "entries", plan.entries);
+             model.interval_steps * model.step_ms, use.rate_hz, "entries", plan.entries);
   row("their bytes", plan.entry_bytes);
+  const auto [unit, name] = disk_bytes < 1e9 ? std::pair(1e6, "MB") : std::pair(1e9, "GB");
+  fmt::print(answers(), "\nThe folder of a {} to {:.10g} ms at {} Hz{}:\n  --disk-budget {:.15g}{}\n",
+             use.is_branch ? "branch" : "run", model.last_step * model.step_ms, use.rate_hz,
+             use.disks > 1 ? fmt::format(", on each of {} disks", use.disks) : "", disk_bytes / unit, name);
 }
 
 }  // namespace
@@ -75,10 +81,18 @@ int plan(const Arguments& arguments) {
   const double rate_hz = arguments.rate_hz.value_or(5);
   const launch::Settings settings =
       launch::settings_from(launch::changed({{"processes", "1"}}, request.options));
-  const sim::Model model = sim::checked(sim::load_model(request.model_file.value(), request.overrides));
+  sim::ModelOverrides overrides = request.overrides;
+  overrides.duration_ms = settings.duration_ms;
+  const sim::Model model = sim::checked(sim::load_model(request.model_file.value(), overrides));
   const launch::AssumedLayout layout(settings, arguments.machines);
+  if (arguments.disks == 0 || arguments.disks > layout.machines.count()) {
+    throw InputError(fmt::format("--disks must be from 1 to the number of machines, {}, not {}",
+                                 layout.machines.count(), arguments.disks));
+  }
   const sim::Plan plan = sim::plan(model, settings.processes, layout.workers, settings.engine, rate_hz);
-  (arguments.json ? print_json : print_text)(model, layout, plan, rate_hz);
+  const launch::DiskUse use{arguments.disks, arguments.plans_branch, rate_hz};
+  (arguments.json ? print_json : print_text)(model, layout, plan, use,
+                                             launch::disk_need(model, settings, plan, use));
   return launch::exit_finished;
 }
 

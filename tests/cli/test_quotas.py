@@ -1,4 +1,4 @@
-"""A quota counts like a small disk, and the stated room is enough."""
+"""A quota that the system tells counts like a small disk, and so does a budget. Any other stops the run."""
 
 import shutil
 
@@ -15,12 +15,13 @@ GAIN = ("--set", "projection.0.gain=2")
 
 
 def set_quota(lab, monkeypatch, factor, told, folders=("run",)):
-    """Each folder may hold `factor` times the weights."""
+    """Each folder may hold `factor` times the weights. Gives the options with which a user tells of that."""
     for folder in folders:
         (lab.path / f"{folder}.quota").symlink_to(str(int(factor * WEIGHT_BYTES)))
     (lab.path / "told").symlink_to(told)
     monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libquota.so"))
     monkeypatch.setenv("MOCK_QUOTA", str(lab.path.resolve()))
+    return ("--disk-budget", int(factor * WEIGHT_BYTES)) if told == "budget" else ()
 
 
 def run_on(cluster, every, duration, sources=4096):
@@ -30,127 +31,118 @@ def run_on(cluster, every, duration, sources=4096):
     assert [run.end() for run in runs] == [0] * len(runs)
 
 
-def test_a_run_takes_no_room_from_others_to_find_its_quota(lab, monkeypatch):
-    set_quota(lab, monkeypatch, 1.5, "user-hard")
-    done = run_layers(lab, "8checkpoints", "--duration", 30)
+def test_a_run_writes_nothing_to_find_its_quota(lab, monkeypatch):
+    set_quota(lab, monkeypatch, 1.1 * 1.25, "no")  # for one whole checkpoint
+    run_layers(lab, "auto", "--duration", 15, indegree=25000)
     assert not (lab.path / "reserved").is_symlink()
-    assert "lacks about" in done.stderr
+    assert (lab.report()["recoveries"], lab.status()["last_saved_step"]) == (0, 150)
 
 
 @pytest.mark.parametrize(
-    ("told", "factor"), [("user-hard", 1.5), ("user-hard", 3), ("user-soft", 1.5), ("group-hard", 1.5)]
+    ("told", "factor"),
+    [
+        *((told, factor) for told in ("user-hard", "budget") for factor in (1.5, 3)),
+        ("user-soft", 1.5),
+        ("group-hard", 1.5),
+    ],
 )
 def test_a_run_begins_no_slices_that_its_quota_could_not_complete(lab, monkeypatch, told, factor):
-    set_quota(lab, monkeypatch, factor, told)
-    assert ("lacks about" in run_layers(lab, "8checkpoints").stderr) == (factor < 2.5)
+    budget = set_quota(lab, monkeypatch, factor, told)
+    assert ("lacks about" in run_layers(lab, "8checkpoints", *budget).stderr) == (factor < 2.5)
     assert any(lab.path.glob("run/checkpoints/slices/*")) == (factor > 2.5)
     assert lab.report()["recoveries"] == 0
 
 
-@pytest.mark.parametrize("factor", [1.5, 3])
-def test_a_run_stores_slices_until_a_quota_that_is_not_told_refuses_them(lab, monkeypatch, factor):
-    set_quota(lab, monkeypatch, factor, "no")
-    assert ("make room in your quota" in run_layers(lab, "8checkpoints").stderr) == (factor < 2.5)
-    assert lab.report()["recoveries"] == (factor < 2.5)
+def test_a_quota_that_is_not_told_stops_a_run_until_it_is_given_as_the_budget(lab, monkeypatch):
+    set_quota(lab, monkeypatch, 1.45, "no")
+    assert "--disk-budget" in run_layers(lab, "8checkpoints", expect=3).stderr
+    saved = lab.status()["last_saved_step"]
+    done = lab.call("resume", "run", "--disk-budget", int(1.45 * WEIGHT_BYTES))
+    assert "lacks about" in done.stderr
+    assert lab.report()["first_step"] == saved > 0
+    lab.call("run", "m.toml", "--out", "whole", "--weights-every", "checkpoint")
+    assert have_same_weights(lab, "run", "whole")
 
 
-@pytest.mark.parametrize(
-    "told",
-    ["user-hard", pytest.param("no", marks=open_bug(810, "other files leave no room for an anchor's copy"))],
-)
+@pytest.mark.parametrize("told", ["user-hard", "budget"])
 def test_whole_checkpoints_leave_the_room_to_go_on_without_them(lab, monkeypatch, told):
-    set_quota(lab, monkeypatch, 4 * 1.25, told)
+    budget = set_quota(lab, monkeypatch, 4 * 1.25, told)
     # One save for each command, so that no measured time decides on its form.
-    run_layers(lab, "auto", "--duration", 15, indegree=25000)
+    run_layers(lab, "auto", "--duration", 15, *budget, indegree=25000)
     lab.call("resume", "run", "--duration", 30)
     with (lab.path / "run/other").open("wb") as file:  # another program's
         file.truncate(int(1.5 * WEIGHT_BYTES))
-    done = lab.call("resume", "run", "--duration", 45, expect=None)
-    assert done.returncode == 0 or "quota exceeded" in done.stderr
-    demand(done.returncode == 0, done.stderr)
+    lab.call("resume", "run", "--duration", 45)
 
 
-def save_one_by_one(lab, recorders, saves):
-    """With a command for each, no measured time decides on its form. Gives their logs."""
-    (lab.path / "m.toml").write_text(LAYERS.format(others=64, sources=64, indegree=25000) + recorders)
-    logs = lab.call("run", "m.toml", "--out", "run", "--duration", 15).stderr
-    for nth in range(2, saves + 1):
-        logs += lab.call("resume", "run", "--duration", 15 * nth).stderr
-    return logs
-
-
-@pytest.mark.parametrize("wholes", [1.5, 2.5])
-def test_no_whole_checkpoint_is_saved_if_a_quota_has_no_room_to_go_on_from_it(lab, monkeypatch, wholes):
-    set_quota(lab, monkeypatch, wholes * 1.25, "no")
-    assert "going back to the last save" in save_one_by_one(lab, "", 3)
-
-
-def test_a_run_goes_on_if_its_quota_refuses_only_the_names_of_slices(lab, monkeypatch):
+def test_a_run_stops_if_its_quota_refuses_only_the_names_of_slices(lab, monkeypatch):
     set_quota(lab, monkeypatch, 10, "no")
     (lab.path / "unnamed").symlink_to("/slices/")
-    assert "make room in your quota" in run_layers(lab, "8checkpoints", "--duration", 45).stderr
+    assert "--disk-budget" in run_layers(lab, "8checkpoints", "--duration", 45, expect=3).stderr
 
 
-def test_a_run_goes_on_when_its_record_takes_the_room_of_the_third_whole_checkpoint(lab, monkeypatch):
-    set_quota(lab, monkeypatch, 3 * 1.25 + 0.1, "no")
+@pytest.mark.parametrize("wholes", [1.5, 2.5, 3.08])
+def test_a_run_goes_on_in_a_budget_without_lasting_room_for_three_whole_checkpoints(lab, monkeypatch, wholes):
+    budget = set_quota(lab, monkeypatch, wholes * 1.25, "budget")
     voltages = '[[recorder]]\nname = "V"\nmodel = "multimeter"\ntarget = "E"\n'
     voltages += 'record_from = ["V_m"]\ninterval = 0.1'
-    logs = save_one_by_one(lab, voltages, 8)
-    assert "going back to the last save" in logs
-    assert any(lab.path.glob("run/checkpoints/copies/*"))  # It has gone on from a whole checkpoint.
+    (lab.path / "m.toml").write_text(LAYERS.format(others=64, sources=64, indegree=25000) + voltages)
+    # With a command for each save, no measured time decides on its form.
+    lab.call("run", "m.toml", "--out", "run", "--duration", 15, *budget)
+    for nth in range(2, 9):
+        lab.call("resume", "run", "--duration", 15 * nth)
+    assert lab.report()["recoveries"] == 0
 
 
-def resume_on_six(lab, monkeypatch, machines, limited, factor, told, duration=240):
+def resume_on_six(lab, monkeypatch, machines, limited, factor, duration=240):
     """A run of so many `machines` goes on with six, of which the last `limited` have a quota."""
     cluster = Cluster(lab, 6)
     run_on(cluster.only(range(machines)), "8checkpoints", 150)
-    set_quota(lab, monkeypatch, factor, told, cluster.folders[-limited:])
+    set_quota(lab, monkeypatch, factor, "user-hard", cluster.folders[-limited:])
     cluster.renew_secret()
     runs = [cluster.resume(each, "--duration", duration) for each in cluster.all]
     return [run.end() for run in runs], "".join(run.log for run in runs)
 
 
-@pytest.mark.parametrize(("told", "machines"), [("user-hard", 2), ("no", 2), ("no", 1)])
+@pytest.mark.parametrize("machines", [1, 2])
 @pytest.mark.parametrize("duration", [180, 240])
 def test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota(
-    lab, monkeypatch, told, machines, duration
+    lab, monkeypatch, machines, duration
 ):
-    ends, logs = resume_on_six(lab, monkeypatch, machines, 4, 0.2, told, duration)
+    ends, logs = resume_on_six(lab, monkeypatch, machines, 4, 0.2, duration)
     assert not any(ends), logs
     assert "lack the room to move" in logs
     lab.call("run", "m.toml", "--out", "whole", "--duration", duration, "--weights-every", "checkpoint")
     assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
 
 
-def test_slices_move_past_the_one_machine_whose_quota_refuses_them(lab, monkeypatch):
-    ends, logs = resume_on_six(lab, monkeypatch, 2, 1, 0.2, "no")
+def test_slices_move_past_the_one_machine_whose_quota_is_too_small(lab, monkeypatch):
+    ends, logs = resume_on_six(lab, monkeypatch, 2, 1, 0.2)
     assert not any(ends) and "lack the room to move" not in logs, logs
 
 
 @pytest.mark.parametrize("factor", [0.04, 0.05])
 def test_a_run_goes_on_whether_or_not_its_last_slices_just_fit(lab, monkeypatch, factor):
-    ends, logs = resume_on_six(lab, monkeypatch, 2, 4, factor, "no")
+    ends, logs = resume_on_six(lab, monkeypatch, 2, 4, factor)
     assert not any(ends), logs
 
 
-@pytest.mark.parametrize("told", ["no", "user-hard"])
-def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch, told):
+def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch):
     cluster = Cluster(lab, 4)
     run_on(cluster, "8checkpoints", 150)
     shutil.rmtree(lab.path / "disk2")
-    set_quota(lab, monkeypatch, 0.3, told, ["disk2"])
+    set_quota(lab, monkeypatch, 0.3, "user-hard", ["disk2"])
     runs = [cluster.resume(each, "--duration", 240) for each in cluster.all]
     assert [run.end() for run in runs] == [0] * 4, runs[2].log
     lab.call("run", "m.toml", "--out", "whole", "--duration", 240, "--weights-every", "checkpoint")
     assert lab.report()["weights_digest"] == lab.report("whole")["weights_digest"]
 
 
-@pytest.mark.parametrize("told", ["no", "user-hard"])
-def test_slices_that_go_past_a_quota_still_outlast_a_rack(lab, monkeypatch, told):
+def test_slices_that_go_past_a_quota_still_outlast_a_rack(lab, monkeypatch):
     cluster = Cluster(lab, 4)
     run_on(cluster, "8checkpoints", 150)
     shutil.rmtree(lab.path / "disk2")
-    set_quota(lab, monkeypatch, 0.3, told, ["disk2"])
+    set_quota(lab, monkeypatch, 0.3, "user-hard", ["disk2"])
     runs = [cluster.resume(each) for each in cluster.all]
     assert [run.end() for run in runs] == [0] * 4, runs[2].log
     disks = {}
@@ -173,31 +165,26 @@ def test_the_disks_beside_a_shared_folder_hold_equal_shares_of_a_checkpoint(lab)
 
 
 def prepare_branches(lab, monkeypatch, told, duration, changes=GAIN):
-    """The folders `branch` and `twig` have the stated room. `whole` is a branch of `run` without slices."""
+    """The folders `branch` and `twig` have no room for a second whole checkpoint beside the slices.
+    `whole` is a branch of `run` without slices."""
     run_layers(lab, "8checkpoints", "--duration", 30)
-    set_quota(lab, monkeypatch, 1.05 * (2.5 + 2 + 228 * 10_000 / WEIGHT_BYTES), told, ["branch", "twig"])
     lab.call(
         "branch", "run", "--out", "whole", *changes, "--duration", duration, "--weights-every", "checkpoint"
     )
+    factor = 1.05 * (2.5 + 2 + 228 * 10_000 / WEIGHT_BYTES)
+    return set_quota(lab, monkeypatch, factor, told, ["branch", "twig"])
 
 
 def have_same_weights(lab, *folders):
     return len({lab.report(folder)["weights_digest"] for folder in folders}) == 1
 
 
-@pytest.mark.parametrize(
-    ("told", "changes"),
-    [
-        ("user-hard", ()),
-        ("user-hard", GAIN),
-        pytest.param("no", GAIN, marks=open_bug(814, "a whole checkpoint takes the slices' room")),
-    ],
-)
-def test_a_learning_branch_stores_slices_in_the_stated_room(lab, monkeypatch, told, changes):
-    prepare_branches(lab, monkeypatch, told, 210, changes)
-    done = lab.call("branch", "run", "--out", "branch", *changes, "--duration", 210)
+@pytest.mark.parametrize(("told", "changes"), [("user-hard", ()), ("user-hard", GAIN), ("budget", GAIN)])
+def test_a_learning_branch_stores_slices_in_little_room(lab, monkeypatch, told, changes):
+    budget = prepare_branches(lab, monkeypatch, told, 210, changes)
+    done = lab.call("branch", "run", "--out", "branch", *changes, "--duration", 210, *budget)
     assert have_same_weights(lab, "branch", "whole")
-    demand("lacks about" not in done.stderr, done.stderr)
+    assert "lacks about" not in done.stderr
 
 
 def test_a_chain_that_a_branch_has_laid_outlasts_faults_and_serves_a_further_branch(lab, monkeypatch):
@@ -224,8 +211,8 @@ def branch_on_four_disks(lab, monkeypatch, told):
     origin.folders = [f"origin{each}" for each in origin.all]
     run_on(origin, "8checkpoints", 15, sources=512)
     cluster = Cluster(lab, 4)
-    set_quota(lab, monkeypatch, 1.05 * (2.5 + 3) / 4, told, cluster.folders)
-    options = ("--duration", 45, "--threads", 1, "--shares", "equal")
+    budget = set_quota(lab, monkeypatch, 1.05 * (2.5 + 3) / 4, told, cluster.folders)
+    options = ("--duration", 45, "--threads", 1, "--shares", "equal", *budget)
     runs = [
         lab.start("branch", origin.folders[each], "--out", folder, *options, *cluster.host_options(each))
         for each, folder in enumerate(cluster.folders)
@@ -234,7 +221,7 @@ def branch_on_four_disks(lab, monkeypatch, told):
     return cluster
 
 
-@pytest.mark.parametrize("told", ["user-hard", "no"])
+@pytest.mark.parametrize("told", ["user-hard", "budget"])
 def test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room(lab, monkeypatch, told):
     cluster = branch_on_four_disks(lab, monkeypatch, told)
     shutil.rmtree(lab.path / cluster.folders[2])

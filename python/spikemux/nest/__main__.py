@@ -35,6 +35,7 @@ RUN_OPTIONS = (
     "evict-after",
     "witness",
     "checkpoint-every",
+    "disk-budget",
 )
 TASK_COUNTS = ("OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS")
 

@@ -110,6 +110,7 @@ class RankRun {
     options.witness.accepts_missing_disks = consent.missing_disks;
     options.witness.accepts_new_witness = consent.new_witness;
     options.witness.memory = job_.memory.get();
+    options.disk_budget = job_.settings.disk_budget;
     if (steered_) steered_->adjust(options);
     Simulation& simulation = steered_ ? static_cast<Simulation&>(*steered_) : *engine_;
     RunResult result = spikemux::run(simulation, communicator_, *disk_, options, monitor_);

@@ -4,7 +4,8 @@
 //   told           the limit as which the system tells of it, if it does: user-hard, group-soft and so on
 //   unnamed        a part of the paths to which it refuses to rename a file
 //
-// A call of fallocate() leaves the link `reserved` there.
+// A call of fallocate() leaves the link `reserved` there. If a file `sizes` is there, each write that fits adds a
+// line with what its folder then holds.
 #include <fcntl.h>
 #include <linux/quota.h>
 #include <sys/stat.h>
@@ -47,6 +48,13 @@ Quota quota_of(int descriptor) {
   return quota;
 }
 
+void note_size(std::uintmax_t bytes) {
+  const int sizes = open((root() + "sizes").c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
+  if (sizes < 0) return;
+  dprintf(sizes, "%ju\n", bytes);
+  close(sizes);
+}
+
 int fail_with(int error) {
   errno = error;
   return -1;
@@ -84,6 +92,7 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
   const off_t growth = fstat(fd, &file) == 0 ? offset + static_cast<off_t>(n) - file.st_size : 0;
   const Quota quota = growth > 0 ? quota_of(fd) : Quota();
   if (quota.limit > 0 && quota.used + growth > quota.limit) return fail_with(EDQUOT);
+  if (quota.limit > 0) note_size(quota.used + growth);
   return systems<ssize_t(int, const void*, size_t, off_t)>("pwrite")(fd, buf, n, offset);
 }
 

@@ -25,6 +25,8 @@ constexpr std::array<OptionSpec, 16> specs{{
     {"checkpoint-every", "MS|auto|never", "auto", "Model time between checkpoints"},
     {"weights-every", "MS|auto|checkpoint|Ncheckpoints", "auto",
      "How often each learned weight is saved; it is replayed from there"},
+    {"disk-budget", "SIZE|none", "none",
+     "The most that the run's folder may hold on each disk, such as 500GB"},
     {"audit", nullptr, "off", "Compute a digest of every delivery"},
     {"trace", "N|off", "off", "Write the last N intervals of every process to DIR/trace.json, for Perfetto"},
     {"routing", "auto|direct|routed", "auto",
@@ -41,6 +43,23 @@ constexpr std::array<OptionSpec, 16> specs{{
     {"timeout", "SECONDS", "300", "How long to wait for a silent peer", true},
     {"progress-timeout", "SECONDS", "3600", "How long to wait for a peer that answers but is slow", true},
 }};
+
+struct SizeUnit {
+  std::string_view name;
+  double bytes;
+};
+
+/// A bare G is left out, since it means 10^9 to some programs and 2^30 to others.
+constexpr std::array<SizeUnit, 10> size_units{{{"", 1},
+                                               {"B", 1},
+                                               {"kB", 1e3},
+                                               {"MB", 1e6},
+                                               {"GB", 1e9},
+                                               {"TB", 1e12},
+                                               {"KiB", 0x1p10},
+                                               {"MiB", 0x1p20},
+                                               {"GiB", 0x1p30},
+                                               {"TiB", 0x1p40}}};
 
 std::optional<double> as_number(const std::string& text) {
   double number = 0;
@@ -86,6 +105,16 @@ class Value {
     const auto number = as_number(text_);
     if (!number || *number < least) refuse(expected);
     return *number;
+  }
+
+  std::uint64_t bytes() const {
+    const std::size_t digits = std::min(text_.find_first_not_of("0123456789.e+"), text_.size());
+    const auto number = as_number(text_.substr(0, digits));
+    const std::string_view unit = std::string_view(text_).substr(digits + (text_[digits] == ' ' ? 1 : 0));
+    const auto* found = std::ranges::find(size_units, unit, &SizeUnit::name);
+    if (!number || found == size_units.end() || *number * found->bytes < 1e6)
+      refuse("none, or a size of at least 1MB, in bytes, kB, MB, GB, TB, KiB, MiB, GiB or TiB");
+    return static_cast<std::uint64_t>(std::min(*number * found->bytes, 1e18));
   }
 
   Duration seconds() const {
@@ -156,6 +185,7 @@ Settings settings_from(const Options& options) {
     settings.weights_every_ms =
         every.number("auto, checkpoint, 1checkpoints to 64checkpoints, or a positive time in ms", 1e-9);
   }
+  if (!value("disk-budget").is("none")) settings.disk_budget = value("disk-budget").bytes();
   settings.balances = value("shares").is("auto");
   if (!settings.balances && !value("shares").is("equal")) {
     settings.engine.shares =

@@ -37,6 +37,7 @@ struct Settings {
   CheckpointPolicy::Replayable weights = CheckpointPolicy::Replayable::automatic;
   double weights_every_ms = 0;  ///< 0 if the run chooses.
   int checkpoints_per_cycle = 0;
+  std::optional<std::uint64_t> disk_budget;
   Worker workers = 0;  ///< 0 if the user left it open.
   std::optional<Duration> evict_after;
   std::string witness;  ///< Empty unless the user has named one.

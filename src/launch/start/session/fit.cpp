@@ -67,6 +67,7 @@ int most_tenths_by_room(const sim::Model& model, const Settings& settings, const
   auto room = static_cast<double>(free_bytes(folder));
   if (room < 2 * room_per_weight_byte * here * of_rank)
     room += static_cast<double>(bytes_in(folder / "checkpoints"));
+  if (settings.disk_budget) room = std::min(room, static_cast<double>(*settings.disk_budget));
   return most_tenths_in(room, own * of_rank, here * of_rank);
 }
 

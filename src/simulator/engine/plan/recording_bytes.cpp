@@ -12,6 +12,8 @@ namespace {
 /// Measured: the record's buffers take so much for each spike of a second, until they are full.
 constexpr double recorded_spike_bytes = 16;
 constexpr double most_record_bytes = 14e6;
+/// On a disk, even if spikes are sparse.
+constexpr double stored_spike_bytes = 3;
 /// A sample as it is stored, what may wait for the disk before the simulation does, and a round of
 /// collecting.
 constexpr double packed_sample_bytes = 9;
@@ -31,36 +33,56 @@ double learning_synapses_onto(const Model& model, SynapseType type, const Neuron
   return synapses;
 }
 
+double recorded_neurons(const Model& model) {
+  double recorded = 0;
+  for (const Population& population : model.populations) recorded += population.recorded;
+  return recorded;
+}
+
+/// That all processes take at one time.
+double samples_in_a_frame(const Model& model, const Recorder& recorder) {
+  const auto of_meter = [&](const Multimeter& meter) {
+    return static_cast<double>(recorder.neurons.size() * meter.recordables.size());
+  };
+  const auto of_sampler = [&](const WeightSampler& sampler) {
+    return learning_synapses_onto(model, sampler.type, recorder.neurons);
+  };
+  return std::visit(Cases{of_meter, of_sampler}, recorder.model);
+}
+
+double packed_bytes_of_all_samples(const Model& model) {
+  double samples = 0;
+  for (const Recorder& recorder : model.recorders) {
+    const Step last = std::min(recorder.stop, model.last_step);
+    const Step frames = last / recorder.interval - std::min(recorder.start, last) / recorder.interval;
+    samples += samples_in_a_frame(model, recorder) * frames;
+  }
+  return samples * packed_sample_bytes;
+}
+
 }  // namespace
 
 double record_bytes(const Model& model, double rate_hz) {
-  double recorded = 0;
-  for (const Population& population : model.populations) recorded += population.recorded;
-  return std::min(most_record_bytes, recorded * rate_hz * recorded_spike_bytes);
+  return std::min(most_record_bytes, recorded_neurons(model) * rate_hz * recorded_spike_bytes);
+}
+
+double stored_record_bytes(const Model& model, double rate_hz) {
+  const double spikes = recorded_neurons(model) * rate_hz * model.last_step * model.step_ms / 1000;
+  return spikes * stored_spike_bytes + packed_bytes_of_all_samples(model);
 }
 
 double sample_bytes(const Model& model, double parts) {
-  double fixed = 0, in_a_batch = 0, in_the_run = 0;
+  double fixed = 0, in_a_batch = 0;
   for (const Recorder& recorder : model.recorders) {
     const auto neurons = static_cast<double>(recorder.neurons.size()) / parts;
-    const auto of_meter = [&](const Multimeter& meter) {
-      return neurons * static_cast<double>(meter.recordables.size());
-    };
-    const auto of_sampler = [&](const WeightSampler& sampler) {
-      const double synapses = learning_synapses_onto(model, sampler.type, recorder.neurons) / parts;
-      fixed += synapses * sizeof(double*);
-      return synapses;
-    };
-    const double frame = std::visit(Cases{of_meter, of_sampler}, recorder.model);
+    const double frame = samples_in_a_frame(model, recorder) / parts;
+    if (std::holds_alternative<WeightSampler>(recorder.model)) fixed += frame * sizeof(double*);
     fixed += frame * SampleFrames::depth(recorder, model.interval_steps) * sizeof(double) +
              neurons * 2 * sizeof(SampleFrames::Place);
     in_a_batch +=
         frame * SampleFrames::depth(recorder, 2 * model.interval_steps);  // A vote on it takes an interval.
-    const Step last = std::min(recorder.stop, model.last_step);
-    const Step frames = last / recorder.interval - std::min(recorder.start, last) / recorder.interval;
-    in_the_run += frame * frames;
   }
-  const double all_packed = in_the_run * packed_sample_bytes;
+  const double all_packed = packed_bytes_of_all_samples(model) / parts;
   return fixed + std::min(all_packed, sample_backlog_bytes + 2 * in_a_batch * packed_sample_bytes) +
          (parts > 1 ? std::min(all_packed * parts, sample_round_bytes) : 0);
 }

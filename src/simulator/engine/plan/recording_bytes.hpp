@@ -1,4 +1,4 @@
-// The memory that recording spikes and samples is expected to take.
+// The memory and the room that recording spikes and samples is expected to take.
 #pragma once
 
 #include "simulator/model/model.hpp"
@@ -7,6 +7,9 @@ namespace spikemux::sim {
 
 /// In a process that gathers the record.
 double record_bytes(const Model& model, double rate_hz);
+
+/// One copy of the whole run's spikes and samples on a disk.
+double stored_record_bytes(const Model& model, double rate_hz);
 
 /// In a process that has one of so many `parts` of the neurons, if the disk falls behind.
 double sample_bytes(const Model& model, double parts);

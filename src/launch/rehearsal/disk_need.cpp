@@ -1,0 +1,139 @@
+#include "launch/rehearsal/disk_need.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "simulator/engine/plan/recording_bytes.hpp"
+#include "simulator/model/edges/edge_file.hpp"
+#include "simulator/replay/slices.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using Replayable = CheckpointPolicy::Replayable;
+
+/// For what the forecast of a checkpoint misses.
+constexpr double margin = 1.1;
+/// Reports, status files, marks and folders.
+constexpr double small_files_bytes = 1e6;
+/// A stored file's frame and its last block, and a process's share of the small files.
+constexpr double file_bytes = 8e3;
+constexpr double process_bytes = 200e3;
+/// A neuron's entry in a file's index, and a spike in the log that a replay takes.
+constexpr double index_bytes = 12;
+constexpr double logged_spike_bytes = 2;
+/// No plan knows the model time between two automatic saves. This is their longest gap, in real time.
+constexpr double automatic_gap_ms = 30'000;
+constexpr double stored_edge_bytes = 24;
+/// Small segments are merged beside themselves, and a checkpoint holds what has not reached the record.
+constexpr double most_merged_bytes = 36e6;
+constexpr double most_tail_bytes = 8e6;
+
+// What FormChoice goes by with `--weights-every auto`.
+constexpr double least_sliced_bytes = 16 << 20;
+constexpr double most_cheap_bytes = 135e6;
+constexpr double least_link = 4.0 / slice_count;
+constexpr double usual_link = 12.0 / slice_count;
+
+/// The largest part of the learned weights that lies in one slice.
+double widest_slice(const sim::Model& model) {
+  std::array<double, slice_count> synapses{};
+  double total = 0;
+  for (const sim::Projection& projection : model.projections) {
+    const double all = sim::bounds_of(model, projection).expected_connections;
+    if (!learns(model.synapse_types[projection.type]) || all == 0) continue;
+    total += all;
+    const std::uint64_t end = std::uint64_t{projection.sources.first} + projection.sources.size;
+    for (std::uint64_t at = projection.sources.first, next = 0; at < end; at = next) {
+      const auto source = static_cast<SourceId>(at);
+      next = std::min(end, (at | (sim::slice_run_at(source) - 1)) + 1);
+      synapses[sim::slice_of(source)] += all * static_cast<double>(next - at) / projection.sources.size;
+    }
+  }
+  return std::ranges::max(synapses) / total;
+}
+
+/// With its spare.
+double model_copy_bytes(const sim::Model& model) {
+  double bytes = model.parsed_bytes / 4;  // A text is far shorter than its tree.
+  for (const sim::RowCount& count : sim::count_edge_rows(model))
+    bytes += static_cast<double>(count.rows) * stored_edge_bytes;
+  return 2 * bytes;
+}
+
+/// The sizes are of one disk's own processes, without copies.
+struct State {
+  double weights = 0;
+  double rest = 0;  ///< A brief checkpoint, or what a link holds beside its slices.
+  double whole_files = 1;
+  double sliced_files = 2;
+
+  double whole() const { return weights + rest; }
+  /// Two are kept while a third is written.
+  double whole_checkpoints() const { return 3 * whole_files * whole(); }
+  /// One that something builds on is stored twice even on one disk.
+  double anchor() const { return std::max(whole_files, 2.0) * whole(); }
+  /// All slices, the link that only the older checkpoint needs, the new one, and three brief checkpoints.
+  double chain(double links, double widest_link) const {
+    return sliced_files * (weights * (1 + 2 * widest_link) + (links + 2 + 3) * rest);
+  }
+};
+
+double state_bytes(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
+                   const State& state, bool is_branch) {
+  const bool is_automatic = settings.weights == Replayable::automatic;
+  const bool are_all_whole = state.weights == 0 || settings.weights == Replayable::copied ||
+                             settings.checkpoints_per_cycle == 1 ||
+                             settings.checkpoint_when == CheckpointPolicy::When::never ||
+                             (is_automatic && plan.weight_bytes < least_sliced_bytes / margin);
+  if (are_all_whole) return state.whole_checkpoints();
+  if (settings.weights_every_ms > 0)  // two bases, and briefs that build on two whole checkpoints
+    return 2 * state.whole() + 2 * state.anchor() + 3 * state.whole_files * state.rest;
+
+  const double cycle = settings.checkpoints_per_cycle;
+  const double widest = widest_slice(model);  // A link has whole slices.
+  const double chain = is_automatic ? state.chain(1 / least_link, std::max(usual_link, widest))
+                                    : state.chain(cycle, std::min(1.0, 1 / cycle + widest));
+  // A whole checkpoint stays until all slices are stored again. A branch's second one may be whole.
+  const bool has_cheap_wholes = is_automatic && plan.weight_bytes <= most_cheap_bytes * margin;
+  const double with_anchor = chain + (has_cheap_wholes || is_branch ? state.anchor() : 0);
+  return std::max(with_anchor, has_cheap_wholes ? state.whole_checkpoints() : 0);
+}
+
+/// Of what a disk holds after one of so many is evicted. Of an even number, the opposite one can then take
+/// no copies.
+double growth_by_eviction(Machine disks) { return 1 + 2.0 / (disks % 2 == 0 ? disks - 2 : disks - 1); }
+
+double rounded_up(double bytes) {
+  const double unit = std::pow(10, std::floor(std::log10(bytes)) - 2);
+  return std::ceil(bytes / unit) * unit;
+}
+
+}  // namespace
+
+double disk_need(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
+                 const DiskUse& use) {
+  const double processes = std::ceil(1.0 * settings.processes / use.disks);
+  const double neurons = settings.engine.placement(model, settings.processes).largest_count();
+  const double duration_ms = model.last_step * model.step_ms;
+  const bool is_periodic = settings.checkpoint_when == CheckpointPolicy::When::periodic;
+  const double gap_ms = std::min(duration_ms, is_periodic ? settings.checkpoint_every_ms : automatic_gap_ms);
+  const double record = sim::stored_record_bytes(model, use.rate_hz);
+  const double tail = std::min(most_tail_bytes, duration_ms > 0 ? record * gap_ms / duration_ms : 0);
+  const double logged = plan.weight_bytes > 0 ? use.rate_hz * gap_ms / 1000 * logged_spike_bytes : 0;
+  const bool may_evict = settings.evict_after && use.disks > 2;
+
+  const double rest = plan.checkpoint_bytes - plan.weight_bytes + neurons * (index_bytes + logged);
+  const State state{.weights = processes * plan.weight_bytes,
+                    .rest = processes * (rest + file_bytes),
+                    .whole_files = use.disks > 3 || may_evict ? 3.0 : std::min<double>(use.disks, 2)};
+  const double states = state_bytes(model, settings, plan, state, use.is_branch) +
+                        (use.is_branch ? state.anchor() : 0) + 3 * state.whole_files * tail / use.disks;
+  const double records = (use.disks == 1 ? 2 : 1) * (record + std::min(record, most_merged_bytes));
+  return rounded_up(margin * (states * (may_evict ? growth_by_eviction(use.disks) : 1) + records) +
+                    model_copy_bytes(model) + small_files_bytes + processes * process_bytes);
+}
+
+}  // namespace spikemux::launch

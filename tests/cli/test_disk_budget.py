@@ -1,0 +1,170 @@
+"""A run stays within its --disk-budget, and `plan` gives one that is enough."""
+
+import json
+import shutil
+
+import pytest
+from cluster import Cluster
+from gates import needs_gates
+from lab import MOCKS, MODEL
+
+pytestmark = needs_gates
+
+NETWORK = """
+simulation = {{ seed = 1, duration_ms = 180 }}
+synapse_type = [{{ name = "it", model = "{synapse}" }}]
+stimulus = [{{ model = "poisson_generator", target = "input", rate = 20 }}]
+population = [
+  {{ name = "input", size = {sources}, model = "parrot_neuron" }},
+  {{ name = "E", size = {targets}, model = "iaf_psc_exp", params = {{ I_e = 400.0 }} }},
+]
+
+[[projection]]
+source = "input"
+target = "E"
+rule = "fixed_indegree"
+indegree = {indegree}
+synapse_type = "it"
+weight = 0.001
+delay = 1.5
+"""
+VOLTAGES = '[[recorder]]\nname = "V"\nmodel = "multimeter"\ntarget = "E"\nrecord_from = ["V_m"]\ninterval = 0.1'
+
+
+def network(sources=512, targets=100, indegree=10_000, synapse="stdp_pl_synapse_hom"):
+    return NETWORK.format(sources=sources, targets=targets, indegree=indegree, synapse=synapse)
+
+
+def watch(lab, monkeypatch, folders, quota=10**12):
+    """The system does not tell of the quota. Gives a function for the most that a folder has held."""
+    for folder in set(folders):
+        (lab.path / f"{folder}.quota").symlink_to(str(quota))
+    (lab.path / "sizes").touch()
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libquota.so"))
+    monkeypatch.setenv("MOCK_QUOTA", str(lab.path.resolve()))
+    return lambda: max(map(int, (lab.path / "sizes").read_text().split()))
+
+
+def on_all(cluster, *words, origins=None, expect=0):
+    """Gives the logs."""
+    commands = [
+        cluster.lab.start(
+            *(("branch", origins[each]) if origins else ("run", "m.toml")),
+            *("--out", folder, *words, "--threads", 1, "--shares", "equal"),
+            *(cluster.host_options(each) if len(cluster.all) > 1 else ()),
+            folder=folder,
+        )
+        for each, folder in enumerate(cluster.folders)
+    ]
+    assert [each.end() for each in commands] == [expect] * len(commands), commands[0].log
+    return "".join(each.log for each in commands)
+
+
+def planned(lab, *options):
+    return json.loads(lab.call("plan", "m.toml", "--json", "--rate", 20, *options).stdout)["disk_bytes"]
+
+
+# The model, --weights-every, the processes, machines and disks, and whether it ends with slices.
+RUNS = {
+    "static": (network(2000, 4000, 50, "static_synapse") + VOLTAGES, "auto", 2, 1, 1, False),
+    "whole": (network(), "checkpoint", 4, 4, 4, False),
+    "cheap": (network(indegree=25_000), "auto", 1, 1, 1, False),
+    "bases": (network(), 45, 2, 1, 1, False),
+    "slices": (network(), "8checkpoints", 1, 1, 1, True),
+    "many-neurons": (network(20_000, 5000, 200), "8checkpoints", 3, 1, 1, True),
+    "few-sources": (network(3), "4checkpoints", 1, 1, 1, True),
+    "shared-folder": (network(), "4checkpoints", 4, 2, 1, True),
+    "two-disks": (network(), "8checkpoints", 4, 2, 2, True),
+    "four-disks": (network(indegree=20_000), "8checkpoints", 4, 4, 4, True),
+}
+
+
+@pytest.mark.parametrize("has_budget", [True, False], ids=["budget", "quota"])
+@pytest.mark.parametrize("kind", RUNS)
+def test_a_run_finishes_in_the_planned_room(lab, monkeypatch, kind, has_budget):
+    model, weights_every, processes, machines, disks, has_slices = RUNS[kind]
+    (lab.path / "m.toml").write_text(model)
+    options = ("--processes", processes, "--checkpoint-every", 15, "--weights-every", weights_every)
+    room = planned(lab, *options, "--disks", disks)
+    cluster = Cluster(lab, machines, shared_folder=disks == 1)
+    peak = watch(lab, monkeypatch, cluster.folders, *(() if has_budget else (room,)))
+    assert "lacks about" not in on_all(cluster, *options, *(("--disk-budget", room) if has_budget else ()))
+    print("MEASURED", kind, has_budget, room, peak())
+    assert room / 3 < peak() <= room
+    assert any(lab.path.glob("run/checkpoints/slices/*")) >= has_slices
+
+
+@pytest.mark.parametrize(
+    ("disks", "every", "has_budget"), [(1, 15, False), (1, 1.5, False), (1, 1.5, True), (4, 3, False), (4, 15, True)]
+)
+def test_a_branch_stores_slices_in_the_planned_room(lab, monkeypatch, disks, every, has_budget):
+    (lab.path / "m.toml").write_text(network())
+    origin, cluster = Cluster(lab, disks), Cluster(lab, disks)
+    origin.folders = [f"origin{each}" for each in origin.all]
+    options = ("--processes", disks, "--checkpoint-every", every, "--weights-every", "8checkpoints")
+    on_all(origin, *options, "--duration", 15)
+    duration = ("--duration", 15 + 12 * every)
+    room = planned(lab, *options, *duration, "--disks", disks, "--branch")
+    peak = watch(lab, monkeypatch, cluster.folders, *(() if has_budget else (room,)))
+    budget = ("--disk-budget", room) if has_budget else ()
+    logs = on_all(cluster, *duration, *budget, "--set", "projection.0.gain=2", origins=origin.folders)
+    assert "lacks about" not in logs
+    print("MEASURED branch", disks, every, has_budget, room, peak())
+    assert room / 2 < peak() <= room
+    assert len([*lab.path.glob("run/checkpoints/slices/*")]) >= 8
+
+
+@pytest.mark.parametrize(("processes", "machines", "disks"), [(1, 1, 1), (4, 1, 1), (4, 2, 1), (4, 2, 2)])
+@pytest.mark.parametrize("kind", ["whole", "static"])
+def test_a_small_budget_stops_a_run_within_it_and_the_planned_one_lets_it_go_on(
+    lab, monkeypatch, kind, processes, machines, disks
+):
+    (lab.path / "m.toml").write_text(RUNS[kind][0])
+    options = ("--processes", processes, "--checkpoint-every", 15, "--weights-every", "checkpoint")
+    cluster = Cluster(lab, machines, shared_folder=disks == 1)
+    peak = watch(lab, monkeypatch, cluster.folders)
+    logs = on_all(cluster, *options, "--disk-budget", "22MB", expect=3)
+    assert "budget of 22 MB" in logs and "--disk-budget" in logs
+    assert peak() <= 22e6
+    saved = lab.status()["last_saved_step"]
+    budget = ("--disk-budget", planned(lab, *options, "--disks", disks))
+    if machines == 1:
+        lab.call("resume", "run", *budget)
+    else:
+        cluster.resume_until(180, *budget)
+    assert lab.report()["first_step"] >= saved > 0
+    lab.call("reference", "m.toml", "--out", "reference")
+    lab.call("compare", "run", "reference")
+
+
+def test_a_budget_is_kept_until_another_is_given(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 30, "--disk-budget", "2 MiB")
+    with (lab.path / "run/other").open("wb") as file:
+        file.truncate(2 << 20)
+    assert "budget of 2.09715 MB" in lab.call("resume", "run", "--duration", 60, expect=3).stderr
+    lab.call("resume", "run", "--disk-budget", "none")
+
+
+@pytest.mark.parametrize("size", ["5G", "500", "-1GB", "GB", "1.2.3GB", "inf"])
+def test_a_size_that_may_be_misread_is_refused(lab, size):
+    done = lab.call("run", MODEL, "--out", "run", f"--disk-budget={size}", "--threads", 1, expect=2)
+    assert "--disk-budget" in done.stderr
+    assert not (lab.path / "run").exists()
+
+
+def test_the_plan_prints_a_budget_that_a_run_takes(lab):
+    option = lab.call("plan", MODEL).stdout.split()[-2:]
+    assert option[0] == "--disk-budget"
+    lab.call("run", MODEL, "--out", "run", *option)
+    assert "--disks must be from 1 to" in lab.call("plan", MODEL, "--disks", 2, expect=2).stderr
+
+
+def test_a_recovery_removes_the_filler_of_release_0_8_2(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 30, "--processes", 2)
+    (last,) = lab.path.glob("run/checkpoints/step0000000300*")
+    folder = lab.path / "run/checkpoints/bases" / last.name.replace("0000000300", "0000000001")
+    folder.mkdir(parents=True)
+    for name in ("room0.tmp", "room3.tmp"):
+        shutil.copy(MODEL, folder / name)
+    lab.call("resume", "run", "--duration", 60)
+    assert not folder.exists()
