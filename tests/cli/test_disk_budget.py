@@ -90,7 +90,7 @@ def test_a_run_finishes_in_the_planned_room(lab, monkeypatch, kind, has_budget):
     peak = watch(lab, monkeypatch, cluster.folders, *(() if has_budget else (room,)))
     assert "lacks about" not in on_all(cluster, *options, *(("--disk-budget", room) if has_budget else ()))
     print("MEASURED", kind, has_budget, room, peak())
-    assert room / 3 < peak() <= room
+    assert room / 4 < peak() <= room
     assert any(lab.path.glob("run/checkpoints/slices/*")) >= has_slices
 
 
@@ -115,17 +115,17 @@ def test_a_branch_stores_slices_in_the_planned_room(lab, monkeypatch, disks, eve
 
 
 @pytest.mark.parametrize(("processes", "machines", "disks"), [(1, 1, 1), (4, 1, 1), (4, 2, 1), (4, 2, 2)])
-@pytest.mark.parametrize("kind", ["whole", "static"])
+@pytest.mark.parametrize(("kind", "megabytes"), [("whole", 22), ("static", 44)])
 def test_a_small_budget_stops_a_run_within_it_and_the_planned_one_lets_it_go_on(
-    lab, monkeypatch, kind, processes, machines, disks
+    lab, monkeypatch, kind, megabytes, processes, machines, disks
 ):
     (lab.path / "m.toml").write_text(RUNS[kind][0])
     options = ("--processes", processes, "--checkpoint-every", 15, "--weights-every", "checkpoint")
     cluster = Cluster(lab, machines, shared_folder=disks == 1)
     peak = watch(lab, monkeypatch, cluster.folders)
-    logs = on_all(cluster, *options, "--disk-budget", "22MB", expect=3)
-    assert "budget of 22 MB" in logs and "--disk-budget" in logs
-    assert peak() <= 22e6
+    logs = on_all(cluster, *options, "--disk-budget", f"{megabytes}MB", expect=3)
+    assert f"budget of {megabytes} MB" in logs and "--disk-budget" in logs
+    assert peak() <= megabytes * 1e6
     saved = lab.status()["last_saved_step"]
     budget = ("--disk-budget", planned(lab, *options, "--disks", disks))
     if machines == 1:

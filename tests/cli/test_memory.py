@@ -1,11 +1,12 @@
 """What `plan` predicts, beside what a run takes."""
 
 import json
+import os
 
 import pytest
 from cluster import Cluster
 from known_bugs import demand, open_bug
-from lab import SANITIZED
+from lab import MOCKS, SANITIZED
 from test_tasks import mpirun, needs_mpi
 
 pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
@@ -275,11 +276,20 @@ def test_a_jobs_rank_holds_the_models_arrays_once(lab):
     assert peaks["listed"] - peaks["drawn"] < 1.25 * arrays
 
 
-@open_bug(1092, "the plan leaves out parameters that go by position")
-def test_the_plan_counts_parameters_that_go_by_position(lab):
-    write_sheet(lab, " + x")
-    plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
-    demand(taken["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.25), taken)
+@pytest.mark.parametrize(("slope", "processes"), [(" + x", 4), (" + y", 1), (" + x", 16)])
+def test_the_plan_counts_parameters_that_go_by_position(lab, slope, processes):
+    write_sheet(lab, slope)
+    plan, taken = plan_and_run(lab, "run", "--processes", processes, "--threads", 1)
+    assert taken["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.1)
+
+
+def test_the_check_of_memory_counts_parameters_that_go_by_position_once_for_a_launcher(lab):
+    arrays = write_sheet(lab, " + x")
+    layout = ("--processes", 4, "--threads", 1)
+    each = json.loads(lab.call("plan", "model.toml", "--json", *layout).stdout)["memory_bytes"]["peak_rss"]
+    for memory, status in (4 * each - 7 * arrays, 2), (4 * each - 5 * arrays, 0):
+        machine = os.environ | {"LD_PRELOAD": str(MOCKS / "libmemory.so"), "MOCK_MEMORY": str(memory)}
+        lab.call("run", "model.toml", "--out", "run", *layout, expect=status, env=machine)
 
 
 def test_parameters_that_go_by_position_do_not_make_the_plan_refuse_a_run_that_fits(lab):

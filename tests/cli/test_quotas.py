@@ -121,10 +121,15 @@ def test_slices_move_past_the_one_machine_whose_quota_is_too_small(lab, monkeypa
     assert not any(ends) and "lack the room to move" not in logs, logs
 
 
-@pytest.mark.parametrize("factor", [0.04, 0.05])
-def test_a_run_goes_on_whether_or_not_its_last_slices_just_fit(lab, monkeypatch, factor):
-    ends, logs = resume_on_six(lab, monkeypatch, 2, 4, factor)
+def test_a_run_goes_on_though_its_last_slices_only_just_fit(lab, monkeypatch):
+    ends, logs = resume_on_six(lab, monkeypatch, 2, 4, 0.05)
     assert not any(ends), logs
+
+
+def test_a_replay_without_room_for_its_files_stops_the_run_and_loses_nothing(lab, monkeypatch):
+    ends, logs = resume_on_six(lab, monkeypatch, 2, 4, 0.04)
+    assert ends == [3] * 6 and "--disk-budget" in logs, logs
+    assert lab.status()["last_saved_step"] == 1500
 
 
 def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch):

@@ -59,6 +59,14 @@ sim::Plan largest_plan(const sim::Model& model, const Settings& settings, const 
   return sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz);
 }
 
+/// Of all ranks on this machine.
+double memory_here(const sim::Model& model, const Settings& settings, const Group& group) {
+  const sim::Plan plan = largest_plan(model, settings, group);
+  const double holders = group.role == Role::launcher ? 1 : group.ranks_here(settings.processes) / 2.0;
+  return (plan.peak_rss - plan.inherited_bytes) * load_here(model, settings, group) +
+         holders * plan.inherited_bytes;
+}
+
 int most_tenths_by_room(const sim::Model& model, const Settings& settings, const Group& group,
                         const Path& folder) {
   const double of_rank = largest_plan(model, settings, group).weight_bytes;
@@ -79,7 +87,7 @@ std::string advice_to_draw(sim::Model model, Settings settings, const Group& gro
   settings.engine.compression = usual.compression;
   sim::wire_by_source(model);
   settings.engine.always_blocks |= sim::is_better_stored(model);
-  const double needed = largest_plan(model, settings, group).peak_rss * load_here(model, settings, group);
+  const double needed = memory_here(model, settings, group);
   if (needed > usable || std::ranges::none_of(model.projections, &sim::Projection::by_source)) return {};
   return fmt::format(
       ". It would need {} if its static synapses were drawn at each spike, which gives another network for "
@@ -103,7 +111,7 @@ Thread default_threads(const sim::Model& model, Rank processes, const Group& gro
 
 std::string find_misfit(const sim::Model& model, const Settings& settings, const Group& group) {
   const auto usable = static_cast<double>(usable_memory_bytes());
-  const double needed = largest_plan(model, settings, group).peak_rss * load_here(model, settings, group);
+  const double needed = memory_here(model, settings, group);
   if (needed <= usable) return {};
   return fmt::format(
       "the model is too large for this machine's memory: its {} neurons and their synapses need about {} in "

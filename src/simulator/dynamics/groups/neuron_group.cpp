@@ -61,6 +61,20 @@ bool varies(const NeuronValue& value) {
   return distribution == nullptr || distribution->kind != Distribution::Kind::constant;
 }
 
+/// The share of the subgroups in which the value differs, if each has its neurons among `span` consecutive
+/// ones.
+double varying_share(const NeuronValue& value, double span) {
+  const auto* list = std::get_if<std::vector<double>>(&value);
+  if (list == nullptr || span >= static_cast<double>(list->size())) return varies(value) ? 1 : 0;
+  const auto length = static_cast<std::size_t>(span);
+  std::size_t varying = 0;
+  for (std::size_t first = 0; first < list->size(); first += length) {
+    const auto values = std::span(*list).subspan(first, std::min(length, list->size() - first));
+    if (std::ranges::adjacent_find(values, std::not_equal_to()) != values.end()) varying += values.size();
+  }
+  return static_cast<double>(varying) / static_cast<double>(list->size());
+}
+
 }  // namespace
 
 class NeuronGroup::Impl {
@@ -340,7 +354,7 @@ double NeuronGroup::saved_bytes(const Model& model) {
   return bytes / static_cast<double>(model.neurons());
 }
 
-double NeuronGroup::predict_bytes(const Model& model, double share) {
+double NeuronGroup::predict_bytes(const Model& model, double share, unsigned groups) {
   constexpr double per_port = sizeof(Drive) + 512;
   const auto subgroups = [&](NeuronRange range) {
     return share * range.size / max_subgroup_size + std::min(1.0, share * range.size);
@@ -348,12 +362,17 @@ double NeuronGroup::predict_bytes(const Model& model, double share) {
   double bytes = 0;
   for (const Population& population : model.populations) {
     double doubles = 1 + population.shape().variables();  // the id is kept twice
+    double coefficients = 0;
+    double most_varying = 0;
     for (const NeuronParameter& parameter : population.model->parameters) {
       if (parameter.is_initial || parameter.key == CommonParameters::tau_minus.key) continue;
+      const double varying =
+          varying_share(population.parameters.at(parameter.key), max_subgroup_size * groups / share);
+      most_varying = std::max(most_varying, varying);
       // The positive ones are capacitances and time constants, which enter several coefficients.
-      if (varies(population.parameters.at(parameter.key)))
-        doubles += parameter.form == NeuronParameter::Form::positive ? 4 : 1;
+      coefficients += varying * (parameter.form == NeuronParameter::Form::positive ? 4 : 1);
     }
+    doubles += std::min(coefficients, most_varying * static_cast<double>(population.model->coefficients));
     for (const auto& [key, values] : population.port_parameters)
       doubles += std::ranges::count_if(values, varies) * population.model->each_port.coefficients;
     const double per_subgroup =

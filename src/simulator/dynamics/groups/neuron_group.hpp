@@ -48,8 +48,9 @@ class NeuronGroup {
   double read(std::uint32_t index, const Recordable& what) const;
 
   std::size_t bytes() const;
-  /// bytes() of a group that has this share (0 ... 1) of every population.
-  static double predict_bytes(const Model& model, double share);
+  /// bytes() of a group that has this share (0 ... 1) of every population, or of so many `groups` with it
+  /// together.
+  static double predict_bytes(const Model& model, double share, unsigned groups = 1);
   /// What save() writes for a neuron of the model on average, but for its InheritedInput.
   static double saved_bytes(const Model& model);
 

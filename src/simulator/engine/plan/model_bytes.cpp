@@ -1,5 +1,7 @@
 #include "simulator/engine/plan/model_bytes.hpp"
 
+#include <algorithm>
+
 #include "simulator/numerics/expression.hpp"
 
 namespace spikemux::sim {
@@ -28,6 +30,21 @@ double model_bytes(const Model& model) {
     bytes += section_bytes + bytes_of(each.weight) + bytes_of(each.delay_ms);
   for (const Stimulus& each : model.stimuli) {
     bytes += section_bytes + bytes_of(each.weight) + bytes_of(each.delay_ms);
+  }
+  return bytes;
+}
+
+double position_bytes(const Model& model) {
+  double bytes = 0;
+  const auto add = [&](const NeuronValue& value) {
+    if (const auto* list = std::get_if<std::vector<double>>(&value))
+      bytes += static_cast<double>(list->size() * sizeof(double));
+  };
+  for (const Population& each : model.populations) {
+    if (!each.layer) continue;
+    for (const auto& entry : each.parameters) add(entry.second);
+    for (const auto& entry : each.port_parameters) std::ranges::for_each(entry.second, add);
+    if (each.tau_minus_at_spikes) add(*each.tau_minus_at_spikes);
   }
   return bytes;
 }

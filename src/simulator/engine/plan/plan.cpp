@@ -271,9 +271,10 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
               .table_bytes = exchange.table_bytes,
               .buffer_bytes = exchange.buffer_bytes};
   const double histories = census.learning > 0 ? neurons : 0;
-  result.neuron_bytes = NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons())) +
-                        std::max(input_bytes(queued), ring_bytes) +
-                        histories * SpikeHistory::predict_bytes(rate_hz * history_s);
+  result.neuron_bytes =
+      NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons()), options.threads) +
+      std::max(input_bytes(queued), ring_bytes) +
+      histories * SpikeHistory::predict_bytes(rate_hz * history_s);
   result.burst_buffer_bytes = burst_exchange_bytes + input_bytes(census.queued_items + queued) -
                               input_bytes(0) + neurons * fired_spike_bytes;
 
@@ -286,9 +287,11 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       std::min(most_saving_bytes, census.learning * sizeof(double));
   const double built =
       census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
+  result.inherited_bytes = 2 * position_bytes(model);
   result.peak_rss =
-      model_bytes(model) + space_bytes(model) + (patches > 1 ? patch_bytes(model) : 0) + process_bytes +
-      workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
+      result.inherited_bytes + model_bytes(model) + space_bytes(model) +
+      (patches > 1 ? patch_bytes(model) : 0) + process_bytes + workers * worker_bytes +
+      neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
   const double cells = 2 * ports.mean * neurons * geometry.max_delay;

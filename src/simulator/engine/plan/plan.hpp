@@ -13,6 +13,9 @@ struct Plan {
   double buffer_bytes = 0;
   double neuron_bytes = 0;
   double peak_rss = 0;
+  /// The part of that for parameters that go by position. A launcher holds them twice, in pages that its
+  /// ranks share. Any other rank has them once, and so takes half of this.
+  double inherited_bytes = 0;
   double burst_buffer_bytes = 0;  ///< If every neuron fires in one step.
   double checkpoint_bytes = 0;    ///< A whole one.
   double weight_bytes = 0;        ///< The learned weights in it, which a brief one lacks.
