@@ -131,7 +131,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [one-folder](one-folder.md) | A folder is one unit: nothing is written through a link, and other machines' folders inside it are taken in. |
 | [one-judgement](one-judgement.md) | One place says which mistakes of earlier releases have touched a stored run. | |
 | [first-twins](first-twins.md) | A branch stores which twin the others' trains follow. | |
-| [refused-writes](refused-writes.md) | A recovery learns of a quota from a refused write. | |
+| [refused-writes](refused-writes.md) | A recovery learns of a quota from a refused write. | [disk-budget](disk-budget.md) |
+| [disk-budget](disk-budget.md) | Room is what the system or the user says, and `plan` gives the number. | |
 | [reading-layer](reading-layer.md) | One layer reads all files, and tells a failure from an absence. | |
 | [one-converter](one-converter.md) | One converter knows the earlier releases, and marks results that may be wrong. |
 | [branching](branching.md) | A branch gets its past from its first recovery, which also searches the origin's folder. |

@@ -1,5 +1,7 @@
 # Learning from a refused write
 
+[A disk budget](disk-budget.md) has replaced this design in 0.9.0.
+
 ## The problem
 
 A network file system tells no quota. A recovery planned by the disk's free room, met the quota, and stopped, and so did each `resume` ([bug 811](bugs/811-moving-slices-ignores-a-quota.md)).

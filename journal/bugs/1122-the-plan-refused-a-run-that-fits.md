@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [1092](1092-plan-left-out-parameters-by-position.md) always counted the arrays twice, and on top of the build's peak. It also counted arrays that the file lists, which the plan had already.
 
-**Fix.** That fix is undone, so the forecast is 0.8.1's, and 1092 is open. A forecast that is too high refuses a run that could have gone on.
+**Fix.** That fix is undone, so 0.8.2 has the forecast of 0.8.1. A forecast that is too high refuses a run that could have gone on.
 
 **Test.** `test_parameters_that_go_by_position_do_not_make_the_plan_refuse_a_run_that_fits` in `tests/cli/test_memory.py`.

@@ -21,3 +21,5 @@ The tests mock the quota. A real one showed [bug 1061](1061-a-quota-refuses-a-re
 
 **Tests.** `test_a_run_goes_on_without_the_slices_that_its_quota_has_no_room_for`, `test_a_run_begins_no_slices_that_its_quota_could_not_complete`,
 `test_a_run_goes_on_if_its_quota_shows_only_after_a_whole_checkpoint` and `test_no_whole_checkpoint_is_saved_if_a_quota_has_no_room_to_go_on_from_it`.
+
+**Since 0.9.0,** the second way and the held room are gone, with their tests. The user gives such a quota as [`--disk-budget`](../disk-budget.md).

@@ -8,9 +8,10 @@
 
 **Fix.** A quota that the system tells of is part of the free room at every save, so whole checkpoints end in time.
 
-Where the system tells no quota, as on NFS, each whole checkpoint is saved only while [a margin is held](../refused-writes.md#holding-the-room-to-go-on) for the record's growth and a brief checkpoint. So when the record makes the next one fail, the copy still fits.
+Where the system tells no quota, as on NFS, the user gives it as [`--disk-budget`](../disk-budget.md), which counts in the same way. Without one, the run stops, loses nothing, and names that option.
 
-**What is open.** The run still stops if other files suddenly take more than that margin from a quota that is not told, so that three whole checkpoints no longer fit.
-The older checkpoint would have to go before the copy is made, and for that time one damaged file would cost all saved steps. We prefer the stop. [The other ways](../refused-writes.md#whole-checkpoints-on-one-disk) were not built either.
+**What failed.** Release 0.8.2 held [a margin of filler](../refused-writes.md#holding-the-room-to-go-on) instead. Other files could still take more than that, and it caused [bug 1309](1309-filler-stops-the-users-other-run.md).
 
-**Tests.** `test_a_run_goes_on_when_its_record_takes_the_room_of_the_third_whole_checkpoint`, and `test_whole_checkpoints_leave_the_room_to_go_on_without_them`, whose second case is the expected failure.
+**What no budget can mend.** A run that has saved two whole checkpoints needs the room of a third to go on, whatever it is told then. The older one would have to go before the copy is made, and for that time one damaged file would cost all saved steps.
+
+**Tests.** `test_whole_checkpoints_leave_the_room_to_go_on_without_them`, whose second case was the expected failure, and `test_a_run_goes_on_in_a_budget_without_lasting_room_for_three_whole_checkpoints`.

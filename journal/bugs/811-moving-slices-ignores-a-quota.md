@@ -14,3 +14,5 @@ Where the system tells none, as on NFS, a recovery now learns from the refused w
 
 **Tests.** `test_slices_stay_where_they_are_if_new_machines_have_too_small_a_quota` and `test_slices_move_past_the_one_machine_whose_quota_refuses_them`.
 `SlicesUnderAQuota` refuses each call of a move in turn, crashes at each change of a name on the way back, and then loses a disk.
+
+**Since 0.9.0,** a run goes past only the quotas that the system or [`--disk-budget`](../disk-budget.md) tells of. Any other refusal stops it, and loses nothing.

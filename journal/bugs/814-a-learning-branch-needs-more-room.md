@@ -9,7 +9,6 @@ By calculation, the peak is about 8 times the weights on four or more disks, and
 
 **Fix.** Where a disk tells that it lacks the room for that whole checkpoint beside a cycle of slices, the branch *lays* a chain first. After each of its first intervals it stores a link without a checkpoint, until it has all slices.
 The last link comes with a brief checkpoint on an ordinary chain, so no format changes, and no reader or replay needs to know. The simulation waits for those links, and so does a stop. A kill amid them goes back to the first step, and the recovery removes them.
-On four or more disks it also lays a chain after a quota has refused the whole checkpoint, since slices have one copy less.
 
 **What failed.** At first, no checkpoint came before the one that was due. If that was damaged, the branch fell back to its first step, kept the lost one's links, and had no room to save.
 That can still happen, but only if the checkpoint of the last link is damaged and the run dies before the next.
@@ -17,10 +16,7 @@ That can still happen, but only if the checkpoint of the last link is damaged an
 **What we did not do.** A chain cannot simply build on the first checkpoint. `BranchItems` scales its weights and resets its traces only when it is loaded, and neither a replay nor `weights` does that. A branch of the branch would also need the first origin's model.
 Laying a chain in every branch that stores slices would be simpler, and would need no word on the room. But it changes what all such branches store, and there was no time for others to test that.
 
-**What is open.**
+**The rest.** Under a quota that was not told, or with fewer than about ten intervals before the first save, 0.8.2 still needed more than its manual stated. Now [`plan --branch`](../disk-budget.md) states the room, and counts that whole checkpoint.
+So the number is enough whether or not the branch knows it. With a smaller `--disk-budget`, the branch lays a chain.
 
-- Under a quota that is not told, a branch whose whole checkpoint fits goes on without slices, and says so.
-- With fewer than about ten intervals before the first save, the links are wider than usual, and need more room. With fewer than two, the checkpoint is whole.
-- On four or more disks the first checkpoint has two copies, also in a branch that stores slices. The manual of 0.8.1 could be read to count only one, and in that room the branch still stops.
-
-**Tests.** `test_a_learning_branch_stores_slices_in_the_stated_room`, whose second case is the expected failure, `test_a_chain_that_a_branch_has_laid_outlasts_faults_and_serves_a_further_branch` and `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room`.
+**Tests.** `test_a_branch_stores_slices_in_the_planned_room`; `test_a_learning_branch_stores_slices_in_little_room`, whose last case was the expected failure; `test_a_chain_that_a_branch_has_laid_outlasts_faults_and_serves_a_further_branch` and `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room`.

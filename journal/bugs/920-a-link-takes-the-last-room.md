@@ -13,3 +13,5 @@ All of 130 cases then went on: 88 on six disks and 42 on one, half of them with 
 The room is finite. A record or a log of spikes that goes on growing fills it at last, and then the run stops as on any full disk.
 
 **Test.** `test_a_run_goes_on_whether_or_not_its_last_slices_just_fit`.
+
+**Since 0.9.0,** a run goes past only the quotas that the system or [`--disk-budget`](../disk-budget.md) tells of. Any other refusal stops it, and loses nothing.

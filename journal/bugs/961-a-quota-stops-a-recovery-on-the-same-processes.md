@@ -15,3 +15,5 @@ The plan now sends the files that such a disk cannot take to one that has room f
 That version heeded no racks ([bug 1060](1060-a-tight-disk-put-both-copies-in-one-rack.md)). Now the run still stops if no other disks that are as safe have room, and so always on two disks.
 
 **Tests.** `test_a_recovery_on_the_same_processes_goes_past_a_quota`. `SuccessorUnderAQuota` refuses each call in turn, and then loses another disk.
+
+**Since 0.9.0,** a run goes past only the quotas that the system or [`--disk-budget`](../disk-budget.md) tells of. Any other refusal stops it, and loses nothing.

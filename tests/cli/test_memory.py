@@ -5,7 +5,6 @@ import os
 
 import pytest
 from cluster import Cluster
-from known_bugs import demand, open_bug
 from lab import MOCKS, SANITIZED
 from test_tasks import mpirun, needs_mpi
 

@@ -1,6 +1,5 @@
 """Disks with little room for spares, for an earlier release's record twice, or for a recovery."""
 
-import errno
 import os
 import resource
 import shutil
@@ -8,7 +7,7 @@ import subprocess
 
 import pytest
 from cluster import Cluster
-from gates import Gates, needs_gates
+from gates import needs_gates
 from lab import MOCKS, MODEL, PROGRAM, ROOT
 from trees import snapshot
 
@@ -62,6 +61,13 @@ def test_a_spare_never_takes_the_room_of_the_next_checkpoint(lab, edges):
     assert f"keep a copy of run/model/{edges.name}" in done.stderr
 
 
+def test_a_models_files_stay_within_the_budget(lab, edges):
+    done = lab.call("run", "m.toml", "--out", "small", "--disk-budget", "2MB", expect=2)
+    assert "edge files" in done.stderr and not (lab.path / "small/model").exists()
+    lab.call("resume", "run", "--duration", 210, "--disk-budget", "4MB")
+    assert not edges.with_suffix(".rows.spare").exists()
+
+
 def test_an_earlier_release_keeps_a_folder_without_room_for_the_records_copy(lab):
     run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
     before = [(run / name).read_bytes() for name in ("run.json", "report.json")]
@@ -86,15 +92,14 @@ def test_an_earlier_releases_run_goes_on_or_is_refused_unchanged_whatever_the_ro
     assert done.returncode == 0, done.stderr
 
 
-@needs_gates
 @pytest.mark.parametrize("machines", [1, 3])
-def test_an_earlier_release_keeps_a_folder_whose_quota_is_too_small(lab, monkeypatch, machines):
-    cluster, gates = Cluster(lab, machines, shared_folder=True), Gates(lab, monkeypatch)
-    shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
+def test_an_earlier_release_keeps_a_folder_whose_budget_is_too_small(lab, machines):
+    cluster = Cluster(lab, machines, shared_folder=True)
+    run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
+    (run / "other").write_bytes(bytes(900_000))
     before = stored_files(lab)
-    with gates.closed("write", "run/record/", error=errno.EDQUOT):
-        refused = [cluster.resume(each, "--duration", 150) for each in cluster.all]
-        assert [each.end() for each in refused] == [2] * machines
+    refused = [cluster.resume(each, "--duration", 150, "--disk-budget", "1MB") for each in cluster.all]
+    assert [each.end() for each in refused] == [2] * machines
     assert all("for its second copy" in each.log for each in refused)
     assert stored_files(lab) == before
     runs = [cluster.resume(each, "--duration", 150) for each in cluster.all]

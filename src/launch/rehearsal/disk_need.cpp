@@ -26,7 +26,7 @@ constexpr double index_bytes = 12;
 constexpr double logged_spike_bytes = 2;
 /// No plan knows the model time between two automatic saves. This is their longest gap, in real time.
 constexpr double automatic_gap_ms = 30'000;
-constexpr double stored_edge_bytes = 24;
+constexpr double edge_row_bytes = 24;
 /// Small segments are merged beside themselves, and a checkpoint holds what has not reached the record.
 constexpr double most_merged_bytes = 36e6;
 constexpr double most_tail_bytes = 8e6;
@@ -53,14 +53,6 @@ double widest_slice(const sim::Model& model) {
     }
   }
   return std::ranges::max(synapses) / total;
-}
-
-/// With its spare.
-double model_copy_bytes(const sim::Model& model) {
-  double bytes = model.parsed_bytes / 4;  // A text is far shorter than its tree.
-  for (const sim::RowCount& count : sim::count_edge_rows(model))
-    bytes += static_cast<double>(count.rows) * stored_edge_bytes;
-  return 2 * bytes;
 }
 
 /// The sizes are of one disk's own processes, without copies.
@@ -113,6 +105,12 @@ double rounded_up(double bytes) {
 
 }  // namespace
 
+double stored_edge_bytes(const sim::Model& model) {
+  double rows = 0;
+  for (const sim::RowCount& count : sim::count_edge_rows(model)) rows += static_cast<double>(count.rows);
+  return rows * edge_row_bytes;
+}
+
 double disk_need(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
                  const DiskUse& use) {
   const double processes = std::ceil(1.0 * settings.processes / use.disks);
@@ -132,8 +130,10 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
   const double states = state_bytes(model, settings, plan, state, use.is_branch) +
                         (use.is_branch ? state.anchor() : 0) + 3 * state.whole_files * tail / use.disks;
   const double records = (use.disks == 1 ? 2 : 1) * (record + std::min(record, most_merged_bytes));
+  // With its spare. A text is far shorter than its tree.
+  const double model_copy = 2 * (model.parsed_bytes / 4 + stored_edge_bytes(model));
   return rounded_up(margin * (states * (may_evict ? growth_by_eviction(use.disks) : 1) + records) +
-                    model_copy_bytes(model) + small_files_bytes + processes * process_bytes);
+                    model_copy + small_files_bytes + processes * process_bytes);
 }
 
 }  // namespace spikemux::launch

@@ -12,6 +12,9 @@ struct DiskUse {
   double rate_hz = 0;
 };
 
+/// One copy of the model's edge files, as a run stores them.
+double stored_edge_bytes(const sim::Model& model);
+
 /// On the fullest disk, until the model's last step. It is a number of three digits and then zeros.
 double disk_need(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
                  const DiskUse& use);

@@ -1,6 +1,5 @@
 #include "launch/folder/files/room.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -45,17 +44,6 @@ std::uintmax_t needed_bytes(const Path& record, const Path& checkpoints) {
   return large + large / 16 + small_files_bytes;
 }
 
-/// False if the disk has no room. Any other failure tells nothing.
-bool allocate(Descriptor& ballast, const Path& folder, std::uintmax_t bytes) {
-  std::string name = folder / "room.XXXXXX";
-  ballast = Descriptor(mkostemp(name.data(), O_CLOEXEC));
-  if (ballast) unlink(name.c_str());
-  if (ballast && fallocate(ballast.get(), 0, 0, static_cast<off_t>(bytes)) == 0) return true;
-  const bool is_full = errno == ENOSPC || errno == EDQUOT;
-  ballast = {};
-  return !is_full;
-}
-
 }  // namespace
 
 std::uintmax_t bytes_in(const Path& folder, std::string_view ending) {
@@ -70,7 +58,11 @@ std::uintmax_t bytes_in(const Path& folder, std::string_view ending) {
   return sum;
 }
 
-std::uintmax_t free_bytes(const Path& folder) { return make_system_disk()->free_bytes(folder); }
+std::uintmax_t free_bytes(const Path& folder, std::optional<std::uint64_t> budget) {
+  const auto disk = make_system_disk();
+  const std::uint64_t told = disk->free_bytes(folder);
+  return budget ? std::min(told, *budget - std::min(*budget, disk->used_bytes(folder))) : told;
+}
 
 // Of a file and not of the folder: it never changes, so no machine has cached an older time.
 Digest record_identity(const Path& folder) try {
@@ -84,12 +76,17 @@ Digest record_identity(const Path& folder) try {
   return 0;
 }
 
-RoomForCopy::RoomForCopy(const Path& folder) {
+std::uintmax_t room_for_copy(const Path& folder) {
+  return needed_bytes(folder / "record", folder / "checkpoints");
+}
+
+std::string shortage_for_copy(const Path& folder, std::optional<std::uint64_t> budget) {
   const Path record = folder / "record";
-  const std::uintmax_t needed = needed_bytes(record, folder / "checkpoints");
-  if (needed == 0 || (needed <= free_bytes(record) && allocate(ballast_, record, needed))) return;
-  shortage_ = fmt::format(
-      "{} needs {} bytes for its second copy and the next save, which its disk or quota does not have free; "
+  const std::uintmax_t needed = room_for_copy(folder);
+  if (needed <= free_bytes(record) && (!budget || needed <= free_bytes(folder, budget))) return {};
+  return fmt::format(
+      "{} needs {} bytes for its second copy and the next save, which its disk, quota or --disk-budget does "
+      "not have free; "
       "make room, or move it to a larger disk and leave a link",
       record.string(), needed);
 }

@@ -2,9 +2,9 @@
 // no room for that, while they can still go on with it.
 #pragma once
 
+#include <optional>
 #include <string>
 
-#include "base/descriptor.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 
@@ -12,22 +12,15 @@ namespace spikemux::launch {
 
 /// Of the files below `folder` whose names end so.
 std::uintmax_t bytes_in(const Path& folder, std::string_view ending = "");
-/// The largest number, if the file system does not tell.
-std::uintmax_t free_bytes(const Path& folder);
+/// The lesser of what the system tells and what the `budget` leaves. The largest number without either.
+std::uintmax_t free_bytes(const Path& folder, std::optional<std::uint64_t> budget = {});
 
 /// Equal for the machines that share the record of the run in `folder`. 0 if it has no file.
 Digest record_identity(const Path& folder);
 
-/// Holds the room for the record's copy and the next save, since only taking it shows a quota.
-class RoomForCopy {
- public:
-  explicit RoomForCopy(const Path& folder);
-  /// For the user. Empty if there is room.
-  const std::string& shortage() const { return shortage_; }
-
- private:
-  Descriptor ballast_;
-  std::string shortage_;
-};
+/// What the record's copy and the next save take. 0 if the copy is there.
+std::uintmax_t room_for_copy(const Path& folder);
+/// For the user. Empty if there is that room.
+std::string shortage_for_copy(const Path& folder, std::optional<std::uint64_t> budget);
 
 }  // namespace spikemux::launch

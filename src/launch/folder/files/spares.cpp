@@ -22,8 +22,10 @@ bool is_intact(const Path& copy, const StoredFile& file) { return find_unusable(
 
 /// A spare of any weight must leave as much room as it takes, and as much again as the run has saved: the
 /// next checkpoint and the record's copy come first.
-bool has_room_for_spare(const Path& folder, const Path& file) {
-  const std::uintmax_t bytes = size_of_file(file).value_or(0), room = free_bytes(file);
+bool has_room_for_spare(const Path& folder, const Path& file, std::optional<std::uint64_t> budget,
+                        std::uintmax_t reserved) {
+  const std::uintmax_t free = std::min(free_bytes(file), free_bytes(folder, budget));
+  const std::uintmax_t bytes = size_of_file(file).value_or(0), room = free - std::min(free, reserved);
   return bytes <= room / 100 ||
          2 * bytes + bytes_in(folder / "checkpoints") + bytes_in(folder / "record") <= room;
 }
@@ -109,7 +111,8 @@ void refuse_foreign_spares(const Path& folder, const Manifest& manifest) {
 }
 
 // A spare is checked before it is used, so it is written in place, and a crash leaves no draft behind.
-void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier) {
+void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier,
+                          std::optional<std::uint64_t> budget, std::uintmax_t reserved) {
   if (!can_add_to_model_folder(folder)) return;
   const auto disk = make_system_disk();
   const Path copy = model_folder(folder);
@@ -118,7 +121,7 @@ void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& fil
     const Path spare = copy / spare_of(file).name;
     try_to_keep(spare, [&] {
       disk->remove(spare);
-      if (!has_room_for_spare(folder, copy / file.name)) {
+      if (!has_room_for_spare(folder, copy / file.name, budget, reserved)) {
         return say(
             fmt::format("the disk has too little room for {}; the run goes on without that spare, so keep a "
                         "copy of {} elsewhere",

@@ -23,8 +23,10 @@ void link_model_with_spares(const Path& folder, const std::vector<StoredFile>& f
 void refuse_foreign_spares(const Path& folder, const Manifest& manifest);
 
 /// Copies each of the model's `files`, which are intact, unless its spare is. It may take long, so one member
-/// does it for all. The run does without a spare that the disk has no room for.
-void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier);
+/// does it for all. The run does without a spare that the disk or the `budget` has no room for, beside so
+/// many `reserved` bytes.
+void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier,
+                          std::optional<std::uint64_t> budget, std::uintmax_t reserved);
 
 /// For the end of a message: the command that puts back what is damaged. Empty if there is none.
 std::string how_to_mend(const Path& folder);

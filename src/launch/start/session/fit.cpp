@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "launch/folder/files/room.hpp"
+#include "launch/rehearsal/disk_need.hpp"
 #include "launch/status/console.hpp"
 #include "launch/system/cores.hpp"
 #include "launch/system/limits.hpp"
@@ -124,6 +125,15 @@ void check_memory(const sim::Model& model, const Path& model_file, const Setting
                   const Group& group) {
   const std::string misfit = find_misfit(model, settings, group);
   if (!misfit.empty()) throw InputError(model_file.string() + ": " + misfit);
+}
+
+void check_budget(const sim::Model& model, const Settings& settings) {
+  const double bytes = stored_edge_bytes(model);
+  if (!settings.disk_budget || bytes < static_cast<double>(*settings.disk_budget)) return;
+  throw InputError(
+      fmt::format("--disk-budget is too small even for the {} of the model's edge files; `spikemux plan` "
+                  "tells what the run needs",
+                  size_text(bytes)));
 }
 
 int most_tenths_in(double room, double own_weights, double weights_on_machine) {

@@ -15,6 +15,9 @@ std::string find_misfit(const sim::Model& model, const Settings& settings, const
 void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
                   const Group& group);
 
+/// Throws an InputError if the folder's copy of the edge files alone would break --disk-budget.
+void check_budget(const sim::Model& model, const Settings& settings);
+
 /// The largest share, in tenths of an equal one, whose slices and their copies fit into so many bytes of
 /// `room`. Other members on the machine may use the same disk. A disk that is too small even for equal shares
 /// sets no limit.

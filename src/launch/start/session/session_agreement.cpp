@@ -210,7 +210,8 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options);
     check(terms, false);
     if (terms.manifest && is_converted_ && share_one_record(states))
-      terms.refusal = RoomForCopy(job_.folder).shortage();
+      terms.refusal = shortage_for_copy(
+          job_.folder, settings_from(changed(terms.manifest->options, request_.options)).disk_budget);
     try {
       if (terms.manifest) {
         const Gathering gathering(folders_of(states), &machines, *terms.manifest);
@@ -487,9 +488,11 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }
-  std::optional<RoomForCopy> room;  // which the spares must not take
-  if (group_.member == 0 && is_converted_) room.emplace(job_.folder);
-  if (room && group_.members == 1 && !room->shortage().empty()) throw InputError(room->shortage());
+  const std::optional<std::uint64_t> budget = job_.settings.disk_budget;
+  if (group_.members == 1 && is_converted_) {
+    if (const std::string shortage = shortage_for_copy(job_.folder, budget); !shortage.empty())
+      throw InputError(shortage);
+  }
   lock_->exclusively([&] {
     if (has_gone_on(agreed)) return;
     conversion::keep_earlier_manifest(job_.folder, earlier_);
@@ -509,7 +512,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   found_probes_ = probes_in(job_.folder);
   if (reference_ || group_.member != 0) return;
   job_.check_folder();
-  keep_spares_of_model(job_.folder, agreed.files, earlier_);
+  keep_spares_of_model(job_.folder, agreed.files, earlier_, budget,
+                       is_converted_ ? room_for_copy(job_.folder) : 0);
 }
 
 /// It keeps no hold on the session, since another thread calls it while the model is loaded.

@@ -63,6 +63,7 @@ void Session::check_new_run() try {
   check_memory(model, *request.model_file, settings_from(wanted.options), group_);
   sim::check_neurons(model);
   if (!holds_a_run()) {
+    check_budget(model, settings_from(wanted.options));
     const bool inherits_state = branch_point_ && branch_point_->origin();
     sim::check_streams(model, inherits_state ? &branch_point_->model() : nullptr);
     if (!inherits_state) sim::check_first_weights(model);
