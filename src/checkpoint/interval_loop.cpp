@@ -19,6 +19,9 @@ namespace {
 using When = CheckpointPolicy::When;
 using Form = FormChoice::Form;
 
+/// In the record.
+constexpr std::size_t usual_spike_bytes = 2;
+
 enum Vote : std::uint32_t {
   vote_stop = 1,
   vote_spill = 2,    // hand the recorded spikes to the background
@@ -79,6 +82,7 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       step_(start.step),
       cut_step_(start.step),
       checkpoint_step_(start.saved),
+      follows_whole_(start.checkpoint && !start.checkpoint->is_brief),
       log_(std::move(start.log)),
       saver_(std::make_unique<Saver>(context, start)) {
   if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start, so_far.build);
@@ -263,11 +267,12 @@ void IntervalLoop::lay_link() {
   SaveJob job = cut_record();
   forms_->on_estimate(simulation_.replayer()->replay_time());
   const Chain& chain = forms_->lay(step_);
-  ask_for_room(chain, 0, brief_bytes_ + forms_->chosen_bytes());
+  ask_for_room(chain, 0, chain.links.back().slices);
   add_link(job, chain);
   context_.communicator.impl().save_guard.check();
   saver_->submit(std::move(job));
   saver_->await_commit(step_);  // which frees the room for items
+  budget_.end_grant();
 }
 
 void IntervalLoop::checkpoint() {
@@ -350,6 +355,7 @@ void IntervalLoop::verify_files() const {
 SaveJob IntervalLoop::cut_record() {
   SaveJob job{.step = step_, .spikes = std::exchange(record_, {}), .samples = samples_.cut()};
   cut_step_ = step_;
+  cut_bytes_ += job.samples.bytes + job.spikes.size() * usual_spike_bytes;
   record_.reserve(std::min(job.spikes.size() + job.spikes.size() / 4, 2 * spill_spikes_));
   return job;
 }
@@ -373,7 +379,7 @@ void IntervalLoop::add_state(SaveJob& job) {
     if (log_) log_.emplace(context_.placement, context_.rank(), step_);
   } else {
     const bool has_link = forms_->chosen_slices() != 0;
-    ask_for_room(forms_->chain(), brief_bytes_, has_link ? brief_bytes_ + forms_->chosen_bytes() : 0);
+    ask_for_room(forms_->chain(), brief_bytes_, forms_->chosen_slices());
     const std::span<std::byte> room = has_link ? add_link(job, forms_->chain()) : room_for_items();
     job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
     job.part->hold_in(room);
@@ -386,10 +392,19 @@ void IntervalLoop::add_state(SaveJob& job) {
   if (context_.rank() == 0) job.history = simulation_.history(step_);
 }
 
-void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, std::uint64_t link_bytes) {
+void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, Slices slices) {
   if (!options_.disk_budget) return;
   const std::uint64_t files = 1 + context_.ring.layout_for(chain).copied_to(context_.rank()).size();
-  budget_.grant(context_, files * part_bytes + (context_.sites.count() == 1 ? 2 : files) * link_bytes);
+  const bool is_alone = context_.sites.count() == 1;
+  // A checkpoint holds the newest entries too, and a keeper gets those of all processes.
+  const std::uint64_t tail = std::min<std::uint64_t>(std::exchange(cut_bytes_, 0), Saver::max_tail_bytes);
+  std::uint64_t bytes = files * (part_bytes + tail);
+  if (context_.keeps_record()) bytes += context_.kept_series().size() * context_.communicator.size() * tail;
+  if (slices != 0) bytes += (is_alone ? 2 : files) * (brief_bytes_ + forms_->own_bytes_in(slices));
+  // A single disk copies a whole checkpoint once a brief one builds on it.
+  if (is_alone && follows_whole_ && form_ != Form::whole) bytes += simulation_.state_bytes();
+  follows_whole_ = form_ == Form::whole && part_bytes > 0;
+  budget_.grant(context_, bytes);
 }
 
 std::span<std::byte> IntervalLoop::add_link(SaveJob& job, const Chain& chain) {
@@ -413,6 +428,7 @@ void IntervalLoop::report_saved() {
   const Step saved = saver_->saved_step();
   if (saved == result.last_saved_step) return;
   result.last_saved_step = saved;
+  budget_.end_grant();
   result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - so_far_.unsaved_since);
   so_far_.unsaved_since = checkpoint_time_;
   saved_work_ = checkpoint_work_;

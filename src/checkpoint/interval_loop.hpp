@@ -65,8 +65,8 @@ class IntervalLoop {
   void verify_files() const;
   SaveJob cut_record();
   void add_state(SaveJob& job);
-  /// Collective. What this process is about to write, with the copies that it stores.
-  void ask_for_room(const Chain& chain, std::uint64_t part_bytes, std::uint64_t link_bytes);
+  /// Collective, before a save with a checkpoint of so many bytes, and a link with those slices.
+  void ask_for_room(const Chain& chain, std::uint64_t part_bytes, Slices slices);
   /// Begins the log anew. Gives what is left of the room for items.
   std::span<std::byte> add_link(SaveJob& job, const Chain& chain);
   std::span<std::byte> room_for_items();
@@ -95,8 +95,10 @@ class IntervalLoop {
   std::vector<Spike> record_;
   std::vector<Spike> fired_;  // of one interval, so that the application cannot touch earlier spikes
   SamplePacker samples_;
-  Step cut_step_;         // after which record_ begins
-  Step checkpoint_step_;  // of the latest one begun
+  Step cut_step_;                // after which record_ begins
+  std::uint64_t cut_bytes_ = 0;  // about what this process has recorded since its last save
+  Step checkpoint_step_;         // of the latest one begun
+  bool follows_whole_;           // the next save
   TimePoint checkpoint_time_;
   TimePoint checkpoint_work_ = work_until(scheduler_.now());
   TimePoint saved_work_ = checkpoint_work_;

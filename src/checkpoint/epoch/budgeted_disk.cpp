@@ -48,7 +48,7 @@ class BudgetedDisk::BudgetedFile final : public File {
 };
 
 BudgetedDisk::BudgetedDisk(Disk& disk, Path folder, std::optional<std::uint64_t> budget)
-    : disk_(disk), folder_(std::move(folder)), budget_(budget), ceiling_(budget.value_or(0)) {}
+    : disk_(disk), folder_(std::move(folder)), budget_(budget) {}
 
 std::uint64_t BudgetedDisk::measure_left() {
   const std::uint64_t unseen = being_written_;
@@ -70,37 +70,48 @@ void BudgetedDisk::share_out(const Context& context) {
   const std::uint64_t left = survey(context, 0).left;
   const std::lock_guard lock(mutex_);
   allowance_ = left / (2 * sharers_);
-  ceiling_ = *budget_;
+  keeps_to_grant_ = false;
 }
 
 void BudgetedDisk::grant(const Context& context, std::uint64_t bytes) {
-  if (!budget_) return;
-  const std::uint64_t own = bytes + bytes / 4 + small_files_bytes;
+  if (!budget_ || context.communicator.size() == context.sites.count()) return;  // No folder is shared.
+  std::unique_lock lock(mutex_);
+  const std::uint64_t spent_before = spent_;
+  lock.unlock();
+  const std::uint64_t own = bytes + small_files_bytes;
   const auto [left, wanted] = survey(context, own);
-  // Some is granted to nobody, for the record and for a process that has underrated its save.
-  const std::uint64_t granted = std::min(wanted, left - left / 8);
+  // Half of what the save does not need is the leader's, since the record grows meanwhile.
+  const std::uint64_t for_record = less(left, wanted) / 2;
   const double share = static_cast<double>(own) / static_cast<double>(wanted);
+  const auto granted = static_cast<std::uint64_t>(share * static_cast<double>(left - for_record));
+  lock.lock();
+  allowance_ = less(granted + (context.leads() ? for_record : 0), spent_ - spent_before);
+  keeps_to_grant_ = sharers_ > 1;
+}
+
+void BudgetedDisk::end_grant() {
   const std::lock_guard lock(mutex_);
-  allowance_ = static_cast<std::uint64_t>(share * static_cast<double>(granted));
-  ceiling_ = sharers_ == 1 ? *budget_ : left - less(granted, allowance_);
+  keeps_to_grant_ = false;
+  allowance_ = 0;  // Others may add files to the folder too.
 }
 
 void BudgetedDisk::spend(std::uint64_t bytes, const Path& file, const std::function<void()>& write) {
   std::unique_lock lock(mutex_);
-  if (bytes > allowance_) {
+  if (bytes > allowance_ && !keeps_to_grant_) {
+    const std::uint64_t spent_before = spent_;
     lock.unlock();  // A simulated disk may switch to another task.
     const std::uint64_t measured = measure_left();
     lock.lock();
-    const std::uint64_t left = std::min(measured, ceiling_);
-    if (bytes > left) {
-      throw OverQuota(fmt::format("cannot write {}: {}, by the run's budget of {:.6g} MB", file.string(),
-                                  std::generic_category().message(EDQUOT),
-                                  static_cast<double>(budget_.value()) / 1e6));
-    }
-    allowance_ = bytes + (left - bytes) / (4 * sharers_);
+    const std::uint64_t left = less(measured, spent_ - spent_before);
+    if (!keeps_to_grant_) allowance_ = std::min(left, bytes + left / (2 * sharers_));
+  }
+  if (bytes > allowance_) {
+    throw OverQuota(fmt::format("cannot write {}: {}, by the run's budget of {:.6g} MB", file.string(),
+                                std::generic_category().message(EDQUOT),
+                                static_cast<double>(budget_.value()) / 1e6));
   }
   allowance_ -= bytes;
-  ceiling_ = less(ceiling_, bytes);
+  spent_ += bytes;
   being_written_ += bytes;
   lock.unlock();
   try {
@@ -121,7 +132,7 @@ void BudgetedDisk::remove(const Path& path) {
   const std::uint64_t bytes = budget_ ? size_unless_unread(disk_, path) : 0;
   disk_.remove(path);
   const std::lock_guard lock(mutex_);
-  ceiling_ += bytes;
+  allowance_ += bytes;
 }
 
 std::uint64_t BudgetedDisk::free_bytes(const Path& folder) {

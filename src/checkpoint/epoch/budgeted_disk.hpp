@@ -1,7 +1,7 @@
 // Keeps a run's folder within RunOptions::disk_budget. See journal/disk-budget.md.
 //
 // Many processes may write into one folder, and measuring it takes a request for each file. So its leader
-// measures it before each save, and each process gets a grant. Only one that outgrows that measures again.
+// measures it before each save, and the processes divide what is left. Between saves, only the leader writes.
 #pragma once
 
 #include <atomic>
@@ -18,8 +18,10 @@ class BudgetedDisk final : public Disk {
 
   /// Collective, before a recovery, which cannot tell what each process will write or remove.
   void share_out(const Context& context);
-  /// Collective, before a save in which this process writes about so many bytes.
+  /// Collective, before a save in which this process writes about so many bytes. It then keeps to its grant.
   void grant(const Context& context, std::uint64_t bytes);
+  /// Once all processes have written that save.
+  void end_grant();
 
   std::unique_ptr<File> create(const Path& file) override;
   void remove(const Path& path) override;
@@ -59,7 +61,8 @@ class BudgetedDisk final : public Disk {
 
   std::mutex mutex_;             // for the fields below
   std::uint64_t allowance_ = 0;  // what this process may write without measuring
-  std::uint64_t ceiling_ = 0;    // the most that it may write beside the others' grants
+  std::uint64_t spent_ = 0;
+  bool keeps_to_grant_ = false;
 };
 
 }  // namespace spikemux::checkpoint

@@ -70,10 +70,14 @@ double slices_in(const Chain& chain, const SliceSizes& sizes) {
   return width;
 }
 
-/// Collective.
-SliceSizes sizes_of_slices(const Context& context, Replayer& host) {
+std::vector<std::uint64_t> bytes_by_slice(Replayer& host) {
   std::vector<std::uint64_t> bytes = host.slice_bytes();
   bytes.resize(slice_count);
+  return bytes;
+}
+
+/// Collective.
+SliceSizes sizes_of_slices(const Context& context, const std::vector<std::uint64_t>& bytes) {
   return SliceSizes(all_reduce(context.communicator, Channel::main, bytes, Reduction::sum));
 }
 
@@ -125,7 +129,8 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       policy_(policy),
       replayable_bytes_(host.replayable_bytes()),
       takes_slices_(host.has_slices() && policy.base_period == 0),
-      sizes_(takes_slices_ ? sizes_of_slices(context, host) : SliceSizes({})),
+      own_bytes_(takes_slices_ ? bytes_by_slice(host) : std::vector<std::uint64_t>()),
+      sizes_(takes_slices_ ? sizes_of_slices(context, own_bytes_) : SliceSizes({})),
       least_width_(std::clamp(static_cast<int>(std::lround(sizes_.widest())), least_width, slice_count / 2)),
       longest_replay_(longest_replay_on(context.communicator.machines().count(), build)),
       build_(build),
@@ -139,6 +144,11 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       kept_slices_(slices_in(stored_, sizes_)),
       whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
+
+std::uint64_t FormChoice::own_bytes_in(Slices slices) const {
+  const double width = SliceSizes(own_bytes_).width_of(slices);
+  return static_cast<std::uint64_t>(static_cast<double>(replayable_bytes_) * width / slice_count);
+}
 
 bool FormChoice::builds_on_origin() const {
   return context_.origin && stored_.links.front().id.step <= context_.origin_step();
@@ -186,7 +196,6 @@ bool FormChoice::lays_last_link() const {
 
 const Chain& FormChoice::lay(Step step) {
   stored_.extend(context_.id_at(step), count_to_lay());
-  width_ = sizes_.width_of(stored_.links.back().slices);
   --intervals_to_lay_;
   kept_slices_ = slices_in(stored_, sizes_);
   restart_timing(step);

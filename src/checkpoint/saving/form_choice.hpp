@@ -59,6 +59,8 @@ class FormChoice {
   std::uint64_t chosen_bytes() const {
     return static_cast<std::uint64_t>(static_cast<double>(replayable_bytes_) * width_ / slice_count);
   }
+  /// What this process has in those slices.
+  std::uint64_t own_bytes_in(Slices slices) const;
   /// The newest that all processes have stored, as far as the last choose() knew.
   const std::optional<CheckpointId>& base() const { return base_; }
 
@@ -112,6 +114,7 @@ class FormChoice {
   const CheckpointPolicy& policy_;
   const std::uint64_t replayable_bytes_;
   const bool takes_slices_;
+  const std::vector<std::uint64_t> own_bytes_;  // by slice
   const SliceSizes sizes_;
   const int least_width_;
   const Duration longest_replay_;

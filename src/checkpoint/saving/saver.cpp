@@ -18,8 +18,6 @@ namespace {
 constexpr std::size_t max_queued_jobs = 4;
 constexpr std::size_t max_backlog_bytes = 32 << 20;
 constexpr std::size_t offer_bytes = 4 << 20;
-/// A checkpoint waits for the keepers rather than hold more of the record, such as a large sample of weights.
-constexpr std::size_t max_tail_bytes = 8 << 20;
 
 Bytes pack_checked(std::vector<Spike> spikes, StepRange range) {
   for (const Spike spike : spikes) {

@@ -37,6 +37,10 @@ struct SaveJob {
 /// Lives for one epoch. The waiting calls throw the first error of any task.
 class Saver {
  public:
+  /// A checkpoint waits for the keepers rather than hold more of the record, such as a large sample of
+  /// weights.
+  static constexpr std::size_t max_tail_bytes = 8 << 20;
+
   Saver(const Context& context, const StartingPoint& start);
   /// The tasks must not be waiting for peers: call finish() or fail() first.
   ~Saver();
