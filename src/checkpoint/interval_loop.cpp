@@ -397,7 +397,8 @@ void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, Sl
   const std::uint64_t files = 1 + context_.ring.layout_for(chain).copied_to(context_.rank()).size();
   const bool is_alone = context_.sites.count() == 1;
   // A checkpoint holds the newest entries too, and a keeper gets those of all processes.
-  const std::uint64_t tail = std::min<std::uint64_t>(std::exchange(cut_bytes_, 0), Saver::max_tail_bytes);
+  const std::uint64_t tail =
+      std::min<std::uint64_t>(std::exchange(cut_bytes_, 0) + saver_->backlog_bytes(), Saver::max_tail_bytes);
   std::uint64_t bytes = files * (part_bytes + tail);
   if (context_.keeps_record()) bytes += context_.kept_series().size() * context_.communicator.size() * tail;
   if (slices != 0) bytes += (is_alone ? 2 : files) * (brief_bytes_ + forms_->own_bytes_in(slices));

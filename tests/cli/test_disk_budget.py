@@ -85,7 +85,7 @@ def test_a_run_finishes_in_the_planned_room(lab, monkeypatch, kind, has_budget):
     model, weights_every, processes, machines, disks, has_slices = RUNS[kind]
     (lab.path / "m.toml").write_text(model)
     options = ("--processes", processes, "--checkpoint-every", 15, "--weights-every", weights_every)
-    room = planned(lab, *options, "--disks", disks)
+    room = planned(lab, *options, "--machines", machines, "--disks", disks)
     cluster = Cluster(lab, machines, shared_folder=disks == 1)
     peak = watch(lab, monkeypatch, cluster.folders, *(() if has_budget else (room,)))
     assert "lacks about" not in on_all(cluster, *options, *(("--disk-budget", room) if has_budget else ()))
@@ -127,7 +127,7 @@ def test_a_small_budget_stops_a_run_within_it_and_the_planned_one_lets_it_go_on(
     assert f"budget of {megabytes} MB" in logs and "--disk-budget" in logs
     assert peak() <= megabytes * 1e6
     saved = lab.status()["last_saved_step"]
-    budget = ("--disk-budget", planned(lab, *options, "--disks", disks))
+    budget = ("--disk-budget", planned(lab, *options, "--machines", machines, "--disks", disks))
     if machines == 1:
         lab.call("resume", "run", *budget)
     else:

@@ -108,6 +108,11 @@ bool Saver::is_storing_base() {
   return is_storing_base_;
 }
 
+std::size_t Saver::backlog_bytes() {
+  const std::lock_guard lock(mutex_);
+  return backlog_bytes_;
+}
+
 void Saver::expect_end() {
   update([&] { is_ending_ = true; });
 }

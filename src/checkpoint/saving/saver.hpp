@@ -50,6 +50,8 @@ class Saver {
   /// `part` has all its items. Only while no other base is being stored.
   void submit_base(Step step, std::unique_ptr<PartWriter> part);
   bool is_storing_base();
+  /// Of this process's record that has not reached the keepers.
+  std::size_t backlog_bytes();
   /// Puts off what only tidies up: all now wait for the last jobs.
   void expect_end();
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }

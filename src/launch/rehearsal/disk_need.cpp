@@ -27,7 +27,8 @@ constexpr double logged_spike_bytes = 2;
 /// No plan knows the model time between two automatic saves. This is their longest gap, in real time.
 constexpr double automatic_gap_ms = 30'000;
 constexpr double edge_row_bytes = 24;
-/// Small segments are merged beside themselves, and a checkpoint holds what has not reached the record.
+/// Small segments are merged beside themselves, and a process's checkpoint holds what has not reached the
+/// record.
 constexpr double most_merged_bytes = 36e6;
 constexpr double most_tail_bytes = 8e6;
 
@@ -119,7 +120,9 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
   const bool is_periodic = settings.checkpoint_when == CheckpointPolicy::When::periodic;
   const double gap_ms = std::min(duration_ms, is_periodic ? settings.checkpoint_every_ms : automatic_gap_ms);
   const double record = sim::stored_record_bytes(model, use.rate_hz);
-  const double tail = std::min(most_tail_bytes, duration_ms > 0 ? record * gap_ms / duration_ms : 0);
+  // On one machine, each save waits for the record.
+  const double uncollected = use.machines > 1 || duration_ms == 0 ? record : record * gap_ms / duration_ms;
+  const double tail = std::min(settings.processes * most_tail_bytes, uncollected);
   const double logged = plan.weight_bytes > 0 ? use.rate_hz * gap_ms / 1000 * logged_spike_bytes : 0;
   const bool may_evict = settings.evict_after && use.disks > 2;
 

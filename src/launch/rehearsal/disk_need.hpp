@@ -7,6 +7,7 @@
 namespace spikemux::launch {
 
 struct DiskUse {
+  Machine machines = 1;
   Machine disks = 1;  ///< A folder that machines share is one.
   bool is_branch = false;
   double rate_hz = 0;
