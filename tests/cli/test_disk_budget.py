@@ -28,7 +28,14 @@ synapse_type = "it"
 weight = 0.001
 delay = 1.5
 """
-VOLTAGES = '[[recorder]]\nname = "V"\nmodel = "multimeter"\ntarget = "E"\nrecord_from = ["V_m"]\ninterval = 0.1'
+VOLTAGES = """
+[[recorder]]
+name = "V"
+model = "multimeter"
+target = "E"
+record_from = ["V_m"]
+interval = 0.1
+"""
 
 
 def network(sources=512, targets=100, indegree=10_000, synapse="stdp_pl_synapse_hom"):
@@ -89,13 +96,13 @@ def test_a_run_finishes_in_the_planned_room(lab, monkeypatch, kind, has_budget):
     cluster = Cluster(lab, machines, shared_folder=disks == 1)
     peak = watch(lab, monkeypatch, cluster.folders, *(() if has_budget else (room,)))
     assert "lacks about" not in on_all(cluster, *options, *(("--disk-budget", room) if has_budget else ()))
-    print("MEASURED", kind, has_budget, room, peak())
     assert room / 4 < peak() <= room
     assert any(lab.path.glob("run/checkpoints/slices/*")) >= has_slices
 
 
 @pytest.mark.parametrize(
-    ("disks", "every", "has_budget"), [(1, 15, False), (1, 1.5, False), (1, 1.5, True), (4, 3, False), (4, 15, True)]
+    ("disks", "every", "has_budget"),
+    [(1, 15, False), (1, 1.5, False), (1, 1.5, True), (4, 3, False), (4, 15, True)],
 )
 def test_a_branch_stores_slices_in_the_planned_room(lab, monkeypatch, disks, every, has_budget):
     (lab.path / "m.toml").write_text(network())
@@ -109,7 +116,6 @@ def test_a_branch_stores_slices_in_the_planned_room(lab, monkeypatch, disks, eve
     budget = ("--disk-budget", room) if has_budget else ()
     logs = on_all(cluster, *duration, *budget, "--set", "projection.0.gain=2", origins=origin.folders)
     assert "lacks about" not in logs
-    print("MEASURED branch", disks, every, has_budget, room, peak())
     assert room / 2 < peak() <= room
     assert len([*lab.path.glob("run/checkpoints/slices/*")]) >= 8
 

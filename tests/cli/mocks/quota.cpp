@@ -4,8 +4,8 @@
 //   told           the limit as which the system tells of it, if it does: user-hard, group-soft and so on
 //   unnamed        a part of the paths to which it refuses to rename a file
 //
-// A call of fallocate() leaves the link `reserved` there. If a file `sizes` is there, each write that fits adds a
-// line with what its folder then holds.
+// A call of fallocate() leaves the link `reserved` there. If a file `sizes` is there, each write that fits
+// adds a line with what its folder then holds.
 #include <fcntl.h>
 #include <linux/quota.h>
 #include <sys/stat.h>
