@@ -56,4 +56,6 @@ A file has one reading under these rules, or it is refused with its line. [The m
 6. A line that begins with `#` or `%` is a **comment**, and so is a row with such a mark before its first number. If the line may be a row whose first cell is a label such as `#1f77b4` or an error such as `#N/A`, it is refused.
 7. A comment that is a header counts as one if the next row fits it, with any of the separators. If that row also fits another header, the two must agree. Any other comment that lists the four names side by side must have them in the header's order.
 8. Other lines above the first header are **titles**, and are skipped. One with three or more numbers as cells may be a row, and is refused.
-9. A file is refused if its rows would also fit with a row name before them, because a further column may be empty, or between blanks a word of another title.
+9. A file is refused if its rows would also fit with a row name before them, because a further column may be empty.
+
+Further columns, and comments right below the header, follow [a rule of their own](unused-input.md).

@@ -19,7 +19,7 @@ JSON, NumPy and pandas turn it into plain text, or go by its hash. A tester's te
 ## The choice
 
 The stand-ins are gone. A status and its copies hold only true values, and whatever they list can be used. That is the least harm: what stays wrong takes a copy and a script
-that passes over a missing key. Bug 528 is open for that.
+that passes over a missing key.
 
 Later, each key got its value where that takes no simulation. `y_0` and `y_1` did not, although they are 0 at first: a script that compares a generator's statuses before and after `Simulate` would then be refused.
 Nor did `sizeof` and the ids of models, which depend on how NEST was built, or `port` and `thread_local_id`, which change as NEST orders its tables.
@@ -32,3 +32,24 @@ These were rejected by reasoning, and not built.
 | Refuse copies and loops | The same. |
 | `nan` or `None` | `t_spike != -1` is then true, in silence. |
 | True values for all keys | It is the only whole cure. The program would have to report each neuron's last spike and traces, each synapse's state, and NEST's order within its tables. `sizeof` and NEST's timers have no meaning here. |
+
+## True values for the state
+
+| Keys | Where they come from |
+| --- | --- |
+| `t_spike`, `Ca` | With each batch of events, a rank sends 16 bytes for each neuron that has fired since the last: its last step, and a sum for the calcium. The script adds them up. |
+| `Kplus`, `u`, `x`, `y` | The source's own rank has its trace already, for the checkpoints. The script asks for it. |
+| `ASCurrents` | The neuron's variables, which the script asks for as it does for `V_m`. |
+| `y_0`, `y_1` | The wave's formula, with the values of the last `Prepare`. |
+| `post_trace`, `archiver_length` | They are 0 in a network that does not learn. Otherwise they stay refused: the first is whatever the last synapse that NEST served has asked for, and the second is the length of its table. |
+
+Events reach the script exactly once, also through a recovery, so the first row needs nothing in a checkpoint. The sums are integers within eras of `tau_Ca`, so their bits do not depend on when a save divides them.
+The program knows only the default `tau_Ca`. With another, or if the script changes the calcium after a `Simulate`, `Ca` stays refused.
+
+These were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| Send the script all spikes | A large network that records nothing would pass each spike through one rank and Python. |
+| Keep the last spike and the calcium in the checkpoint | Each reader of a neuron's item would change, for values that no run without a script needs. |
+| Simulate again with a recorder when a status is read | A `get()` would double the time of the script. |

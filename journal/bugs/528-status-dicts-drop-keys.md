@@ -14,10 +14,8 @@ given or refused.
 
 **Second fix.** Keys whose value is a constant, or follows from the script, now have it. Among them are `node_uses_wfr`, `target_thread`, ten of the kernel's, and `t_spike` before the first `Simulate`.
 
-**Still open.** [29 keys](../../docs/pynest-reference.md#keys-that-statuses-lack) remain, and 11 of `build_info`. Of the 29, 11 are state that the program does not report, and 18 describe NEST's own tables, memory and timers.
-`dict(status)`, loops, JSON and pandas lack them. To index one there raises `KeyError`, but a script that allows for a missing key gets no refusal.
-Stand-ins for the values were built and taken out again, since they did more harm. [The design](../statuses-with-true-values.md) has the options.
+**Third fix.** The keys of state [have their values](../statuses-with-true-values.md#true-values-for-the-state). What [a status still lacks](../../docs/pynest-reference.md#keys-that-statuses-lack) describes NEST's own tables, memory and timers, or is `Ca` under parameters that only structural plasticity needs.
 
 **Test.** `tests/python/test_nest_status.py`: `a_key_that_only_nest_has_is_refused_by_name` and `a_status_has_the_count_of_spikes_of_its_time`.
 `tests/data/pynest/calls.txt` has NEST's values for the new keys. Where NEST is installed, `statuses_lack_only_the_keys_of_nest_that_the_manual_names` checks the list of the rest.
-What remains is an expected failure, which now asks for `t_spike` after a `Simulate`: `a_plain_copy_of_a_status_has_nests_key_or_refuses`.
+`tests/data/pynest/state_keys.py` has NEST's values of all keys of state.

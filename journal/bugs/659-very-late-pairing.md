@@ -6,7 +6,7 @@
 
 **Cause.** A source's trace counts as 0 once it has fallen to 7e-13 of itself. That bounds how long targets must remember their spikes.
 
-**Open, after an attempt.** The cut was moved to 708 `tau_plus`, where a double ends. Two of the shipped learning models, scaled down to 2,250 and 3,000 neurons, then ran for 3 s.
+**No bug, but a stated accuracy.** The cut was moved to 708 `tau_plus`, where a double ends. Two of the shipped learning models, scaled down to 2,250 and 3,000 neurons, then ran for 3 s.
 Their spikes and their memory stayed the same, but both got other weights, since some source is always silent for 560 ms. So the fix would change the bits of nearly every learning model, and every stored learning run would have to be refused or keep a quirk.
 That is worse than an error below 7e-13 of one step, so it was undone. No narrower fix is known: any pairing that is added changes the last digits of ordinary weights too, and a weight can reach 0 in any model that learns additively.
 
@@ -21,4 +21,6 @@ since their exponentials are taken within 3e-12. These are the largest differenc
 
 The loss is large only beside a weight that is itself below about 1e-12 of a step. A later cut just for types that start there would change the bits of every additive model that learns from 0, and still miss weights that fall to 0.
 
-**Test.** `tests/cli/test_extreme_neurons.py`: `a_very_late_pairing_potentiates`, an expected failure.
+So the manual states the bound: each such pairing is less than 1e-12 of a step. NEST 3.11 confirms it, with 6.6e-13 of a step for the first lag past the cut.
+
+**Test.** `tests/cli/test_extreme_neurons.py`: `a_very_late_pairing_is_within_the_stated_error_of_nests`, which has NEST's weights on both sides of the cut.

@@ -139,7 +139,9 @@ class Model:
         shapes = {name: array.shape for name, array in arrays.items() if array.size != 1}
         if len(set(shapes.values())) > 1:
             found = ", ".join(f"{name} has the shape {shape}" for name, shape in shapes.items())
-            raise InputError(f"the arrays do not fit together: {found}; give each one entry for each connection")
+            raise InputError(
+                f"the arrays do not fit together: {found}; give each one entry for each connection"
+            )
         columns = np.broadcast_arrays(*(array.ravel() for array in arrays.values()))
         return self._add("projection", {"rule": "from_file", "file": EdgeArrays(list(columns)), **keys})
 

@@ -135,7 +135,6 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
     [
         ("a.set(frozen=True)", "frozen of iaf_psc_exp"),
         ("a.set(delta=[0, 0.5])", "delta of iaf_psc_exp"),
-        ("nest.Simulate(1), a.t_spike", "reading t_spike"),
         ("nest.Simulate(1), a.Ca", "reading Ca"),
         ("nest.Create('noise_generator', {'std_mod': nest.random.uniform()})", "std_mod"),
         ("a.set(delta=nest.random.uniform())", "delta of iaf_psc_exp"),
@@ -154,7 +153,6 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
             "other than zeros",
         ),
         ("g = nest.Create('glif_psc'); nest.Simulate(1); g.ASCurrents = [0, 0]", "ASCurrents after"),
-        ("g = nest.Create('glif_psc'); nest.Simulate(1); g.get('ASCurrents')", "reading ASCurrents"),
         (
             "g = nest.Create('spike_generator', {'precise_times': True, 'spike_times': [1.0001]}); "
             "nest.Connect(g, nest.Create('spike_recorder')); nest.Simulate(3)",

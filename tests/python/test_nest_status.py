@@ -1,6 +1,5 @@
 """The dict that a `get` without keys returns."""
 
-import contextlib
 import copy
 import dataclasses
 import json
@@ -13,7 +12,6 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
-from known_bugs import demand, open_bug
 from spikemux.nest import kernel, neurons
 from spikemux.nest.options import Options
 
@@ -66,14 +64,11 @@ def test_a_status_has_the_values_of_its_time_however_it_is_read(as_dict):
     assert as_dict(status)["V_m"] == expected
 
 
-@open_bug(1215, "yaml.safe_dump takes no subclass of dict")
-def test_a_status_can_be_saved_as_yaml():
+@pytest.mark.parametrize("dump", ["safe_dump", "dump"])
+def test_a_status_can_be_saved_as_yaml(dump):
     yaml = pytest.importorskip("yaml")
     status = drawn(1).get()
-    try:
-        saved = yaml.safe_dump(status)
-    except yaml.representer.RepresenterError as error:
-        demand(False, error)
+    saved = getattr(yaml, dump)(status)
     assert yaml.safe_load(saved)["V_m"] == status["V_m"]
 
 
@@ -86,6 +81,7 @@ def test_statuses_are_compared_by_their_values():
 def simulated(*size):
     nest.ResetKernel()
     nodes = drawn(*size)
+    nest.Connect(nodes, nodes, syn_spec="stdp_synapse")
     nest.Simulate(1)
     return nodes
 
@@ -105,10 +101,10 @@ QUESTIONS = [
 @pytest.mark.parametrize(
     "status, key",
     [
-        (lambda: nest.GetStatus(simulated())[1], "t_spike"),
-        (lambda: nest.GetStatus(simulated(1))[0], "t_spike"),
+        (lambda: nest.GetStatus(simulated())[1], "post_trace"),
+        (lambda: nest.GetStatus(simulated(1))[0], "post_trace"),
         (lambda: nest.GetStatus(nest.Connect(drawn(), drawn(), return_synapsecollection=True))[0], "port"),
-        (lambda: simulated().get(), "t_spike"),
+        (lambda: simulated().get(), "archiver_length"),
         (lambda: drawn().get(), "model_id"),
         (lambda: nest.GetDefaults("static_synapse"), "sizeof"),
         (lambda: nest.Connect(drawn(), drawn(), return_synapsecollection=True).get(), "port"),
@@ -175,8 +171,8 @@ def test_each_key_and_value_that_a_status_lists_can_be_used(loop):
 
 def test_a_script_can_strip_a_key_that_only_nest_has():
     status = simulated().get()
-    status.pop("t_spike", None)
-    assert "t_spike" not in dict(status)
+    status.pop("post_trace", None)
+    assert "post_trace" not in dict(status)
 
 
 def statuses_in(simulator):
@@ -187,7 +183,8 @@ def statuses_in(simulator):
         if model in nest.synapse_models:
             simulator.Connect(made, made, syn_spec=model)
         for _ in range(2):
-            yield (simulator.GetConnections() if model in nest.synapse_models else made).get()
+            yield made.get()
+            yield simulator.GetConnections().get()
             simulator.Simulate(1)
         yield simulator.GetKernelStatus()
 
@@ -200,9 +197,31 @@ def test_statuses_lack_only_the_keys_of_nest_that_the_manual_names():
     assert lacking == set(re.findall(r"`(\w+)`", "".join(rows)))
 
 
-@open_bug(528, "a plain copy of a status lacks NEST's other keys without a refusal")
-def test_a_plain_copy_of_a_status_has_nests_key_or_refuses():
-    status = simulated().get()
-    assert "V_m" in status
-    with contextlib.suppress(spikemux.UnsupportedError):
-        demand("t_spike" in dict(status))
+def test_a_plain_copy_of_a_status_has_nests_state():
+    """tests/data/pynest/state_keys.py has all the keys."""
+    nodes = nest.Create("iaf_psc_exp", 2, {"I_e": [0.0, 500.0]})
+    nest.Simulate(50)
+    assert dict(nodes.get())["t_spike"] == pytest.approx((-1, 45.7))
+    assert json.loads(nodes.get(output="json"))["t_spike"] == pytest.approx([-1, 45.7])
+
+
+@pytest.mark.parametrize("before, after", [({"tau_Ca": 50.0}, {}), ({}, {"Ca": 0.0}), ({}, {"beta_Ca": 1.0})])
+def test_calcium_that_the_program_does_not_follow_is_refused(before, after):
+    nodes = nest.Create("iaf_psc_exp", 2, {"I_e": 500.0} | before)
+    nest.Simulate(50)
+    nodes[0].set(after)
+    with pytest.raises(spikemux.UnsupportedError, match="Ca"):
+        nodes.get("Ca")
+
+
+def test_calcium_has_the_same_bits_however_the_time_is_divided():
+    found = []
+    for calls, processes in (1, 1), (7, 2):
+        kernel.start(Options(run_options={"threads": 1, "processes": processes}))
+        nest.resolution = 5.0
+        nodes = nest.Create("iaf_psc_exp", 3, {"I_e": [380.0, 450.0, 900.0], "t_ref": 5.0})
+        for _ in range(calls):
+            nest.Simulate(21_000 / calls)
+        found.append(nodes.get(["Ca", "t_spike"]))
+    assert found[0] == found[1]
+    assert min(found[0]["Ca"]) > 0.1

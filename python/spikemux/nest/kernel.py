@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -19,6 +20,7 @@ from .delays import SHORTEST, DelayRange
 from .description import Description
 from .errors import NESTError, ResultsNeeded, unsupported
 from .footprints import are_equal
+from .last_spikes import LastSpikes
 from .learned import LearnedWeights
 from .listing import Listing
 from .live import LiveRun
@@ -34,6 +36,7 @@ from .recorders import Recorders
 from .settings import Settings
 from .stages import Stage
 from .stimuli import with_stimulus_tables
+from .waves import Waves
 from .windows import Window
 
 
@@ -51,6 +54,8 @@ class Kernel:
             ModelWriter(options.write_model, self.nodes, self.settings) if options.write_model else None
         )
         self.new_state = NewState()
+        self.waves = Waves(self.nodes, self.settings)
+        self.follows_calcium = True  # Until the script sets it, or its parameters, after a Simulate.
         self.preparation: Preparation | None = None  # Between Prepare and Cleanup.
         self.simulate_s = 0.0
         is_live = self.writer is None
@@ -97,6 +102,7 @@ class Kernel:
         if self.preparation:
             raise NESTError("Prepare was called twice without Cleanup")
         self.recorders.prepare(self.writer is None, pending)
+        self.waves.prepare()
         return Preparation(self.settings)
 
     def _run(self, duration_ms: float, preparation: Preparation, pending: ExitStack) -> None:
@@ -168,6 +174,20 @@ class Kernel:
         return self.new_state.over(
             self._live.state(offsets + population.first_id, key), population, key, offsets
         )
+
+    def term(self, population: Neurons, key: str, term: int, offsets: NDArray[Any]) -> NDArray[Any]:
+        """Of a variable that is a sum."""
+        assert self._live is not None
+        return self._live.state(offsets + population.first_id, key, term)
+
+    def last_spikes(self) -> LastSpikes:
+        assert self._live is not None
+        return self._live.last_spikes()
+
+    @cached_property
+    def learns(self) -> bool:
+        """After a Simulate, when no synapses can be added."""
+        return any(link.learns for link in self.connector.links)
 
     def obstacle_to_counting(self) -> BaseException | None:
         """What `spikes_of_last_run` raises."""

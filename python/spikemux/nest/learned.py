@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 from .description import Description
 from .errors import unsupported
 from .links import Link
-from .listing import Listing
+from .listing import Listing, Snapshot
 from .live import LiveRun
-from .messages import LEARNED, READ_WEIGHTS, Request, choice, set_weights
+from .messages import LEARNED, READ_WEIGHTS, TRACE, Request, choice, read_traces, set_weights
 from .nodes import Ids, Nodes
 from .settings import Settings
 from .wiring import Part
@@ -70,6 +70,18 @@ class LearnedWeights:
         for own, _, found, at in self._find(link, rows):
             weights[own] = found["weight"][at]
         return weights
+
+    def traces(self, link: Link, rows: NDArray[Any]) -> NDArray[Any]:
+        """Those of the rows' sources. The link need not learn."""
+        whole = link.whole if isinstance(link, Snapshot) else whole_of(link)
+        sources, types = self._listing.listed(link).sources[rows], list(self._rivals_of(whole))
+        type_of = np.full(len(rows), types[0]) if len(types) == 1 else self._places_of(link)[0, rows]
+        traces = np.empty(len(rows), TRACE)
+        for synapse_type in np.unique(type_of).tolist():
+            distinct, at = np.unique(sources[own := type_of == synapse_type], return_inverse=True)
+            found = self._run.read(read_traces(self._nodes.model_ids(distinct), synapse_type))
+            traces[own] = np.frombuffer(found, TRACE)[at]
+        return traces
 
     @contextmanager
     def setting(self) -> Iterator[None]:

@@ -14,13 +14,14 @@ from .catalog import OTHER_SYNAPSE_KEYS
 from .errors import NESTError, unaccessed, unsupported
 from .kernel import Kernel
 from .learned import whole_of
+from .link_state import STATE_FROM_TRACE, Reading
 from .links import Link
 from .nodes import Ids
 from .parameters import Parameter
 
 Rows = NDArray[Any] | None  # Positions in the link's list. None stands for all, and may spare the listing.
 
-# A Simulate changes these, and only a checkpoint holds them.
+# A Simulate changes these.
 SYNAPSE_STATE = ("u", "x", "y", "Kplus")
 RECEPTOR_KEYS = ("receptor", "receptor_type", "rport")
 
@@ -29,7 +30,15 @@ def keys_of(kernel: Kernel, link: Link) -> set[str]:
     keys = {"source", "target", "synapse_model", "receptor", "target_thread", *link.values} - {
         "receptor_type"
     }
-    return keys - set(SYNAPSE_STATE) if kernel.settings.step > 0 else keys
+    if kernel.settings.step == 0:
+        return keys
+    return keys - (set(SYNAPSE_STATE) - _readings(kernel, link).keys())
+
+
+def _readings(kernel: Kernel, link: Link) -> dict[str, Reading]:
+    """For the keys of its state that the program can be asked for."""
+    is_in_run = kernel.learned is not None and link.joins_neurons and kernel.settings.step > 0
+    return STATE_FROM_TRACE.get(link.rules.model, {}) if is_in_run else {}
 
 
 def _is_live(kernel: Kernel, link: Link) -> bool:
@@ -71,6 +80,9 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
             return learned.get(link, rows)
         return np.asarray(static_weights.weights_of(kernel, link)[rows])
     values = listed.column(key)[rows]
+    if kernel.learned and (reading := _readings(kernel, link).get(key)):
+        traces = kernel.learned.traces(link, rows)
+        return np.where(traces["last_step"] > 0, reading(traces), values)
     return np.asarray(
         kernel.settings.delay_ms(kernel.settings.delay_steps(values)) if key == "delay" else values
     )

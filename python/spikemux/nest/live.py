@@ -29,6 +29,7 @@ from .arrivals import NO_SAMPLES, Arrivals
 from .boundary import turn
 from .edits import edit_between
 from .errors import Mistake, say, unsupported
+from .last_spikes import LastSpikes
 from .messages import EDIT, Request, advance, read_state
 from .model_files import ModelFiles, refusals_at_script_lines
 from .nodes import Nodes
@@ -138,8 +139,14 @@ class LiveRun:
         assert self._arrivals is not None
         return self._arrivals.fired
 
-    def state(self, ids: NDArray[Any], key: str) -> NDArray[Any]:
-        return np.frombuffer(self.read(read_state(ids, key)))
+    def state(self, ids: NDArray[Any], key: str, term: int = 0) -> NDArray[Any]:
+        return np.frombuffer(self.read(read_state(ids, key, term)))
+
+    def last_spikes(self) -> LastSpikes:
+        if not (self._is_in_step and self._server):
+            self._retrying(self._catch_up)
+        assert self._server is not None
+        return self._server.last_spikes
 
     @handlers_put_off()
     def read(self, request: Request) -> bytearray:
@@ -315,6 +322,7 @@ class LiveRun:
                 [self._model_file, *as_options(options)],
                 scratch.holders + held,
                 crew.check_start if crew else None,
+                LastSpikes(nodes.neurons, self._settings.file_ms(1)),
             )
             self._at_exit = Finalize(None, self.close, exitpriority=0)
         return self._server

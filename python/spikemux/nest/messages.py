@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-ADVANCE, EDIT, SET_WEIGHTS, READ_STATE, READ_WEIGHTS = range(1, 6)
+ADVANCE, EDIT, SET_WEIGHTS, READ_STATE, READ_WEIGHTS, READ_TRACES = range(1, 7)
 EVENTS, REFUSED = 1, 2
 
 # In these, neurons count from 0.
@@ -15,6 +15,8 @@ SPIKE = np.dtype([("step", "<u4"), ("neuron", "<u4")])
 SAMPLE = np.dtype(
     [("step", "<u4"), ("recorder", "<u4"), ("neuron", "<u4"), ("index", "<u4"), ("value", "<f8")]
 )
+SUMMARY = np.dtype([("neuron", "<u4"), ("step", "<u4"), ("sum", "<u8")])
+TRACE = np.dtype([(name, "<f8") for name in ("last_step", "first", "second", "third")])
 LEARNED = np.dtype(
     [("source", "<u4"), ("target", "<u4"), ("port", "<u4"), ("delay", "<u4"), ("weight", "<f8")]
 )
@@ -39,15 +41,28 @@ def last_step_in(body: bytes | bytearray) -> int:
     return int.from_bytes(body[:4], "little")
 
 
+def take_summaries(body: bytearray) -> NDArray[Any]:
+    """Cuts them off the end of some events, since a long call could not keep those of all its replies."""
+    start = len(body) - struct.unpack_from("<Q", body, 24)[0] * SUMMARY.itemsize
+    summaries = np.frombuffer(body[start:], SUMMARY)
+    del body[start:]
+    return summaries
+
+
 def events_in(body: bytearray) -> tuple[int, NDArray[Any], NDArray[Any]]:
-    """The number of all spikes, the recorded ones, and the samples."""
+    """Once the summaries are taken: the number of all spikes, the recorded ones, and the samples."""
     _, fired, count = struct.unpack_from("<QQQ", body)
-    spikes = np.frombuffer(body, SPIKE, count, 24)
-    return fired, spikes, np.frombuffer(body, SAMPLE, offset=24 + spikes.nbytes)
+    spikes = np.frombuffer(body, SPIKE, count, 32)
+    return fired, spikes, np.frombuffer(body, SAMPLE, offset=32 + spikes.nbytes)
 
 
-def read_state(ids: NDArray[Any], name: str) -> Request:
-    return Request(READ_STATE, _neurons(ids) + name.encode())
+def read_state(ids: NDArray[Any], name: str, term: int = 0) -> Request:
+    """The terms of a variable that is a sum count from 1."""
+    return Request(READ_STATE, _neurons(ids) + struct.pack("<I", term) + name.encode())
+
+
+def read_traces(sources: NDArray[Any], synapse_type: int) -> Request:
+    return Request(READ_TRACES, _neurons(sources) + struct.pack("<I", synapse_type))
 
 
 def choice(synapse_type: int, sources: NDArray[Any], targets: NDArray[Any]) -> bytes:

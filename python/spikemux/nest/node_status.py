@@ -18,12 +18,14 @@ from .devices import Devices, recordables
 from .errors import Mistake, NESTError, WrongIndex, script_line, unaccessed, unsupported
 from .kernel import Kernel
 from .neurons import STATE, Neurons
+from .node_state import ARCHIVE, CALCIUM_KEYS, NEURON_STATE, is_unknown, neuron_state
 from .nodes import Creation, Ids
 from .parameters import Parameter
 from .status import Status, refusal
+from .waves import WAVE_MODELS, WAVE_STATE
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
-EMPTY_HISTORY = {"t_spike": -1.0, "post_trace": 0.0, "archiver_length": 0}
+EMPTY_HISTORY = {"t_spike": -1.0, **ARCHIVE}
 
 
 def facts_of(model: NestModel) -> Table:
@@ -34,6 +36,7 @@ def facts_of(model: NestModel) -> Table:
         "local": True,
         "node_uses_wfr": False,
         **(EMPTY_HISTORY if model.rules.role == "neuron" else {}),
+        **(dict.fromkeys(WAVE_STATE, 0.0) if model.original in WAVE_MODELS else {}),
     }
     if model.rules.role == "generator" and not sends_spikes(model.original):
         return facts | {"recordables": ["I"]}  # Also where a Connect would refuse to record it.
@@ -45,7 +48,7 @@ def facts_of(model: NestModel) -> Table:
 def keys_of(kernel: Kernel, node: int) -> list[str]:
     creation = kernel.nodes.creation_of(node)
     keys = {*creation.model.defaults, *facts_of(creation.model), "global_id", "thread", "vp"}
-    keys -= {key for key in keys if _is_lost(kernel, key)}
+    keys -= {key for key in keys if is_unknown(kernel, key)}
     if recording := kernel.recorders.of_node.get(node):
         keys = (keys | {"n_events", *ALL_KEYS}) - foreign_keys(recording.values)
     return sorted(keys)
@@ -80,8 +83,13 @@ def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:
     settings, offsets = kernel.settings, ids - creation.first_node
-    if _is_lost(kernel, key):
+    if is_unknown(kernel, key):
         return None
+    if isinstance(creation, Devices) and key in WAVE_STATE and creation.model.original in WAVE_MODELS:
+        return kernel.waves.get(creation, offsets, key)
+    is_own = key in creation.model.defaults or key in EMPTY_HISTORY
+    if isinstance(creation, Neurons) and key in NEURON_STATE and is_own and settings.step > 0:
+        return neuron_state(kernel, creation, offsets, key)
     if key in creation.model.defaults:
         if isinstance(creation, Neurons) and _is_in_run(kernel, creation, key):
             return list(kernel.state(creation, key, offsets).tolist())
@@ -106,11 +114,6 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
     if key == "filenames":
         return [each.filenames() for each in recordings]
     return [each.count for each in recordings] if key == "n_events" else None
-
-
-def _is_lost(kernel: Kernel, key: str) -> bool:
-    """Spikes change these in NEST, and the program does not report them."""
-    return key in ("Ca", UNSEEN_STATE, *EMPTY_HISTORY) and kernel.settings.step > 0
 
 
 def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
@@ -247,6 +250,8 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
     with uninterrupted():
         for key in restarted:
             kernel.new_state.note(population, key, offsets, changed.pop(key) if key in some else None)
+        if kernel.settings.step > 0 and not CALCIUM_KEYS.isdisjoint(changed):
+            kernel.follows_calcium = False
         population.values |= changed
         if population.ports and lists:
             population.ports.set(offsets, lists)

@@ -16,7 +16,8 @@ from ..errors import InputError, RunStopped, SpikemuxError, error_for
 from ..forks import no_fork
 from ..program import KEPT_LINES, POLL_S, PathLike, file_for_messages
 from .detached import exit_status_in, has_news, start_detached
-from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in, read_state
+from .last_spikes import LastSpikes
+from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in, read_state, take_summaries
 
 REQUEST_HEAD, REPLY_HEAD = struct.Struct("<IIQQ"), struct.Struct("<QQ")
 STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1)
@@ -30,9 +31,11 @@ class Server:
         arguments: list[PathLike],
         held: tuple[int, ...],
         check_start: Callable[[], None] | None,
+        last_spikes: LastSpikes,
     ) -> None:
         """`check_start` is called again and again until its ranks have met."""
         self.step = 0  # Up to which its events have come.
+        self.last_spikes = last_spikes  # Up to that step.
         self.echoes = False
         self.was_killed = False  # Whether `finish` has found that, by a signal that asks for no stop.
         self._entries = 0
@@ -75,6 +78,7 @@ class Server:
             if kind == REFUSED:
                 raise InputError(body.decode(errors="replace"))
             if kind == EVENTS:
+                self.last_spikes.add(take_summaries(body))
                 self.step = last_step_in(body)
             is_whole = request.verb != ADVANCE or self.step == last_step_in(request.body)
             yield body

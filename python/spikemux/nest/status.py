@@ -3,6 +3,8 @@
 from collections.abc import Callable, Container, Iterator, KeysView, Mapping
 from contextlib import suppress
 from copy import deepcopy
+from functools import cache
+from importlib import import_module
 from typing import Any, NoReturn
 
 from .boundary import entries
@@ -30,6 +32,7 @@ class Status(dict[str, Any]):
         """`refuse` raises UnknownName for a key that NEST lacks too."""
         super().__init__(values)
         self._refuse = refuse
+        _introduce_to_yaml()
 
     def with_values(self, values: Mapping[str, Any]) -> "Status":
         return Status(values, self._refuse)
@@ -78,6 +81,16 @@ class Status(dict[str, Any]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return dict, (dict(self),)
+
+
+@cache
+def _introduce_to_yaml() -> None:
+    """PyYAML goes by the exact type, and a script may import it only later."""
+    with suppress(ImportError):
+        yaml = import_module("yaml")
+        for name in ("SafeDumper", "Dumper", "CSafeDumper", "CDumper"):
+            if dumper := getattr(yaml, name, None):
+                dumper.add_representer(Status, dumper.represent_dict)
 
 
 @entries

@@ -206,6 +206,9 @@ void SteeredEngine::carry_out(const Order& order) {
     case Verb::read_state:
       return answer(
           [&] { return outbound_.gather_state(model(), placement().value(), engine(), order.body); });
+    case Verb::read_traces:
+      return answer(
+          [&] { return outbound_.gather_traces(model(), placement().value(), engine(), order.body); });
     case Verb::read_weights:
       return answer([&] { return outbound_.gather_weights(model(), engine(), order.body); });
   }
@@ -285,14 +288,14 @@ Ballot SteeredEngine::advance(Interval interval, Ballot ballot, std::vector<Spik
 
 Ballot SteeredEngine::advance_piece(Interval steps, Ballot ballot, std::vector<Spike>& record) {
   const std::size_t spikes = record.size(), samples = samples_.size();
-  const std::uint64_t fired = engine().spikes_fired();
   if (outbound_.has_enough()) ballot.any |= vote_to_send;
   const Ballot tally = balanced_.advance(steps, ballot, record);
   balanced_.take_samples(samples_);
   step_ = passed_ = steps.last;
-  if (steps.last > events_after_)
-    outbound_.add(std::span(record).subspan(spikes), std::span(samples_).subspan(samples),
-                  engine().spikes_fired() - fired);
+  if (steps.last > events_after_) {
+    outbound_.add(std::span(record).subspan(spikes), std::span(samples_).subspan(samples));
+    outbound_.add_fired(engine().fired(), engine().own_placement(), first_.step_ms);
+  }
   if ((tally.any & vote_to_send) != 0) send_events();
   return tally;
 }
@@ -308,8 +311,10 @@ void SteeredEngine::hold_piece(Interval steps, std::vector<Spike>& record) {
                        [&](Spike spike) { return is_recorded(model(), spike.source); });
   std::ranges::copy_if(samples, std::back_inserter(samples_),
                        [&](const Sample& each) { return windows.is_within_own(each); });
-  if (steps.last > events_after_)
-    outbound_.add(std::span(record).subspan(spikes), samples, held_.size() - held);
+  if (steps.last > events_after_) {
+    outbound_.add(std::span(record).subspan(spikes), samples);
+    outbound_.add_fired(std::span(held_).subspan(held), engine().own_placement(), first_.step_ms);
+  }
 }
 
 Ballot SteeredEngine::pass_piece(Interval steps, Ballot ballot) {

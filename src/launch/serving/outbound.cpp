@@ -37,15 +37,37 @@ std::vector<T> Outbound::gather(std::vector<T> own) {
   return own;
 }
 
-void Outbound::add(std::span<const Spike> spikes, std::span<const Sample> samples, std::uint64_t fired) {
-  spikes_.insert(spikes_.end(), spikes.begin(), spikes.end());
+template <class Read>
+Bytes Outbound::gather_by_neuron(const sim::NeuronSet& neurons, const Placement& placement, Read read) {
+  using Value = std::invoke_result_t<Read, SourceId>;
+  struct Reading {
+    std::uint64_t position;
+    Value value;
+  };
+  std::vector<Reading> own;
+  for (std::size_t nth = 0; nth < neurons.size(); ++nth) {
+    if (placement.rank_of(neurons[nth]) == communicator_.rank()) own.push_back({nth, read(neurons[nth])});
+  }
+  Bytes body(neurons.size() * sizeof(Value));
+  for (const Reading& each : gather(std::move(own)))
+    std::memcpy(&body[each.position * sizeof(Value)], &each.value, sizeof(Value));
+  return body;
+}
+
+void Outbound::add(std::span<const Spike> recorded, std::span<const Sample> samples) {
+  spikes_.insert(spikes_.end(), recorded.begin(), recorded.end());
   samples_.insert(samples_.end(), samples.begin(), samples.end());
-  fired_ += fired;
+}
+
+void Outbound::add_fired(std::span<const Spike> fired, const Placement& placement, double step_ms) {
+  fired_ += fired.size();
+  summaries_.add(fired, placement, step_ms);
 }
 
 void Outbound::clear() {
   spikes_.clear();
   samples_.clear();
+  summaries_.take();
   fired_ = 0;
 }
 
@@ -58,19 +80,23 @@ Bytes Outbound::gather_events(const sim::Model& model, Step step) {
   own_out.put(fired_);
   own_out.array(spikes_);
   own_out.array(samples_);
+  own_out.array(summaries_.take());
   clear();
 
   const Bytes all = gather(std::move(own));
+  std::vector<SpikeSummary> summaries;
   for (ByteReader in(all); !in.empty();) {
-    const auto fired = in.get<std::uint64_t>();
+    fired_ += in.get<std::uint64_t>();
     const auto spikes = in.array<Spike>();
-    add(spikes, in.array<Sample>(), fired);
+    add(spikes, in.array<Sample>());
+    std::ranges::copy(in.array<SpikeSummary>(), std::back_inserter(summaries));
   }
   Bytes body;
   ByteWriter out(body);
-  out.put(std::array<std::uint64_t, 3>{step, fired_, spikes_.size()});
+  out.put(std::array<std::uint64_t, 4>{step, fired_, spikes_.size(), summaries.size()});
   out.raw(std::as_bytes(std::span(spikes_)));
   out.raw(std::as_bytes(std::span(samples_)));
+  out.raw(std::as_bytes(std::span(summaries)));
   clear();
   return body;
 }
@@ -79,26 +105,30 @@ Bytes Outbound::gather_state(const sim::Model& model, const Placement& placement
                              ByteView question) {
   ByteReader in(question);
   const sim::NeuronSet neurons = sim::read_neurons(model, in);
+  const auto term = in.get<std::uint32_t>();
   const std::string_view name(reinterpret_cast<const char*>(in.rest().data()), in.rest().size());
   const sim::Population& population = population_of(model, neurons.range.first);
   const auto what = std::ranges::find(population.model->recordables, name, &sim::Recordable::name);
   if (what == population.model->recordables.end() ||
       overlap(population.neurons, neurons.range) < neurons.range.size)
     throw InputError("only a variable of one population can be read at a time");
+  sim::Recordable wanted = *what;
+  wanted.variable += term;  // The terms of a sum, such as ASCurrents_sum, follow it.
+  if (term > 0 && wanted.variable >= population.shape().variables())
+    throw InputError("that variable has no such term");
+  return gather_by_neuron(neurons, placement, [&](SourceId neuron) { return engine.read(neuron, wanted); });
+}
 
-  struct Reading {
-    std::uint64_t position;
-    double value;
-  };
-  std::vector<Reading> own;
-  for (std::size_t nth = 0; nth < neurons.size(); ++nth) {
-    if (placement.rank_of(neurons[nth]) == communicator_.rank())
-      own.push_back({nth, engine.read(neurons[nth], *what)});
-  }
-  Bytes body(neurons.size() * sizeof(double));
-  for (const Reading& each : gather(std::move(own)))
-    std::memcpy(&body[each.position * sizeof(double)], &each.value, sizeof(double));
-  return body;
+Bytes Outbound::gather_traces(const sim::Model& model, const Placement& placement, sim::Engine& engine,
+                              ByteView question) {
+  ByteReader in(question);
+  const sim::NeuronSet sources = sim::read_neurons(model, in);
+  const auto type = static_cast<SynapseType>(in.get<std::uint32_t>());
+  return gather_by_neuron(sources, placement, [&](SourceId source) {
+    const sim::SourceTrace trace = engine.trace_of(source, type);
+    return std::array<double, 4>{static_cast<double>(trace.last_step), trace.first, trace.second,
+                                 trace.third};
+  });
 }
 
 Bytes Outbound::gather_weights(const sim::Model& model, sim::Engine& engine, ByteView question) {

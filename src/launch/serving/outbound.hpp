@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/serving/client.hpp"
+#include "launch/serving/spike_summaries.hpp"
 #include "simulator/engine/engine.hpp"
 
 namespace spikemux::launch {
@@ -16,26 +17,33 @@ class Outbound {
  public:
   Outbound(Communicator& communicator, Worker workers) : communicator_(communicator), workers_(workers) {}
 
-  /// `fired` also counts the spikes that are not recorded.
-  void add(std::span<const Spike> spikes, std::span<const Sample> samples, std::uint64_t fired);
+  void add(std::span<const Spike> recorded, std::span<const Sample> samples);
+  /// Recorded or not.
+  void add_fired(std::span<const Spike> fired, const Placement& placement, double step_ms);
   bool has_enough() const { return spikes_.size() + samples_.size() > 1 << 16; }
   void clear();
 
   /// All that was added since the last call, which is up to `step`.
   Bytes gather_events(const sim::Model& model, Step step);
-  /// Both throw InputError before they communicate, if the question does not fit the model.
+  /// These throw InputError before they communicate, if the question does not fit the model.
   Bytes gather_state(const sim::Model& model, const Placement& placement, sim::Engine& engine,
                      ByteView question);
+  Bytes gather_traces(const sim::Model& model, const Placement& placement, sim::Engine& engine,
+                      ByteView question);
   Bytes gather_weights(const sim::Model& model, sim::Engine& engine, ByteView question);
 
  private:
   template <Plain T>
   std::vector<T> gather(std::vector<T> own);
+  /// What `read` gives for each neuron on its own rank, in their order.
+  template <class Read>
+  Bytes gather_by_neuron(const sim::NeuronSet& neurons, const Placement& placement, Read read);
 
   Communicator& communicator_;
   Worker workers_;
   std::vector<Spike> spikes_;
   std::vector<Sample> samples_;
+  SpikeSummaries summaries_;
   std::uint64_t fired_ = 0;
 };
 

@@ -144,7 +144,8 @@ class Engine::Impl final : public Replayer {
       const std::optional<Step> sampled = first_weight_sample(model_, interval);
       const Step last = sampled.value_or(interval.last);
       const Ballot tally = advance_to_exchange({interval.first, last}, ballot, record);
-      if (learns()) fired_in_interval_.insert(fired_in_interval_.end(), fired_.begin(), fired_.end());
+      if (learns() || model_.held_steps > 0)
+        fired_in_interval_.insert(fired_in_interval_.end(), fired_.begin(), fired_.end());
       if (sampled) {
         deliver_all();
         const Stopwatch sampling(sample_time_);
@@ -181,7 +182,7 @@ class Engine::Impl final : public Replayer {
     return tally;
   }
 
-  std::uint64_t spikes_fired() const { return spikes_fired_; }
+  const Placement& placement() const { return network_.placement(); }
 
   void change(const std::function<void()>& edit, const Renewal& renewal) {
     deliver_all();
@@ -195,6 +196,10 @@ class Engine::Impl final : public Replayer {
   }
 
   double read(SourceId neuron, const Recordable& what) { return neurons_.read(neuron, what); }
+  SourceTrace trace_of(SourceId neuron, SynapseType type) {
+    deliver_all();
+    return neurons_.traces().of(network_.share().position_of(neuron), type);
+  }
 
   void visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {
     deliver_all();
@@ -418,7 +423,6 @@ class Engine::Impl final : public Replayer {
       fired_.insert(fired_.end(), results.fired.begin(), results.fired.end());
       overflow = first_overflow(overflow, results.overflow);
     }
-    spikes_fired_ += fired_.size();
     return overflow;
   }
 
@@ -489,7 +493,6 @@ class Engine::Impl final : public Replayer {
   bool changed_ = false;        // since step 0
   bool is_mid_replay_ = false;  // so that the weights are of another step than the rest
   std::uint64_t deliveries_at_start_ = 0;
-  std::uint64_t spikes_fired_ = 0;
   Digest earlier_digest_ = 0;  // of deliverers that a change has replaced
   Duration advance_time_{};
   Duration sample_time_{};
@@ -517,11 +520,13 @@ void Engine::hold(Interval interval, std::vector<Spike>& fired) { impl_->hold(in
 Ballot Engine::pass(Interval interval, std::span<const Spike> fired, Ballot ballot) {
   return impl_->pass(interval, fired, ballot);
 }
-std::uint64_t Engine::spikes_fired() const { return impl_->spikes_fired(); }
+std::span<const Spike> Engine::fired() const { return impl_->fired(); }
+const Placement& Engine::own_placement() const { return impl_->placement(); }
 void Engine::change(const std::function<void()>& edit, const Renewal& renewal) {
   impl_->change(edit, renewal);
 }
 double Engine::read(SourceId neuron, const Recordable& what) { return impl_->read(neuron, what); }
+SourceTrace Engine::trace_of(SourceId neuron, SynapseType type) { return impl_->trace_of(neuron, type); }
 void Engine::visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {
   impl_->visit_learned(choice, visit);
 }

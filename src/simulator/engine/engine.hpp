@@ -117,12 +117,15 @@ class Engine final : public PortionedSimulation {
   void hold(Interval interval, std::vector<Spike>& fired);
   /// Collective: the second half, for the earliest steps that are held.
   Ballot pass(Interval interval, std::span<const Spike> fired, Ballot ballot);
-  /// This process's, recorded or not, since the engine was built.
-  std::uint64_t spikes_fired() const;
+  /// This process's, recorded or not, of the last advance(). Only for a model with `held_steps`.
+  std::span<const Spike> fired() const;
+  const Placement& own_placement() const;
   /// Lets `edit` change the model, which must have `is_branch`, in what `renewal` names.
   void change(const std::function<void()>& edit, const Renewal& renewal);
   /// Of one of this process's neurons.
   double read(SourceId neuron, const Recordable& what);
+  /// Likewise, after the spikes that have passed. Its last_step is 0 if there are none.
+  SourceTrace trace_of(SourceId neuron, SynapseType type);
   /// Visits this process's chosen synapses, whose type must learn, on any workers. Those of one source,
   /// target and port come to one worker, in the order of the wiring.
   void visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit);

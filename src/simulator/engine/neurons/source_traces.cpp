@@ -34,6 +34,12 @@ void SourceTraces::add(std::uint32_t position, Step step, TraceBatch& batch) {
   batch.advance_all();
 }
 
+SourceTrace SourceTraces::of(std::uint32_t position, SynapseType type) const {
+  if (!any()) return {};
+  const auto entry = std::ranges::find(entries_[position], type, &Entry::type);
+  return entry == entries_[position].end() ? SourceTrace() : entry->trace;
+}
+
 void SourceTraces::save(std::uint32_t position, ByteWriter& out) const {
   if (!any()) return;
   out.varint(entries_[position].size());

@@ -31,6 +31,9 @@ class SourceTraces {
     for (const std::uint32_t position : positions) prefetch_to_write(entries_[position].data());
   }
 
+  /// Its last_step is 0 before the neuron's first spike.
+  SourceTrace of(std::uint32_t position, SynapseType type) const;
+
   void save(std::uint32_t position, ByteWriter& out) const;
   void load(std::uint32_t position, ByteReader& in);
   void clear();

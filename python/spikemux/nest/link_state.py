@@ -1,0 +1,24 @@
+"""The state of a connection, from the trace that the program keeps of its source: see SourceTrace."""
+
+from collections.abc import Callable
+from typing import Any
+
+from numpy.typing import NDArray
+
+Reading = Callable[[NDArray[Any]], Any]
+
+_STDP: dict[str, Reading] = {"Kplus": lambda trace: trace["first"]}
+
+# By the model's name in a model file. Each holds once the source has fired.
+STATE_FROM_TRACE: dict[str, dict[str, Reading]] = {
+    "stdp_synapse": _STDP,
+    "stdp_synapse_hom": _STDP,
+    "stdp_pl_synapse_hom": _STDP,
+    "tsodyks2_synapse": {"u": lambda trace: trace["first"], "x": lambda trace: trace["second"]},
+    # Its trace has x and y from before the spike's release, and NEST from after it.
+    "tsodyks_synapse": {
+        "u": lambda trace: trace["first"],
+        "x": lambda trace: trace["second"] * (1 - trace["first"]),
+        "y": lambda trace: trace["third"] + trace["first"] * trace["second"],
+    },
+}
