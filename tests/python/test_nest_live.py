@@ -134,7 +134,7 @@ def test_a_rank_that_is_killed_in_a_long_simulate_loses_and_doubles_no_event(mon
         nest.Connect(neurons, recorder)
         nest.Connect(meter, neurons)
         nest.Simulate(400)
-        return recorder.events, meter.events, nest.local_spike_counter
+        return recorder.events, meter.events, nest.local_spike_counter, neurons.t_spike, neurons.Ca
 
     expected, receive, sizes = script(), server.Server._receive, []
 
