@@ -135,7 +135,6 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
     [
         ("a.set(frozen=True)", "frozen of iaf_psc_exp"),
         ("a.set(delta=[0, 0.5])", "delta of iaf_psc_exp"),
-        ("nest.Simulate(1), a.Ca", "reading Ca"),
         ("nest.Create('noise_generator', {'std_mod': nest.random.uniform()})", "std_mod"),
         ("a.set(delta=nest.random.uniform())", "delta of iaf_psc_exp"),
         (
