@@ -140,6 +140,15 @@ def test_a_job_whose_first_node_dies_is_requeued(job, earlier):
     wait_until(lambda: "Restarts=1" in ask("scontrol", "show", "job", job.id), "the requeue")
 
 
+def test_a_healthy_job_does_not_ask_the_controller(job):
+    job.submit()
+    execute("sdiag --reset")
+    time.sleep(70)  # two rounds of a watcher
+    assert len(ask("squeue", "--noheader", "--steps", "--name=watcher").splitlines()) >= 2
+    requests = ask("sdiag")
+    assert "REQUEST_JOB_STEP_INFO" in requests and "REQUEST_JOB_INFO" not in requests
+
+
 @open_bug(1230, "the job ends before a watcher looks")
 def test_a_job_whose_first_node_is_set_down_while_it_works_is_requeued(job):
     job.submit()
