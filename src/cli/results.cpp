@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/commands.hpp"
+#include "cli/pinning_disk.hpp"
 #include "cli/printing.hpp"
 #include "cli/run_reader.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
@@ -22,6 +23,11 @@
 
 namespace spikemux::cli {
 namespace {
+
+bool has_finished(const Path& folder) {
+  const std::optional<launch::Ending> ending = launch::read_ending(folder);
+  return ending && ending->state == launch::State::finished;
+}
 
 SynapseType synapse_type_named(const sim::Model& model, const std::string& name) {
   sim::Names names;
@@ -114,6 +120,8 @@ int weights(const Arguments& arguments) {
     launch::require_same_changes(saved.step, saved.items->totals(),
                                  launch::digest_of_changes_in(folder, saved.step), folder);
   };
+  // A finished run removes nothing, so its folder stays untouched.
+  const auto disk = are_learned && !has_finished(folder) ? make_pinning_disk(folder) : make_system_disk();
   Step step = 0;
   sim::export_weights(model, type, arguments.weight_format, arguments.output, [&](const sim::WeightRow& row) {
     bool is_checked = false;
@@ -122,7 +130,7 @@ int weights(const Arguments& arguments) {
       if (!std::exchange(is_checked, true)) require_same_run(folder, manifest);
       row(connection...);
     };
-    step = sim::read_weights(model, folder, type, visit, check);
+    step = sim::read_weights(model, *disk, folder, type, visit, check);
     if (!is_checked) require_same_run(folder, manifest);
   });
   if (are_scripts) step = reached;

@@ -124,7 +124,7 @@ class Replaying : public testing::Test {
   Digest exported_digest() const {
     Digest sum = 0;
     for (const SynapseType type : {1, 3, 4}) {
-      read_weights(model, scratch.path(), type,
+      read_weights(model, *make_system_disk(), scratch.path(), type,
                    [&](SourceId source, SourceId target, Receptor /*receptor*/, double weight,
                        Step /*delay*/) { sum += weight_digest(source, target, weight); });
     }

@@ -1,6 +1,9 @@
 // A disk with bad sectors, broken inodes and a quota, which links in $MOCK_BAD_DISK describe:
 //
 //   open-INODE, read-INODE   the errno with which that call fails on that file
+//   name-INODE-NAME          the errno with which any look at that name in that folder fails
+//   mkdir-INODE              the errno with which no folder can be made in that one
+//   removed                  the errno with which a file without a name cannot be read, as on NFS
 //   quota                    how many files of checkpoints a folder may hold
 //   free                     the bytes that every disk says are free
 #include <fcntl.h>
@@ -11,6 +14,7 @@
 #include <cerrno>
 #include <cstdarg>
 #include <cstdlib>
+#include <filesystem>
 
 #include "interpose.hpp"
 
@@ -24,7 +28,24 @@ std::string setting(const std::string& name) {
 int error_of(const std::string& call, int descriptor) {
   struct stat file {};
   if (fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode)) return 0;
-  return std::atoi(setting(call + "-" + std::to_string(file.st_ino)).c_str());
+  const bool is_removed = call == "read" && file.st_nlink == 0 && !setting("removed").empty();
+  return std::atoi(setting(is_removed ? "removed" : call + "-" + std::to_string(file.st_ino)).c_str());
+}
+
+std::string inode_of(const std::filesystem::path& folder) {
+  struct stat status {};
+  fstatat(AT_FDCWD, folder.empty() ? "." : folder.c_str(), &status, 0);
+  return std::to_string(status.st_ino);
+}
+
+int error_on_the_way(const char* path) {
+  std::filesystem::path folder;
+  for (const std::filesystem::path& name : std::filesystem::path(path)) {
+    const int error = std::atoi(setting("name-" + inode_of(folder) + "-" + name.native()).c_str());
+    if (error != 0) return error;
+    folder /= name;
+  }
+  return 0;
 }
 
 bool is_over_quota(const std::string& new_file) {
@@ -53,12 +74,29 @@ extern "C" int open(const char* file, int oflag, ...) {
   va_start(more, oflag);
   const mode_t mode = (oflag & O_CREAT) != 0 || (oflag & O_TMPFILE) == O_TMPFILE ? va_arg(more, mode_t) : 0;
   va_end(more);
+  if (const int error = error_on_the_way(file)) return fail_with(error);
   if ((oflag & O_CREAT) != 0 && is_over_quota(file)) return fail_with(EDQUOT);
   const int descriptor = systems<int(const char*, int, ...)>("open")(file, oflag, mode);
   const int error = descriptor < 0 ? 0 : error_of("open", descriptor);
   if (error == 0) return descriptor;
   close(descriptor);
   return fail_with(error);
+}
+
+extern "C" int stat(const char* file, struct stat* buf) noexcept {
+  const int error = error_on_the_way(file);
+  return error != 0 ? fail_with(error) : fstatat(AT_FDCWD, file, buf, 0);
+}
+
+extern "C" int lstat(const char* file, struct stat* buf) noexcept {
+  const int error = error_on_the_way(file);
+  return error != 0 ? fail_with(error) : fstatat(AT_FDCWD, file, buf, AT_SYMLINK_NOFOLLOW);
+}
+
+extern "C" int mkdir(const char* path, mode_t mode) noexcept {
+  const int error =
+      std::atoi(setting("mkdir-" + inode_of(std::filesystem::path(path).parent_path())).c_str());
+  return error != 0 ? fail_with(error) : mkdirat(AT_FDCWD, path, mode);
 }
 
 extern "C" ssize_t read(int fd, void* buf, size_t nbytes) {

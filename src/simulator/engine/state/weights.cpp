@@ -25,10 +25,11 @@ using ConnectionLists = std::vector<std::vector<Connection>>;
 /// checkpoint, it replays them from there.
 class StoredWeights {
  public:
-  StoredWeights(const Model& model, const Path& folder, SynapseType type, const std::vector<bool>& is_target)
+  StoredWeights(const Model& model, Disk& disk, const Path& folder, SynapseType type,
+                const std::vector<bool>& is_target)
       : model_(model),
         type_(type),
-        checkpoint_(open_checkpoint(*disk_, folder)),
+        checkpoint_(open_checkpoint(disk, folder)),
         others_(
             model, [&](SourceId target) { return is_target[target]; },
             [&](SynapseType other) { return other != type && learns(model.synapse_types[other]); }) {
@@ -121,7 +122,6 @@ class StoredWeights {
 
   const Model& model_;
   SynapseType type_;
-  std::unique_ptr<Disk> disk_ = make_system_disk();
   StoredCheckpoint checkpoint_;
   std::vector<Stage> stages_;
   Wiring others_;
@@ -135,15 +135,15 @@ bool needs_checkpoint(const Model& model, SynapseType type) {
   return model.last_step > 0 && learns(model.synapse_types[type]);
 }
 
-Step read_weights(const Model& model, const Path& folder, SynapseType type, const WeightVisitor& visit,
-                  const std::function<void(const StoredCheckpoint&)>& check) {
+Step read_weights(const Model& model, Disk& disk, const Path& folder, SynapseType type,
+                  const WeightVisitor& visit, const std::function<void(const StoredCheckpoint&)>& check) {
   std::vector<bool> is_target(model.neurons());
   for (const Projection& projection : model.projections) {
     if (projection.type == type)
       std::fill_n(is_target.begin() + projection.targets.first, projection.targets.size, true);
   }
   std::optional<StoredWeights> stored;
-  if (needs_checkpoint(model, type)) stored.emplace(model, folder, type, is_target);
+  if (needs_checkpoint(model, type)) stored.emplace(model, disk, folder, type, is_target);
   if (stored && check) check(stored->checkpoint());
   const Wiring wiring(
       model, [&](SourceId target) { return is_target[target]; },

@@ -17,7 +17,7 @@ bool needs_checkpoint(const Model& model, SynapseType type);
 /// Visits the synapses of `type` by target, then by source. Weights that need a checkpoint are those of the
 /// newest in `folder`, whose step is returned; for the others it returns 0. `check` sees that checkpoint
 /// first.
-Step read_weights(const Model& model, const Path& folder, SynapseType type, const WeightVisitor& visit,
-                  const std::function<void(const StoredCheckpoint&)>& check = {});
+Step read_weights(const Model& model, Disk& disk, const Path& folder, SynapseType type,
+                  const WeightVisitor& visit, const std::function<void(const StoredCheckpoint&)>& check = {});
 
 }  // namespace spikemux::sim
