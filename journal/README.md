@@ -139,6 +139,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [branch-changes](branch-changes.md) | A branch keeps its origin's values, and rewrites the saved state as it loads it. |
 | [which-text-was-edited](which-text-was-edited.md) | A run's copy of its model has a mark, so a branch knows which text was edited. | |
 | [sure-heirs](sure-heirs.md) | A branch asks unless it is sure which stimulus the origin's `--set` changed. | |
+| [whole-model](whole-model.md) | A branch takes its file whole, and asks for what `--set` changed in its origin. This replaced the merge of sure-heirs. | |
 
 ## Starting, and failing machines
 

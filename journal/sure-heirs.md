@@ -1,5 +1,7 @@
 # Which stimulus inherits the origin's `--set`
 
+Release 0.9.0 replaced this merge with [one rule](whole-model.md).
+
 ## The problem
 
 A branch's file is an edited text, and nothing in it says which of the origin's stimuli a section was. `pair_similar` always finds an answer. Bugs 874, 1041 and 1111 each added a list of ways in which that answer might be wrong, and whatever was on no list passed in silence: bugs [1150](bugs/1150-renumbered-stimuli-lose-a-set.md) and [1153](bugs/1153-a-moved-stimulus-passes-for-a-removed-one.md).

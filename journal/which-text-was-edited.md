@@ -1,5 +1,7 @@
 # Which text a branch's file was edited from
 
+Release 0.9.0 replaced this merge with [one rule](whole-model.md).
+
 ## The problem
 
 `branch --model` promises to change only what the user has edited, and to keep what `--set` gave the origin. An origin has two texts: the user's file, and `model/model.toml` with those options in it.

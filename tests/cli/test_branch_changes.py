@@ -124,32 +124,30 @@ def spikes_before_the_pulse(lab, origin, folder, text, *options):
     ]
 
 
-def test_another_file_keeps_the_origins_overrides_and_noise(lab):
-    (lab.path / "m.toml").write_text(NOISY + BACKGROUND)
-    overrides = {"population.E.params.I_e": 100, "population.E.params.tau_m": 12, "stimulus.0.rate": 7000}
-    overrides["population.E.params.V_m"] = -60
-    lab.call("run", "m.toml", "--out", "warm", "--seed", 5, *as_options(overrides))
+def test_a_named_stimulus_keeps_its_noise_wherever_it_stands(lab):
+    background = BACKGROUND + 'name = "background"\n'
+    (lab.path / "m.toml").write_text(NOISY + background)
+    lab.call("run", "m.toml", "--out", "warm", "--seed", 5)
     lab.call("branch", "warm", "--out", "control", "--duration", 80)
     control = lab.call("spikes", "control").stdout
-    assert control.count("\n") > 40
+    assert control.count("\n") > 20
 
-    moved = NOISY + PULSE + BACKGROUND
+    moved = NOISY + PULSE + background
     new = "  stimulus.0 (poisson_generator on E) is new"
     assert spikes_before_the_pulse(lab, "warm", "moved", moved) == (control, [new])
-    repeated = as_options({key: value for key, value in overrides.items() if key.startswith("population")})
-    assert spikes_before_the_pulse(lab, "warm", "repeated", moved, *repeated[:-2]) == (control, [new])
-    spikes, changes = spikes_before_the_pulse(lab, "warm", "restarted", moved, *repeated)
+    start = ("--set", "population.E.params.V_m=-60")
+    spikes, changes = spikes_before_the_pulse(lab, "warm", "restarted", moved, *start)
     assert spikes != control and changes == ["  population.E.params.V_m: the state is set to -60", new]
     lab.call("branch", "warm", "--out", "middle", "--model", "other.toml", "--duration", 50)
     assert spikes_before_the_pulse(lab, "middle", "same", moved) == (control, [])
     gone = "  the origin's stimulus.0 (poisson_generator on E) is gone"
-    assert spikes_before_the_pulse(lab, "middle", "back", NOISY + BACKGROUND) == (control, [gone])
+    assert spikes_before_the_pulse(lab, "middle", "back", NOISY + background) == (control, [gone])
 
     spikes, changes = spikes_before_the_pulse(
         lab, "warm", "edited", moved.replace("tau_m = 10", "tau_m = 15")
     )
     assert spikes != control
-    assert changes == ["  population.E.params.tau_m: 12 -> 15", new]
+    assert changes == ["  population.E.params.tau_m: 10 -> 15", new]
 
 
 def test_an_origin_that_does_not_list_its_overrides_needs_each_change_confirmed(lab):
@@ -158,7 +156,7 @@ def test_an_origin_that_does_not_list_its_overrides_needs_each_change_confirmed(
     file = lab.path / "other/model.toml"
     file.write_text(file.read_text().replace("I_e = 330.0", "I_e = 0"))
     command = ("branch", "warm", "--out", "run", "--model", file, "--duration", 70, ACCEPT)
-    assert "--set population.1.params.I_e=VALUE (the origin's is 330)" in lab.call(*command, expect=2).stderr
+    assert "--set population.I.params.I_e=330" in lab.call(*command, expect=2).stderr
     assert "I_e: 330 -> 0" in lab.call(*command, "--set", "population.I.params.I_e=0").stderr
 
 

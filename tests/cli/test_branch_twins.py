@@ -71,7 +71,8 @@ def test_a_chain_of_branches_keeps_the_trains_and_the_twins_stay_twins(lab):
     branch(lab, "run", "first", "--set", "stimulus.0.delay=2.5", "--resume", expect=2)
     done = branch(lab, "first", "copied", "--model", "first/model/model.toml", duration=55)
     assert "the same model" in done.stderr
-    branch(lab, "copied", "last", "--model", write(lab, twin("A", 1), twin("B", 4), twin("C", 0.5)))
+    file = write(lab, twin("A", 1), twin("B", 4), twin("C", 0.5))
+    branch(lab, "copied", "last", "--model", file, "--set", "stimulus.0.delay=2")
     lab.call("resume", "run", "--duration", 100)
     for name, delay in ("A", 2), ("B", 4), ("C", 0.5):
         assert train(lab, "last", name, delay, after=60) == train(lab, "run", "B", 3, after=60)

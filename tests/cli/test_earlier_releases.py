@@ -258,7 +258,9 @@ def test_a_rerun_that_is_copied_over_the_wrong_run_takes_nothing_of_it(lab, copi
 )
 def test_a_run_keeps_the_defaults_that_it_began_with_and_a_new_one_gets_nests(lab, name, key, then, now):
     model = stored(lab, f"0.4.0/{name}") / "model/given.toml"
-    lab.call("branch", "run", "--out", "branch", "--duration", 90, "--model", model, ACCEPT)
+    command = ("branch", "run", "--out", "branch", "--duration", 90, "--model", model, ACCEPT)
+    advice = lab.call(*command, expect=2).stderr.split()[-2:]
+    lab.call(*command, *advice)
     again = ("run", model, "--out", "run", "--resume", ACCEPT)
     assert "another model" in lab.call(*again, expect=2).stderr  # which the file means today
     lab.call("resume", "run", "--duration", 90, ACCEPT)
@@ -271,8 +273,9 @@ def test_a_run_keeps_the_defaults_that_it_began_with_and_a_new_one_gets_nests(la
 
 def test_noise_that_a_branch_adds_gets_nests_default(lab):
     text = (stored(lab, "0.4.0/noise") / "model/given.toml").read_text()
+    old_default = ("--set", "stimulus.0.dt=2.5", ACCEPT)
     text += '[[stimulus]]\nname = "more"\nmodel = "noise_generator"\ntarget = "E"\nstd = 900.0\n'
     for name, end in (("default", ""), ("given", "dt = 1.0\n")):
         (lab.path / f"{name}.toml").write_text(text + end)
-        lab.call("branch", "run", "--out", name, "--duration", 90, "--model", f"{name}.toml", ACCEPT)
+        lab.call("branch", "run", "--out", name, "--duration", 90, "--model", f"{name}.toml", *old_default)
     lab.call("compare", "default", "given")

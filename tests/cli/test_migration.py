@@ -25,10 +25,10 @@ def test_a_branch_keeps_the_rounded_weights_or_is_refused(lab):
     lab.call("branch", "warm", "--out", "first", "--duration", 15, ACCEPT)
     model = stored(lab, "0.2.1-jumps", "other") / "model/model.toml"
     model.with_name("edges_0.csv").write_text((copy / "edges_0.csv").read_text().replace("receptor", "note"))
-    assert (
-        "keeps the neurons and the wiring"
-        in lab.call("branch", "first", "--out", "run", "--model", model, expect=2).stderr
-    )
+    command = ("branch", "first", "--out", "run", "--model", model)
+    assert "projection.1.weight: the origin has" in lab.call(*command, expect=2).stderr
+    rounded = "projection.1.weight={ distribution = 'normal', mean = 15.7, std = 0 }"
+    assert "keeps the neurons and the wiring" in lab.call(*command, "--set", rounded, expect=2).stderr
     for duration in 20, 30:
         lab.call(
             "branch",

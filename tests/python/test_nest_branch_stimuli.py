@@ -60,6 +60,12 @@ def test_another_stream_gives_a_generator_other_noise(tmp_path):
     assert again == trains(tmp_path / "1002", tmp_path / "on", until=2000)
 
 
+def test_the_kept_runs_own_file_undoes_no_change_of_the_script(tmp_path):
+    origin = keep(tmp_path, (50, 50), (60, 50))
+    done = attempt("branch", origin, "--out", tmp_path / "b", "--model", origin / "model/model.toml")
+    assert done.returncode == 2 and "what the script changed" in done.stderr
+
+
 def test_the_stream_of_another_generator_is_refused(tmp_path):
     origin = keep(tmp_path, (50, 50), (60, 60), (70, 70))
     done = attempt(

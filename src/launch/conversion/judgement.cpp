@@ -5,6 +5,7 @@
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/conversion/earlier_conductances.hpp"
+#include "launch/conversion/earlier_merges.hpp"
 #include "launch/conversion/earlier_neurons.hpp"
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/conversion/earlier_weights.hpp"
@@ -425,6 +426,23 @@ void add_skipped_edge_text(const Path& folder, const StoredText& text, Manifest&
     add_reason(of_edges, true, manifest);
 }
 
+bool was_merged_wrongly(const StoredText& text) try {
+  const auto stored = [&](const char* name) { return sim::load_document(text.copy / name, {}); };
+  return lost_a_set_stimulus(
+      {stored(sim::origin_given_name), stored(sim::origin_name), stored(sim::given_name), text.document});
+} catch (const InputError&) {  // The record can be read without those texts.
+  return false;
+}
+
+void add_mistaken_merges(const Path& folder, const StoredText& text, Manifest& manifest) {
+  constexpr std::string_view reason =
+      "releases up to 0.8.2 may have undone its origin's --set, as a branch took a stimulus for a new one";
+  if (!manifest.has_file(sim::origin_given_name)) return;
+  const std::optional<FoundOrigin> origin = judged_origin(folder, manifest);
+  if ((origin && origin->earlier_results.find(reason) != std::string::npos) || was_merged_wrongly(text))
+    add_reason(reason, true, manifest);
+}
+
 }  // namespace
 
 void add_reasons_of(const Manifest& other, Manifest& manifest) {
@@ -451,6 +469,7 @@ void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest
   if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, manifest);
   if (manifest.judged_for == 1 || manifest.judged_for == 2) add_mistakes_of_0_8_1(folder, text, manifest);
   if (manifest.judged_for > 0) add_skipped_edge_text(folder, text, manifest);
+  add_mistaken_merges(folder, text, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

@@ -9,6 +9,7 @@
 #include "simulator/changes/variants.hpp"
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
+#include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/sections/sections.hpp"
@@ -150,6 +151,8 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     types = synapse_types_in(document);
   }
   leave_names_to_latest_stimuli(document);
+  // A copy of the first text lacks the changes.
+  if (document.contains(copy_mark_key)) mark_copy(document);
   changed.text = text_of(document);
   return changed;
 }

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <span>
 #include <utility>
 
 #include "launch/conversion/conversion.hpp"
@@ -19,10 +20,13 @@
 #include "launch/system/files.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/model/branches/branch_limits.hpp"
+#include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
+#include "simulator/model/branches/open_values.hpp"
 #include "simulator/model/branches/restarts.hpp"
 #include "simulator/model/branches/section_names.hpp"
 #include "simulator/model/branches/wiring_difference.hpp"
+#include "simulator/model/document/document.hpp"
 #include "spikemux/record.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 
@@ -210,8 +214,49 @@ Options BranchPoint::complete(Request& request, Rank members) const {
   if (settings_from(inherited).processes < members)
     inherited = changed(inherited, {{"processes", std::to_string(members)}});
   const Step first_step = manifest_.origin.value_or(Origin()).step;
-  inherit(request, sim::inheritance_from(stored_.copy(), stored_.model(), first_step), stored_);
+  sim::Inheritance inheritance = sim::inheritance_from(stored_.copy(), stored_.model(), first_step);
+  // A script's changes count as --set does.
+  if (manifest_.has_changes()) inheritance.given = model_folder(folder_) / model_name;
+  inherit(request, inheritance, stored_);
+  refuse_open_values(request);
   return inherited;
+}
+
+void BranchPoint::refuse_open_values(const Request& request) const {
+  constexpr std::size_t most_lines = 20, longest_options = 4000;
+  const Path& file = request.model_file.value();
+  const std::vector<sim::OpenValue> open = sim::list_open_values(model(), file, request.overrides);
+  if (open.empty()) return;
+  const bool is_marked = sim::load_document(model().file, {}).contains(sim::copy_mark_key);
+  const char* options_or_defaults = is_marked ? "--set" : "--set or an earlier release's defaults";
+  std::string text =
+      fmt::format("{} would be the branch's whole model, and may undo what {} changed in {}:", file.string(),
+                  manifest_.has_changes() ? "the script" : options_or_defaults, folder_.string());
+  for (const sim::OpenValue& each : std::span(open).first(std::min(open.size(), most_lines))) {
+    text += fmt::format("\n  {}: {}", each.key, each.difference);
+    if (!each.is_sure && !each.assignment.empty() && each.assignment.size() <= longest_options)
+      text +=
+          fmt::format("; if that is still the same section, --set {} keeps it", shell_word(each.assignment));
+  }
+  if (open.size() > most_lines) text += fmt::format("\n  and {} more", open.size() - most_lines);
+
+  // A script's run and an early release's have no text that a copy could be recognised by.
+  if (!manifest_.has_changes() && is_marked) {
+    text += fmt::format("\nmake your edits in a copy of {}", (model_folder(folder_) / model_name).string());
+  } else {
+    text += fmt::format(
+        "\nrun `{} branch {} --out START`, make your edits in a copy of START/model/model.toml, and branch "
+        "from START",
+        request.program, shell_word(folder_));
+  }
+  std::string options;
+  for (const sim::OpenValue& each : open) {
+    if (each.is_sure) options += " --set " + shell_word(each.assignment);
+  }
+  const auto has_no_option = [](const sim::OpenValue& each) { return each.assignment.empty(); };
+  if (std::ranges::none_of(open, has_no_option) && !options.empty() && options.size() <= longest_options)
+    text += "\nor give each value with --set; these keep the origin's:" + options;
+  throw InputError(text);
 }
 
 std::string BranchPoint::check(Request& request, const sim::Model& model) const {
@@ -246,8 +291,6 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
   std::string text = fmt::format("branching from {} at {:.10g} ms, with {}", folder_.string(),
                                  step * model.step_ms, changes.empty() ? "the same model" : "these changes:");
   for (const sim::Change& change : changes) text += "\n  " + change.text;
-  for (const std::string& line : sim::list_overruled(model.file, request.overrides))
-    text += "\nkeeping what an option gave the origin for " + line;
   if (step == model.last_step) text += "\nthat is also its end; give a later --duration, which counts from 0";
   return text;
 }
@@ -342,8 +385,6 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     inheritance = sim::inheritance_from(other->copy(), other->model(), 0);
   }
   inheritance->keeps_trains = !stored.model().first_twins.empty();
-  inheritance->follows_populations = sim::has_followed_populations(copy);
-  inheritance->follows_names = sim::has_followed_names(copy);
   const bool has_duration = sets_duration(request);
   inherit(request, *inheritance, stored);
   // The command means what it meant to the release that began the branch.
@@ -364,6 +405,14 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     });
     restarts.own = restarts_among(changes);
     wanted.restarts = restarts.digest();
+  }
+  if (wanted.model != manifest.model && model.file != inheritance->model &&
+      manifest.has_file(sim::given_name) && read_file(model.file) == read_file(copy / sim::given_name)) {
+    throw InputError(fmt::format(
+        "{} is not what this command asks for: it holds a run of another model or seed, from the same file; "
+        "if release 0.8.2 or earlier began it with this command, give --model {}, or go on with: {} resume "
+        "{}",
+        folder.string(), shell_word(model_folder(folder) / model_name), request.program, shell_word(folder)));
   }
   refuse_other_run(folder, wanted, stored.manifest());
   return has_duration ? std::optional(number_text(model.last_step * model.step_ms)) : std::nullopt;

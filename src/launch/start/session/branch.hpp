@@ -26,6 +26,7 @@ class BranchPoint {
 
   /// Fills in the model file if the request leaves it open, and what the model inherits. Returns the options
   /// that the origin passes on. Those are only defaults, since another machine's folder may have newer ones.
+  /// Throws InputError if the file leaves open whether a value of the origin's stays.
   Options complete(Request& request, Rank members) const;
   /// Throws InputError unless the request's `model` can go on from here. Notes its restarts in the request,
   /// and returns what differs, for the user.
@@ -43,6 +44,9 @@ class BranchPoint {
 
  private:
   void find_last_step(const Request& request, Rank members, Reservation& reservation);
+  /// The request's file must not undo what the origin got from --set or from its script, unless the user says
+  /// so.
+  void refuse_open_values(const Request& request) const;
   /// A new gain must say what becomes of an old one that stands for a script's weights, or may do so.
   void refuse_ambiguous_gains(const Request& request, const sim::Model& model) const;
 

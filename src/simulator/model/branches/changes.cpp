@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "simulator/model/branches/inheritance.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/overrides.hpp"
@@ -17,11 +16,6 @@ namespace {
 std::string describe_change(std::string_view section, std::string_view key, std::string_view before,
                             std::string_view now) {
   return fmt::format("{}.{}: {} -> {}", section, key, before, now);
-}
-
-/// A section's name, as --set spells it.
-std::string name_section(std::string_view kind, const toml::table& section, std::size_t position) {
-  return fmt::format("{}.{}", kind, section["name"].value_or(fmt::to_string(position)));
 }
 
 std::string describe_section(std::string_view kind, const toml::table& section, std::size_t position) {
@@ -109,14 +103,18 @@ struct Parameter {
   }
 };
 
+bool is_initial_value_of_synapses(std::string_view name) {
+  return name == "u" || name == "x" || name == "y" || name == "Kplus";
+}
+
 /// A type's new value also reaches its copies.
 void add_synapse_types(const Model& origin, const Model& branch, const Documents& documents,
                        std::vector<Change>& changes) {
   for (std::size_t type = 1; type < branch.synapse_types.size(); ++type) {
     const SynapseTypeSpec& now = branch.synapse_types[type];
     for_each_parameter(now.model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
-      const bool is_initial = name == "u" || name == "x" || name == "y" || name == "Kplus";
-      const Parameter parameter = {"synapse_type", type, type - 1, now.name, name, is_initial};
+      const Parameter parameter = {"synapse_type", type, type - 1,
+                                   now.name,       name, is_initial_value_of_synapses(name)};
       const double before = synapse_parameter(origin.synapse_types[type].model, name).value();
       if (before != value || parameter.is_asked_for(documents))
         changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value)));
@@ -186,10 +184,12 @@ std::vector<Change> list_changes(const Model& origin, const Model& branch, const
   return changes;
 }
 
-std::vector<std::string> list_overruled(const Path& file, const ModelOverrides& overrides) {
-  if (file == overrides.inheritance.value().model) return {};
-  toml::table document = load_document(file, {});
-  return inherit_and_override(file, overrides, document);
+bool is_initial_value(const Model& model, std::string_view kind, std::size_t at, std::string_view name) {
+  if (kind == "synapse_type") return is_initial_value_of_synapses(name);
+  return kind == "population" && at < model.populations.size() &&
+         std::ranges::any_of(model.populations[at].model->parameters, [&](const NeuronParameter& each) {
+           return each.is_initial && each.name == name;
+         });
 }
 
 }  // namespace spikemux::sim

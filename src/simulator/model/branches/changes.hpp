@@ -19,7 +19,7 @@ struct Change {
 /// An initial value that --set names is a change also if the origin began with the same.
 std::vector<Change> list_changes(const Model& origin, const Model& branch, const ModelOverrides& overrides);
 
-/// A line for each value of the branch's file that gives way to one which the origin got from an option.
-std::vector<std::string> list_overruled(const std::filesystem::path& file, const ModelOverrides& overrides);
+/// Whether that parameter of the section at a position in the document gives the state its first value.
+bool is_initial_value(const Model& model, std::string_view kind, std::size_t at, std::string_view name);
 
 }  // namespace spikemux::sim

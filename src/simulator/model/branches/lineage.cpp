@@ -13,9 +13,6 @@
 namespace spikemux::sim {
 namespace {
 
-constexpr std::string_view follows_key = "follows_populations";
-constexpr std::string_view follows_names_key = "follows_names";
-
 std::optional<Path> if_there(const Path& file) { return is_there(file) ? std::optional(file) : std::nullopt; }
 
 /// An origin that is a branch itself, and has made no step yet, still has the checkpoint of its own origin.
@@ -84,14 +81,7 @@ toml::table list_saved_values(const Inheritance& inheritance) {
     values.insert("earlier", std::move(earlier));
   }
   values.insert("past_gains", std::move(past_gains));
-  values.insert(follows_key, inheritance.follows_populations);
-  values.insert(follows_names_key, inheritance.follows_names);
   return values;
-}
-
-bool has_saved_flag(const Path& copy, std::string_view key) {
-  const std::optional<Path> saved = if_there(copy / saved_with_name);
-  return saved && load_document(*saved, {})[key].value_or(false);
 }
 
 std::vector<Gain> read_gains(const Table& table) {
@@ -176,10 +166,6 @@ std::optional<Inheritance> inheritance_of(const Path& copy) {
   if (!if_there(copy / origin_name)) return {};
   return Inheritance{copy / origin_name, if_there(copy / origin_given_name)};
 }
-
-bool has_followed_populations(const Path& copy) { return has_saved_flag(copy, follows_key); }
-
-bool has_followed_names(const Path& copy) { return has_saved_flag(copy, follows_names_key); }
 
 std::vector<std::string> copy_lineage(const Path& file, const ModelOverrides& overrides,
                                       const Path& folder) try {

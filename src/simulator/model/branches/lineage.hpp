@@ -1,7 +1,7 @@
 // What a run's copy of its model says of where it came from, in files beside model.toml:
 //
 // - given.toml is the user's file, before --set and --seed. With it, a branch that has another file finds
-//   what those options changed.
+//   what those options changed, and asks for that.
 // - origin.toml and origin-given.toml are a branch's copies of its origin's model.toml and given.toml. With
 //   them, the same command is recognised when the origin is gone.
 // - saved-with.toml has the values under which the checkpoint of a branch's first step was saved, and the
@@ -48,10 +48,6 @@ Inheritance inheritance_from(const std::filesystem::path& copy, const Model& mod
 
 /// What the branch whose copy is in that folder inherited. Empty if it has no origin.toml.
 std::optional<Inheritance> inheritance_of(const std::filesystem::path& copy);
-/// The Inheritance::follows_populations with which that branch began.
-bool has_followed_populations(const std::filesystem::path& copy);
-/// Likewise Inheritance::follows_names.
-bool has_followed_names(const std::filesystem::path& copy);
 
 /// Writes these files, but for the last, into the folder that copy_model() has filled, and returns their
 /// names. Nothing is synced.

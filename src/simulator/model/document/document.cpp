@@ -6,11 +6,7 @@
 #include <fstream>
 
 #include "base/reading.hpp"
-#include "simulator/model/branches/inheritance.hpp"
-#include "simulator/model/branches/streams.hpp"
-#include "simulator/model/branches/twin_trains.hpp"
-#include "simulator/model/document/overrides.hpp"
-#include "simulator/model/document/population_names.hpp"
+#include "simulator/model/branches/whole_model.hpp"
 #include "simulator/model/document/toml_text.hpp"
 #include "spikemux/disk.hpp"
 
@@ -36,16 +32,11 @@ toml::table parse_document(std::string_view text, const Path& file, const ModelO
     throw InputError(fmt::format("{}: not valid TOML in UTF-8, at column {}: {}", origin_of(error.source()),
                                  error.source().begin.column, error.description()));
   }
-  if (overrides.inheritance && overrides.inheritance->model != file) {
-    inherit_and_override(file, overrides, document);
+  if (overrides.inheritance) {
+    make_branch_model(file, overrides, document);
   } else {
     apply_overrides(overrides, document);
   }
-  if (!overrides.inheritance) return document;
-  toml::table origin = load_document(overrides.inheritance->model, {});
-  if (overrides.inheritance->follows_populations) take_population_names(origin, document);
-  pass_new_streams_to_draws(origin, document);
-  if (overrides.inheritance->keeps_trains) keep_twins_trains(origin, overrides.quirks, document);
   return document;
 }
 

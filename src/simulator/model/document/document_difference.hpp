@@ -21,23 +21,13 @@ struct SectionPair {
   std::optional<std::size_t> before, now;
 };
 
-/// A stimulus or recorder is known by its name, and a stimulus also as the most similar one of its model and
-/// target. Other sections are known by their position, or like stimuli if their number has changed.
+/// A recorder is known by its name. So is a stimulus, or else by what decides its noise: its `draws`, a
+/// `stream` that it has now, or its position. Other sections are known by their position.
 std::vector<SectionPair> pair_sections(std::string_view kind, const std::vector<toml::table*>& before,
                                        const std::vector<toml::table*>& now);
-/// As pair_sections() pairs stimuli, so that a section which has only got a new name is still the same.
-std::vector<SectionPair> pair_similar(const std::vector<toml::table*>& before,
-                                      const std::vector<toml::table*>& now);
-/// Like pair_similar(), but equal sections keep their order, unless a `stream` gives one's old position.
-std::vector<SectionPair> pair_heirs(const std::vector<toml::table*>& before,
-                                    const std::vector<toml::table*>& now);
-/// Like pair_sections(), for a document before and after --set, which moves no section unless it replaces
-/// their whole list.
-std::vector<SectionPair> pair_overridden(std::string_view kind, const std::vector<toml::table*>& before,
-                                         const std::vector<toml::table*>& now);
-/// Pairs only sections that have one name, or are equal.
-std::vector<SectionPair> pair_namesakes(const std::vector<toml::table*>& before,
-                                        const std::vector<toml::table*>& now);
+
+/// As --set spells it.
+std::string name_section(std::string_view kind, const toml::table& section, std::size_t position);
 
 using DifferenceVisitor =
     std::function<void(const std::string& key, const toml::node* before, const toml::node* now)>;
@@ -51,6 +41,5 @@ std::string describe_value(const toml::node* value);
 
 /// Whether --set or --seed gave the value, or a part of it.
 bool is_from_option(const toml::node& value);
-bool is_wholly_from_option(const toml::node& value);
 
 }  // namespace spikemux::sim

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "simulator/model/branches/copy_mark.hpp"
+#include "simulator/model/branches/whole_model.hpp"
 #include "simulator/model/by_source.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/edge_store.hpp"
@@ -93,7 +94,7 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
                  std::span<const Projection> surveyed) {
   const Table document(root, "the model", read_quirks(root).with(overrides.quirks));
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder",
-                       copy_mark_key, first_twin_key, passed_streams_key});
+                       copy_mark_key, first_twin_key, passed_streams_key, placed_streams_key});
   ModelDraft draft;
   draft.folder = file.parent_path();
   draft.model.quirks = document.quirks();

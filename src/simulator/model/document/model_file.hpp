@@ -28,10 +28,6 @@ struct Inheritance {
   std::vector<double> past_ranges = {};      ///< Of the origin's projections.
   std::set<std::size_t> idle_rescales = {};  ///< Those of them for which has_idle_rescale().
   bool keeps_trains = true;                  ///< See twin_trains.hpp. A branch of 0.8.0 did not.
-  bool follows_populations = true;  ///< Whether a renamed one is the same target. Not so up to 0.8.0.
-  /// The same for synapse types and recorders, and whether twins keep their order and a value in doubt is
-  /// refused. Not so up to 0.8.1.
-  bool follows_names = true;
 };
 
 struct ModelOverrides {

@@ -18,10 +18,10 @@ namespace {
 /// One KEY=VALUE, on its way down the document.
 class Assignment {
  public:
-  Assignment(std::string option, std::string_view path, std::string_view value, ShiftedSections shifted = {})
-      : option_(std::move(option)), rest_(path), value_(value), shifted_(std::move(shifted)) {}
+  Assignment(std::string option, std::string_view path, std::string_view value)
+      : option_(std::move(option)), rest_(path), value_(value) {}
 
-  void apply(toml::table& document) {
+  void apply(toml::table& document, AssignedKeys& assigned) {
     const bool is_of_projection = rest_.starts_with("projection.");
     toml::table* table = &document;
     for (std::size_t parts = 1;; ++parts) {
@@ -29,8 +29,12 @@ class Assignment {
       const std::string key(take(rest_.find('.')));
       if (key.empty()) refuse("the key has an empty part");
       if (key == "gain" && is_of_projection && (rest_.empty() || rest_ == "set"))
-        return put_part_of_gain(*table);
-      if (rest_.empty()) return put(*table, key, value_document());
+        return put_part_of_gain(*table, assigned);
+      if (rest_.empty()) {
+        assigned.insert(walked_ + key);
+        return put(*table, key, value_document());
+      }
+      walked_ += key + '.';
       if (!table->contains(key)) {
         if (table == &document && key != "simulation")
           refuse(describe_unknown("section", key, keys(document)));
@@ -71,33 +75,28 @@ class Assignment {
 
   /// By name, or else by position. A name may hold dots, so the longest that fits wins.
   toml::table& element(toml::array& tables, std::string_view section) {
-    toml::table* found = nullptr;
-    std::size_t longest = 0;
+    std::size_t position = 0, longest = 0;
     Names names;
-    for (toml::node& node : tables) {
-      const auto name = (*node.as_table())["name"].value_or(std::string_view());
+    for (std::size_t at = 0; at < tables.size(); ++at) {
+      const auto name = (*tables[at].as_table())["name"].value_or(std::string_view());
       if (!name.empty()) names.push_back(name);
       if (name.size() > longest && rest_.starts_with(std::string(name) + '.')) {
-        found = node.as_table();
+        position = at;
         longest = name.size();
       }
     }
-    const std::string_view part = take(found != nullptr ? longest : rest_.find('.'));
+    const std::string_view part = take(longest > 0 ? longest : rest_.find('.'));
     if (rest_.empty()) refuse(fmt::format("write {}.NAME.KEY, or its position in place of NAME", section));
-    if (found != nullptr) return *found;
-
-    std::size_t position = 0;
-    const auto [end, error] = std::from_chars(part.data(), part.data() + part.size(), position);
-    const bool is_number = error == std::errc() && end == part.data() + part.size();
-    if (const auto first = shifted_.find(section);
-        is_number && first != shifted_.end() && position >= first->second) {
-      refuse(fmt::format(
-          "the origin's --set has added or removed a {0}, so {0} {1} of the file is not that of the branch; "
-          "pick it by its name, or give the file the origin's sections",
-          section, part));
+    const auto is_position = [&] {
+      const auto [end, error] = std::from_chars(part.data(), part.data() + part.size(), position);
+      return error == std::errc() && end == part.data() + part.size();
+    };
+    const bool is_picked = longest > 0 || is_position();
+    if (is_picked && position < tables.size()) {
+      walked_ += fmt::format("{}.", position);
+      return *tables[position].as_table();
     }
-    if (is_number && position < tables.size()) return *tables[position].as_table();
-    if (!is_number && !names.empty()) refuse(describe_unknown(section, part, names));
+    if (!is_picked && !names.empty()) refuse(describe_unknown(section, part, names));
     refuse(fmt::format("there is no {} {}; their positions are 0 to {}", section, part, tables.size() - 1));
   }
 
@@ -125,14 +124,18 @@ class Assignment {
     move_into(table, key, *document.get("value"));
   }
 
-  void put_part_of_gain(toml::table& projection) const {
+  void put_part_of_gain(toml::table& projection, AssignedKeys& assigned) const {
     split_gain(projection);
     if (rest_.empty()) {
       toml::table given;
       put(given, "gain", value_document());
       split_gain(given);
-      for (auto&& [key, part] : given) move_into(projection, key, part);
+      for (auto&& [key, part] : given) {
+        assigned.insert(walked_ + std::string(key));
+        move_into(projection, key, part);
+      }
     } else {
+      assigned.insert(walked_ + std::string(gain_set_key));
       put(projection, std::string(gain_set_key), parse("{}"));
       put(*projection[gain_set_key].as_table(), "set", value_document());
     }
@@ -142,7 +145,7 @@ class Assignment {
   std::string option_;
   std::string_view rest_;
   std::string_view value_;
-  ShiftedSections shifted_;
+  std::string walked_;  // the part of the key before `rest_`, as in AssignedKeys
 };
 
 /// The one after the key, which may have others within a section's name.
@@ -158,11 +161,12 @@ std::size_t find_equals(std::string_view assignment, toml::table& document) {
 
 }  // namespace
 
-std::string restart_key_by_name(std::string_view key, toml::table& document, ShiftedSections shifted) {
-  return Assignment(fmt::format("--restart {}", key), key, {}, std::move(shifted)).key_by_name(document);
+std::string restart_key_by_name(std::string_view key, toml::table& document) {
+  return Assignment(fmt::format("--restart {}", key), key, {}).key_by_name(document);
 }
 
-void apply_overrides(const ModelOverrides& overrides, toml::table& document, ShiftedSections shifted) {
+AssignedKeys apply_overrides(const ModelOverrides& overrides, toml::table& document) {
+  AssignedKeys assigned;
   for (const std::string_view assignment : overrides.assignments) {
     const std::string option = fmt::format("--set {}", assignment);
     const std::size_t equals = find_equals(assignment, document);
@@ -170,17 +174,15 @@ void apply_overrides(const ModelOverrides& overrides, toml::table& document, Shi
       throw InputError(option + ": write KEY=VALUE, such as population.E.params.I_e=10");
     }
     const std::string_view key = without_blanks(assignment.substr(0, equals));
-    Assignment(option, key, without_blanks(assignment.substr(equals + 1)), shifted).apply(document);
-    shifted.erase(key);  // A list that is given anew has its own positions.
+    Assignment(option, key, without_blanks(assignment.substr(equals + 1))).apply(document, assigned);
   }
-  for (const std::string& key : overrides.restart_keys)
-    restart_key_by_name(key, document, shifted);  // Only here is it known which positions have shifted.
   if (overrides.duration_ms) {
     Assignment("--duration", "simulation.duration_ms", fmt::format("{:.17e}", *overrides.duration_ms))
-        .apply(document);
+        .apply(document, assigned);
   }
   if (overrides.seed)
-    Assignment("--seed", "simulation.seed", fmt::to_string(*overrides.seed)).apply(document);
+    Assignment("--seed", "simulation.seed", fmt::to_string(*overrides.seed)).apply(document, assigned);
+  return assigned;
 }
 
 }  // namespace spikemux::sim

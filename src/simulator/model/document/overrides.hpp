@@ -3,19 +3,20 @@
 
 #include <toml++/toml.h>
 
-#include <map>
+#include <set>
 
 #include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::sim {
 
-/// For each kind of section, the first position at which the document's list is no longer its file's.
-using ShiftedSections = std::map<std::string_view, std::size_t>;
+/// The keys that options have given, with each section's position in place of its name. The parts of a gain
+/// count as keys of the projection.
+using AssignedKeys = std::set<std::string>;
 
 /// A key of --restart picks its section as one of --set does, and is refused alike.
-std::string restart_key_by_name(std::string_view key, toml::table& document, ShiftedSections shifted = {});
+std::string restart_key_by_name(std::string_view key, toml::table& document);
 
 /// Each new value remembers its option, so that a later refusal names that and not a line.
-void apply_overrides(const ModelOverrides& overrides, toml::table& document, ShiftedSections shifted = {});
+AssignedKeys apply_overrides(const ModelOverrides& overrides, toml::table& document);
 
 }  // namespace spikemux::sim

@@ -1,15 +1,14 @@
 #include "simulator/model/document/population_names.hpp"
 
+#include <map>
+
 #include "simulator/model/document/document_difference.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-/// Each key that names a section, and that section's kind.
-constexpr std::pair<std::string_view, std::string_view> references[] = {{"source", "population"},
-                                                                        {"target", "population"},
-                                                                        {"synapse_type", "synapse_type"},
-                                                                        {"copy_of", "synapse_type"}};
+/// By the old name.
+using NewNames = std::map<std::string, std::string>;
 
 void replace_names(const NewNames& names, toml::node* neurons) {
   if (neurons == nullptr) return;
@@ -20,17 +19,15 @@ void replace_names(const NewNames& names, toml::node* neurons) {
   }
 }
 
-}  // namespace
-
-void refer_by(std::string_view kind, const NewNames& names, toml::table& document) {
+void refer_by(const NewNames& names, toml::table& document) {
   for (const auto& entry : document) {
     for (toml::table* section : sections_of(document, entry.first)) {
-      for (const auto& [key, named] : references) {
-        if (named == kind) replace_names(names, section->get(key));
-      }
+      for (const char* key : {"source", "target"}) replace_names(names, section->get(key));
     }
   }
 }
+
+}  // namespace
 
 void take_population_names(toml::table& origin, const toml::table& branch) {
   const std::vector<toml::table*> populations = sections_of(origin, "population");
@@ -43,7 +40,7 @@ void take_population_names(toml::table& origin, const toml::table& branch) {
     const std::string old = name->get();
     name->get() = names[old] = branch["population"][at]["name"].value_or(old);
   }
-  refer_by("population", names, origin);
+  refer_by(names, origin);
 }
 
 }  // namespace spikemux::sim

@@ -1,6 +1,10 @@
 #include "simulator/model/document/toml_text.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <sstream>
 
 namespace spikemux::sim {
 namespace {
@@ -42,6 +46,23 @@ toml::table parse_toml(std::string_view text, const std::string& name) {
       static_cast<toml::source_index>(1 + std::ranges::count(text.substr(0, key), '\n')),
       static_cast<toml::source_index>(key - text.rfind('\n', key))};
   throw toml::parse_error("a key has too many parts", place, std::make_shared<const std::string>(name));
+}
+
+std::string inline_text(const toml::node& value) {
+  std::vector<std::string> parts;
+  if (const toml::table* table = value.as_table()) {
+    for (const auto& [key, part] : *table)
+      parts.push_back(fmt::format("{} = {}", key.str(), inline_text(part)));
+    return fmt::format("{{{}}}", fmt::join(parts, ", "));
+  }
+  if (const toml::array* array = value.as_array()) {
+    for (const toml::node& part : *array) parts.push_back(inline_text(part));
+    return fmt::format("[{}]", fmt::join(parts, ", "));
+  }
+  if (const auto* number = value.as_floating_point()) return fmt::to_string(number->get());
+  std::ostringstream text;
+  text << toml::toml_formatter(value, toml::format_flags::allow_unicode_strings);
+  return text.str();
 }
 
 }  // namespace spikemux::sim
