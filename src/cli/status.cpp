@@ -44,6 +44,8 @@ int status(const Arguments& arguments) {
                                    {"waiting_for", run.waiting_for},
                                    {"pids", run.pids}};
     if (!run.evicted.empty()) json["evicted"] = run.evicted;
+    if (!run.witness.empty()) json["witness"] = run.witness;
+    if (!run.witness_away.empty()) json["witness_away"] = run.witness_away;
     if (!doubt.empty()) json["earlier_results"] = doubt;
     fmt::print(answers(), "{}\n", json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
     return launch::exit_finished;
@@ -52,6 +54,9 @@ int status(const Arguments& arguments) {
              run.done_step, run.last_saved_step);
   if (!run.waiting_for.empty())
     fmt::print(answers(), "waiting for      {}\n", launch::name_ranks(run.waiting_for));
+  if (!run.witness_away.empty())
+    fmt::print(answers(), "waiting for      the witness: {}\n", run.witness_away);
+  if (!run.witness.empty()) fmt::print(answers(), "witness          {}\n", run.witness);
   if (!run.evicted.empty())
     fmt::print(answers(), "evicted          --host-index {}\n", fmt::join(run.evicted, ", "));
   if (!run.pids.empty()) fmt::print(answers(), "pids             {}\n", fmt::join(run.pids, " "));

@@ -32,7 +32,7 @@ def with_shorter_list(run, *options):
     _, *words = shlex.split(re.search("to leave out .* there: (.*)", run.log)[1], comments=True)
     for name in {*options[::2]} & {*words}:
         del words[words.index(name) : words.index(name) + 2]
-    return run.lab.start(*words, *options, folder=run.folder)
+    return run.lab.start(*words, *options, folder=run.folder, **run.surroundings)
 
 
 def as_printed(run):
@@ -80,22 +80,15 @@ class Cluster:
         hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports_seen_by[machine])
         return "--hosts", hosts, "--host-index", machine, "--secret-file", self.secret
 
+    def start(self, machine, *words):
+        return self.lab.start(*words, folder=self.folders[machine])
+
     def run(self, machine, *options, model=MODEL):
-        folder = self.folders[machine]
-        return self.lab.start(
-            "run",
-            model,
-            "--out",
-            folder,
-            *self.lab.audit,
-            *self.host_options(machine),
-            *options,
-            folder=folder,
-        )
+        out = ("--out", self.folders[machine])
+        return self.start(machine, "run", model, *out, *self.lab.audit, *self.host_options(machine), *options)
 
     def resume(self, machine, *options):
-        folder = self.folders[machine]
-        return self.lab.start("resume", folder, *self.host_options(machine), *options, folder=folder)
+        return self.start(machine, "resume", self.folders[machine], *self.host_options(machine), *options)
 
     def run_until(self, duration, *options):
         runs = [self.run(each, "--duration", duration, *options) for each in self.all]

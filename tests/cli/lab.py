@@ -155,6 +155,7 @@ class Lab(contextlib.ExitStack):
     def start(self, *words, folder="run", through=(), **options):
         self._note_audit(words)
         self.commands.append(Command(self, [*map(str, (*through, PROGRAM, *words))], folder, **options))
+        self.commands[-1].surroundings = {"through": through, **options}  # for a command that it prints
         return self.commands[-1]
 
     def start_endless(self, processes, *options, every=30):

@@ -4,10 +4,10 @@ import shutil
 
 import pytest
 from cluster import Cluster, kill_all
-from known_bugs import demand, open_bug
 from lab import ENDLESS, until
 from test_identity import ends
 from test_old_disks import put_back, take_snapshot
+from witnesses import expect_kept_steps, resume_all
 
 REFUSAL = "remembers that the run has gone on with a new secret"
 
@@ -80,7 +80,6 @@ def test_a_start_that_was_refused_bars_no_secret(lab):
     cluster.resume_until(70)
 
 
-@open_bug(566, "a new secret that the run has not asked for bars none")
 def test_a_snapshot_takes_no_step_back_after_a_new_secret_that_was_not_asked_for(lab):
     old = Cluster(lab, 2).run_until(50)
     for folder in old.folders:
@@ -91,8 +90,7 @@ def test_a_snapshot_takes_no_step_back_after_a_new_secret_that_was_not_asked_for
         (lab.path / f"image-{folder}").replace(lab.path / "snapshot")
         put_back(lab, folder)
         shutil.rmtree(lab.path / "snapshot")
-    statuses = ends([old.resume(each, "--duration", 90) for each in old.all])
-    demand(statuses[0] == 2, f"it went on from step {lab.report()['first_step']}")
+    expect_kept_steps(resume_all(old, "--duration", 90), 700)
 
 
 @pytest.mark.parametrize("fate", ["lost", "old disk"])

@@ -14,16 +14,16 @@ from lab import send, until
 EVICT = ("--evict-after", 2)
 
 
-def take_snapshot(lab, folder):
-    shutil.copytree(lab.path / folder, lab.path / "snapshot", copy_function=os.link)
+def take_snapshot(lab, folder, name="snapshot"):
+    shutil.copytree(lab.path / folder, lab.path / name, copy_function=os.link)
 
 
-def put_back(lab, folder):
+def put_back(lab, folder, name="snapshot"):
     """The folder, its `record` and all files keep their inodes."""
     record = lab.path / folder / "record"
     for entry in {*record.parent.iterdir(), *record.iterdir()} - {record}:
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
-    shutil.copytree(lab.path / "snapshot", lab.path / folder, copy_function=os.link, dirs_exist_ok=True)
+    shutil.copytree(lab.path / name, lab.path / folder, copy_function=os.link, dirs_exist_ok=True)
 
 
 def note_of_place(lab, cluster, machine):

@@ -24,6 +24,7 @@ from test_old_disks import (
     take_snapshot,
 )
 from test_rivals import when_ranks_start
+from witnesses import expect_kept_steps, resume_all
 
 REFUSAL = "needs a new secret"
 
@@ -105,34 +106,26 @@ def test_resuming_it_takes_no_step_back(lab):
     expect_saved_step(cluster, [waiting_resume(cluster, 1)], *later)
 
 
-def demand_saved_step(runs, saved):
-    until(lambda: any(run.process.poll() for run in runs) or "going on from" in runs[0].log, "an outcome")
-    demand("going on from" not in runs[0].log or first_step_of(runs[0]) >= saved, runs[0].log)
-
-
-@open_bug(565, "two replaced machines go on if the one that stayed reboots and gets the old secret again")
 def test_two_of_them_take_no_step_back_even_with_the_old_secret(lab):
     cluster, runs = begin(lab, "abc")
     cluster.stop(runs)
     _, saved = replace_and_forget(lab, cluster, runs[0], "lost")
-    demand_saved_step([cluster.resume(machine) for machine in cluster.all], saved)
+    expect_kept_steps(resume_all(cluster), saved)
 
 
-@open_bug(566, "a replaced machine goes on with a snapshot that has the old secret")
 def test_a_snapshot_with_the_old_secret_takes_no_step_back(lab):
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)
     _, saved = replace_and_forget(lab, cluster, runs[0], "put back")
-    demand_saved_step([cluster.resume(machine) for machine in cluster.all], saved)
+    expect_kept_steps(resume_all(cluster), saved)
 
 
-@open_bug(567, "a replaced machine goes on if the user gives it a new secret")
 def test_it_takes_no_step_back_even_with_a_new_secret(lab):
     cluster, runs = begin(lab, "ab")
     cluster.stop(runs)
     _, saved = replace_and_forget(lab, cluster, runs[0], "lost")
     cluster.renew_secret()
-    demand_saved_step([cluster.resume(machine) for machine in cluster.all], saved)
+    expect_kept_steps(resume_all(cluster), saved)
 
 
 def test_machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other(lab):

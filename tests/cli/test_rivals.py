@@ -7,12 +7,12 @@ import shutil
 import signal
 
 import pytest
-from cluster import Cable, Cluster, kill_all, with_shorter_list
-from known_bugs import demand, open_bug
+from cluster import Cable, Cluster, kill_all, signal_all, with_shorter_list
 from lab import ENDLESS, send, until
 from test_identity import ends
-from test_old_disks import reboot
+from test_old_disks import put_back, reboot, take_snapshot
 from trees import snapshot
+from witnesses import crash_after_saves, expect_kept_steps, resume_all
 
 EVICT = ("--evict-after", 2)
 REFUSAL = "may have gone on by themselves"
@@ -295,23 +295,31 @@ def test_nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted(
     assert not goes_on(runs[0]) and runs[0].end() == 2 and REFUSAL in runs[0].log
 
 
-@open_bug(780, "images of two disks pass for their machines if the third disk is lost")
-def test_nor_do_they_once_the_third_disk_is_lost(lab):
-    cluster, first = restore_images_of_a_majority(lab)
-    kill_all([first])
-    reboot(lab, cluster, [0])
+@pytest.mark.parametrize("has_rebooted", [True, False], ids=["rebooted", "under another path"])
+def test_nor_do_whole_images_once_the_third_disk_is_lost(lab, has_rebooted):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3)
+    for run in runs:
+        signal_all(run, signal.SIGSTOP)
+    for folder in cluster.folders[1:]:
+        until(functools.partial(take_image, lab, folder), "a still folder")
+    for run in runs:
+        signal_all(run, signal.SIGCONT)
+    saved = crash_after_saves(runs, 3)
+    reboot(lab, cluster, cluster.all if has_rebooted else [1, 2])
+    for folder in cluster.folders[1:]:
+        put_back(lab, folder, f"image-{folder}")
     cluster.folders[0] = "empty"
-    runs = [cluster.resume(machine) for machine in cluster.all]
-    demand(not goes_on(runs[0]), runs[0].log)
+    expect_kept_steps(resume_all(cluster), saved)
 
 
-@open_bug(780, "a machine remembers its last save only under its folder's path")
-def test_nor_do_they_if_its_machine_goes_on_under_another_path(lab):
-    cluster, first = restore_images_of_a_majority(lab)
-    kill_all([first])
-    cluster.folders[0] = "empty"
-    runs = [cluster.resume(machine) for machine in cluster.all]
-    demand(not goes_on(runs[0]), runs[0].log)
+def take_image(lab, folder):
+    """False if a call that was under way has changed the folder meanwhile."""
+    shutil.rmtree(lab.path / f"image-{folder}", ignore_errors=True)
+    with contextlib.suppress(shutil.Error):
+        take_snapshot(lab, folder, f"image-{folder}")
+        return True
+    return False
 
 
 def test_folders_that_were_gathered_earlier_do_not_stand_for_their_machines(lab):

@@ -10,6 +10,7 @@ import subprocess
 
 import pytest
 from lab import ENDLESS, MOCKS, MODEL, PROGRAM, SANITIZED, is_gone, send, until
+from witnesses import expect_kept_steps
 
 MPIEXEC = os.environ.get("SPIKEMUX_MPIEXEC")
 needs_mpi = pytest.mark.skipif(
@@ -145,6 +146,24 @@ def test_a_second_job_is_kept_out_of_local_folders(lab):
     until(lambda: second.process.poll() is not None or first.process.poll() is not None)
     assert second.process.poll() == 2 and "in use by a run that is still going on" in second.log
     first.when_saved_again()
+
+
+@needs_mpi
+def test_replaced_nodes_take_no_step_back(lab, monkeypatch):
+    """The job's folder is the only one that the nodes share."""
+    monkeypatch.setenv("SLURM_SUBMIT_DIR", str(lab.path))
+
+    def job(nodes, *words):
+        return on_nodes(lab, nodes, *words, "--threads", 1)
+
+    assert job("abcd", "run", MODEL, "--out", "run", "--duration", 50).end() == 0
+    assert job("abef", "resume", "run", "--duration", 90).end() == 0
+    for node in "ab":
+        shutil.rmtree(lab.path / node / "run")
+    expect_kept_steps([job("abcd", "resume", "run", "--duration", 120)], 900)
+    assert job("efcd", "resume", "run", "--duration", 120).end() == 0
+    assert lab.report("e/run")["first_step"] == 900
+    lab.check("e/run")
 
 
 @needs_mpi

@@ -17,6 +17,7 @@ constexpr Duration refresh_period = 100ms;
 /// Nothing is lost by stopping during the build, so only a short one is seen through.
 constexpr Duration patience_while_building = 2s;
 constexpr Duration patience_with_disk = 5s;
+constexpr Duration patience_after_failure = 15s;
 /// Its peers name the rank as silent by then.
 constexpr Duration longest_lack_of_service = 1s;
 /// A rank is named about a second after its last sign. One that is named only for a moment costs no save.
@@ -165,8 +166,20 @@ void Monitor::look_at_disk() {
   end_with(outcome_of(error));
 }
 
+void Monitor::look_at_witness() {
+  const WitnessWatch::Wait wait = witness_watch_.wait();
+  status_.status().witness_away = wait.why;
+  const Duration waited = Clock::now() - wait.began;
+  if (wait.why.empty()) {
+    next_word_of_witness_.reset();
+  } else if (next_word_of_witness_.due(waited)) {
+    mention("waiting for the run's witness: " + wait.why);
+  }
+}
+
 void Monitor::watch() {
   look_at_disk();
+  look_at_witness();
   const Liveness liveness = refresh_status();
   outbox_.try_again();
   progress_.update(status_.status(), liveness.waited, Clock::now());
@@ -200,7 +213,8 @@ Liveness Monitor::refresh_status() {
   const bool is_recovering =
       liveness.epoch != simulates_in_ || (liveness.done_step == 0 && advanced_in_ == liveness.epoch);
   if (stands_for_disk_ && status.waiting_for.empty()) status.waiting_for = {communicator_.rank()};
-  if (stands_for_disk_ || (started_ && is_recovering)) status.state = State::waiting;
+  const bool awaits_witness = !status.witness_away.empty();
+  if (stands_for_disk_ || awaits_witness || (started_ && is_recovering)) status.state = State::waiting;
   if (user_wants_stop()) state_request_to_stop();
   if (!status.waiting_for.empty())
     state_wait(liveness.own_view.empty() ? status.waiting_for : liveness.own_view);
@@ -211,7 +225,8 @@ Liveness Monitor::refresh_status() {
   }
   notes_.done_step = status.done_step;
   if (status.last_saved_step > 0) notes_.saved_step = status.last_saved_step;  // or a predecessor knew more
-  notes_.has_held_up = liveness.has_held_up;
+  // Any other machine would wait for the witness as well, so this one must not be evicted for it.
+  notes_.has_held_up = awaits_witness ? Duration() : liveness.has_held_up;
   notes_.waited = status.waiting_for.empty() ? Duration() : liveness.waited;
   notes_.misses_others = !liveness.waiting_for.empty() && !liveness.are_only_slow;
   notes_.unreachable = liveness.unreachable ? communicator_.machines().of(*liveness.unreachable) + 1 : 0;
@@ -262,13 +277,19 @@ void Monitor::give_up_if_stuck(const Liveness& liveness) {
   end_with(outcome);
 }
 
-/// Neither a build nor a wait for the disk makes a call that would tell it that the run is over.
+/// Neither a build nor a wait for the disk makes a call that would tell it that the run is over. Nor
+/// does a look at a folder that could be the witness, if that hangs.
 void Monitor::give_up_if_failed(const Liveness& liveness) {
-  if (!liveness.failed || !(building_ || stands_for_disk_)) return;
+  if (!liveness.failed) return;
+  if (!failed_at_) failed_at_ = Clock::now();
+  const auto is_stuck = [&] {
+    return building_ || stands_for_disk_ || Clock::now() - *failed_at_ > patience_after_failure;
+  };
+  if (!is_stuck()) return;
   try {
     communicator_.join();
   } catch (const std::exception& why) {
-    if (building_ || stands_for_disk_) end_with(outcome_of(why));
+    if (is_stuck()) end_with(outcome_of(why));
   }
 }
 

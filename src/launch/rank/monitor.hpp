@@ -11,6 +11,7 @@
 #include "launch/rank/job.hpp"
 #include "launch/rank/missing_ranks.hpp"
 #include "launch/rank/rank_notes.hpp"
+#include "launch/rank/witness_watch.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/progress.hpp"
 #include "launch/system/binding.hpp"
@@ -62,9 +63,11 @@ class Monitor final : public RunObserver {
   void on_interval(Interval interval) override;
   void on_saved(Step step) override;
   void on_notice(const std::string& text) override;
+  void on_witness_away(const std::string& why) override { witness_watch_.note(why); }
   bool stop_requested() override { return moving_ || user_wants_stop(); }
 
   DiskWatch& disk_watch() { return disk_watch_; }
+  const WitnessWatch& witness_watch() const { return witness_watch_; }
   const Histogram& interval_times() const { return interval_times_; }
 
  private:
@@ -72,6 +75,7 @@ class Monitor final : public RunObserver {
   void watch();
   void stop_watching();
   void look_at_disk();
+  void look_at_witness();
   void leave_for(const std::exception& error);
   void take_signal(Duration limit);
   Liveness refresh_status();
@@ -101,6 +105,9 @@ class Monitor final : public RunObserver {
   Duration waited_for_disk_{};  // without this process's own pauses
   bool stands_for_disk_ = false;
   Reminder next_word_of_disk_{Duration()};
+  WitnessWatch witness_watch_;
+  Reminder next_word_of_witness_{Duration()};
+  std::optional<TimePoint> failed_at_;
   bool has_told_of_datagrams_ = false;
   bool has_told_of_stop_ = false;
 

@@ -11,6 +11,7 @@
 #include "launch/rank/report.hpp"
 #include "launch/rank/steered_engine.hpp"
 #include "launch/system/files.hpp"
+#include "launch/witness/open_witness.hpp"
 #include "spikemux/trace.hpp"
 
 namespace spikemux::launch {
@@ -111,6 +112,9 @@ class RankRun {
     options.witness.accepts_new_witness = consent.new_witness;
     options.witness.memory = job_.memory.get();
     options.disk_budget = job_.settings.disk_budget;
+    options.witness.open = [this](const std::string& address, std::uint64_t key) {
+      return monitor_.witness_watch().watch(open_witness(address, key), address);
+    };
     if (steered_) steered_->adjust(options);
     Simulation& simulation = steered_ ? static_cast<Simulation&>(*steered_) : *engine_;
     RunResult result = spikemux::run(simulation, communicator_, *disk_, options, monitor_);

@@ -189,6 +189,7 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
       awaited.insert(status.index);
       continue;
     }
+    if (!status.witness_away.empty()) run.witness_away = status.witness_away;
     awaited.insert(status.waiting_for.begin(), status.waiting_for.end());
     if (is_rank && status.state == State::building) builders.insert(status.index);
     started |= is_rank && has_started(status);
@@ -205,13 +206,16 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
   run.state = waiting ? State::waiting : started ? State::running : State::building;
 }
 
-Step saved_step(const Path& folder, const std::optional<Ending>& ending) {
-  return std::max(last_saved_step(*make_system_disk(), folder), ending ? ending->last_saved_step : 0);
+Step saved_step(const StoredSteps& stored, const std::optional<Ending>& ending) {
+  return std::max(stored.saved, ending ? ending->last_saved_step : 0);
 }
 
 }  // namespace
 
-Step saved_step_shown_by(const Path& folder) { return saved_step(folder, read_ending(folder)); }
+Step saved_step_shown_by(const Path& folder) {
+  const std::optional<Ending> ending = read_ending(folder);
+  return saved_step(stored_steps(*make_system_disk(), folder), ending);
+}
 
 RunStatus read_run_status(const Path& folder) {
   const Statuses all = observe_processes(folder);
@@ -219,7 +223,9 @@ RunStatus read_run_status(const Path& folder) {
   const std::optional<Ending> ending = read_ending(folder);
 
   RunStatus run;
-  run.last_saved_step = saved_step(folder, ending);
+  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  run.last_saved_step = saved_step(stored, ending);
+  if (stored.witness) run.witness = stored.witness->address;
   run.done_step = std::max(newest_done_step(all), run.last_saved_step);
   run.evicted = evicted_machines(all);
 

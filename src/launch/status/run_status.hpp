@@ -11,8 +11,10 @@ struct RunStatus {
   Step done_step = 0;
   Step last_saved_step = 0;
   std::vector<Rank> waiting_for;
-  std::vector<int> pids;         ///< Of the ranks that the caller can signal, in rank order.
-  std::vector<Machine> evicted;  ///< By the latest command, as positions in its --hosts.
+  std::vector<int> pids;          ///< Of the ranks that the caller can signal, in rank order.
+  std::vector<Machine> evicted;   ///< By the latest command, as positions in its --hosts.
+  std::string witness = {};       ///< Its address, if the run has one.
+  std::string witness_away = {};  ///< Why a process of this folder waits for it.
 };
 
 /// Throws InputError if the folder holds no run.

@@ -67,6 +67,7 @@ Bytes encode(const ProcessStatus& status) {
   fields.varint(status.was_refused ? 1 : 0);
   fields.put(status.pid_namespace);
   fields.array(status.evicted);
+  fields.array(status.witness_away);
   Bytes whole;
   ByteWriter(whole).put(checksum(body));
   ByteWriter(whole).array(body);
@@ -90,6 +91,7 @@ std::optional<ProcessStatus> decode(ByteView bytes) try {
   status.was_refused = fields.varint() != 0;
   if (!fields.rest().empty()) status.pid_namespace = fields.get<std::uint64_t>();
   if (!fields.rest().empty()) status.evicted = fields.array<Machine>();
+  if (!fields.rest().empty()) status.witness_away = fields.text();
   return status;
 } catch (const FormatError&) {
   return {};

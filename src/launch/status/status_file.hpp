@@ -32,6 +32,7 @@ struct ProcessStatus {
   std::uint64_t generation = 0;
   std::vector<Machine> evicted = {};  ///< Positions in --hosts, as far as a launcher has heard.
   bool was_refused = false;           ///< Its command has ended with bad input, and changed nothing.
+  std::string witness_away = {};      ///< Why it waits for the run's witness, if it does.
 
   // Filled in by StatusFile.
   std::int32_t pid = 0;

@@ -479,7 +479,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
     job_.model = load_model_copy(job_.folder, job_.manifest);
   }
   job_.is_served = request_.is_served();
-  job_.witness = witness_options(request_, job_.settings);
+  job_.witness =
+      witness_options(request_, job_.settings, found_steps_.witness.value_or(WitnessName()).address);
   job_.note_epochs =
       std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "launch/system/files.hpp"
+#include "launch/witness/open_witness.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -32,9 +33,14 @@ std::vector<Path> candidates_for(const Request& request) {
 
 }  // namespace
 
-WitnessOptions witness_options(const Request& request, const Settings& settings) {
+WitnessOptions witness_options(const Request& request, const Settings& settings, const std::string& stored) {
   WitnessOptions options{.trusts_first_machine = request.is_served()};
   if (request.is_temporary) return options;
+  if (!settings.witness.empty()) check_witness_address(settings.witness);
+  // run() would wait for it as for a lost mount, but a new one is more likely mistyped.
+  const bool is_new = request.options.contains("witness") && settings.witness != stored;
+  if (is_new && Path(settings.witness).is_absolute() && !is_a_folder(settings.witness))
+    throw InputError("--witness " + settings.witness + " is no folder; make or mount it first");
   options.address = settings.witness;
   options.candidates = candidates_for(request);
   // A stored --evict-after does nothing under mpirun or srun.

@@ -6,7 +6,8 @@
 
 namespace spikemux::launch {
 
-/// Without the user's word and the machine's memory, which change while the command goes on.
-WitnessOptions witness_options(const Request& request, const Settings& settings);
+/// Without the user's word and the machine's memory, which change while the command goes on. `stored` is the
+/// witness that the folder names. Throws InputError for a bad address.
+WitnessOptions witness_options(const Request& request, const Settings& settings, const std::string& stored);
 
 }  // namespace spikemux::launch

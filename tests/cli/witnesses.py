@@ -1,0 +1,86 @@
+"""For tests of a run's witness. A Cluster gets its own in the lab's folder, where the secret is."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+from cluster import Cluster, kill_all
+from lab import ROOT, until
+from ports import reserve_ports
+
+LOST_STEPS, MISSING_DISKS, NEW_WITNESS = "--accept-lost-steps", "--accept-missing-disks", "--new-witness"
+
+
+def records_in(folder):
+    return [*folder.glob("spikemux-witness-*")]
+
+
+def refusal(runs):
+    """The first one's log. All must end with status 2, and none may go on."""
+    until(lambda: runs[0].process.poll() is not None or re.search("going on from|recomputing", runs[0].log))
+    assert not re.search("going on from|recomputing", runs[0].log), runs[0].log
+    assert [run.end() for run in runs] == [2] * len(runs)
+    return runs[0].log
+
+
+def resume_all(cluster, *options):
+    return [cluster.resume(machine, *options) for machine in cluster.all]
+
+
+def expect_kept_steps(runs, saved):
+    """The witness refuses these commands, and knows at least that step."""
+    log = refusal(runs)
+    assert LOST_STEPS in log and "as its witness" in log
+    assert int(re.search(r"saved up to step (\d+)", log)[1]) >= saved
+
+
+def crash_after_saves(runs, count=2):
+    """Gives the last step that was reported as saved."""
+    saved = [runs[0].when_saved_again() for _ in range(count)][-1]["last_saved_step"]
+    kill_all(runs)
+    return saved
+
+
+class UnsharedCluster(Cluster):
+    """Each machine has another folder under the path of its secret, its job and its home."""
+
+    OWN = "/proc/self/cwd"
+
+    def __init__(self, lab, machines):
+        super().__init__(lab, machines)
+        self.secret = f"{self.OWN}/secret"
+        self.variables = {"HOME": self.OWN, "SLURM_SUBMIT_DIR": self.OWN}
+
+    def start(self, machine, command, *words):
+        own = self.lab.path / f"home-{self.folders[machine]}"
+        if not own.exists():
+            own.mkdir()
+            (own / "secret").hardlink_to(self.lab.path / "secret")
+        folder = self.folders[machine]
+        return self.lab.start(
+            command,
+            *(self.lab.path / word if word == folder else word for word in words),
+            folder=folder,
+            through=("env", "-C", own),
+            env=os.environ | self.variables,
+        )
+
+
+def start_etcd(lab):
+    """One real server on loopback. Gives its address as a witness."""
+    program = shutil.which("etcd", path=f"{ROOT}/.tools/etcd/usr/bin:{os.environ['PATH']}")
+    if not program:
+        pytest.skip("needs etcd")
+    port = reserve_ports(2, lab)
+    clients, peers = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
+    words = (
+        f"--listen-client-urls={clients} --advertise-client-urls={clients} --listen-peer-urls={peers} "
+        f"--initial-advertise-peer-urls={peers} --initial-cluster=default={peers}"
+    )
+    with (lab.path / "etcd.log").open("w") as log:
+        server = subprocess.Popen([program, *words.split()], cwd=lab.path, env={}, stdout=log, stderr=log)
+    lab.enter_context(server)
+    lab.callback(server.kill)
+    return f"etcd://127.0.0.1:{port}/runs"
