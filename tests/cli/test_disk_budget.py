@@ -120,6 +120,21 @@ def test_a_branch_stores_slices_in_the_planned_room(lab, monkeypatch, disks, eve
     assert len([*lab.path.glob("run/checkpoints/slices/*")]) >= 8
 
 
+@pytest.mark.parametrize("disks", [3, 4, 5])
+def test_the_room_that_is_planned_for_evictions_lets_a_run_go_on_without_a_disk(lab, monkeypatch, disks):
+    (lab.path / "m.toml").write_text(network(indegree=20_000))
+    options = ("--processes", disks, "--checkpoint-every", 15, "--weights-every", "8checkpoints")
+    room = planned(lab, *options, "--disks", disks, "--evict-after", 5, "--duration", 360)
+    cluster = Cluster(lab, disks)
+    peak = watch(lab, monkeypatch, cluster.folders)
+    on_all(cluster, *options, "--disk-budget", room)
+    rest = cluster.only(range(disks - 1))
+    runs = [rest.resume(each, "--duration", 360, "--processes", disks - 1) for each in rest.all]
+    assert [run.end() for run in runs] == [0] * len(runs)
+    assert not any("lack" in run.log for run in runs)
+    assert peak() <= room
+
+
 @pytest.mark.parametrize(("processes", "machines", "disks"), [(1, 1, 1), (4, 1, 1), (4, 2, 1), (4, 2, 2)])
 @pytest.mark.parametrize(("kind", "megabytes"), [("whole", 22), ("static", 44)])
 def test_a_small_budget_stops_a_run_within_it_and_the_planned_one_lets_it_go_on(
