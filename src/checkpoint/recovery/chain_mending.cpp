@@ -84,7 +84,7 @@ bool place_files(const Context& context, std::span<MissingFile> files, std::span
   for (const MissingFile& file : files) {
     for (const Rank to : file.to) load[sites.of(to)] += file.bytes;
   }
-  // A disk of the size that the manual states never counts as too small.
+  // A disk of the planned size never counts as too small.
   std::vector<std::uint64_t> spared(room.size());
   for (Machine site = 0; site < sites.count(); ++site) {
     if (load[site] + working_room(load[site]) / 2 > room[site]) spared[site] = 2 * working_room(load[site]);
