@@ -28,10 +28,10 @@ class Calls : public testing::Test {
   RunResult call(Communicator& communicator, const Call& call, RunObserver& observer) {
     const Placement placement = Placement::round_robin(call.model.sources, communicator.size());
     Toy toy(call.model, placement, &communicator);
-    return run(
-        toy, communicator, disk,
-        {scratch.path() / call.folder, placement, call.model.interval_steps, call.last_step, call.policy},
-        observer);
+    RunOptions options{scratch.path() / call.folder, placement, call.model.interval_steps, call.last_step,
+                       call.policy};
+    options.witness.candidates = {scratch.path()};
+    return run(toy, communicator, disk, options, observer);
   }
 
   /// Expects the right record, and no rollback. Returns the first step.

@@ -306,6 +306,7 @@ TEST_F(Faults, ARecordStaysReadableWhileItsStepsAreSimulatedAgain) {
 }
 
 TEST_F(Faults, WithMoreLostItSaysWhatAndKeepsNewerFilesUntilItIsPastThem) {
+  do_without_witness();
   finish(4, 4, 100);
   std::filesystem::rename(folder(1), scratch.path() / "away1");
   std::filesystem::rename(folder(2), scratch.path() / "away2");

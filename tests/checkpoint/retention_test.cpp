@@ -226,6 +226,7 @@ TEST_F(Retention, ABranchRecoversFromALostDiskInTheStatedRoom) {
 }
 
 TEST_F(Retention, ALostCheckpointKeepsItsAnchorWhileItsStepsAreRecomputed) {
+  do_without_witness();
   run_on_an_anchor(4, 4, 200);
   for (const Machine machine : {1, 2, 3}) fs::rename(folder(machine), folder(10 + machine));
   for (const Step stop : {50, 110}) {
@@ -240,6 +241,7 @@ TEST_F(Retention, ALostCheckpointKeepsItsAnchorWhileItsStepsAreRecomputed) {
 }
 
 TEST_F(Retention, ALostCheckpointAndItsAnchorGoOnceTheRunHasPassedIt) {
+  do_without_witness();
   run_on_an_anchor(4, 4, 100);
   for (const Machine machine : {1, 2, 3}) fs::remove_all(folder(machine));
   EXPECT_EQ(finish(4, 4, 120).result.first_step, 0U);
@@ -393,6 +395,7 @@ TEST_F(Retention, ASummaryThatCannotBeOpenedComesFromTheOtherKeeper) {
 }
 
 TEST_F(Retention, ABranchsFirstCheckpointOutlastsLeaversAndLostDisks) {
+  do_without_witness();
   finish(3, 3, 40);
   const Origin origin = origin_in(disk, folder());
   origin_on = [&](Machine machine) {

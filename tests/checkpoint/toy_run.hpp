@@ -71,12 +71,17 @@ class ToyRun : public testing::Test {
         EXPECT_EQ(outcome.result.totals, expected.totals);
       }
       EXPECT_EQ(outcome.result.recoveries, outcomes[0].result.recoveries);
-      EXPECT_EQ(outcome.starts.back(), outcomes[0].starts.back());
+      if (outcome.error.empty()) {
+        EXPECT_EQ(outcome.starts.back(), outcomes[0].starts.back());
+      }
     }
     EXPECT_TRUE(read_record(folder()) == expected.record);
     EXPECT_TRUE(read_samples(folder()) == expected.samples);
     return outcomes[0];
   }
+
+  /// Such a run recomputes what is lost on the disks of its own list without being told to.
+  void do_without_witness() { witness = {.accepts_missing_disks = true}; }
 
   /// The checkpoints' folders on a machine, oldest first.
   std::vector<Path> checkpoints(Machine machine = 0) const {
@@ -122,7 +127,8 @@ class ToyRun : public testing::Test {
     void on_start(Step step) override { outcome_.starts.push_back(step_ = step); }
     void on_saved(Step step) override { outcome_.saved.push_back(step); }
     void on_notice(const std::string& text) override {
-      const bool is_of_witness = text.starts_with("the run's witness is") || text.starts_with("the run has no witness");
+      const bool is_of_witness =
+          text.starts_with("the run's witness is") || text.starts_with("the run has no witness");
       (is_of_witness ? outcome_.about_witness : outcome_.notices) += text + "\n";
     }
     void on_witness_away(const std::string& why) override { test_.on_witness_away(why); }

@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 
 class UnsavedSegment : public ToyRun, public testing::WithParamInterface<Machine> {
  protected:
+  UnsavedSegment() { do_without_witness(); }
+
   Machine machines() const { return GetParam(); }
   Outcome finish_at(Step step) { return finish(machines(), machines(), step); }
 

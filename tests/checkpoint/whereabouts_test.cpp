@@ -29,6 +29,7 @@ class Copies : public ToyRun {
 };
 
 TEST_F(Copies, OutlastAnyHalfOfTheListInOnePiece) {
+  do_without_witness();
   for (const Step step : {40, 60}) {
     folder_of = std::identity();
     finish(12, 12, step);
@@ -40,6 +41,7 @@ TEST_F(Copies, OutlastAnyHalfOfTheListInOnePiece) {
 }
 
 TEST_F(Copies, OutlastAnyTwoOfFourOrMoreMachines) {
+  do_without_witness();
   for (const Machine machines : {4, 5, 6, 7}) {
     fs::remove_all(scratch.path());
     folder_of = std::identity();
@@ -72,6 +74,7 @@ TEST_F(Copies, ThatHaveLeftAreNamedAndNothingIsRecomputedUnasked) {
 }
 
 TEST_F(Copies, MayHaveLeftIfNoMarkTells) {
+  do_without_witness();
   for (const bool is_removed : {false, true}) {
     for (const Machine staying : {1, 3}) {
       SCOPED_TRACE(testing::Message() << is_removed << " " << staying);
@@ -142,12 +145,14 @@ TEST_F(Copies, OutlastTwoEmptiedDisksOfTheSameList) {
 }
 
 TEST_F(Copies, OnEmptiedDisksOfTheSameListAreRecomputed) {
+  do_without_witness();
   finish(6, 6, 60);
   for (const Machine machine : {1, 4, 5}) fs::remove_all(folder(machine));
   EXPECT_EQ(finish(6, 6, 100).result.first_step, 0U);
 }
 
 TEST_F(Copies, OfTheRecordStayWithTheirKeeperWhileThatIsFarEnough) {
+  do_without_witness();
   const auto keepers = [&](Machine machines) {
     std::vector<Machine> found;
     for (Machine machine = 0; machine < machines; ++machine) {

@@ -44,7 +44,9 @@ void Patience::go_on(const std::string& why) {
 
 void Patience::after_failure(const std::string& why) {
   go_on(cause_ = why);
-  communicator_.scheduler().sleep(std::exchange(pause_, std::min(2 * pause_, longest_pause)));
+  Scheduler& scheduler = communicator_.scheduler();
+  scheduler.sleep(std::clamp(limit_ - (scheduler.now() - began_), Duration(), pause_));
+  pause_ = std::min(2 * pause_, longest_pause);
 }
 
 WitnessLine::WitnessLine(Scheduler& scheduler, WitnessName name, std::unique_ptr<Witness> witness)

@@ -40,12 +40,14 @@ struct Word {
             {input.text(), input.get<std::uint64_t>()}};
   }
 
+  /// A mark that counts its disks is intact, whereas a damaged one's name may say anything.
+  std::tuple<bool, Epoch, Step, Machine> rank_of_mark() const {
+    return {disks != 0 && epoch != 0, epoch, saved, disks};
+  }
+
   void add(const Word& other) {
-    if (other.epoch > epoch) std::tie(epoch, disks, saved) = std::tie(other.epoch, other.disks, other.saved);
-    if (other.epoch == epoch) {
-      disks = std::max(disks, other.disks);
-      saved = std::max(saved, other.saved);
-    }
+    if (other.rank_of_mark() > rank_of_mark())
+      std::tie(epoch, disks, saved) = std::tie(other.epoch, other.disks, other.saved);
     if (std::tie(other.named_in, other.witness.address, other.witness.key) >
         std::tie(named_in, witness.address, witness.key))
       std::tie(named_in, witness) = std::tie(other.named_in, other.witness);
