@@ -1,0 +1,54 @@
+# One witness says who runs and what is saved
+
+## The problem
+
+Bugs 565, 566, 567, 780, 1295 and 1296 all took saved steps back in silence. In each, every disk that was present was old, and the disks that knew better were away.
+[An earlier proof](replaced-machines.md#what-no-rule-can-end) shows that no rule on the run's own machines can tell that from a plain crash. New secrets, notes in `/dev/shm` and inodes had only narrowed it.
+
+So one small record now lies outside the machines, and is changed by compare-and-swap. [Its stores](witness-stores.md) are a shared folder and etcd. All rules are in `src/checkpoint/witness`, inside `run()`.
+`--hosts`, MPI, Slurm, scripts and applications therefore share one copy of them, which the fault simulation runs unchanged.
+
+## The rules
+
+1. **A save** is synced, then named in the record, then marked and reported. Only then is anything removed.
+2. **An epoch** reads the record, searches the disks, and goes on only from the named checkpoint or a descendant. It then swaps its *claim* into the record, and only then changes files.
+3. **A recovery** may replace only a claim that one of its machines remembers. A start may replace any, unless the run is live.
+4. **Without a witness that knows as much as the disks,** all disks must be present and up to date, or the user gives the word.
+
+Rules 1 and 2 are the whole of safety. A step is reported only after a swap under the reporter's claim, and a claim is won only from a version whose step the winner holds.
+So a later winner has every reported step, and an earlier one reports nothing more. Rule 3 only keeps two sides from taking turns.
+
+## The choices
+
+| Question | Answer | What was wrong with the others |
+| --- | --- | --- |
+| Who swaps: the launchers or the ranks? | Rank 0, inside `run()` | MPI jobs and applications have no launcher. The last round wrote the rule of new secrets twice for that reason, and MPI had neither copy (1295). |
+| What is a descendant? | A checkpoint at or beyond the named step, if `Simulation::history()` of *that* step has the named digest | A list of ancestors in each checkpoint grows, and must be rewritten by every recovery. Runs are deterministic, so only changes from outside can make two histories. |
+| Claim first, or search first? | Search first, and judge the record again whenever the swap fails | A start on old disks would displace the healthy run before it is refused. |
+| What names a claim? | A random number, which all machines learn *before* the swap | Two sides of a cut can count the same epoch. And if only rank 0 knew it, a swap that lands after its death would make its own successors losers. |
+| How is an unknown outcome settled? | Read back, and swap again from whatever the claim has left | Asking whether the first swap has worked needs a serial number, and leaves a late request able to land. The second swap uses its version up. |
+| Where is the witness named? | In every checkpoint, segment and mark, as a field that 0.8.2 refuses | `run.json` is written before the ranks know the disks, and applications have none. A mark alone can be damaged. |
+| What identifies it? | Its address and the run's id | We first gave each record a random id. After `--new-witness` at the same address, old disks would then call the new record foreign, and ask for another new one. Now they read it, and are refused. |
+| How does a start know that the run is live? | It is not, if one of the record's members is here. Otherwise the start watches the record for 12 s, which a live run renews every 5 s. | Watching at every start adds 12 s to each crash. Members alone refuse a job that comes back on other nodes. Inodes tell a copy from a move, but are what we want to be rid of. Safety does not rest on this. |
+| Does a shared run folder get a record? | Only if the user gives `--witness` | It has no disk that could be missing, and a record in it would be copied, restored and lost with it. Its marks and `place` files already do what the swap would. It would be one more file whose damage stops a run. |
+| Does a loser stop when a renewal fails? | No, at its next save | A replaced rank 0 would have to abort, and its abort could reach the run that has replaced it. |
+
+## What comes before the swap
+
+An epoch must know its disks before it can choose a witness. So its probes are written first; they carry the epoch's number, and a refusal removes them.
+The search also sets a damaged segment aside, or gives an intact one its name back. A branch that has saved nothing removes a start from another step.
+The launchers write the options and copy a script's log, and take the options back after a refusal. None of this removes or replaces a saved step.
+
+## Without a witness
+
+Such a run gives up three things. It cannot evict, since a majority could then go on where no other disk knows of it. Each start that lacks a disk needs `--accept-missing-disks`, and is only as right as that word.
+And images of all disks from one time pass for the disks.
+
+A disk counts as up to date if it has a file of the newest mark's epoch, and one of its step. A crash between two marks leaves some disks with only their probe of that epoch.
+A recovery used to remove earlier probes at its beginning, so a second crash would have asked for the user's word. They now stay until the new marks are written.
+
+## What failed
+
+- At first the newest mark of any disk was compared with the record, whether or not it was intact. One changed digit in the name of a damaged mark then made the witness look put back, and one bad disk needed a person. An old test found that.
+- The pause between two attempts could outlast the patience. The peers then timed out first, and blamed rank 0 in place of the witness.
+- A missing folder first counted as a witness that is away. A run that was copied to a laptop would have waited for an hour before it named `--new-witness`.
