@@ -17,29 +17,32 @@ class LastSpikes:
         self._step_ms = step_ms
         self._era_steps = math.ceil(TAU_CA_MS / step_ms)
         self.steps = np.zeros(neurons, np.uint32)  # 0 for a neuron that has not fired.
-        self._sums = np.zeros(neurons, np.uint64)  # Within the era of that step ...
+        self._era = 0  # Of the latest spike.
+        self._sums = np.zeros(neurons, np.uint64)  # Within that ...
         self._earlier = np.zeros(neurons)  # ... and what was left of all earlier spikes at its start.
 
     def add(self, summaries: NDArray[Any]) -> None:
+        if len(summaries) == 0:
+            return
+        if summaries["step"].max() // self._era_steps == self._era:
+            self._add_in_era(summaries)
+            return
         eras = summaries["step"] // self._era_steps
-        for era in range(eras.min(), eras.max() + 1) if len(eras) > 0 else ():
-            own = summaries[eras == era]
-            neurons = own["neuron"].astype(np.intp)
-            eras_since = era - (self.steps[neurons] // self._era_steps).astype(int)
-            if (moved := neurons[eras_since > 0]).size > 0:
-                decays = self.decay(eras_since[eras_since > 0] * self._era_steps)
-                self._earlier[moved] = self._at_era_start(moved) * decays
-                self._sums[moved] = 0
-            self._sums[neurons] += own["sum"]
-            self.steps[neurons] = own["step"]
+        for era in np.unique(eras).tolist():
+            if era > self._era:
+                self._earlier = self.calcium(slice(None), era * self._era_steps)
+                self._sums[:], self._era = 0, era
+            self._add_in_era(summaries[eras == era])
 
-    def calcium(self, neurons: NDArray[Any], now: int) -> NDArray[Any]:
+    def _add_in_era(self, summaries: NDArray[Any]) -> None:
+        neurons = summaries["neuron"].astype(np.intp)
+        self._sums[neurons] += summaries["sum"]
+        self.steps[neurons] = summaries["step"]
+
+    def calcium(self, neurons: NDArray[Any] | slice, now: int) -> NDArray[Any]:
         """If each spike has added 1."""
-        era_starts = self.steps[neurons].astype(int) // self._era_steps * self._era_steps
-        return np.asarray(self._at_era_start(neurons) * self.decay(now - era_starts))
+        at_era_start = self._earlier[neurons] + self._sums[neurons] * UNIT
+        return np.asarray(at_era_start * self.decay(now - self._era * self._era_steps))
 
-    def decay(self, steps: Any) -> NDArray[Any]:
-        return np.asarray(np.exp(steps * (-self._step_ms / TAU_CA_MS)))
-
-    def _at_era_start(self, neurons: NDArray[Any]) -> NDArray[Any]:
-        return np.asarray(self._earlier[neurons] + self._sums[neurons] * UNIT)
+    def decay(self, steps: int) -> float:
+        return math.exp(-steps * self._step_ms / TAU_CA_MS)

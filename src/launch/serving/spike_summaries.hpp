@@ -4,6 +4,7 @@
 // each spike once even through a recovery, and no checkpoint needs to hold them.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -27,6 +28,14 @@ class SpikeSummaries {
   std::vector<SpikeSummary> take();
 
  private:
+  /// What all spikes of a step add to their sums.
+  struct Term {
+    Step step = 0;
+    Step era_start = 0;
+    std::uint64_t value = 0;
+  };
+
+  std::array<Term, 64> terms_;  ///< Of the latest steps.
   std::vector<SpikeSummary> summaries_;
   std::vector<std::uint32_t> latest_;  ///< Positions in those, by a neuron's index. They may be stale.
 };
