@@ -46,6 +46,9 @@ These were rejected by reasoning, and not built.
 Events reach the script exactly once, also through a recovery, so the first row needs nothing in a checkpoint. The sums are integers within eras of `tau_Ca`, so their bits do not depend on when a save divides them.
 The program knows only the default `tau_Ca`. With another, or if the script changes the calcium after a `Simulate`, `Ca` stays refused.
 
+A network with only 100 inputs for each of 20,000 neurons shows the cost most. On two threads of a busy machine, three alternating runs with 2.4 million spikes took 0.49, 0.47 and 0.41 s, and 0.51, 0.43 and 0.36 s in 0.8.2.
+1,000 calls of 1 ms took 0.44, 0.37 and 0.40 s, against 0.43, 0.35 and 0.34 s. An exponential for each spike, in place of one for each step, had cost about 0.1 s more in the first case.
+
 These were rejected by reasoning.
 
 | Option | Why not |
