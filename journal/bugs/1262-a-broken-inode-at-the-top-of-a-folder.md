@@ -1,13 +1,21 @@
 # Bug 1262: a broken inode at the top of a run's folder stops every resume
 
-**Open.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
+**Mended for `--hosts`.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
 
 **How it shows.** On one of three ext4 disks, the inode of `run.json`, `checkpoints`, `record` or `model` is broken. Each `resume` exits with status 3, "cannot examine" and "Structure needs cleaning", though the other disks have everything. No saved step is lost.
 
 **Cause.** Such an entry can be neither removed, renamed nor replaced, and these four have no second name under which a run could write.
 
-**Why it is open.** No fix was built. Second names would have to reach every reader of a run's folder, released ones included. Or the launcher could set the whole folder aside, but that holds its lock and its votes, and a passing error must not cost those. Neither change is small.
+**Fix.** One rule serves this and [1261](1261-a-zeroed-later-block-of-slices.md): a machine whose folder is corrupt renames the whole folder, and joins with an empty one, as after the loss of its disk.
+The launcher looks at the run's names at the top before it enters. Nothing is removed, and the user's own files move into the new folder.
 
-**Way out.** Rename the run's folder on that machine, and resume. With a broken `checkpoints` or `run.json` on one of three ext4 disks, the machine then joined the others at the last saved step, and the digests were right.
+- Only `EUCLEAN` and `EBADMSG` count, by which a file system says that its own structures are wrong. `EIO` may pass, and must not cost a disk.
+- The folder must hold exactly one `machine-N.json`, and the command a list of several machines. A shared folder is the run's only one, and has a file for each.
+- The command then only resumes, even if it was `run --resume`, so that it can begin no new run.
 
-**Test.** `DamagedFolder.OfAllCheckpointsOnOneOfThreeDisksStopsNoRun` is an expected failure. It shows only the case of `checkpoints`.
+Second names for the four entries were weighed. They would have to reach every reader, and would not help with the next broken name.
+
+**What remains open.** An MPI job with a folder on each node, and an application of the library, have no launcher. A folder that is a mount point, holds the working folder, or lies in one that the user may not
+write to cannot be renamed. There the user empties or replaces the folder, and resumes.
+
+**Tests.** `tests/cli/test_broken_folders.py`. For the library, `DamagedFolder.OfAllCheckpointsOnOneOfThreeDisksStopsNoRun` is an expected failure.

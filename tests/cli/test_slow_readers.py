@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from gates import Gates, needs_gates
-from lab import MOCKS, ENDLESS, MODEL, PROGRAM, send, until
+from lab import ENDLESS, MOCKS, MODEL, PROGRAM, send, until
 
 MANY_WEIGHTS = """
 [simulation]

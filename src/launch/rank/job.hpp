@@ -28,6 +28,8 @@ struct Job {
   std::string misfit = {};      ///< Why the ranks do not fit into this machine without those.
   /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.
   std::function<void()> check_folder = [] {};
+  /// See make_guarded_disk(). It may end the rank.
+  std::function<void(const DiskError&)> on_failed_creation = {};
   /// See MachineNote::write. One rank of the machine calls it before it simulates in an epoch.
   std::function<void(Epoch begun, Epoch in_folder)> note_epochs = [](Epoch, Epoch) {};
   /// That rank calls it before it joins the others.

@@ -183,7 +183,7 @@ class RankRun {
   Binding binding_{context_.cores.of(context_.core_share)};
   Monitor monitor_;
   std::unique_ptr<Disk> disk_ =
-      monitor_.disk_watch().watch(make_guarded_disk(job_.folder, job_.check_folder));
+      monitor_.disk_watch().watch(make_guarded_disk(job_.folder, job_.check_folder, job_.on_failed_creation));
   std::unique_ptr<Workers> workers_;
   std::optional<BalancedEngine> plain_;
   std::optional<SteeredEngine> steered_;

@@ -7,22 +7,31 @@ namespace {
 
 class GuardedDisk final : public Disk {
  public:
-  GuardedDisk(Path folder, std::function<void()> check_folder)
-      : folder_(std::move(folder)), check_folder_(std::move(check_folder)) {}
+  GuardedDisk(Path folder, std::function<void()> check_folder,
+              std::function<void(const DiskError&)> on_failed_creation)
+      : folder_(std::move(folder)),
+        check_folder_(std::move(check_folder)),
+        on_failed_creation_(std::move(on_failed_creation)) {}
 
   // A mark counts by its name, and this process may be paused for long between the check and the call.
-  std::unique_ptr<File> create(const Path& file) override {
+  std::unique_ptr<File> create(const Path& file) override try {
     check(file);
     auto created = disk_->create(file);
     undo_if_misplaced(file);
     return created;
+  } catch (const DiskError& error) {
+    if (on_failed_creation_) on_failed_creation_(error);
+    throw;
   }
 
-  void make_folder(const Path& folder) override {
+  void make_folder(const Path& folder) override try {
     if (disk_->is_folder(folder)) return;
     check(folder);
     disk_->make_folder(folder);
     undo_if_misplaced(folder);
+  } catch (const DiskError& error) {
+    if (on_failed_creation_) on_failed_creation_(error);
+    throw;
   }
 
   bool link(const Path& file, const Path& name) override {
@@ -64,13 +73,16 @@ class GuardedDisk final : public Disk {
 
   Path folder_;
   std::function<void()> check_folder_;
+  std::function<void(const DiskError&)> on_failed_creation_;
   std::unique_ptr<Disk> disk_ = make_system_disk();
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> make_guarded_disk(Path folder, std::function<void()> check_folder) {
-  return std::make_unique<GuardedDisk>(std::move(folder), std::move(check_folder));
+std::unique_ptr<Disk> make_guarded_disk(Path folder, std::function<void()> check_folder,
+                                        std::function<void(const DiskError&)> on_failed_creation) {
+  return std::make_unique<GuardedDisk>(std::move(folder), std::move(check_folder),
+                                       std::move(on_failed_creation));
 }
 
 }  // namespace spikemux::launch

@@ -9,6 +9,8 @@ namespace spikemux::launch {
 
 /// The system's disk, which calls `check_folder` before every change of a name. That must throw a DiskError
 /// if the change would not be in the run's own `folder`. It changes nothing through a link inside that.
-std::unique_ptr<Disk> make_guarded_disk(Path folder, std::function<void()> check_folder);
+/// `on_failed_creation` sees the error of a file or folder that cannot be made, before the caller does.
+std::unique_ptr<Disk> make_guarded_disk(Path folder, std::function<void()> check_folder,
+                                        std::function<void(const DiskError&)> on_failed_creation = {});
 
 }  // namespace spikemux::launch

@@ -1,0 +1,97 @@
+#include "launch/folder/guards/broken_folder.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/reading.hpp"
+#include "launch/folder/files/own_names.hpp"
+#include "launch/folder/guards/folder_lock.hpp"
+#include "launch/status/console.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+constexpr std::string_view note_name = "is-broken";
+
+bool is_of_run(std::string_view name) {
+  return is_own_folder(name) || is_own_file(name) || is_transient_name(name) || name == note_name;
+}
+
+bool is_corrupt(const Path& path) try {
+  // A zeroed block is listed as empty, but a look-up in it fails.
+  if (link_status_of(path).type() == std::filesystem::file_type::directory) link_status_of(path / "any");
+  return false;
+} catch (const DiskError& error) {
+  return tells_of_corruption(error);
+}
+
+/// Each machine of the list has a file in its folder. The folder that a command works in cannot be replaced.
+bool can_be_replaced(const Path& folder, const HostOptions& host_options) {
+  const auto is_machines = [](const std::string& name) { return is_numbered(name, "machine-", ".json"); };
+  const Path place = resolved(folder);
+  return std::ranges::count_if(names_in(folder), is_machines) == 1 && !host_options.hosts.empty() &&
+         *resolved(".").lexically_relative(place).begin() == ".." &&
+         !make_system_disk()->leads_elsewhere(place);
+}
+
+void set_aside(const Path& folder) {
+  const auto disk = make_system_disk();
+  const Path place = (resolved(folder) / "").parent_path();
+  const Path aside = fmt::format("{}.broken-{:x}", place.string(), random_id() >> 32);
+  disk->rename(place, aside);
+  disk->make_folder(place);
+  std::filesystem::permissions(place, status_of(aside).permissions());
+  for (const std::string& name : names_in(aside)) {
+    if (!is_of_run(name) && !is_corrupt(aside / name)) disk->rename(aside / name, place / name);
+  }
+  for (const Path& each : {place, place.parent_path()}) disk->sync_folder(each);
+  say(fmt::format(
+      "the file system finds {} corrupt, so this machine goes on with an empty folder; the old one is "
+      "now {}, which you may remove once the run has saved again",
+      folder.string(), aside.string()));
+}
+
+}  // namespace
+
+// By the system's words, since a failed write keeps no number. A wrong checksum is EBADMSG.
+bool tells_of_corruption(const DiskError& error) {
+  return std::ranges::any_of(std::array{EUCLEAN, EBADMSG}, [&](int each) {
+    return std::string_view(error.what()).ends_with(std::generic_category().message(each));
+  });
+}
+
+bool note_broken_folder(const Path& folder, const HostOptions& host_options) try {
+  if (!can_be_replaced(folder, host_options) || eaccess(resolved(folder / "..").c_str(), W_OK) != 0)
+    return false;
+  open_or_create(folder / note_name);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+bool set_aside_if_broken(const Path& folder, const HostOptions& host_options) {
+  const auto is_broken = [&] {
+    return std::ranges::any_of(names_in(folder), [&](const std::string& name) {
+      return name == note_name || (is_of_run(name) && is_corrupt(folder / name));
+    });
+  };
+  try {
+    if (host_options.hosts.empty() || !is_broken() || !can_be_replaced(folder, host_options)) return false;
+  } catch (const DiskError&) {  // The command's own reads will tell of it.
+    return false;
+  }
+  bool is_done = false;
+  const auto change = [&] {
+    set_aside(folder);
+    is_done = true;
+  };
+  is_corrupt(folder / "lock") ? change() : FolderLock::if_unused(folder, {}, change);
+  return is_done;
+}
+
+}  // namespace spikemux::launch

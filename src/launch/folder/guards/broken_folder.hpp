@@ -1,0 +1,20 @@
+// A name whose inode or block the file system calls corrupt can be neither removed nor replaced, and may bar
+// all that lies below it. The folder that holds it can still be renamed. So one of several machines sets its
+// whole folder aside, and the others treat it as a lost disk.
+#pragma once
+
+#include "launch/folder/files/host_options.hpp"
+
+namespace spikemux::launch {
+
+/// Whether the file system has found its own structures corrupt. Unlike a failed read, that does not pass.
+bool tells_of_corruption(const DiskError& error);
+
+/// For a process that has met such an error. False if the folder cannot or must not be set aside.
+bool note_broken_folder(const Path& folder, const HostOptions& host_options);
+
+/// If that was noted, or if one of the run's own names at the top is corrupt, puts a folder with only the
+/// user's files in its place. It removes nothing, and leaves alone a folder that is shared or in use.
+bool set_aside_if_broken(const Path& folder, const HostOptions& host_options);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,51 @@
+"""One of several disks has an inode or a block of a folder that its file system calls corrupt."""
+
+import errno
+
+import pytest
+from cluster import Cluster
+from gates import needs_gates
+from lab import MOCKS
+
+pytestmark = needs_gates
+
+
+def corrupt(lab, monkeypatch, call, folder, name=""):
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libbad_disk.so"))
+    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
+    setting = f"{call}-{(lab.path / folder).stat().st_ino}" + (name and f"-{name}")
+    (lab.path / setting).symlink_to(str(errno.EUCLEAN))
+
+
+def set_aside(lab):
+    return [folder.name.partition(".")[0] for folder in lab.path.glob("*.broken-*")]
+
+
+@pytest.mark.parametrize(
+    "folder, name",
+    [("run", "run.json"), ("run", "record"), ("disk1", "checkpoints"), ("disk2", "model"), ("disk2", "lock")],
+)
+def test_a_machine_with_a_broken_inode_goes_on_with_an_empty_folder(lab, monkeypatch, folder, name):
+    cluster = Cluster(lab, 3).run_until(60, "--threads", 1)
+    (lab.path / folder / "notes.txt").write_text("mine")
+    corrupt(lab, monkeypatch, "name", folder, name)
+    cluster.resume_until(90, "--timeout", 20)
+    assert lab.report()["first_step"] == 600 and set_aside(lab) == [folder]
+    assert (lab.path / folder / "notes.txt").read_text() == "mine"
+    lab.check()
+
+
+def test_a_folder_that_takes_no_new_name_stops_no_run(lab, monkeypatch):
+    cluster = Cluster(lab, 3).run_until(60, "--threads", 1, "--checkpoint-every", 30)
+    corrupt(lab, monkeypatch, "mkdir", "disk2/checkpoints")
+    cluster.resume_until(90, "--timeout", 20)
+    assert lab.report()["first_step"] >= 600 and set_aside(lab) == ["disk2"]
+    lab.check()
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_runs_only_folder_is_never_set_aside(lab, monkeypatch, machines):
+    cluster = Cluster(lab, machines, shared_folder=True).run_until(60, "--threads", 1)
+    corrupt(lab, monkeypatch, "name", "run", "checkpoints")
+    runs = [cluster.resume(each, "--duration", 90) for each in cluster.all]
+    assert [run.end() for run in runs] == [3] * machines and set_aside(lab) == []
