@@ -1,7 +1,9 @@
 """`draws`, which names random numbers apart from the section that uses them."""
 
+import shutil
+
 import pytest
-from known_bugs import demand, open_bug
+from earlier import DATA
 
 TWINS = """
 [simulation]
@@ -204,14 +206,29 @@ def test_an_old_position_behind_a_removed_population_is_refused(lab):
     assert "put 'B' back behind" in refusal
 
 
-@open_bug(575, "a population's values cannot be kept once an earlier one is removed")
-def test_a_population_keeps_its_values_when_earlier_ones_are_removed(lab):
+@pytest.mark.parametrize(
+    ("streams", "advice"),
+    [
+        ({"C": 2}, "redrawn_populations"),  # after two removals
+        ({"A": None, "B": 1}, "remove this key"),  # against a resizing of A
+        ({"C": 1001, "B": 1, "A": 1000}, "remove this key"),
+    ],
+)
+def test_a_stream_that_cannot_keep_a_populations_values_is_refused(lab, streams, advice):
+    model = write_populations(lab, streams)
+    for command in ["plan"], ["run", "--out", "run"], ["reference", "--out", "reference"]:
+        refusal = lab.call(*command, model, expect=2).stderr
+        assert all(words in refusal for words in ("cannot keep the random parameters", "by-name", advice))
+    lab.call("plan", model, "--set", 'simulation.quirks=["redrawn_populations"]')
+
+
+def test_a_population_that_draws_by_name_keeps_its_values_when_earlier_ones_are_removed(lab):
     records = []
-    for streams in dict.fromkeys("ABC"), {"C": 2}:
-        lab.call("run", write_populations(lab, streams), "--out", len(records))
-        records.append(lab.call("spikes", len(records), "--population", "C").stdout.split()[1::2])
-    assert records[0]
-    demand(records[0] == records[1])
+    for names in "ABC", "C":
+        model = write_populations(lab, dict.fromkeys(names))
+        lab.call("run", model, "--out", names, "--set", "simulation.draws=by-name")
+        records.append(lab.call("spikes", names, "--population", "C").stdout.split()[1::2])
+    assert records[0] == records[1] != []
 
 
 def poisson_twin(name, delay, start=0):
@@ -279,15 +296,51 @@ def frozen_noise(name, stream):
     return f"[[stimulus]]\n{keys}\ndraws.stream = {stream}\n"
 
 
+@pytest.mark.parametrize("stream", [0, 1, 1000])
 @pytest.mark.parametrize("kind", ["stimulus", "projection"])
-def test_a_stream_that_draws_would_overrule_is_refused(lab, kind):
+def test_a_stream_that_draws_would_overrule_is_refused(lab, kind, stream):
     model = write(lab, frozen_noise("a", 7) + projection("A", 1, 'rule = "pairwise_bernoulli"\np = 0.1'))
-    run = ("run", model, "--out", "run", "--set", f"{kind}.0.stream=1000")
-    assert "set draws.stream to 1000" in lab.call(*run, expect=2).stderr
-    lab.call(*run, "--set", f"{kind}.0.draws.stream=1000")
+    run = ("run", model, "--out", "run", "--set", f"{kind}.0.stream={stream}")
+    assert f"set draws.stream to {stream}" in lab.call(*run, expect=2).stderr
+    lab.call(*run, "--set", f"{kind}.0.draws.stream={stream}")
 
 
-@pytest.mark.parametrize("written", ["", "stream = 3\n"])
+OWN_DRAWS = '{ expression = "uniform(1, 2)", draws.stream = 7 }'
+
+
+@pytest.mark.parametrize(
+    "section",
+    [
+        '[[population]]\nname = "C"\nsize = 2\nmodel = "iaf_psc_exp"\nparams.I_e = VALUE',
+        '[[projection]]\nsource = "A"\ntarget = "B"\nrule = "all_to_all"\nweight = VALUE',
+        '[[stimulus]]\nmodel = "dc_generator"\ntarget = "A"\nweight = VALUE',
+    ],
+    ids=["population", "projection", "stimulus"],
+)
+def test_a_stream_that_the_draws_of_all_values_overrule_is_refused(lab, section):
+    section += "\nstream = 1000\n"
+    refusal = lab.call("plan", write(lab, section.replace("VALUE", OWN_DRAWS)), expect=2).stderr
+    assert "stream 1000 would have no effect, since each random value" in refusal
+    lab.call("plan", write(lab, section.replace("VALUE", '"uniform(1, 2)"')))
+
+
+def test_a_section_with_draws_leaves_its_position_to_another(lab):
+    lab.call("plan", write(lab, frozen_noise("a", 7) + frozen_noise("b", 0).replace("draws.", "")))
+
+
+def test_a_stored_run_with_refused_streams_goes_on(lab):
+    shutil.copytree(DATA / "vain-streams-0.8.2", lab.path / "run")
+    model = "run/model/model.toml"
+    lab.call("plan", model, expect=2)
+    lab.call("branch", "run", "--out", "branch", "--duration", 40)
+    lab.call("resume", "run", "--duration", 40)
+    quirks = 'simulation.quirks=["redrawn_populations", "ignored_streams"]'
+    lab.call("reference", model, "--out", "reference", "--duration", 40, "--set", quirks)
+    for folder in "run", "branch":
+        lab.call("compare", folder, "reference")
+
+
+@pytest.mark.parametrize("written", ["", "stream = 20\n"])
 def test_a_branch_may_remove_many_stimuli_before_one_with_draws(lab, written):
     last = frozen_noise("d", 20) + written
     others = "".join(frozen_noise(n, n).replace('"A"', '"B"') for n in (10, 11, 12))
@@ -296,6 +349,7 @@ def test_a_branch_may_remove_many_stimuli_before_one_with_draws(lab, written):
         "branch", "run", "--out", "branch", "--model", write(lab, last, "parrot_neuron"), "--duration", 40
     )
     assert "stream" not in done.stderr
+    lab.call("plan", "branch/model/model.toml")
     lab.call("resume", "run", "--duration", 40)
     own, other = (rows(lab, "spikes", each, "--population", "A") for each in ("run", "branch"))
     assert own == other != []

@@ -127,7 +127,8 @@ def test_a_stream_that_would_repeat_an_expressions_numbers_is_refused(lab):
 @pytest.mark.parametrize("stream", [1, 5, 1000])
 def test_an_expression_and_another_populations_stream_draw_other_numbers(lab, stream):
     write_streams(lab, stream)
-    lab.call("run", "streams.toml", "--out", "streams")
+    quirk = ["--set", 'simulation.quirks=["redrawn_populations"]'] if stream == 5 else []  # or it is refused
+    lab.call("run", "streams.toml", "--out", "streams", *quirk)
     traces = (lab.call("traces", "streams", "--recorder", name).stdout.splitlines() for name in "AB")
     first, second = ([float(row["V_m"]) for row in csv.DictReader(lines)] for lines in traces)
     assert first != pytest.approx(second)

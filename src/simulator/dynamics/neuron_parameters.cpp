@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "simulator/dynamics/fine_thresholds.hpp"
+#include "simulator/model/sections/vain_streams.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/durations.hpp"
 #include "simulator/numerics/expression.hpp"
@@ -247,6 +248,7 @@ void check_streams(const Model& model, const Model* origin) {
 Model checked(Model model) {
   check_neurons(model);
   check_streams(model);
+  refuse_vain_keys(model);
   return model;
 }
 

@@ -36,7 +36,7 @@ void check_neurons(const Model& model);
 /// two neurons would so share a number. A branch may keep the values that its `origin` has drawn.
 void check_streams(const Model& model, const Model* origin = nullptr);
 
-/// Returns a model that passes both, for a forecast of a new run.
+/// Returns a model that passes both and refuse_vain_keys(), for a forecast of a new run.
 Model checked(Model model);
 
 }  // namespace spikemux::sim

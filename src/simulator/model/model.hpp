@@ -219,6 +219,13 @@ struct Stimulus {
   std::string origin;
 };
 
+/// A key that cannot do what it asks for. A stored run may have one: see sections/vain_streams.hpp.
+struct VainKey {
+  std::string origin;
+  std::string cause;
+  bool is_of_stimulus = false;  ///< A branch can change no other section's stream.
+};
+
 struct OriginModel;
 struct LastPatches;
 
@@ -226,8 +233,10 @@ struct Model {
   std::filesystem::path file;  ///< That it was read from.
   double parsed_bytes = 0;     ///< What reading that took. A process keeps this memory.
   std::uint64_t seed = 0;
+  bool draws_by_name = false;  ///< See sections/named_draws.hpp.
   double step_ms = 0.1;
   Quirks quirks;
+  std::vector<VainKey> vain_keys;
   Step last_step = 0;
   Step interval_steps = 1;
   Step held_steps = 0;          ///< For so many, a run may hold spikes back: see Engine::hold().

@@ -12,6 +12,7 @@
 #include "simulator/model/branches/branch_limits.hpp"
 #include "simulator/model/branches/section_names.hpp"
 #include "simulator/model/edges/edge_file.hpp"
+#include "simulator/model/sections/vain_streams.hpp"
 
 namespace spikemux::launch {
 
@@ -66,6 +67,7 @@ void Session::check_new_run() try {
     check_budget(model, settings_from(wanted.options));
     const bool inherits_state = branch_point_ && branch_point_->origin();
     sim::check_streams(model, inherits_state ? &branch_point_->model() : nullptr);
+    sim::refuse_vain_keys(model, branch_point_ ? &branch_point_->model() : nullptr);
     if (!inherits_state) sim::check_first_weights(model);
   }
   if (branch_point_) branch_point_->pass_on(wanted, model, request.accepts_earlier_results);

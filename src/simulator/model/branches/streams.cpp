@@ -39,11 +39,15 @@ void retire_stream(toml::table& stimulus, const std::vector<toml::table*>& all) 
   stimulus.insert_or_assign("stream", unused);
 }
 
-void list_passed_streams(const std::vector<toml::table*>& stimuli, toml::table& document) {
+/// Those beside `draws` that these have too, or that are `kept` from the origin or given by the branch.
+void list_passed_streams(const std::vector<toml::table*>& stimuli, const std::set<const toml::table*>& kept,
+                         toml::table& document) {
   toml::array passed;
   for (const toml::table* each : stimuli) {
-    const auto own = (*each)["stream"].value_or(std::int64_t{0});
-    if (own > std::ssize(stimuli) && own == stream_of_draws(*each)) passed.push_back(own);
+    const auto own = (*each)["stream"].value<std::int64_t>();
+    if (own && stream_of_draws(*each) &&
+        (own == stream_of_draws(*each) || kept.contains(each) || !has_written_stream_beside_draws(each)))
+      passed.push_back(*own);
   }
   if (!passed.empty()) document.insert(passed_streams_key, std::move(passed));
 }
@@ -89,7 +93,9 @@ void pass_new_streams_to_draws(toml::table& origin, toml::table& document) {
     if (!has_written_stream_beside_draws(stimulus)) retire_stream(*stimulus, now);
   }
   document.erase(passed_streams_key);
-  if (std::ranges::none_of(now, has_written_stream_beside_draws)) return;
+  if (std::ranges::none_of(now, has_written_stream_beside_draws))
+    return list_passed_streams(now, {}, document);
+  std::set<const toml::table*> kept;
   const std::vector<toml::table*> ran = sections_of(origin, "stimulus");
   const std::set<std::int64_t> drawn = streams_of_draws(now);
   for (const auto& [before, at] : pair_sections("stimulus", ran, now)) {
@@ -97,7 +103,10 @@ void pass_new_streams_to_draws(toml::table& origin, toml::table& document) {
     toml::table& stimulus = *now[*at];
     const std::int64_t old = (*ran[*before])["stream"].value_or(static_cast<std::int64_t>(*before));
     const std::int64_t stream = stimulus["stream"].value<std::int64_t>().value_or(old);
-    if (stream == old) retire_stream(stimulus, now);
+    if (stream == old) {
+      retire_stream(stimulus, now);
+      kept.insert(&stimulus);
+    }
     if (stream == old || stream_of_draws(stimulus) != stream_of_draws(*ran[*before])) continue;
     if (drawn.contains(stream)) {
       throw InputError(fmt::format("{}: the draws of a stimulus have stream {} already; choose another",
@@ -105,7 +114,7 @@ void pass_new_streams_to_draws(toml::table& origin, toml::table& document) {
     }
     stimulus["draws"].as_table()->insert_or_assign("stream", stream);
   }
-  list_passed_streams(now, document);
+  list_passed_streams(now, kept, document);
 }
 
 }  // namespace spikemux::sim

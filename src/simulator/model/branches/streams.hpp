@@ -13,7 +13,7 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
 /// Another `stream` asks for other noise, but `draws` would take its place. So they get it too, unless the
 /// branch has changed their stream as well. Throws InputError if other `draws` have it.
 /// A high `stream` that is only kept from the origin asks for nothing, and so becomes a low one.
-/// The document lists those that its `draws` have as `passed_streams`, so that a copy may get other `draws`.
+/// The document lists all that ask for nothing more as `passed_streams`, so that a copy of it is not refused.
 void pass_new_streams_to_draws(toml::table& origin, toml::table& document);
 
 }  // namespace spikemux::sim

@@ -7,9 +7,11 @@
 #include "simulator/model/by_source.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/edge_store.hpp"
+#include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/old_places.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/sections/twins.hpp"
+#include "simulator/model/sections/vain_streams.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/model/values/values.hpp"
 #include "spikemux/disk.hpp"
@@ -43,8 +45,10 @@ Quirks read_quirks(const toml::table& root) {
 void read_simulation(const Table& document, Model& model) {
   if (!document.find("simulation")) document.refuse("a model needs [simulation], with its duration_ms");
   const Table table = document.get("simulation").table();
-  table.allow_only({"seed", "step_ms", "duration_ms", "longest_tau_plus", "wiring", "from_script", "quirks"});
+  table.allow_only(
+      {"seed", "draws", "step_ms", "duration_ms", "longest_tau_plus", "wiring", "from_script", "quirks"});
   if (const auto seed = table.find("seed")) model.seed = seed->whole_number(0, INT64_MAX);
+  model.draws_by_name = asks_for_draws_by_name(document);
   if (const auto step = table.find("step_ms")) model.step_ms = read_step(*step);
   model.last_step = read_time(table.get("duration_ms"), model.step_ms);
   if (const auto longest = table.find("longest_tau_plus")) {
@@ -107,7 +111,8 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   read_stimuli(document, draft);
   read_projections(document, surveyed, draft);
   match_twins(document, draft.model);
-  if (!document.quirks().has(Quirk::redrawn_populations)) find_old_places(draft.model);
+  if (!document.quirks().has(Quirk::redrawn_populations)) find_old_places(document, draft.model);
+  note_overruled_streams(document, draft.model);
   if (by_source) wire_by_source(draft.model);
   draft.model.file = file;
   draft.model.parsed_bytes = heap_bytes(root);

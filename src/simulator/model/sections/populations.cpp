@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/positions.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/values/values.hpp"
@@ -16,10 +17,11 @@ using Form = NeuronParameter::Form;
 constexpr double hopeless_draws = 20;
 
 NeuronValue read_drawn(const Field& field, const NeuronParameter& parameter, const Population& population,
-                       std::uint64_t seed) {
+                       const Model& model) {
   Distribution distribution = read_distribution(field, position_inputs(population));
+  count_within(population, model, distribution.draws);
   if (distribution.expression && distribution.expression->has_inputs())
-    return values_by_position(distribution, population, seed, parameter.key);
+    return values_by_position(distribution, population, model.seed, parameter.key);
   if (parameter.form == Form::any) return distribution;
   const std::uint32_t neurons = population.neurons.size;
   const double share = share_below(distribution, 0);
@@ -33,7 +35,7 @@ NeuronValue read_drawn(const Field& field, const NeuronParameter& parameter, con
 NeuronValue read_value(const Field& field, const NeuronParameter& parameter, const Population& population,
                        const Model& model) {
   if ((field.node().is_table() || field.node().is_string()) && parameter.form != Form::flag)
-    return read_drawn(field, parameter, population, model.seed);
+    return read_drawn(field, parameter, population, model);
   if (!field.node().is_array())
     return Distribution::constant(read_parameter(field, parameter, model.step_ms));
   std::vector<double> values;
@@ -201,7 +203,7 @@ double read_parameter(const Field& field, const NeuronParameter& parameter, doub
 
 void read_populations(const Table& document, ModelDraft& draft) {
   const std::vector<Table> tables = document.tables("population");
-  StreamNumbers streams(tables.size());
+  StreamNumbers streams(draft.model, tables.size());
   for (const Table& table : tables) {
     table.allow_only({"name", "size", "first_id", "model", "record", "params", "stream",
                       "tau_minus_at_spikes", "positions"});
@@ -210,6 +212,7 @@ void read_populations(const Table& document, ModelDraft& draft) {
     population.name = table.get("name").text();
     population.origin = table.origin();
     population.stream = streams.read(table);
+    name_draws(table, draft.model, population);
     population.neurons = read_range(table.get("size"), draft.model.neurons());
     population.skipped_ids = read_skipped_ids(table, population.neurons, draft.model);
     population.model = read_neuron_model(table.get("model"));

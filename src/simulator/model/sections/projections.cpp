@@ -8,6 +8,7 @@
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections/defaults.hpp"
 #include "simulator/model/sections/gain.hpp"
+#include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/neuron_set.hpp"
 #include "simulator/model/sections/receptors.hpp"
 #include "simulator/model/sections/sections.hpp"
@@ -268,11 +269,12 @@ void read_projections(const Table& document, std::span<const Projection> surveye
   NameIndex names("projection");
   SharedPools pools;
   const std::vector<Table> tables = document.tables("projection");
-  StreamNumbers streams(tables.size());
+  StreamNumbers streams(model, tables.size());
   for (const Table& table : tables) {
     model.projections.push_back(read_projection(table, draft, pools));
     model.projections.back().stream = streams.read(table);
     if (const auto name = table.find("name")) names.declare(*name);
+    name_draws(table, model, model.projections.back());
   }
   // Last, so that a mistake in the model file does not wait for large edge files.
   for (std::size_t index = 0; index < model.projections.size(); ++index) {

@@ -28,18 +28,28 @@ std::size_t NameIndex::position_of(const Field& name) const {
   return entry->second;
 }
 
+std::string describe_overruled_stream(const Table& section, const std::set<Stream>& passed) {
+  const auto field = section.find("stream");
+  if (!field || !section.find("draws") || section.quirks().has(Quirk::ignored_streams)) return {};
+  const auto stream = static_cast<Stream>(field->whole_number(0, UINT32_MAX));
+  const bool is_spent = passed.contains(stream) && !is_from_option(field->node());
+  if (is_spent || section.get("draws").table().get("stream").whole_number(0, UINT32_MAX) == stream) return {};
+  return fmt::format(
+      "stream {0} would have no effect, since this {1} has draws; for other random numbers, set draws.stream "
+      "to {0} instead, or else remove this key",
+      stream, section.key());
+}
+
 Stream StreamNumbers::read(const Table& section) {
   const auto field = section.find("stream");
-  const auto stream = static_cast<Stream>(field ? field->whole_number(0, UINT32_MAX) : origins_.size());
-  const bool is_spent = passed_.contains(stream) && field && !is_from_option(field->node());
-  if (stream > sections_ && !is_spent && section.find("draws") &&
-      !section.quirks().has(Quirk::ignored_streams) &&
-      section.get("draws").table().get("stream").whole_number(0, UINT32_MAX) != stream) {
-    field.value_or(section).refuse(
-        fmt::format("stream {0} would have no effect, since this {1} has draws; for other random numbers, "
-                    "set draws.stream to {0} instead, or else remove this key",
-                    stream, section.key()));
-  }
+  const std::size_t position = next_position_++;
+  const auto stream = static_cast<Stream>(field      ? field->whole_number(0, UINT32_MAX)
+                                          : by_name_ ? 0
+                                                     : position);
+  if (const std::string cause = describe_overruled_stream(section, passed_);
+      !cause.empty() && stream > sections_)
+    field.value_or(section).refuse(cause);
+  if (by_name_ || section.find("draws")) return stream;
   const auto [entry, is_free] = origins_.emplace(stream, section.origin());
   if (is_free) return stream;
   field.value_or(section).refuse(fmt::format("the {} at {} has stream {} too{}; give one of them another",

@@ -34,19 +34,26 @@ class NameIndex {
   std::unordered_map<std::string_view, std::size_t> positions_;
 };
 
+/// A branch has handed these on to `draws`, or has only kept them, so they ask for nothing any more.
+std::set<Stream> read_passed_streams(const Table& document);
+/// Empty unless the section has a `stream` whose place its `draws` take.
+std::string describe_overruled_stream(const Table& section, const std::set<Stream>& passed);
+
 /// Reads the `stream` of each section of one kind, in their order.
 class StreamNumbers {
  public:
-  /// A branch has handed the `passed` ones on to `draws`, so they ask for nothing any more.
-  explicit StreamNumbers(std::size_t sections, std::set<Stream> passed = {})
-      : sections_(sections), passed_(std::move(passed)) {}
+  StreamNumbers(const Model& model, std::size_t sections, std::set<Stream> passed = {})
+      : by_name_(model.draws_by_name), sections_(sections), passed_(std::move(passed)) {}
 
-  /// Refuses one that is taken, since both sections would get the same random numbers. Also one that asks for
-  /// new values, if `draws` would overrule it.
+  /// Refuses one that is taken, since both sections would get the same random numbers. Also a high one that
+  /// `draws` overrule, by which a run with Quirk::ignored_streams is known. For low ones, see
+  /// vain_streams.hpp.
   Stream read(const Table& section);
 
  private:
+  bool by_name_;
   std::size_t sections_;
+  std::size_t next_position_ = 0;
   std::set<Stream> passed_;
   std::unordered_map<Stream, std::string> origins_;
 };

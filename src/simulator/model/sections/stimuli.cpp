@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "simulator/model/sections/defaults.hpp"
+#include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/neuron_set.hpp"
 #include "simulator/model/sections/receptors.hpp"
 #include "simulator/model/values/values.hpp"
@@ -195,8 +196,11 @@ Stimulus read_first_twin(const Table& table, const ModelDraft& draft) {
   twin.targets = read_neuron_set(table.find("neurons"), population);
   twin.draws = read_draws(table, draft.model.step_ms);
   read_synapses(table, twin, draft.model.step_ms);
+  name_draws(table, draft.model, twin);
   return twin;
 }
+
+}  // namespace
 
 std::set<Stream> read_passed_streams(const Table& document) {
   std::set<Stream> streams;
@@ -205,8 +209,6 @@ std::set<Stream> read_passed_streams(const Table& document) {
   }
   return streams;
 }
-
-}  // namespace
 
 Names keys_of_stimulus(std::string_view model) {
   Names keys = {"name",  "model", "target", "neurons", "weight",       "delay",
@@ -242,11 +244,12 @@ void make_signal(const Model& model, Stimulus& stimulus) {
 void read_stimuli(const Table& document, ModelDraft& draft) {
   NameIndex names("stimulus");
   const std::vector<Table> tables = document.tables("stimulus");
-  StreamNumbers streams(tables.size(), read_passed_streams(document));
+  StreamNumbers streams(draft.model, tables.size(), read_passed_streams(document));
   for (const Table& table : tables) {
     draft.model.stimuli.push_back(read_stimulus(table, draft));
     draft.model.stimuli.back().stream = streams.read(table);
     if (const auto name = table.find("name")) names.declare(*name);
+    name_draws(table, draft.model, draft.model.stimuli.back());
   }
   for (const Table& table : document.tables(first_twin_key))
     draft.model.first_twins.push_back(read_first_twin(table, draft));

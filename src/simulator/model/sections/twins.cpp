@@ -60,9 +60,7 @@ std::vector<StreamUse> uses_of_stimuli(const Model& model) {
 std::vector<StreamUse> uses_of_projections(const Model& model) {
   std::vector<StreamUse> uses;
   for (const Projection& each : model.projections) {
-    const bool is_fixed =
-        each.rule == Rule::all_to_all || each.rule == Rule::one_to_one || each.rule == Rule::from_file;
-    const unsigned purposes = bit_if(!is_fixed, Purpose::connection) |
+    const unsigned purposes = bit_if(draws_pairs(each.rule), Purpose::connection) |
                               bit_if(takes_sections_stream(each.weight), Purpose::connection_weight) |
                               bit_if(takes_sections_stream(each.delay_ms), Purpose::connection_delay);
     uses.push_back(use_of(model, uses.size(), each.stream, each.draws, each.targets, purposes));

@@ -6,6 +6,10 @@
 
 namespace spikemux::sim {
 
+inline bool draws_pairs(Rule rule) {
+  return rule != Rule::all_to_all && rule != Rule::one_to_one && rule != Rule::from_file;
+}
+
 /// Whether it is a Poisson stimulus whose train depends on a delay: its own, or an earlier twin's.
 bool is_drawn_by_arrival(const Stimulus& stimulus);
 
