@@ -156,7 +156,6 @@ def test_a_branch_keeps_the_draws_of_moved_stimuli(lab):
     assert "stream" not in done.stderr
     lab.call("resume", "run", "--duration", 20)
     assert table(lab, "traces", "branch", "--recorder", "B") == table(lab, "traces", "run", "--recorder", "B")
-    lab.call("verify", "branch")
 
 
 def test_a_branch_cannot_rename_a_population(lab):

@@ -1,4 +1,5 @@
 #include "simulator/model/branches/changes.hpp"
+#include "simulator/model/sections/named_draws.hpp"
 
 #include <fmt/format.h>
 
@@ -26,8 +27,9 @@ std::string describe_section(std::string_view kind, const toml::table& section, 
 /// With each stimulus's stream, since one that has moved is the same if that is, and each projection's gain.
 std::vector<toml::table*> comparable_sections(toml::table& document, std::string_view kind) {
   std::vector<toml::table*> sections = sections_of(document, kind);
+  const bool by_name = asks_for_draws_by_name({document, "the model"});
   for (std::size_t at = 0; at < sections.size(); ++at) {
-    if (kind == "stimulus") sections[at]->insert("stream", static_cast<std::int64_t>(at));
+    if (kind == "stimulus") sections[at]->insert("stream", by_name ? 0 : static_cast<std::int64_t>(at));
     if (kind == "projection") sections[at]->insert("gain", 1);
   }
   return sections;

@@ -195,6 +195,7 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   model.read_edge_text = branch.read_edge_text;
   model.quirks = branch.quirks;
   model.seed = branch.seed;
+  model.draws_by_name = branch.draws_by_name;
   model.step_ms = branch.step_ms;
   model.last_step = step;
   model.is_branch = true;  // for all that is known here

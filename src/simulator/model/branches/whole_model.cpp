@@ -1,4 +1,5 @@
 #include "simulator/model/branches/whole_model.hpp"
+#include "simulator/model/sections/named_draws.hpp"
 
 #include "base/reading.hpp"
 #include "simulator/model/branches/copy_mark.hpp"
@@ -94,7 +95,7 @@ AssignedKeys make_branch_model(const Path& file, const ModelOverrides& overrides
   if (has_own_file) keep_network(file, inheritance, origin, document);
   AssignedKeys assigned = apply_overrides(overrides, document);
   take_population_names(origin, document);
-  if (has_own_file) keep_noise(origin, document);
+  if (has_own_file && !asks_for_draws_by_name({origin, "the model"})) keep_noise(origin, document);
   pass_new_streams_to_draws(origin, document);
   list_placed_streams(document);
   if (inheritance.keeps_trains) keep_twins_trains(origin, overrides.quirks, document);

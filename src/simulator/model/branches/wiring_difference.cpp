@@ -54,12 +54,14 @@ void require_same_order(std::string_view kind, const std::vector<Section>& befor
   }
 }
 
-void compare(const Population& before, const Population& now, Differences& differences) {
+void compare(const Population& before, const Population& now, bool draws_by_name, Differences& differences) {
   differences.turn_to(fmt::format("{}: the population {}", now.origin, in_quotes(now.name)));
   differences.compare("the size", before.neurons.size, now.neurons.size);
   differences.compare("the first_id", before.first_id(), now.first_id());
   differences.compare("the model", before.model->name, now.model->name);
   differences.compare("a number of ports of", before.ports, now.ports);
+  if (draws_by_name)
+    differences.require_same("name or stream, by which it draws", before.stream == now.stream);
   differences.compare("stream", before.stream, now.stream);
   const auto positions_of = [](const Population& each) { return each.layer ? each.layer->digest() : 0; };
   differences.require_same("positions", positions_of(before) == positions_of(now));
@@ -104,6 +106,7 @@ std::string wiring_difference(const Model& origin, const Model& branch) {
   Differences differences;
   differences.turn_to(branch.file.string());
   differences.compare("the seed", origin.seed, branch.seed);
+  differences.require_same("value of draws", origin.draws_by_name == branch.draws_by_name);
   differences.compare("step_ms", origin.step_ms, branch.step_ms);
   differences.compare("longest_tau_plus", origin.longest_tau_plus, branch.longest_tau_plus);
   differences.compare("a number of populations of", origin.populations.size(), branch.populations.size());
@@ -115,7 +118,7 @@ std::string wiring_difference(const Model& origin, const Model& branch) {
   require_same_order("population", origin.populations, branch.populations, differences);
   require_same_order("synapse type", origin.synapse_types, branch.synapse_types, differences);
   for (std::size_t i = 0; i < origin.populations.size(); ++i) {
-    compare(origin.populations[i], branch.populations[i], differences);
+    compare(origin.populations[i], branch.populations[i], branch.draws_by_name, differences);
   }
   for (std::size_t i = 0; i < origin.synapse_types.size(); ++i) {
     const SynapseTypeSpec& type = branch.synapse_types[i];
