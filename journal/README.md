@@ -56,6 +56,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [given-weights](given-weights.md) | Where a float32 could decide a threshold wrongly, a weight arrives as the double that was given. |
 | [wide-weights](wide-weights.md) | A sum stays in one double for as long as that is exact. |
 | [random-draws](random-draws.md) | Each draw is keyed by what is drawn, so none depends on the layout or the processor. |
+| [draws-by-name](draws-by-name.md) | A model can key its draws by names, which its reader spells out as streams and twins' draws. | |
 | [verify](verify.md) | `verify` simulates a sample of neurons with the reference, and takes their input from the record. |
 
 ## Neurons, stimuli and recorders
