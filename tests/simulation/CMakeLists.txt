@@ -3,7 +3,8 @@ if(SPIKEMUX_SANITIZE MATCHES thread)
   return()
 endif()
 
-set(world checker.cpp disk.cpp fiber.cpp host.cpp model.cpp network.cpp process.cpp timeline.cpp volume.cpp)
+set(world checker.cpp disk.cpp fiber.cpp host.cpp model.cpp network.cpp process.cpp script.cpp timeline.cpp
+          volume.cpp witness_store.cpp)
 add_library(simulated_world STATIC ${world})
 spikemux_set_flags(simulated_world)
 target_include_directories(simulated_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -16,7 +17,7 @@ endif()
 add_subdirectory(power)
 add_subdirectory(sleepers)
 
-file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp histories/*.cpp)
 list(REMOVE_ITEM sources ${world})
 add_executable(fault_simulation ${sources})
 spikemux_set_flags(fault_simulation)
@@ -32,8 +33,10 @@ add_test(NAME simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor COMMAND fault_sim
 add_test(NAME simulation.TrustsAMendedLink COMMAND fault_simulation --first 1000006840 --count 1)
 add_test(NAME simulation.OutlivesABadSectorInASentCopy COMMAND fault_simulation --first 1000500198 --count 1)
 add_test(NAME simulation.OutlivesABadSectorInASentPart COMMAND fault_simulation --first 1000503432 --count 1)
+add_test(NAME simulation.HistoriesLoseNoReportedStep COMMAND fault_simulation --first 2000000000 --count ${seeds})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
 set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices simulation.ReplaysExactly
                      simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor simulation.TrustsAMendedLink
+                     simulation.HistoriesLoseNoReportedStep
                      simulation.OutlivesABadSectorInASentCopy simulation.OutlivesABadSectorInASentPart
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/secrets.hpp"
 #include "spikemux/hubs.hpp"
 #include "spikemux/take_in.hpp"
 
@@ -56,6 +55,7 @@ Cluster::Cluster(Timeline& timeline, Network& network, Checker& checker, const M
               std::bind_front(&Cluster::on_exit, this)},
       has_shared_disk_(chance_.one_in(3)),
       last_step_(chance_.one_in(4) ? chance_.between(1, model.last_step) : model.last_step) {
+  around_.witnesses.mishaps = std::array{0, 10, 50}[mix(model.seed + 4) % 3];
   start_job(0s);
 }
 
@@ -124,7 +124,10 @@ void Cluster::start_job(Duration delay) {
   if (plans_.empty() || (chance_.one_in(2) && (has_recovered_ || has_shared_disk_))) {
     adopt(draw_plan(draw_machines(chance_)));
   }
-  for (Place& where : places_) where.launchers.assign(machines().count(), launcher_number(timeline_.now()));
+  for (Place& where : places_) {
+    where.launchers.assign(machines().count(), launcher_number(timeline_.now()));
+    forget(where);
+  }
   start_ranks(delay);
 }
 
@@ -157,6 +160,10 @@ void Cluster::start_ranks(Duration delay) {
   for (Rank rank = 0; rank < machines().processes(); ++rank) start(rank, delay);
 }
 
+void Cluster::forget(Place& where) const {
+  if (has_memories_) where.memory = std::make_shared<SimulatedMemory>();
+}
+
 // A launcher that comes alone hears of the others only from those that happen to answer.
 void Cluster::relaunch(Machine machine) {
   Launchers known(machines().count());
@@ -166,6 +173,16 @@ void Cluster::relaunch(Machine machine) {
   }
   known[machine] = launcher_number(timeline_.now());
   places_[machine].launchers = std::move(known);
+  forget(places_[machine]);
+}
+
+// With a witness, the user accepts a loss only where more was destroyed than a run has to survive. Without
+// one, the user accepts all. Either way, the checker judges where the run goes on.
+Briefing Cluster::briefing_at(const Place& where) const {
+  return {where.launchers,
+          {.witness = has_witness_ ? "simulated://witness" : "",
+           .accepts_lost_steps = !has_witness_ || is_word_wanted_ || !around_.checker.trusts_marks()},
+          where.memory};
 }
 
 void Cluster::start(Rank rank, Duration delay) {
@@ -175,7 +192,7 @@ void Cluster::start(Rank rank, Duration delay) {
     if (rank >= starts_.size() || starts_[rank] != number) return;
     const Place& where = place(machines().of(rank));
     current_[rank] = &all_processes_.emplace_back(around_, plans_.back(), last_step_, rank, where.computer,
-                                                  where.volume, where.launchers);
+                                                  where.volume, briefing_at(where));
   });
 }
 
@@ -264,8 +281,8 @@ void Cluster::note_change_of_disks() {
 void Cluster::replace_machine(Machine machine, Duration downtime) {
   timeline_.trace(Detail::events, "FAULT c{} is replaced", place(machine).computer);
   had_sleepers_ = has_shared_disk_;
-  // The launchers then demand a new secret.
-  if (!has_shared_disk_ && !are_enough_to_stay(machines().count() - 1, machines().count()))
+  // A user who accepts a loss is asked to end the old processes. This one does so only for one of two disks.
+  if (!has_shared_disk_ && machines().count() == 2 && briefing_at(place(machine)).command.accepts_lost_steps)
     around_.network.shut_out(place(machine).computer);
   around_.network.retire(place(machine).computer);
   places_[machine] = new_place();
@@ -312,6 +329,7 @@ void Cluster::check_nothing_betrays(const Process& sleeper) {
 }
 
 void Cluster::on_start(const Process& process) {
+  is_word_wanted_ = false;
   const Process* sleeper = replaced_member_of(process.epoch);
   for (const Process& member : all_processes_) {
     if (member.epoch == process.epoch && is_replaced(member)) check_nothing_betrays(member);
@@ -390,13 +408,22 @@ bool Cluster::follows_a_due_timeout(const Process& process) const {
   return !process.timed_out_on.empty() && std::ranges::any_of(all_processes_, explains_it);
 }
 
+// A replaced machine has taken part in place of its successor, with its old disk and its old claims.
+bool Cluster::is_refused_for_a_sleeper(const Process& process) const {
+  const auto says = [&](const char* text) { return process.failure.find(text) != std::string::npos; };
+  return (says("as its witness") || says("has gone on without these processes")) &&
+         replaced_member_of(process.epoch) != nullptr;
+}
+
 void Cluster::judge_exit(const Process& process) {
   if (process.failure.empty()) return;
   has_failed_ = true;
-  // Once files were lost on all disks, a read that fails later makes the run ask its user.
+  if (is_refused_for_a_sleeper(process)) return;
+  // Once files were lost, a read that fails makes the run ask its user, who then gives the word.
+  const bool asks_for_word = process.failure.find("resume once the disk works again") != std::string::npos;
   const bool asks_about_a_true_loss =
-      !around_.checker.trusts_marks() &&
-      process.failure.find("resume once the disk works again") != std::string::npos;
+      asks_for_word && (!around_.checker.trusts_marks() || (has_lost_files_ && !process.command().accepts_lost_steps));
+  is_word_wanted_ |= asks_for_word;
   const bool is_excused = (process.failure.ends_with("a simulated failure") && has_seen_disk_error()) ||
                           follows_a_due_timeout(process) || is_stranded(process) || asks_about_a_true_loss;
   if (process.exit_status != 3) {

@@ -10,7 +10,8 @@ class Cluster {
   struct Place {
     Computer computer;
     std::shared_ptr<Volume> volume;
-    Launchers launchers = {};  ///< As its present launcher knows them.
+    Launchers launchers = {};                      ///< As its present launcher knows them.
+    std::shared_ptr<SimulatedMemory> memory = {};  ///< Of that launcher, if the seed's have one.
   };
 
   /// `on_stage` may strike with any of the calls below.
@@ -62,7 +63,9 @@ class Cluster {
   Place new_place();
   void start_job(Duration delay);
   void start_ranks(Duration delay);
+  void forget(Place& where) const;
   void relaunch(Machine machine);
+  Briefing briefing_at(const Place& where) const;
   void start(Rank rank, Duration delay);
   bool is_replaced(const Process& process) const;
   const Process* replaced_member_of(Epoch epoch) const;
@@ -72,6 +75,7 @@ class Cluster {
   void on_start(const Process& process);
   void on_exit(Process& process);
   bool is_stranded(const Process& process) const;
+  bool is_refused_for_a_sleeper(const Process& process) const;
   bool follows_a_due_timeout(const Process& process) const;
   void judge_exit(const Process& process);
 
@@ -80,6 +84,9 @@ class Cluster {
   std::function<void(Process&, Stage)> strike_;
   Surroundings around_;
   bool has_shared_disk_;
+  // These take nothing from a run's chance, so a seed keeps its faults.
+  bool has_witness_ = mix(around_.model.seed + 2) % 4 < (has_shared_disk_ ? 1U : 3U);
+  bool has_memories_ = mix(around_.model.seed + 3) % 2 == 0;
   Step last_step_;
   std::deque<Plan> plans_;
   std::vector<Place> places_;
@@ -97,6 +104,7 @@ class Cluster {
   std::vector<std::pair<Duration, Duration>> overdue_;
   Duration news_lost_until_{};
   bool has_lost_files_ = false;
+  bool is_word_wanted_ = false;
   bool may_have_lost_state_ = false;
   std::set<Machine> unmended_;  ///< Those whose disks have lost files since the last recovery.
   bool had_sleepers_ = false;   ///< That could write into the folder of those that went on.

@@ -22,6 +22,7 @@ class HostWitness {
   virtual void on_replay() {}
   /// Asked in every interval. If any process says yes, all take other shares of the neurons.
   virtual bool wants_move() { return false; }
+  virtual Digest history(Step /*step*/) { return 0; }
 };
 
 class Host final : public Simulation, Replayer {
@@ -41,6 +42,7 @@ class Host final : public Simulation, Replayer {
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
   void close() override;
   Totals totals() const override { return totals_; }
+  Digest history(Step step) const override { return witness_.history(step); }
   Replayer* replayer() override { return model_.is_replayable ? this : nullptr; }
 
  private:

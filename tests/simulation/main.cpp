@@ -36,7 +36,7 @@ struct Batch {
 
 /// In memory that all batches share.
 struct Board {
-  std::atomic<std::uint64_t> seeds, failures, faults, outages_judged, virtual_ms;
+  std::atomic<std::uint64_t> seeds, failures, faults, outages_judged, refusals, virtual_ms;
   std::array<Batch, 256> batches;
 };
 
@@ -44,6 +44,7 @@ void report(Board& board, std::uint64_t seed, const Outcome& outcome) {
   ++board.seeds;
   board.faults += outcome.faults;
   board.outages_judged += outcome.outages_judged;
+  board.refusals += outcome.refusals;
   board.virtual_ms += outcome.virtual_time / 1ms;
   if (!outcome.violation) return;
   ++board.failures;
@@ -101,9 +102,9 @@ int run_seeds(const Settings& settings) {
       if (batch.next < batch.end) start_batch(settings, board, batch);
     }
   } while (await_batch(board));
-  fmt::print("{} of {} seeds failed; {} faults, {} standstills judged, {} s of virtual time\n",
+  fmt::print("{} of {} seeds failed; {} faults, {} standstills judged, {} refusals, {} s of virtual time\n",
              board.failures.load(), board.seeds.load(), board.faults.load(), board.outages_judged.load(),
-             board.virtual_ms / 1000);
+             board.refusals.load(), board.virtual_ms / 1000);
   if (board.failures > 0) fmt::print("Replay one with: --first SEED --trace events\n");
   return board.failures > 0 ? 1 : 0;
 }

@@ -72,7 +72,6 @@ class Network::Node final : public Transport {
 
   Rank rank() const override { return rank_; }
   const Machines& machines() const override { return machines_; }
-  std::optional<std::uint64_t> trace_of_secret() const override { return network_.secret; }
 
   void send(Rank to, std::span<const ByteView> parts) override {
     Bytes message(checked_size(*this, to, parts));
@@ -263,12 +262,15 @@ void Network::deliver_astray(const Node& from, Rank to, Bytes message, Duration 
 Network::Node* Network::listener(const Node& caller, Rank rank) {
   const bool is_local = caller.machines().of(rank) == caller.machines().of(caller.rank());
   const std::vector<Node*>& nodes = nodes_of_rank_[rank];
+  Node* unreachable = nullptr;
   for (auto entry = nodes.rbegin(); entry != nodes.rend(); ++entry) {
     Node& node = **entry;
     if (!node.is_attached || &node.machines() != &caller.machines()) continue;
-    if (is_local ? node.computer == caller.computer : !retired_.contains(node.computer)) return &node;
+    if (is_local ? node.computer != caller.computer : retired_.contains(node.computer)) continue;
+    if (!is_cut(caller, node)) return &node;  // Each side of a cut may have its own.
+    if (unreachable == nullptr) unreachable = &node;
   }
-  return nullptr;
+  return unreachable;
 }
 
 void Network::dial(Node& node, Rank peer, Duration backoff) {

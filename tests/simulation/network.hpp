@@ -37,10 +37,8 @@ class Network {
   void detach(const Actor& actor, bool lost_power);
   /// Other computers now dial its successor. It can still dial them.
   void retire(Computer computer) { retired_.insert(computer); }
-  /// All others have a new secret, so nothing passes between it and them any more.
+  /// Nothing passes between it and them any more.
   void shut_out(Computer computer) { shut_out_.insert(computer); }
-  /// What all transports give as their trace_of_secret(). Who can talk to whom does not depend on it.
-  std::optional<std::uint64_t> secret;
 
   /// Whether one of its transports has a link to `peer`, or is opening one.
   static bool has_or_calls(const Transport& transport, Rank peer);

@@ -21,7 +21,7 @@ bool has_any(Communicator& communicator, bool own) {
 }  // namespace
 
 Process::Process(Surroundings& around, const Plan& plan, Step last_step, Rank its_rank, Computer its_computer,
-                 std::shared_ptr<Volume> its_volume, Launchers launchers)
+                 std::shared_ptr<Volume> its_volume, Briefing briefing)
     : rank(its_rank),
       computer(its_computer),
       volume(std::move(its_volume)),
@@ -29,7 +29,8 @@ Process::Process(Surroundings& around, const Plan& plan, Step last_step, Rank it
       timeline_(around.timeline),
       plan_(plan),
       last_step_(last_step),
-      launchers_(std::move(launchers)) {
+      briefing_(std::move(briefing)),
+      script_(briefing_.command.script, *volume) {
   name = fmt::format("r{}@c{}", rank, computer);
   timeline_.start(*this, [this] { main(); });
 }
@@ -47,7 +48,7 @@ void Process::main() {
                                .routing = plan_.routing,
                                .timeout = peer_timeout,
                                .progress_timeout = progress_timeout,
-                               .launchers = launchers_});
+                               .launchers = briefing_.launchers});
     try {
       simulate(communicator, *disk);
       status = result->finished ? 0 : 3;
@@ -68,15 +69,30 @@ void Process::main() {
   around_.on_exit(*this);
 }
 
+RunOptions Process::run_options() {
+  RunOptions options{run_folder, plan_.exchange.placement, around_.model.interval_steps, last_step_,
+                     plan_.checkpoints};
+  options.needs_final_state = plan_.needs_final_state;
+  options.may_recompute = command().may_recompute;
+  options.accepts_lost_steps = command().accepts_lost_steps;
+  options.id = around_.model.seed;
+  options.witness.address = command().witness;
+  options.witness.accepts_missing_disks = command().accepts_missing_disks;
+  options.witness.accepts_new_witness = command().accepts_new_witness;
+  options.witness.memory = briefing_.memory.get();
+  options.witness.open = [this](const std::string& address, std::uint64_t key) {
+    return around_.witnesses.open(
+        address, key, [this] { reach(Stage::rename); },
+        [this, address](ByteView content) { around_.on_swap(*this, address, content); });
+  };
+  return options;
+}
+
 void Process::simulate(Communicator& communicator, Disk& disk) {
   timeline_.sleep(timeline_.chance().spread(100us, 100ms));  // building the wiring
   Host host(around_.model, communicator, plan_.exchange, *this);
   host_ = &host;
-  RunOptions options{run_folder, plan_.exchange.placement, around_.model.interval_steps, last_step_,
-                     plan_.checkpoints};
-  options.needs_final_state = plan_.needs_final_state;
-  options.accepts_lost_steps = true;  // The checker judges where the run goes on.
-  options.id = around_.model.seed;
+  const RunOptions options = run_options();
   while (true) {
     try {
       in_run_ = &communicator;
@@ -148,6 +164,7 @@ void Process::on_connect() {
   intervals_since_request_ = 0;
   timeline_.trace(Detail::events, "joined epoch {:x}", epoch);
   reach(Stage::connect);
+  script_.connect(*in_run_);
 }
 
 void Process::on_compute(Interval interval) {
@@ -155,6 +172,7 @@ void Process::on_compute(Interval interval) {
   around_.checker.check_all_received(epoch, received_before_last_, "a process is two intervals past");
   if (is_asked_to_stop && ++intervals_since_request_ > 1)
     timeline_.fail("stop: a request to stop is ignored");
+  script_.reach(interval.last);
   computes_up_to = interval.last;
   computed_at.reset();
   reach(Stage::compute);
@@ -176,6 +194,12 @@ void Process::on_received(Step step) {
 
 void Process::on_state(Step step, SourceId id, std::uint64_t state) {
   around_.checker.check_state(step, id, state);
+}
+
+Digest Process::history(Step step) {
+  if (script_.knows(step)) return script_.history(step);
+  timeline_.fail(fmt::format("misuse: the history of step {} is asked for, which no log reaches", step));
+  return 0;
 }
 
 void Process::on_start(Step step) {

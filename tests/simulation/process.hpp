@@ -1,9 +1,13 @@
 // One start of one rank: the production communicator, exchange and run(), on a simulated machine.
 #pragma once
 
+#include <algorithm>
+
 #include "checkpoint/files/names.hpp"
 #include "simulation/checker.hpp"
 #include "simulation/host.hpp"
+#include "simulation/script.hpp"
+#include "simulation/witness_store.hpp"
 
 namespace spikemux::simulation {
 
@@ -45,6 +49,23 @@ struct Plan {
 /// That of a launcher which starts at this time.
 inline std::uint64_t launcher_number(Duration now) { return now.count() + 1; }
 
+/// What the user has typed.
+struct Command {
+  std::string witness = {};
+  bool accepts_lost_steps = false;
+  bool accepts_missing_disks = false;
+  bool accepts_new_witness = false;
+  bool may_recompute = true;
+  std::uint64_t script = 0;  ///< The seed of a Script.
+};
+
+/// What a process gets from its launcher.
+struct Briefing {
+  Launchers launchers;
+  Command command;
+  std::shared_ptr<SimulatedMemory> memory = {};
+};
+
 class Process;
 
 /// All that is outside a process.
@@ -56,16 +77,23 @@ struct Surroundings {
   Duration longest_disk_step;
   std::function<void(Process&, Stage)> on_stage;
   std::function<void(Process&)> on_exit;
+  /// One of its swaps has taken effect, at that address and with that content.
+  std::function<void(Process&, const std::string&, ByteView)> on_swap = [](auto&&...) {};
+  WitnessStore witnesses{timeline};
 };
 
 class Process final : public Actor, HostWitness, RunObserver {
  public:
   Process(Surroundings& around, const Plan& plan, Step last_step, Rank rank, Computer computer,
-          std::shared_ptr<Volume> volume, Launchers launchers);
+          std::shared_ptr<Volume> volume, Briefing briefing);
 
   void kill(bool lost_power);
   bool is_alive() const { return !is_dead && !exit_status; }
   bool is_of(const Machines& machines) const { return &plan_.machines == &machines; }
+  const Machines& machines() const { return plan_.machines; }
+  const Command& command() const { return briefing_.command; }
+  const Script& script() const { return script_; }
+  bool was_in(Epoch its) const { return epoch == its || std::ranges::count(earlier_epochs, its) > 0; }
   /// Only for a process that is in run(), and not paused. It is checked on the way.
   std::optional<Liveness> liveness() const;
 
@@ -103,6 +131,7 @@ class Process final : public Actor, HostWitness, RunObserver {
 
  private:
   void main();
+  RunOptions run_options();
   void simulate(Communicator& communicator, Disk& disk);
   bool on_disk_step(DiskStep step, const char* operation, const Path& path);
   void reach(Stage stage);
@@ -115,6 +144,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   bool wants_move() override { return std::exchange(is_asked_to_move, false); }
   void on_close() override { reach(Stage::close); }
   void on_replay() override { reach(Stage::replay); }
+  Digest history(Step step) override;
 
   void on_start(Step step) override;
   void on_interval(Interval /*interval*/) override { liveness(); }
@@ -127,9 +157,10 @@ class Process final : public Actor, HostWitness, RunObserver {
   Timeline& timeline_;
   const Plan& plan_;
   Step last_step_;
-  Launchers launchers_;
+  Briefing briefing_;
+  Script script_;
   const Host* host_ = nullptr;
-  const Communicator* in_run_ = nullptr;
+  Communicator* in_run_ = nullptr;
   Step received_before_last_ = 0;
   Step received_ = 0;
   unsigned intervals_since_request_ = 0;

@@ -61,7 +61,8 @@ class Volume {
   /// Copies a folder of another volume, if it is there, and syncs all.
   void import(const Volume& from, const Path& folder, const Path& to);
 
-  std::uint64_t identity = 0;  ///< Of all its files. Changing it makes them copies.
+  std::uint64_t identity = 0;                ///< Of all its files. Changing it makes them copies.
+  std::vector<std::uint64_t> changes = {0};  ///< The log of a Script.
   Duration full_until{};
   unsigned power_losses = 0;
   /// Files may be damaged or missing, from when that was done until a recovery has mended them.

@@ -1,6 +1,7 @@
 #include "simulation/world.hpp"
 
 #include "simulation/faults.hpp"
+#include "simulation/histories/history.hpp"
 
 namespace spikemux::simulation {
 namespace {
@@ -10,6 +11,9 @@ constexpr Duration time_limit = 600s;
 
 /// In the seeds from this one on, all models learn, and have slices. Every second one loses racks.
 constexpr std::uint64_t first_seed_with_slices = 1'000'000'000;
+
+/// The seeds from this one on are histories of machines that are replaced and come back.
+constexpr std::uint64_t first_seed_of_histories = 2'000'000'000;
 
 Model draw_model(std::uint64_t seed, Chance& chance) {
   Model model = Model::draw(chance);
@@ -35,6 +39,7 @@ struct World {
 }  // namespace
 
 Outcome simulate(std::uint64_t seed, StackPool& stacks, Detail detail) {
+  if (seed >= first_seed_of_histories) return play_history(seed, stacks, detail);
   World world(seed, stacks, detail);
   Timeline& timeline = world.timeline;
   timeline.after(time_limit, [&] { timeline.fail("stop: the faults have ended, but the run does not"); });

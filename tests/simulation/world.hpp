@@ -11,6 +11,7 @@ struct Outcome {
   unsigned faults = 0;
   unsigned outages_judged = 0;
   Duration virtual_time{};
+  unsigned refusals = 0;  ///< Of commands that the witness or a missing disk has stopped.
 };
 
 /// What killed processes had allocated is never freed.

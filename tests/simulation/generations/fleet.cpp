@@ -37,7 +37,7 @@ void Fleet::crash(Machine machine) {
 
 void Fleet::save_with_successors(const MachineSet& machines) {
   ++epoch_;
-  reported_step_ = ++saved_step_;
+  record->reported_step = record->saved_step = ++saved_step_;
   for (const Machine machine : machines) {
     begin_epoch(machine, epoch_);
     nodes_[machine].folder.saved_step = saved_step_;
@@ -86,6 +86,8 @@ void Fleet::simulate(const Generation& generation, const MachineSet& awake) {
   if (awake != generation.machines || !cuts_in(generation).empty()) return wait_in(generation, awake);
   if (any_has(&Process::has_new_ranks)) return join(generation);
   if (any_has(&Process::disk_hangs)) return wait_in(generation, awake);
+  if (timeline_.now() < record->away_until) return wait_for_witness(generation);
+  if (!claim(generation)) return refuse(generation);
   bool have_all_started = true;
   for (const Machine machine : awake) {
     RankNotes& notes = *nodes_[machine].process->notes;
@@ -119,6 +121,37 @@ void Fleet::wait_in(const Generation& generation, const MachineSet& awake) {
   }
 }
 
+// As in the Monitor, the first machine does not count as holding the others up.
+void Fleet::wait_for_witness(const Generation& generation) {
+  wait_in(generation, generation.machines);
+  nodes_[generation.machines.front()].process->notes->waited = Duration();
+}
+
+std::uint64_t Fleet::step_found_by(const Generation& generation) const {
+  std::uint64_t found = 0;
+  for (const Machine machine : generation.machines)
+    found = std::max(found, nodes_[machine].folder.saved_step);
+  return found;
+}
+
+/// Whether the generation's epoch holds the run, now or still.
+bool Fleet::claim(const Generation& generation) {
+  const Epoch epoch = nodes_[generation.machines.front()].process->notes->joined;
+  if (epoch > claimed_in_ && step_found_by(generation) >= record->saved_step) {
+    claimed_in_ = epoch;
+    record->claim = {this, epoch};
+  }
+  return !record->is_asked || record->claim == std::pair<const Fleet*, Epoch>(this, epoch);
+}
+
+void Fleet::refuse(const Generation& generation) {
+  const std::string text = fmt::format("the witness refuses {}", describe(generation));
+  timeline_.trace(Detail::events, "{}", text);
+  if (!on_loss) timeline_.fail("saved: " + text);
+  ++record->refusals;
+  for (const Machine machine : generation.machines) crash(machine);
+}
+
 void Fleet::join(const Generation& generation) {
   for (const Machine machine : generation.machines) epoch_ = std::max(epoch_, nodes_[machine].folder.epoch);
   ++epoch_;
@@ -149,20 +182,26 @@ void Fleet::begin_epoch(Machine machine, Epoch epoch) {
 }
 
 void Fleet::save(const Generation& generation) {
-  std::uint64_t found = 0;
-  for (const Machine machine : generation.machines)
-    found = std::max(found, nodes_[machine].folder.saved_step);
-  if (found < reported_step_ && on_loss) return on_loss();
-  if (found < reported_step_)
-    timeline_.fail(
-        fmt::format("saved: {} goes back from step {} to {}", describe(generation), reported_step_, found));
+  const std::uint64_t found = step_found_by(generation);
+  if (found < record->reported_step && on_loss) return on_loss();
+  if (found < record->reported_step) {
+    timeline_.fail(fmt::format("saved: {} goes back from step {} to {}", describe(generation),
+                               record->reported_step, found));
+  }
   saved_step_ = found + 1;
   for (const Machine machine : generation.machines) {
     Node& node = nodes_[machine];
     node.folder.saved_step = saved_step_;
     ++node.process->notes->intervals;
   }
-  reported_step_ = saved_step_;
+  if (record->late_one_in == 0 || !timeline_.chance().one_in(record->late_one_in)) {
+    record->reported_step = record->saved_step = saved_step_;
+    return;
+  }
+  nodes_[generation.machines.front()].process->has_new_ranks = true;
+  timeline_.after(timeline_.chance().spread(1ms, 5s), [this, from = *record, step = saved_step_] {
+    if (record->claim == from.claim && record->saved_step == from.saved_step) record->saved_step = step;
+  });
 }
 
 std::size_t Fleet::disks_of(const MachineSet& machines) const {

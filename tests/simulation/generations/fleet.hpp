@@ -55,11 +55,21 @@ class Fleet {
     std::uint64_t messages = 0;
   };
 
+  /// A stand-in for the witness, under the rules that run() follows. Several fleets may share one.
+  struct Record {
+    bool is_asked = true;
+    Duration away_until{};
+    unsigned late_one_in = 0;  ///< So many swaps take effect after their ranks have been restarted.
+    std::pair<const Fleet*, Epoch> claim = {};
+    std::uint64_t saved_step = 0;
+    unsigned refusals = 0;
+    std::uint64_t reported_step = 0;  ///< For the judge.
+  };
+
   Fleet(Timeline& timeline, Machine count, const launch::Limits& limits);
 
-  /// As if that step had been reported.
-  void expect_step(std::uint64_t step) { reported_step_ = std::max(reported_step_, step); }
-  /// Without it, a loss fails the story.
+  std::shared_ptr<Record> record = std::make_shared<Record>();
+  /// Without it, a loss fails the story, and so does a refusal by the witness.
   std::function<void()> on_loss;
 
   /// Does nothing if the machine has a launcher.
@@ -81,7 +91,6 @@ class Fleet {
   /// The last generation that ran, and the last step that it saved.
   const launch::Generation& ran() const { return ran_; }
   std::uint64_t saved_step() const { return saved_step_; }
-  std::uint64_t reported_step() const { return reported_step_; }
   unsigned generations_run() const { return generations_run_; }
 
  private:
@@ -91,6 +100,10 @@ class Fleet {
   void simulate_ranks();
   void simulate(const launch::Generation& generation, const MachineSet& awake);
   void wait_in(const launch::Generation& generation, const MachineSet& awake);
+  std::uint64_t step_found_by(const launch::Generation& generation) const;
+  void wait_for_witness(const launch::Generation& generation);
+  bool claim(const launch::Generation& generation);
+  void refuse(const launch::Generation& generation);
   void join(const launch::Generation& generation);
   void begin_epoch(Machine machine, Epoch epoch);
   void save(const launch::Generation& generation);
@@ -105,7 +118,7 @@ class Fleet {
   launch::Generation ran_;
   Epoch epoch_ = 0;
   std::uint64_t saved_step_ = 0;
-  std::uint64_t reported_step_ = 0;
+  Epoch claimed_in_ = 0;
   unsigned generations_run_ = 0;
 };
 

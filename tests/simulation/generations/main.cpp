@@ -13,8 +13,8 @@ using namespace spikemux::simulation;
 
 Verdict tell_stories(std::uint64_t seed, StackPool& stacks, Detail detail) {
   Verdict all;
-  for (MakeStory* make :
-       {story_of_faults, story_of_replacement, story_of_evictions, story_of_giving_up, story_of_two_cuts}) {
+  for (MakeStory* make : {story_of_faults, story_of_replacement, story_of_evictions, story_of_giving_up,
+                          story_of_two_cuts, story_of_a_silent_witness}) {
     Timeline timeline(seed, stacks, detail);
     const Verdict verdict = make(timeline)->tell();
     all = {verdict.violation, all.generations_run + verdict.generations_run};
@@ -28,20 +28,19 @@ Verdict tell_large_story(spikemux::Machine count, StackPool& stacks) {
   return large_story(timeline, count)->tell();
 }
 
-/// False if any history loses steps, or if none would without a new secret.
+/// False if any history loses steps, or if none would without the witness.
 bool play_successions(std::uint64_t seeds, StackPool& stacks) {
   std::vector<std::uint64_t> losses;
-  std::uint64_t words = 0, prevented = 0;
+  std::uint64_t refusals = 0, prevented = 0;
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
     const Succession played = play_succession(seed, true, stacks, Detail::none);
     if (played.loses_steps) losses.push_back(seed);
-    if (!played.needs_word) continue;
-    ++words;
+    if (!played.is_refused) continue;
+    ++refusals;
     prevented += play_succession(seed, false, stacks, Detail::none).loses_steps ? 1 : 0;
   }
-  fmt::print(
-      "{} of {} seeds failed: {}\n{} need the user's word, and {} would lose steps with the same secret\n",
-      losses.size(), seeds, losses, words, prevented);
+  fmt::print("{} of {} seeds failed: {}\n{} meet a refusal, and {} would lose steps without the witness\n",
+             losses.size(), seeds, losses, refusals, prevented);
   return losses.empty() && prevented > 0;
 }
 

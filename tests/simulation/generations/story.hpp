@@ -61,6 +61,8 @@ MakeStory story_of_evictions;
 MakeStory story_of_giving_up;
 /// Two links are cut. Their common end goes, whether or not it leads, or else one end of each.
 MakeStory story_of_two_cuts;
+/// While the witness is away, only a machine that is lost meanwhile is evicted.
+MakeStory story_of_a_silent_witness;
 
 /// Loses the last machine and then the first, and prints what that costs.
 std::unique_ptr<Story> large_story(Timeline& timeline, Machine count);

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "base/rivals.hpp"
 #include "simulation/generations/story.hpp"
 
 namespace spikemux::simulation {
@@ -21,11 +20,8 @@ enum class Fate : std::uint8_t { intact, lost, put_back, put_back_with_memory };
 /// stay move between the two.
 class SuccessionStory final : public Story {
  public:
-  SuccessionStory(Timeline& timeline, Chance& plan, bool demands_secret)
-      : Story(timeline, plan.between(2, 5), 5s),
-        plan_(plan),
-        demands_secret_(demands_secret),
-        later_(timeline, all_.size(), {}) {
+  SuccessionStory(Timeline& timeline, Chance& plan, bool has_witness)
+      : Story(timeline, plan.between(2, 5), 5s), plan_(plan), later_(timeline, all_.size(), {}) {
     const Machine disks = plan_.between(2, all_.size()), first = plan_.pick(all_);
     const Machine replaced_disks = plan_.one_in(2) ? 1 : plan_.between(1, disks - 1);
     bad_disk_ = plan_.between(replaced_disks, disks - 1);
@@ -39,7 +35,9 @@ class SuccessionStory final : public Story {
     }
     replaced_ = those_of(all_, [&](Machine machine) { return fleet_[machine].disk < replaced_disks; });
     staying_ = without(all_, replaced_);
-    fleet_.on_loss = [this] { result.loses_steps = true; };
+    later_.record = fleet_.record;
+    fleet_.record->is_asked = has_witness;
+    fleet_.on_loss = later_.on_loss = [this] { result.loses_steps = true; };
   }
 
   Succession result;
@@ -47,10 +45,13 @@ class SuccessionStory final : public Story {
  private:
   void plot() override {
     start_all();
+    fleet_.record->late_one_in = plan_.pick({0, 10, 100});
     go_away();
     run_with_successors();
+    silence_witness();
     come_back();
-    timeline_.sleep(timeout / 2);
+    timeline_.sleep(timeout);
+    result.is_refused = fleet_.record->refusals > 0;
   }
 
   void go_away() {
@@ -67,43 +68,21 @@ class SuccessionStory final : public Story {
     if (old_ == Old::resuming) std::ranges::for_each(replaced_, std::bind_front(&Fleet::start, &fleet_));
     timeline_.sleep(plan_.spread(1ms, 1s));
     left_at_ = timeline_.now();
-    step_at_cut_ = fleet_.reported_step();
     for (const Machine machine : replaced_) process(machine).pauses += are_paused_ ? 1 : 0;
     timeline_.sleep(plan_.spread(1ms, timeout / 2));
   }
 
-  Absence absence() {
-    std::vector<Standing> folders(all_.size());
-    for (const Machine machine : all_) {
-      const auto shares = [&](Machine other) { return fleet_[other].disk == fleet_[machine].disk; };
-      const bool is_successor = contains(replaced_, machine);
-      const Fleet::Folder& folder = (is_successor ? later_ : fleet_)[machine].folder;
-      if (!folder.has_run) continue;
-      folders[machine] = {.listed = static_cast<Machine>(all_.size()),
-                          .places = those_of(all_, shares),
-                          .disk = fleet_[machine].disk.value(),
-                          .epoch = folder.epoch,
-                          .disks = static_cast<Machine>(fleet_.disks_of(all_)),
-                          .is_copy = is_successor};
-    }
-    return find_absence(folders);
+  void silence_witness() {
+    if (plan_.one_in(3)) fleet_.record->away_until = timeline_.now() + plan_.spread(100ms, timeout / 2);
   }
 
+  /// Nobody ends the replaced machines, and the user gives no word.
   void run_with_successors() {
-    const Absence absent = absence();
-    const bool is_refused = evicts_ && absent.may_have_gone_on;
-    has_new_secret_ = demands_secret_ && absent.needs_new_secret;
-    result.needs_word = is_refused || has_new_secret_;
-    if (result.needs_word && fleet_.disks_of(replaced_) == 1 && fleet_.disks_of(all_) > 2)
-      timeline_.fail("one lost disk of three or more needs the user's word");
-    // The refusal tells the user to end them, and to accept the loss of what they have saved.
-    if (is_refused) std::ranges::for_each(replaced_, std::bind_front(&Fleet::crash, &fleet_));
+    silence_witness();
     for (const Machine machine : staying_) move(fleet_[machine], later_[machine]);
     std::ranges::for_each(all_, std::bind_front(&Fleet::start, &later_));
     timeline_.sleep(plan_.spread(1s, 3 * timeout));
     std::ranges::for_each(all_, std::bind_front(&Fleet::crash, &later_));
-    result.loses_steps |= !is_refused && later_.reported_step() > 0 && fleet_.reported_step() > step_at_cut_;
-    fleet_.expect_step(later_.reported_step());
   }
 
   void come_back() {
@@ -139,7 +118,6 @@ class SuccessionStory final : public Story {
   }
 
   Chance& plan_;
-  bool demands_secret_;
   Fleet later_;
   bool evicts_ = plan_.one_in(2);
   Old old_ = plan_.pick({Old::simulating, Old::resuming, Old::switched_off});
@@ -149,17 +127,16 @@ class SuccessionStory final : public Story {
   Machine bad_disk_ = 0;
   MachineSet replaced_;
   MachineSet staying_;
-  bool has_new_secret_ = false;
+  bool has_new_secret_ = plan_.one_in(4);
   Duration left_at_{};
-  std::uint64_t step_at_cut_ = 0;
 };
 
 }  // namespace
 
-Succession play_succession(std::uint64_t seed, bool demands_secret, StackPool& stacks, Detail detail) {
+Succession play_succession(std::uint64_t seed, bool has_witness, StackPool& stacks, Detail detail) {
   Timeline timeline(seed, stacks, detail);
   Chance plan(~seed);
-  SuccessionStory story(timeline, plan, demands_secret);
+  SuccessionStory story(timeline, plan, has_witness);
   if (const Verdict verdict = story.tell(); verdict.violation)
     throw Error(fmt::format("seed {}: {}", seed, *verdict.violation));
   return story.result;

@@ -7,10 +7,10 @@ namespace spikemux::simulation {
 
 struct Succession {
   bool loses_steps = false;
-  bool needs_word = false;  ///< An option or a new secret, to take the successors in.
+  bool is_refused = false;  ///< By the witness, at any time.
 };
 
 /// The seed alone decides what the world and the user do. Throws if the history does not get that far.
-Succession play_succession(std::uint64_t seed, bool demands_secret, StackPool& stacks, Detail detail);
+Succession play_succession(std::uint64_t seed, bool has_witness, StackPool& stacks, Detail detail);
 
 }  // namespace spikemux::simulation

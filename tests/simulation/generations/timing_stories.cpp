@@ -140,6 +140,26 @@ class Evictions final : public Story {
   }
 };
 
+class SilentWitness final : public Story {
+ public:
+  explicit SilentWitness(Timeline& timeline)
+      : Story{timeline, static_cast<Machine>(timeline.chance().between(3, 7)),
+              timeline.chance().spread(2s, 15s)} {}
+
+ private:
+  void plot() override {
+    for (const Machine machine : all_) fleet_[machine].limits.progress_timeout = 4 * timeout_;
+    start_all();
+    fleet_.record->late_one_in = 5;
+    for (const MachineSet& lost : {MachineSet(), MachineSet{chance_.pick(all_)}}) {
+      const Duration away = timeout_ + longest_eviction + chance_.up_to(timeout_);
+      fleet_.record->away_until = timeline_.now() + away;
+      for (const Machine machine : lost) fleet_.crash(machine);
+      expect_eviction(lost, away + longest_eviction, "the witness's return");
+    }
+  }
+};
+
 class TwoCuts final : public Story {
  public:
   explicit TwoCuts(Timeline& timeline)
@@ -271,6 +291,10 @@ class Large final : public Story {
 
 std::unique_ptr<Story> story_of_evictions(Timeline& timeline) {
   return std::make_unique<Evictions>(timeline);
+}
+
+std::unique_ptr<Story> story_of_a_silent_witness(Timeline& timeline) {
+  return std::make_unique<SilentWitness>(timeline);
 }
 
 std::unique_ptr<Story> story_of_two_cuts(Timeline& timeline) { return std::make_unique<TwoCuts>(timeline); }

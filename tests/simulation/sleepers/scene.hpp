@@ -88,15 +88,11 @@ class Scene {
   void restart(Box& box, std::size_t position) {
     Process*& process = box.processes[position];
     if (process != nullptr) process->kill(false);
-    process =
-        &processes_.emplace_back(around_, plan_, model_.last_step, machines().ranks_on(box.machine)[position],
-                                 box.computer, box.volume, box.launchers);
+    process = &processes_.emplace_back(
+        around_, plan_, model_.last_step, machines().ranks_on(box.machine)[position], box.computer,
+        box.volume,
+        Briefing{box.launchers, {.witness = machines().count() > 1 ? "simulated://witness" : ""}});
   }
-  /// All must be switched off.
-  void shorten_list(Machine count) {
-    plan_.machines = Machines::in_blocks(names_of(count), plan_.exchange.placement.processes());
-  }
-  void set_secret(Digest trace) { network_.secret = trace; }
   static void empty_disk(Box& box) { *box.volume = {}; }
 
   std::function<void(Process&, Stage)> on_stage = [](Process&, Stage) {};

@@ -1,0 +1,11 @@
+// An operator replaces, images, splits and leaves out machines at will, and nobody ends the old ones.
+#pragma once
+
+#include "simulation/world.hpp"
+
+namespace spikemux::simulation {
+
+/// Five in eight seeds are drawn freely, and the others follow the plots of plots.hpp.
+Outcome play_history(std::uint64_t seed, StackPool& stacks, Detail detail);
+
+}  // namespace spikemux::simulation

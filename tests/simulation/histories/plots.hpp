@@ -1,0 +1,15 @@
+// Histories that free draws would rarely meet.
+#pragma once
+
+#include "simulation/histories/site.hpp"
+
+namespace spikemux::simulation {
+
+/// A run and its image go on with different changes. The loser stores the later step, and is then resumed.
+void part_two_scripts(Timeline& timeline, Site& site);
+/// Jobs follow each other on the same disks. Each falls asleep in a call, and wakes beside a later one.
+void wake_on_the_same_disks(Timeline& timeline, Site& site);
+/// A start needs the user's word exactly if it lacks a disk.
+void lack_disks_without_a_witness(Timeline& timeline, Site& site);
+
+}  // namespace spikemux::simulation

@@ -1,0 +1,83 @@
+#include "simulation/histories/plots.hpp"
+
+namespace spikemux::simulation {
+namespace {
+
+Boxes add_boxes(Site& site, std::size_t count) {
+  Boxes boxes(count);
+  for (Box*& box : boxes) box = &site.add_box();
+  return boxes;
+}
+
+void pause(Site& site, const Job& job) {
+  for (const Box* box : job.boxes) {
+    for (Process* process : box->processes) site.pause(*process);
+  }
+}
+
+}  // namespace
+
+void part_two_scripts(Timeline& timeline, Site& site) {
+  Chance& chance = timeline.chance();
+  site.witnesses().mishaps = chance.pick({0, 20});
+  const auto launch = [&](const Boxes& boxes, Step intervals) {
+    Plan& plan = site.draw_plan(boxes);
+    plan.checkpoints.period = intervals * site.model().interval_steps;
+    const Job job{&plan, boxes, {.witness = addresses[0], .script = chance.bits() | 1}};
+    site.launch(job);
+    ++site.faults;
+    return job;
+  };
+  const auto await_save = [&](const Job& job) {
+    site.await("a save", [&] { return job.leader().has_saved_since_start || job.has_ended(); });
+  };
+
+  const Job loser = launch(add_boxes(site, chance.between(1, 3)), chance.between(4, 9));
+  await_save(loser);
+  pause(site, loser);
+  Boxes images;
+  for (const Box* box : loser.boxes)
+    images.push_back(&site.add_box(std::make_shared<Volume>(box->volume->clone())));
+  await_save(launch(images, chance.between(2, 4)));
+  for (Box* box : images) site.switch_off(*box);
+  site.wake_all();
+  site.await("the loser's end", [&] { return loser.has_ended(); });
+  await_save(launch(loser.boxes, 1));
+  site.finish_on_the_holders_disks(chance.bits() | 1);
+}
+
+void wake_on_the_same_disks(Timeline& timeline, Site& site) {
+  Chance& chance = timeline.chance();
+  Bell asleep;
+  std::uint64_t countdown = 0;  // of the present job's calls on its disks, once it has claimed the run
+  Job job{.boxes = add_boxes(site, chance.between(1, 4)), .command = {.witness = addresses[0]}};
+  const Plan& layout = site.draw_plan(job.boxes);
+  site.on_claim = [&](Process& process) {
+    if (process.is_of(job.plan->machines))
+      countdown = 1 + chance.below(chance.pick({30, 100, 300}) * job.boxes.size());
+  };
+  site.on_stage = [&](Process& process, Stage stage) {
+    const bool counts =
+        stage >= Stage::disk_read && stage <= Stage::removal && process.is_of(job.plan->machines);
+    if (!counts || countdown == 0 || --countdown > 0) return;
+    site.pause(process);
+    timeline.ring(asleep);
+  };
+  for (unsigned jobs = chance.between(3, 6); jobs > 0; --jobs, ++site.faults) {
+    job.plan = &site.with_new_secret(layout);
+    site.launch(job);
+    if (chance.one_in(3)) timeline.after(chance.spread(1ms, 1s), [&] { site.wake_one_job(); });
+    timeline.wait(asleep, 3s);
+    countdown = 0;
+    pause(site, job);
+    for (Box*& box : job.boxes) {
+      if (jobs == 1) site.kill(*box);  // or its next save would mend the harm
+      box = &site.add_box(box->volume);
+    }
+  }
+  site.wake_all();
+  timeline.sleep(chance.spread(10ms, 2s));
+  site.finish_on_the_holders_disks();
+}
+
+}  // namespace spikemux::simulation
