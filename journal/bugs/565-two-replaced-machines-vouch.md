@@ -12,8 +12,11 @@ Two that were replaced one by one are refused when they come back, since only on
 **A second fix.** The proof that nothing more can be done assumes that the third machine has lost its memory too. But the program also went back when it had only lost its folder, if it was the first of the list, or when that was put back.
 The machine now [remembers the barred secrets](../replaced-machines.md#what-a-machine-remembers) until it reboots, and refuses them.
 
-**What remains.** The run still goes back if the third machine is given the old secret again, and has rebooted since it last worked with the old two. [Hundreds of other runs](1084-sweep-erases-the-barred-secret.md) before the new secret are like a reboot. If the new secret was [given unasked](1083-unasked-secret-bars-nothing.md), another path is enough.
+**What remained in 0.8.2.** The run still goes back if the third machine is given the old secret again, and has rebooted since it last worked with the old two. [Hundreds of other runs](1084-sweep-erases-the-barred-secret.md) before the new secret are like a reboot. If the new secret was [given unasked](1083-unasked-secret-bars-nothing.md), another path is enough.
 Nor does the memory help if its [folder was copied or mounted under another path](1132-a-copied-folder-leaves-no-bar.md) before the new secret. If the old two are resumed, [no rule can end that](../replaced-machines.md#what-no-rule-can-end).
 If they still run, successors that wait for a whole `--timeout` would end most cases. That was [tried in the simulation, and left out](../replaced-machines.md#old-machines-that-still-run): an ordinary replacement would take 300 s in place of seconds.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `two_of_them_take_no_step_back` and `machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other`. `tests/cli/test_barred_secrets.py` has the second fix. The expected failure is `two_of_them_take_no_step_back_even_with_the_old_secret`.
+**The fix in 0.9.0.** [The witness](../witness.md) names the successors' last save, outside all three disks. The old two are refused until the user accepts the lost steps.
+
+**Test.** `tests/cli/test_replaced_machines.py`: `two_of_them_take_no_step_back` and `machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other`. `tests/cli/test_barred_secrets.py` has the second fix.
+`two_of_them_take_no_step_back_even_with_the_old_secret` tests the witness, and fails on 0.8.2.

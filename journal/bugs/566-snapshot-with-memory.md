@@ -12,7 +12,10 @@
 
 **A third fix.** A disk can be put back without a reboot, as by a snapshot of its volume. Both machines then went on from the old step when they were resumed. The machine now [remembers that the old secret is barred](../replaced-machines.md#what-a-machine-remembers).
 
-**What remains.** The run still goes back if the snapshot is an exact image, brings the old secret back, and the machine's memory is lost or put back too, or the new secret was [given unasked](1083-unasked-secret-bars-nothing.md), or its [folder was copied](1132-a-copied-folder-leaves-no-bar.md) before the new secret. If both machines are resumed, [no rule can end that](../replaced-machines.md#what-no-rule-can-end).
+**What remained in 0.8.2.** The run still goes back if the snapshot is an exact image, brings the old secret back, and the machine's memory is lost or put back too, or the new secret was [given unasked](1083-unasked-secret-bars-nothing.md), or its [folder was copied](1132-a-copied-folder-leaves-no-bar.md) before the new secret. If both machines are resumed, [no rule can end that](../replaced-machines.md#what-no-rule-can-end).
 If the old machine still runs, the snapshot must bring `/dev/shm` back. [Three ways against that](../replaced-machines.md#old-machines-that-still-run) were weighed, and one was simulated. Each makes an ordinary fault wait for 300 s or for a person. The knocks had caught a part of it, and caused two bugs.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `it_takes_no_step_back_with_a_machine_that_was_put_back_with_its_memory`, `its_waiting_resume_takes_no_step_back` and `files_that_are_copied_back_into_their_folder_take_no_step_back`. `tests/cli/test_barred_secrets.py` has the third fix. The expected failures are `a_snapshot_with_the_old_secret_takes_no_step_back` and `a_snapshot_takes_no_step_back_after_a_new_secret_that_was_not_asked_for`.
+**The fix in 0.9.0.** [The witness](../witness.md) names the last save, and no snapshot of a machine takes it back. Only a snapshot of all disks and of the witness itself passes, which is a restored backup.
+
+**Test.** `tests/cli/test_replaced_machines.py`: `it_takes_no_step_back_with_a_machine_that_was_put_back_with_its_memory`, `its_waiting_resume_takes_no_step_back` and `files_that_are_copied_back_into_their_folder_take_no_step_back`. `tests/cli/test_barred_secrets.py` has the third fix.
+`a_snapshot_with_the_old_secret_takes_no_step_back` and `a_snapshot_takes_no_step_back_after_a_new_secret_that_was_not_asked_for` test the witness, and fail on 0.8.2.

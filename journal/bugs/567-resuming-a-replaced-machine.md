@@ -8,6 +8,9 @@
 
 **Fix.** Such a start is refused without [a new secret](../replaced-machines.md) in a new file, and the refusal says to resume a successor if there is one. The bug's script gives none, so it is refused in its set-up. Leases did not end it in simulation.
 
-**What remains.** A user who gives a new secret to the old machine still takes the run back, which [no rule can end](../replaced-machines.md#what-no-rule-can-end). The start then says that it rests on one disk.
+**What remained in 0.8.2.** A user who gives a new secret to the old machine still takes the run back, which [no rule can end](../replaced-machines.md#what-no-rule-can-end). The start then says that it rests on one disk.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `resuming_it_takes_no_step_back`. The expected failure is `it_takes_no_step_back_even_with_a_new_secret`. `fault_simulation` no longer excuses the loss.
+**The fix in 0.9.0.** [The witness](../witness.md) names the successor's last save, whatever the secret. The old machine is refused until the user accepts the lost steps.
+
+**Test.** `tests/cli/test_replaced_machines.py`: `resuming_it_takes_no_step_back`. `fault_simulation` no longer excuses the loss.
+`it_takes_no_step_back_even_with_a_new_secret` tests the witness, and fails on 0.8.2.

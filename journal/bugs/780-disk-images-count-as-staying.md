@@ -16,7 +16,7 @@ And files that are copied into the folder of an image [no longer pass](../replac
 
 **A third fix.** The images passed if the only disk that knew better was lost, even though its machine had not rebooted. That now [remembers its last save](../replaced-machines.md#what-a-machine-remembers), which stands in for the lost mark.
 
-**Still open.** Exact images of a majority's disks pass if they are fresh, or if every disk that knows better is put back too, or is lost along with its machine's memory. The machines then have the same disks, memory and commands as after their reboot and one lost disk, which must heal without a person.
+**What remained in 0.8.2.** Exact images of a majority's disks pass if they are fresh, or if every disk that knows better is put back too, or is lost along with its machine's memory. The machines then have the same disks, memory and commands as after their reboot and one lost disk, which must heal without a person.
 A machine whose disk was put back without a reboot could know better. Its memory is not used, since the user may have put all disks back on purpose.
 Nor does a machine find its last save under another path or index, or against images from over 64 starts and recoveries ago. Those two could be mended, and were not tried.
 It does not help that the old machines still run: they are cut off, and [a wait for their timeout](../replaced-machines.md#old-machines-that-still-run) would fall on every reboot. With `--evict-after`, they never give up at all.
@@ -32,4 +32,7 @@ A model that had not written this argument checked it. **It holds for all that a
 
 This is reasoning; none of them was built. The expected failure made its images by writing new files, so it had not shown the claim. It now keeps every inode.
 
-**Test.** In `tests/cli/test_rivals.py`, `old_images_of_two_disks_do_not_stand_for_their_machines` and `nor_do_they_while_two_of_five_machines_wait`. `nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted`. `Rivals.AnImageFromBeforeTheFirstMarkOfAnEpochLacksItsSaves`. `nor_do_they_once_the_third_disk_is_lost` and `nor_do_they_if_its_machine_goes_on_under_another_path` are the expected failures.
+**The fix in 0.9.0.** [The witness](../witness.md) names the last save outside the disks, so no image can pass for a later one. Without a witness, the lost third disk needs `--accept-missing-disks`.
+
+**Test.** In `tests/cli/test_rivals.py`, `old_images_of_two_disks_do_not_stand_for_their_machines` and `nor_do_they_while_two_of_five_machines_wait`. `nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted`. `Rivals.AnImageFromBeforeTheFirstMarkOfAnEpochLacksItsSaves`.
+`nor_do_whole_images_once_the_third_disk_is_lost` tests the witness. The earlier expected failures kept only the marks, so the run began at step 0 with a notice. This one keeps all files, and 0.8.2 goes back without a word.
