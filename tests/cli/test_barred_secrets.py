@@ -7,7 +7,7 @@ from cluster import Cluster, kill_all
 from lab import ENDLESS, until
 from test_identity import ends
 from test_old_disks import put_back, take_snapshot
-from witnesses import expect_kept_steps, resume_all
+from witnesses import LOST_STEPS, WITNESS_ONLY_HERE, expect_kept_steps, resume_all, resume_elsewhere
 
 REFUSAL = "remembers that the run has gone on with a new secret"
 
@@ -33,7 +33,7 @@ def test_replaced_machines_take_no_step_back(lab, machines, stays, fate):
     old.run_until(50)
     take_snapshot(lab, "run")
     new = with_successors(old, stays)
-    new.resume_until(70)
+    new.resume_until(70, *[LOST_STEPS] * (machines > 2))  # Two of three disks hold all copies of one rank.
     put_back(lab, "run") if fate == "put back" else shutil.rmtree(lab.path / "run")
     if "moved" in fate:
         old.folders[stays] = "elsewhere"
@@ -50,8 +50,8 @@ def test_a_backup_that_was_tried_with_a_new_secret_bars_none_of_the_run(lab):
     shutil.copytree(lab.path / "run", lab.path / "backup")
     trial = with_successors(cluster, 0)
     trial.folders[0] = "backup"
-    trial.resume_until(60)
-    cluster.resume_until(70)
+    trial.resume_until(60, LOST_STEPS)
+    cluster.resume_until(70, LOST_STEPS)  # Those of the trial.
 
 
 @pytest.mark.parametrize("begins_with_old_secret", [False, True])
@@ -68,7 +68,7 @@ def test_nor_does_one_that_was_tried_where_a_spare_later_joins(lab, begins_with_
     trial.renew_secret().resume_until(80)
     shutil.rmtree(lab.path / "spare2")
     cluster.folders[2] = "spare2"
-    cluster.resume_until(70)
+    cluster.resume_until(70, LOST_STEPS)  # Those of the trial.
     assert lab.report()["first_step"] == 500
 
 
@@ -119,7 +119,7 @@ def test_a_trial_under_the_path_of_the_run_costs_only_a_new_secret(lab):
     with_successors(cluster, 0).resume_until(60)
     shutil.rmtree(lab.path / "run")
     (lab.path / "kept").rename(lab.path / "run")
-    cluster.renew_secret().resume_until(70)
+    cluster.renew_secret().resume_until(70, LOST_STEPS)  # Those of the trial.
     assert lab.report()["first_step"] == 500
 
 
@@ -138,7 +138,7 @@ def test_replaced_machines_that_still_wait_take_no_step_back(lab):
 
 
 def test_a_drill_with_a_former_members_folder_does_not_keep_it_from_joining_waiting_machines(lab):
-    first = Cluster(lab, 4).run_until(50)
+    first = Cluster(lab, 4).run_until(50, *WITNESS_ONLY_HERE)
     drill = Cluster(lab, 3).renew_secret()
     drill.folders = ["disk3", "spare1", "spare2"]
     shutil.copytree(lab.path / "disk1", lab.path / "spare1")
@@ -147,7 +147,7 @@ def test_a_drill_with_a_former_members_folder_does_not_keep_it_from_joining_wait
     for run in runs:
         run.when_saved_again()
     kill_all(runs[2:])
-    drill.resume_until(60, "--processes", 3)
+    assert ends(resume_elsewhere(drill, "--duration", 60, "--processes", 3)) == [0] * 3
     real.folders[2] = "successor"
     run = real.resume(2)
     until(lambda: run.process.poll() is not None or "going on from" in run.log, "an outcome")

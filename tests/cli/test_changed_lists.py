@@ -8,6 +8,7 @@ from cluster import Cluster, signal_all
 from lab import until
 from test_identity import ends
 from test_old_disks import EVICT
+from witnesses import WITNESS_ONLY_HERE, resume_elsewhere
 
 
 @pytest.mark.parametrize("has_a_folder", [True, False])
@@ -70,11 +71,11 @@ def test_a_new_first_machine_that_waits_with_the_others_options_is_not_dismissed
 def test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote(lab):
     cluster = Cluster(lab, 5)
     first, pair = cluster.only([0, 1, 2, 3]), cluster.only([3, 4])
-    runs = first.start_endless(4, *EVICT)
+    runs = first.start_endless(4, *EVICT, *WITNESS_ONLY_HERE)
     signal_all(runs[3], signal.SIGKILL)
     runs[0].when_logged("going on from")
     pair.renew_secret()
-    aside = [pair.resume(each, "--processes", 2, "--accept-lost-steps") for each in pair.all]
+    aside = resume_elsewhere(pair, "--processes", 2, "--accept-lost-steps")
     until(lambda: (status := lab.status("disk4")) and status["state"] == "running", "the pair to run")
     pair.stop(aside)
     assert first.resume(3).end() == 3

@@ -9,6 +9,7 @@ import pytest
 from cluster import Cluster, kill_all
 from lab import ENDLESS, MODEL, send, until
 from trees import snapshot
+from witnesses import LOST_STEPS, expect_kept_steps, resume_all
 
 
 @pytest.mark.parametrize("fate", ["moved", "emptied"])
@@ -126,7 +127,10 @@ def test_an_older_backup_that_is_put_back_shortens_no_run(lab, machines, lost):
         if lost:
             shutil.rmtree(lab.path / folder / "checkpoints")
         shutil.copytree(lab.path / "backup" / folder, lab.path / folder, dirs_exist_ok=True)
-    commands = [cluster.resume(each) for each in cluster.all]
+    has_witness = machines > 1
+    if lost and has_witness:
+        expect_kept_steps(resume_all(cluster), 900)
+    commands = resume_all(cluster, *[LOST_STEPS] * (lost and has_witness))
     assert [each.end() for each in commands] == [0] * machines and lab.report()["last_step"] == 900
     lab.check()
 
@@ -142,8 +146,8 @@ def test_one_disk_from_a_tried_backup_shortens_no_run(lab, restored, tried):
         back_up(lab, folder)
     end_of_trial = lab.status()["last_saved_step"] + 10
 
-    def go_on():
-        runs = [cluster.resume(each) for each in cluster.all]
+    def go_on(*options):
+        runs = resume_all(cluster, *options)
         for run in runs:
             run.when_running()
             run.when_saved_again()
@@ -151,9 +155,9 @@ def test_one_disk_from_a_tried_backup_shortens_no_run(lab, restored, tried):
 
     if tried == "last":
         go_on()
-    backup.resume_until(end_of_trial / 10)
+    backup.resume_until(end_of_trial / 10, LOST_STEPS)
     if tried == "first":
-        go_on()
+        go_on(LOST_STEPS)  # Those of the trial.
     shutil.rmtree(lab.path / cluster.folders[restored])
     shutil.copytree(lab.path / backup.folders[restored], lab.path / cluster.folders[restored])
     go_on()

@@ -8,6 +8,7 @@ import pytest
 from cluster import Cluster, kill_all, signal_all, with_shorter_list
 from gates import Gates, needs_gates
 from lab import ENDLESS, send, until
+from witnesses import WITNESS_ONLY_HERE, resume_elsewhere
 
 EVICT = ("--evict-after", 2)
 
@@ -43,7 +44,7 @@ def test_the_other_rack_may_still_be_lost(lab):
 @pytest.mark.parametrize("is_copy", [False, True])
 def test_one_that_serves_another_run_at_its_old_address_displaces_nobody(lab, is_copy):
     cluster = Cluster(lab, 3)
-    runs = cluster.start_endless(3, "--evict-after", 5)
+    runs = cluster.start_endless(3, "--evict-after", 5, *WITNESS_ONLY_HERE)
     runs[2].crash()
     runs[0].when_logged("going on without")
     runs[0].when_saved_again()
@@ -54,9 +55,10 @@ def test_one_that_serves_another_run_at_its_old_address_displaces_nobody(lab, is
         ports[2] = cluster.ports[2]
     if is_copy:
         shutil.copytree(lab.path / "disk2", lab.path / "other2")
-        other.renew_secret()
-    for each in other.all:
-        other.resume(each, "--accept-lost-steps") if is_copy else other.run(each, *ENDLESS)
+        resume_elsewhere(other.renew_secret(), "--accept-lost-steps")
+    else:
+        for each in other.all:
+            other.run(each, *ENDLESS)
     until(lambda: (lab.status("other2") or {}).get("state") == "running", "the other run")
 
     signal_all(runs[1], signal.SIGSTOP)

@@ -8,6 +8,7 @@ import pytest
 from cluster import Cluster
 from earlier import ACCEPT, earlier_model
 from lab import ENDLESS, MODEL, ROOT, send, until
+from witnesses import MISSING_DISKS
 
 
 def edit(path, old, new):
@@ -187,4 +188,4 @@ def test_machines_go_on_from_the_last_release(lab, kept):
     cluster = Cluster(lab, 2)
     for machine in kept:
         copy_from_the_release(lab, f"host{machine}", cluster.folders[machine])
-    cluster.finish(ACCEPT, at_least=602, model=earlier_model(lab))
+    cluster.finish(ACCEPT, *[MISSING_DISKS] * (len(kept) < 2), at_least=602, model=earlier_model(lab))

@@ -10,6 +10,7 @@ from cluster import Cluster
 from earlier import ACCEPT
 from lab import MODEL, ROOT, until
 from trees import snapshot
+from witnesses import LOST_STEPS
 
 DRIVE = ("--set", "population.E.params.I_e=320")
 RESTART = ("--restart", "population.E.params.V_m")
@@ -196,7 +197,7 @@ def test_a_machine_never_fetches_the_model_from_one_that_was_turned_away(lab):
         shutil.rmtree(lab.path / folder)
     cluster.renew_secret()
     mistaken = branch(cluster, 0, "warm", *later, *RESTART, "--resume")
-    runs = [cluster.resume(1), cluster.resume(2)]
+    runs = [cluster.resume(each, LOST_STEPS) for each in (1, 2)]
     assert mistaken.end() == 2
     assert ends([cluster.resume(0), *runs]) == [0] * 3
     assert spikes(lab, "run") == spikes(lab, "right")

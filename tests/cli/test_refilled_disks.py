@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
+from witnesses import LOST_STEPS
 
 
 @pytest.mark.parametrize(
@@ -19,6 +20,7 @@ def test_a_finished_run_can_fall_back_on_its_refilled_disk_alone(lab, weights_ev
     lab.call("resume", lost, "--hosts", "localhost")
     for file in (lab.path / lost).glob("checkpoints/step0000000600-*/*1.state"):
         os.truncate(file, 100)
-    lab.call("resume", lost, "--duration", 66)
+    assert LOST_STEPS in lab.call("resume", lost, "--duration", 66, expect=2).stderr
+    lab.call("resume", lost, "--duration", 66, LOST_STEPS)
     assert lab.report(lost)["first_step"] == older
     lab.check(lost)

@@ -7,6 +7,7 @@ from cluster import Cluster
 from gates import needs_gates
 from lab import MODEL
 from test_intake import spoil_sectors
+from witnesses import LOST_STEPS
 
 NEWEST = "run/checkpoints/step0000000600-*"
 
@@ -59,7 +60,9 @@ def test_machines_that_hold_the_saved_step_are_not_left_out_unasked(lab):
     trial.folders = ["backup", "backup1", "backup2"]
     for machine in (1, 2):
         shutil.copytree(lab.path / cluster.folders[machine], lab.path / trial.folders[machine])
-    restore_refreshed_backup(lab, lambda: cluster.resume_until(60), lambda: trial.resume_until(30))
+    restore_refreshed_backup(
+        lab, lambda: cluster.resume_until(60), lambda: trial.resume_until(30, LOST_STEPS)
+    )
     for other in trial.folders[1:]:  # so that the step of the trial lacks no part
         shutil.copytree(lab.path / other / "checkpoints", lab.path / "run/checkpoints", dirs_exist_ok=True)
     alone = ("resume", "run", "--hosts", "localhost", "--duration", 66)

@@ -24,7 +24,7 @@ from test_old_disks import (
     take_snapshot,
 )
 from test_rivals import when_ranks_start
-from witnesses import expect_kept_steps, resume_all
+from witnesses import LOST_STEPS, expect_kept_steps, resume_all
 
 REFUSAL = "needs a new secret"
 
@@ -332,9 +332,9 @@ def copy_whole(lab, cluster):
         shutil.copytree((lab.path / folder).rename(lab.path / f"old-{folder}"), lab.path / folder)
 
 
-def crash_before_marks(cluster, gates, held, marked, duration=70):
+def crash_before_marks(cluster, gates, held, marked, duration=70, options=()):
     with gates.closed("sync", f"{held}/record/saved") as reached:
-        runs = [cluster.resume(each, "--duration", duration) for each in cluster.all]
+        runs = [cluster.resume(each, "--duration", duration, *options) for each in cluster.all]
         reached()
         glob = cluster.lab.path.glob
         until(lambda: all([*glob(f"{folder}/record/*.running")] for folder in marked), "the other marks")
@@ -415,7 +415,9 @@ def test_a_crash_between_marks_and_any_lost_disk_of_three_need_no_new_secret(lab
 def test_successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mark(lab, monkeypatch):
     cluster = Cluster(lab, 3).run_until(50)
     cluster.folders[1:] = ["second1", "second2"]
-    crash_before_marks(cluster.renew_secret(), Gates(lab, monkeypatch), "run", cluster.folders[1:])
+    crash_before_marks(
+        cluster.renew_secret(), Gates(lab, monkeypatch), "run", cluster.folders[1:], options=[LOST_STEPS]
+    )
     reboot(lab, cluster, cluster.all)
     cluster.folders[1:] = ["third1", "third2"]
     expect_demand(cluster)
@@ -507,7 +509,7 @@ def try_backup_last(lab, cluster, end_of_trial, every="never"):
     for folder in {*cluster.folders}:
         shutil.copytree(lab.path / folder, lab.path / f"backup-{folder}")
     cluster.resume_until(80)
-    backup.resume_until(end_of_trial, "--checkpoint-every", every, "--routing", "routed")
+    backup.resume_until(end_of_trial, "--checkpoint-every", every, "--routing", "routed", LOST_STEPS)
 
 
 def restore(lab, folder, how=shutil.copytree):

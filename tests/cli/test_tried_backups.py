@@ -11,6 +11,7 @@ from lab import ENDLESS, MODEL, until
 from test_forgotten_machines import branch
 from test_identity import ends
 from test_replaced_machines import expect_own_options, restore, try_backup_last
+from witnesses import LOST_STEPS, WITNESS_ONLY_HERE, expect_kept_steps, resume_all, resume_elsewhere
 
 QUESTION = "may be a backup that was tried"
 
@@ -38,7 +39,7 @@ def test_a_killed_trial_does_not_block_a_branch(lab):
     cluster = Cluster(lab, 3).run_until(50, "--evict-after", 100)
     backup = back_up(lab, cluster)
     cluster.resume_until(80)
-    trial = [backup.resume(each, *ENDLESS, "--checkpoint-every", "never") for each in backup.all]
+    trial = [backup.resume(each, *ENDLESS, "--checkpoint-every", "never", LOST_STEPS) for each in backup.all]
     for run in trial:
         run.when(lambda status: status["state"] == "running" and status["done_step"] > 500, "the trial")
     kill_all(trial)
@@ -53,7 +54,7 @@ def test_gathered_folders_that_have_come_further_make_it_ask_for_the_options(lab
     cluster = Cluster(lab, 3).run_until(50)
     backup = back_up(lab, cluster)
     cluster.resume_until(80)
-    backup.resume_until(55, "--routing", "routed")
+    backup.resume_until(55, "--routing", "routed", LOST_STEPS)
     backup.resume_until(60)
     gather_in_restored_folder(lab, cluster)
     rest = cluster.only(range(machines)).renew_secret()
@@ -71,7 +72,7 @@ def test_gathered_folders_that_have_gone_on_since_the_trial_give_their_options(l
     backup = back_up(lab, cluster)
     for duration in (55, 60):
         backup.resume_until(duration, "--routing", "routed")
-    cluster.resume_until(80)
+    cluster.resume_until(80, LOST_STEPS)  # Those of the trial.
     gather_in_restored_folder(lab, cluster)
     lab.call("resume", "run", "--hosts", "localhost")
     expect_own_options(lab, cluster.only([0]))
@@ -170,7 +171,9 @@ def test_without_the_spare_too_it_says_that_the_folder_is_ignored(lab):
     for name in ("run.json", "run.json.spare"):
         (lab.path / "new/gathered" / name).unlink()
     runs = [cluster.run(each, "--duration", 90, "--resume") for each in cluster.all]
-    assert ends(runs) == [0] * 2 and "new/gathered is ignored" in runs[1].log
+    expect_kept_steps(runs, 800)
+    assert "new/gathered is ignored" in runs[1].log
+    cluster.run_until(90, "--resume", LOST_STEPS)
 
 
 def restore_one_and_gather_a_shared_one(lab):
@@ -226,7 +229,7 @@ def gather_a_trial_while_the_others_wait(lab):
     backup = back_up(lab, cluster)
     for duration in (55, 60):
         backup.resume_until(duration)
-    runs = [cluster.resume(each, *ENDLESS, "--checkpoint-every", 30) for each in cluster.all]
+    runs = resume_all(cluster, *ENDLESS, "--checkpoint-every", 30, LOST_STEPS)  # Those of the trial.
     runs[2].when_saved_again()
     kill_all([runs[2]])
     restore(lab, "disk2")
@@ -281,12 +284,12 @@ def test_a_shared_new_disk_keeps_its_gathered_steps_if_a_machine_is_killed_in_th
 
 @open_bug(1255, "a latecomer's trial passes for a later epoch of the run")
 def test_waiting_machines_stay_if_that_trial_is_younger_than_their_start(lab):
-    cluster = Cluster(lab, 3).run_until(50)
+    cluster = Cluster(lab, 3).run_until(50, *WITNESS_ONLY_HERE)
     backup = back_up(lab, cluster)
     runs = [cluster.resume(each, *ENDLESS, "--checkpoint-every", 30) for each in cluster.all]
     runs[2].when(lambda status: status["state"] == "running" and status["last_saved_step"] > 1000, "a save")
     kill_all([runs.pop()])
-    backup.resume_until(55)
+    assert ends(resume_elsewhere(backup, "--duration", 55)) == [0] * 3
     restore(lab, "disk2")
     late = cluster.resume(2)
     until(lambda: "going on" in late.log or any(run.process.poll() for run in runs), "an outcome")
@@ -307,7 +310,7 @@ def try_backup_with_another_timeout(lab):
     cluster = Cluster(lab, 3).run_until(50, "--timeout", 77)
     backup = back_up(lab, cluster)
     cluster.resume_until(80)
-    backup.resume_until(60, "--timeout", 66)
+    backup.resume_until(60, "--timeout", 66, LOST_STEPS)
     return cluster
 
 

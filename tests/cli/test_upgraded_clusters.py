@@ -20,6 +20,7 @@ from earlier import (
 from gates import Gates, needs_gates
 from lab import until
 from test_identity import ends
+from witnesses import MISSING_DISKS, resume_all
 
 
 @pytest.mark.parametrize("shared_folder", [False, True])
@@ -53,7 +54,7 @@ def test_machines_of_0_6_0_may_leave_unless_they_are_neighbours(lab):
     cluster = Cluster(lab, 2)
     for other, status in ("host1", 2), ("host2", 0):
         cluster.folders = ["host0", other]
-        assert set(ends([cluster.resume(each, "--duration", 450) for each in cluster.all])) == {status}
+        assert set(ends(resume_all(cluster, "--duration", 450, MISSING_DISKS))) == {status}
     assert lab.report("host0")["first_step"] == 200
     assert CONTINUED_BY_OWN_RELEASE["0.6.0/host0"].items() <= lab.report("host0").items()
 
@@ -118,7 +119,8 @@ def test_a_new_disk_gets_the_converted_run_with_its_mark(lab, name, kept):
     new = cluster.resume(1 - kept, "--duration", 450)
     refused = cluster.resume(kept, "--duration", 450)
     assert refused.end() == 2 and ACCEPT in refused.log and files_of(old) == before
-    assert ends([new, cluster.resume(kept, "--duration", 450, ACCEPT)]) == [0, 0]
+    word = [MISSING_DISKS] * name.startswith("0.2.1")  # Its marks do not say that it had only one disk.
+    assert ends([new, cluster.resume(kept, "--duration", 450, ACCEPT, *word)]) == [0, 0]
     for folder in cluster.folders:
         assert lab.report(folder)["first_step"] > 0
         assert CONTINUED[name].items() <= lab.report(folder).items()

@@ -15,6 +15,7 @@ from witnesses import (
     LOST_STEPS,
     MISSING_DISKS,
     NEW_WITNESS,
+    OWN,
     UnsharedCluster,
     expect_kept_steps,
     records_in,
@@ -50,7 +51,7 @@ def folder_for_witness(lab, name="kept"):
 @pytest.mark.parametrize("shared", ["secret", "job", "home"])
 def test_the_first_shared_folder_becomes_the_witness(lab, shared):
     order = ["secret", "job", "home"]
-    own = dict.fromkeys(order[: order.index(shared)], UnsharedCluster.OWN)
+    own = dict.fromkeys(order[: order.index(shared)], OWN)
     places = {name: str(folder_for_witness(lab, name + "s")) for name in order} | own
     cluster = UnsharedCluster(lab, 2)
     (lab.path / "secrets/secret").hardlink_to(lab.path / "secret")

@@ -11,6 +11,8 @@ from lab import ROOT, until
 from ports import reserve_ports
 
 LOST_STEPS, MISSING_DISKS, NEW_WITNESS = "--accept-lost-steps", "--accept-missing-disks", "--new-witness"
+OWN = "/proc/self/cwd"  # One path, and another folder for each working folder.
+WITNESS_ONLY_HERE = ("--witness", OWN)
 
 
 def records_in(folder):
@@ -46,12 +48,10 @@ def crash_after_saves(runs, count=2):
 class UnsharedCluster(Cluster):
     """Each machine has another folder under the path of its secret, its job and its home."""
 
-    OWN = "/proc/self/cwd"
-
     def __init__(self, lab, machines):
         super().__init__(lab, machines)
-        self.secret = f"{self.OWN}/secret"
-        self.variables = {"HOME": self.OWN, "SLURM_SUBMIT_DIR": self.OWN}
+        self.secret = f"{OWN}/secret"
+        self.variables = {"HOME": OWN, "SLURM_SUBMIT_DIR": OWN}
 
     def start(self, machine, command, *words):
         own = self.lab.path / f"home-{self.folders[machine]}"
@@ -66,6 +66,21 @@ class UnsharedCluster(Cluster):
             through=("env", "-C", own),
             env=os.environ | self.variables,
         )
+
+
+def resume_elsewhere(cluster, *options):
+    """On machines that cannot reach a WITNESS_ONLY_HERE, and so get a new one."""
+    lab = cluster.lab
+    (lab.path / "far-away").mkdir(exist_ok=True)
+    words = (*options, "--secret-file", lab.path / cluster.secret, NEW_WITNESS, MISSING_DISKS)
+    return [
+        lab.start(
+            *("resume", lab.path / folder, *cluster.host_options(machine), *words),
+            folder=folder,
+            through=("env", "-C", "far-away"),
+        )
+        for machine, folder in enumerate(cluster.folders)
+    ]
 
 
 def start_etcd(lab):

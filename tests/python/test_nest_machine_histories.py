@@ -10,6 +10,7 @@ from test_nest_machines import resume
 
 TEXT = NETWORK + "nest.Simulate(25)\nrest()\nneurons.I_e = 900.0\nnest.Simulate(75)\nrest()"
 REFUSAL = "gone on in two ways"
+LOST_STEPS = "--accept-lost-steps"
 
 
 def stored_files(runs):
@@ -99,3 +100,24 @@ def test_a_refused_resume_does_not_end_the_log(tmp_path):
             spikemux.resume(runs[1], hosts="localhost", duration=60)
         assert [each.returncode for each in resume(machines, [0, 1, 2], 60)] == [0] * 3
     assert_equals_reference(runs[0], "--duration", "60")
+
+
+def test_the_witness_tells_two_histories_of_the_same_steps_apart(tmp_path):
+    with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
+        runs = part(machines, 60, False)
+        assert spikemux.Run(runs[0]).status().witness == str(tmp_path)
+        before = stored_files(runs)
+        for refusal in resume(machines, [0, 1], 140):
+            assert refusal.returncode == 2 and "up to step 600 with other changes" in refusal.stderr
+        assert stored_files(runs) == before
+        assert [each.returncode for each in resume(machines, [0, 1], 140, LOST_STEPS)] == [0, 0]
+    assert_equals_reference(runs[0], "--duration", "140")
+
+
+@pytest.mark.parametrize("options", [(), ("--out", "kept")])
+def test_only_a_kept_run_leaves_a_record_with_its_witness(options, tmp_path):
+    (tmp_path / "given").mkdir()
+    text = NETWORK + "nest.Simulate(25)"
+    with Machines(tmp_path, text, 3, *EVICTING, "--witness", "../given", *options) as machines:
+        assert machines.ends() == [(0, "")] * 3
+    assert len([*tmp_path.rglob("*spikemux-witness*")]) == len([*tmp_path.glob("given/*")]) == bool(options)

@@ -16,14 +16,14 @@ from test_nest_scripts import run_text
 TRIALS = NETWORK + "trial()\ntrial()\ntrial()\n"
 
 
-def resume(machines, indices, duration):
+def resume(machines, indices, duration, *options):
     """Their kept runs, with them alone and in this order."""
     hosts = ",".join(machines.hosts[index] for index in indices)
 
     def on(index):
         own = machines.folders[index]
         words = f"--hosts {hosts} --host-index {indices.index(index)} --duration {duration}".split()
-        return attempt("resume", own / "kept/run-1", "--secret-file", machines.secret, *words)
+        return attempt("resume", own / "kept/run-1", "--secret-file", machines.secret, *words, *options)
 
     with ThreadPoolExecutor(len(indices)) as threads:
         return list(threads.map(on, indices))
