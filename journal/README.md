@@ -4,7 +4,16 @@ Each file here tells how one design decision came about: the problem, the option
 A file describes the code as it was at that time, and its figures were taken then. [The architecture](../docs/builders/architecture.md) describes the present.
 Older files say *host* both for a machine and for an application that embeds the library.
 
-The column *Replaced by* names the later decision that took an earlier one's place, wholly or in part.
+The column *Replaced by* names the later decision that took an earlier one's place, wholly or in part. [The bugs](bugs/README.md) have an index of their own.
+
+| Subject | Sections |
+| --- | --- |
+| The exchange | [Sending spikes](#sending-spikes), [delivering spikes](#delivering-spikes), [applications](#applications-that-embed-the-library) |
+| The simulation | [Exact results](#exact-results), [neurons](#neurons-stimuli-and-recorders), [learning](#learning) |
+| Models | [Model files and output](#model-files-and-output), [Python and scripts](#python-and-pynest-scripts) |
+| Stored state | [Checkpoints](#checkpoints), [a run's folder](#a-runs-folder), [branches](#branches), [runs of earlier releases](#runs-of-earlier-releases) |
+| Clusters | [Starting, and failing machines](#starting-and-failing-machines), [Slurm and MPI](#slurm-and-mpi), [slow machines](#slow-machines) |
+| The project | [Measuring](#measuring), [testing and building](#testing-and-building), [records of releases](#records-of-releases) |
 
 ## Sending spikes
 
@@ -52,11 +61,11 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | File | Decision |
 | --- | --- |
 | [exact-sums](exact-sums.md) | Weights are rounded to multiples of a power of two, so that their sums are exact in any order. |
-| [range-of-the-sums](range-of-the-sums.md) | The grid of the sums follows from the weights that can occur, and a gain only multiplies. | |
+| [range-of-the-sums](range-of-the-sums.md) | The grid of the sums follows from the weights that can occur, and a gain only multiplies. |
 | [given-weights](given-weights.md) | Where a float32 could decide a threshold wrongly, a weight arrives as the double that was given. |
 | [wide-weights](wide-weights.md) | A sum stays in one double for as long as that is exact. |
 | [random-draws](random-draws.md) | Each draw is keyed by what is drawn, so none depends on the layout or the processor. |
-| [draws-by-name](draws-by-name.md) | A model can key its draws by names, which its reader spells out as streams and twins' draws. | |
+| [draws-by-name](draws-by-name.md) | A model can key its draws by names, which its reader spells out as streams and twins' draws. |
 | [verify](verify.md) | `verify` simulates a sample of neurons with the reference, and takes their input from the record. |
 
 ## Neurons, stimuli and recorders
@@ -89,7 +98,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [space](space.md) | Wiring by distance bounds the kernel for each cell of a grid, and draws only candidates. | |
 | [edge-files](edge-files.md) | The header decides an edge file's separator and columns. | [edge-grammar](edge-grammar.md) |
 | [edge-grammar](edge-grammar.md) | One grammar reads all edge files, and a run keeps their rows in binary. | |
-| [quirks](quirks.md) | Each old reading of a model file has a name, by which stored runs and scripts keep it. | |
+| [unused-input](unused-input.md) | What an edge file says is used or refused, unless it is known to be harmless. | |
 | [neuron-ids](neuron-ids.md) | A neuron has NEST's id in all that users read and write. | |
 | [exports](exports.md) | SONATA is written in two passes, and a raster shows a sample of bounded size. | |
 
@@ -124,31 +133,40 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [gathering-and-replaying](gathering-and-replaying.md) | This shortens the gathering and the replay of weights, so that fewer need to be saved. | |
 | [stored-facts](stored-facts.md) | Format 5 stores a run's identity, its origin and the segments of its record, which were inferred before. | |
 
-## A run's folder, and branches
+## A run's folder
 
-| File | Decision |
-| --- | --- |
-| [what-status-0-means](what-status-0-means.md) | Every file that decides something has a checksum, and each fact has one source. |
-| [one-folder](one-folder.md) | A folder is one unit: nothing is written through a link, and other machines' folders inside it are taken in. |
-| [one-judgement](one-judgement.md) | One place says which mistakes of earlier releases have touched a stored run. | |
-| [first-twins](first-twins.md) | A branch stores which twin the others' trains follow. | |
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [what-status-0-means](what-status-0-means.md) | Every file that decides something has a checksum, and each fact has one source. | |
+| [one-folder](one-folder.md) | A folder is one unit: nothing is written through a link, and other machines' folders inside it are taken in. | |
 | [refused-writes](refused-writes.md) | A recovery learns of a quota from a refused write. | [disk-budget](disk-budget.md) |
 | [disk-budget](disk-budget.md) | Room is what the system or the user says, and `plan` gives the number. | |
 | [reading-layer](reading-layer.md) | One layer reads all files, and tells a failure from an absence. | |
-| [one-converter](one-converter.md) | One converter knows the earlier releases, and marks results that may be wrong. |
-| [branching](branching.md) | A branch gets its past from its first recovery, which also searches the origin's folder. |
-| [branch-changes](branch-changes.md) | A branch keeps its origin's values, and rewrites the saved state as it loads it. |
+
+## Branches
+
+| File | Decision | Replaced by |
+| --- | --- | --- |
+| [branching](branching.md) | A branch gets its past from its first recovery, which also searches the origin's folder. | |
+| [branch-changes](branch-changes.md) | A branch keeps its origin's values, and rewrites the saved state as it loads it. | |
+| [first-twins](first-twins.md) | A branch stores which twin the others' trains follow. | |
 | [which-text-was-edited](which-text-was-edited.md) | A run's copy of its model has a mark, so a branch knows which text was edited. | |
-| [sure-heirs](sure-heirs.md) | A branch asks unless it is sure which stimulus the origin's `--set` changed. | |
-| [whole-model](whole-model.md) | A branch takes its file whole, and asks for what `--set` changed in its origin. This replaced the merge of sure-heirs. | |
+| [sure-heirs](sure-heirs.md) | A branch asks unless it is sure which stimulus the origin's `--set` changed. | [whole-model](whole-model.md) |
+| [whole-model](whole-model.md) | A branch takes its file whole, and asks for what `--set` changed in its origin. | |
+
+## Runs of earlier releases
+
+| File | Decision |
+| --- | --- |
+| [one-converter](one-converter.md) | One converter knows the earlier releases, and marks results that may be wrong. |
+| [one-judgement](one-judgement.md) | One place says which mistakes of earlier releases have touched a stored run. |
+| [quirks](quirks.md) | Each old reading of a model file has a name, by which stored runs and scripts keep it. |
 
 ## Starting, and failing machines
 
 | File | Decision | Replaced by |
 | --- | --- | --- |
 | [starting-a-run](starting-a-run.md) | A launcher forks its ranks, and each process keeps its status in a locked file. | In part: [generations](generations.md) |
-| [starting-on-a-cluster](starting-on-a-cluster.md) | A process tells a Slurm shell from a task, and only rank 0 reads the notes of all ranks. | |
-| [ranks-that-differ-in-loading](ranks-that-differ-in-loading.md) | An MPI rank that is still checking the model is waited for. | |
 | [epochs-and-waiting](epochs-and-waiting.md) | Processes agree on epochs without a master. They named missing ranks by accusations. | In part: [signs-of-life](signs-of-life.md), [sleepers](sleepers.md) |
 | [epochs-and-the-clock](epochs-and-the-clock.md) | Rank 0 took the clock into an epoch's number, so that later epochs were larger even after damage. | In part: [signs-of-life](signs-of-life.md) |
 | [sleepers](sleepers.md) | A machine that wakes gives way if a later launcher has had its place. | In part: [signs-of-life](signs-of-life.md) |
@@ -158,12 +176,22 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [generations](generations.md) | A majority of the machines can go on without the others, by dynamic voting. | In part: [votes-in-memory](votes-in-memory.md) |
 | [a-second-disk-vouches](a-second-disk-vouches.md) | A waiting machine lets a newcomer in only if a machine on another disk vouches for it. | |
 | [finding-cut-links](finding-cut-links.md) | The leader chooses whom to evict from what all machines say of their links. | |
-| [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | |
+| [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | [witness](witness.md) |
+| [witness](witness.md) | One record outside the machines says who runs a run and what is saved. | |
+| [witness-stores](witness-stores.md) | A shared folder or etcd keeps that record, and changes it by compare-and-swap. | |
 | [votes-in-memory](votes-in-memory.md) | Only running launchers vote, and each command begins with all machines of its list. | |
 | [one-bad-machine](one-bad-machine.md) | A failing disk or a cut link gets a machine evicted, as silence does. | |
-| [slurm-goes-on](slurm-goes-on.md) | The job script starts `srun` again on the nodes that are left, and the program needs no protocol for that. | |
-| [facts-of-an-attempt](facts-of-an-attempt.md) | The ranks state the facts of an attempt, and the job script judges by those. | |
-| [cluster-traps](cluster-traps.md) | This mends losses of speed and false alarms under Open MPI, OpenMP, NFS and Slurm. | |
+
+## Slurm and MPI
+
+| File | Decision |
+| --- | --- |
+| [starting-on-a-cluster](starting-on-a-cluster.md) | A process tells a Slurm shell from a task, and only rank 0 reads the notes of all ranks. |
+| [ranks-that-differ-in-loading](ranks-that-differ-in-loading.md) | An MPI rank that is still checking the model is waited for. |
+| [slurm-goes-on](slurm-goes-on.md) | The job script starts `srun` again on the nodes that are left, and the program needs no protocol for that. |
+| [facts-of-an-attempt](facts-of-an-attempt.md) | The ranks state the facts of an attempt, and the job script judges by those. |
+| [shared-folder-of-a-job](shared-folder-of-a-job.md) | A job enters only a folder that two of its nodes have seen. |
+| [cluster-traps](cluster-traps.md) | This mends losses of speed and false alarms under Open MPI, OpenMP, NFS and Slurm. |
 
 ## Slow machines
 
@@ -185,11 +213,6 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [cliffs](cliffs.md) | A suite of drawn models is compared with a cost model, to find those that are far too slow. | |
 | [freed-memory](freed-memory.md) | Slow intervals on virtual machines came from memory that the run before had freed. | |
 | [real-machines](real-machines.md) | Learning areas ran on real machines, to answer what a rehearsal cannot. | |
-| [cost-of-0.8.2](cost-of-0.8.2.md) | This lists what the fixes of 0.8.2 cost, and what they store. | |
-| [leads-of-0.8.2](leads-of-0.8.2.md) | This lists what the tests of 0.8.2 suspected, and what came of it. | |
-| [cost-of-0.8.1](cost-of-0.8.1.md) | This lists what the fixes of 0.8.1 cost, and what they store. | |
-| [leads-of-0.8.1](leads-of-0.8.1.md) | This lists what the tests of 0.8.1 suspected, and did not show. | |
-| [cost-of-0.8.0](cost-of-0.8.0.md) | This lists what the fixes of 0.8.0 cost in time, room and waiting. | |
 
 ## Testing and building
 
@@ -206,10 +229,10 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [folders](folders.md) | The sources have a folder for each idea, and the folders have an order. |
 | [building-elsewhere](building-elsewhere.md) | The project also builds with conda-forge, with Spack and for aarch64, and has its own Philox. |
 
-## Other records
+## Records of releases
 
-- [bugs/](bugs) has the numbered bugs' files, each with the cause and the mend.
+- These files list what a release's fixes cost in time and room: [cost-of-0.8.0](cost-of-0.8.0.md), [cost-of-0.8.1](cost-of-0.8.1.md), [cost-of-0.8.2](cost-of-0.8.2.md).
 - [bench/lost_designs](../bench/lost_designs/README.md) keeps the code of trials that are in no commit.
 - [second-check-of-changed-tests](second-check-of-changed-tests.md) has a second reader's verdict on each test that 0.8.0 changed.
-- These files list suspected faults, and what came of them: [leads-of-0.8.0](leads-of-0.8.0.md), [leads-folders](leads-folders.md), [leads-of-folders-and-disks](leads-of-folders-and-disks.md), [leads-of-inputs-and-outputs](leads-of-inputs-and-outputs.md), [leads-of-pynest-scripts](leads-of-pynest-scripts.md), [leads-of-saving](leads-of-saving.md), [leads-of-the-cluster](leads-of-the-cluster.md), [leads-of-the-last-tests](leads-of-the-last-tests.md), [leads-of-the-library](leads-of-the-library.md).
-- These describe old releases: [earlier-releases](earlier-releases.md), [earlier-formats](earlier-formats.md), [figures-of-0.2.1](figures-of-0.2.1.md), [figures-of-0.3.0](figures-of-0.3.0.md), [figures-of-0.7.0](figures-of-0.7.0.md).
+- These files list suspected faults, and what came of them: [leads-of-0.8.0](leads-of-0.8.0.md), [leads-of-0.8.1](leads-of-0.8.1.md), [leads-of-0.8.2](leads-of-0.8.2.md), [leads-folders](leads-folders.md), [leads-of-folders-and-disks](leads-of-folders-and-disks.md), [leads-of-inputs-and-outputs](leads-of-inputs-and-outputs.md), [leads-of-pynest-scripts](leads-of-pynest-scripts.md), [leads-of-saving](leads-of-saving.md), [leads-of-the-cluster](leads-of-the-cluster.md), [leads-of-the-last-tests](leads-of-the-last-tests.md), [leads-of-the-library](leads-of-the-library.md).
+- These describe old releases: [changelog-to-0.8.2](changelog-to-0.8.2.md), [earlier-releases](earlier-releases.md), [earlier-formats](earlier-formats.md), [figures-of-0.2.1](figures-of-0.2.1.md), [figures-of-0.3.0](figures-of-0.3.0.md), [figures-of-0.7.0](figures-of-0.7.0.md).
