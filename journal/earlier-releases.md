@@ -1,6 +1,6 @@
 # What the releases before 0.4.0 changed
 
-[The changelog](../CHANGELOG.md) has their summaries and upgrade steps.
+[The old changelog](changelog-to-0.8.2.md) has their summaries and upgrade steps.
 
 ## 0.3.0
 
