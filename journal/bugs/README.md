@@ -16,6 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 42 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
+| [Not yet sorted](#not-yet-sorted) | 0 | 2 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 208 |
 | [Reading results](#reading-results) | 0 | 41 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 9 | 84 |
@@ -426,6 +427,11 @@ Older files say *host* both for a machine and for an application of the library.
 - [835](835-branch-model-refuses-other-draws.md) the model of a branch with a new `stream` refuses another `draws.stream`
 - [910](910-overflowed-sum-of-another-grid.md) a run with `sum_keys` went on with a sum that had overflowed
 - [1305](1305-stream-beside-draws.md) a `stream` beside `draws` was ignored
+
+## Not yet sorted
+
+- [1295](1295-mpi-takes-replaced-disks-back.md) under MPI, nothing guards against replaced machines
+- [1296](1296-both-halves-go-on.md) both halves of a list go on with their printed commands
 
 ## PyNEST scripts
 
